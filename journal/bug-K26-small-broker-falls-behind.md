@@ -1,19 +1,24 @@
-# K26: a small broker that was paused while the others filled up leaves its shards without redundancy
+# K26: a small broker that was paused while the others filled up left its shards without redundancy
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` in `internal/testing/sim`
-- **Known issue:** If a broker with less memory per replica is paused while the others fill up, its shards can refuse publishes, and one more failure stops some of them, until messages expire or memory is added. Give all hosts equal memory. A failed replica for which no broker has room is not rebuilt.
+- **Change:** The memory limit of a paused, cut-off or crashed broker goes on limiting the clients of its shards until its replicas have moved, so that it can catch up. The failure of a small broker therefore no longer raises the cluster's capacity. It needs upgraded leaders and no `finalize`.
 
-From the project's earlier records. In the simulator, 12 of 32 topics accepted no publish 5 s after a second host had stopped. It was not run on real processes, and no fix was built.
+From the project's earlier records. In the simulator, 12 of 32 topics accepted no publish 5 s after a second host had stopped.
 
-Three copies of the stored state do not fit in the cluster then. Each way out breaks a promise:
+**Cause.** The fullest member refuses for its group, but its credit was forgotten with its link. The others then stored more than it could hold.
 
-| Option | Breaks |
-|---|---|
-| Acknowledge with the one copy that can be made | The majority |
-| Let the small broker exceed its limit | The memory bound, and then its process |
-| Refuse during the pause what the absent broker could not hold | The 2 s pause, in a tolerated fault |
-| Evict messages | The window |
-| Let the small broker store only the new log entries | The memory bound, once the log has filled it. Until then, a crash of the leader would leave those entries on a replica that has no state and cannot lead |
+**Fix.** Each broker computes the credit of an unreachable one, from its last limit and the sizes of its shards. Leaders announce those sizes during the fault.
+[repair-memory.md](repair-memory.md) had rejected an estimate from the last credit or the count of replicas, which refuses too much with uneven shards. The sum of the sizes refuses what the broker itself would.
 
-The refusals are those of a full broker: without the pause, the same load would have been refused earlier. `status` reports `no_room`. [repair-memory.md](repair-memory.md) has the earlier attempts.
+**Results.** On real processes, `pub` offered 307 MB to two hosts of 1 GiB and one of 256 MiB, in one run each:
+
+| The small host during that | Stored before | Incomplete shards of 32 | Stored now | Incomplete shards |
+|---|---|---|---|---|
+| Runs | | | 211 MB | 0 |
+| Is paused | 307 MB | 8 | 211 MB | 0 |
+| Is dead, and restarts afterwards | 307 MB | 14 | 212 MB | 0 |
+
+`TestBrokerRestartsBesideReplicasWithoutTheMemoryToCatchUp` needs an overfilled broker for its vote floors, so it now turns this credit off.
+
+A broker that never returns, and whose replicas fit nowhere else, stays one of its groups' f failures. `status` reports that as `no_room`.

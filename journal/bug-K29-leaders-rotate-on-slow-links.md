@@ -11,3 +11,14 @@ After their faults, seeds 7001934 and 7003843 of `TestSeeds` had 7 and 17 electi
 
 **Failed attempt.** With that grace period from the first leader that commits nothing instead of the second, 14 of 20 seeds still had several elections, as before, and the most rose from 11 to 15.
 A replica whose link is slower than its shard's writes cannot catch up in any design; that part was not run.
+
+Two more attempts ran with 60 seeds each. The counts include the return of the leadership to its preferred member.
+
+| Attempt | Elections, mean and most | Mean longest pause |
+|---|---|---|
+| None | 3.8, 22 | 7.1 s |
+| No return of a leadership within 2 s of a stalled commit | 2.9, 21 | 7.2 s |
+| A grace period of 8 s, doubling, for the third leader in a row, also if it commits | 2.5, 5 | 6.7 s |
+| Both | 2.1, 4 | 7.1 s |
+
+The grace period ends the rotation, but the pause stays, since the links cause it. It would also keep a leader that really is slow for 8 s after two earlier changes, which breaks G14. Neither was kept.

@@ -9,5 +9,5 @@ What remains of [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md). The test
 No fix is possible in this release. The leader, the follower and the snapshot between them are all of 8b2de0e, and those two brokers commit and deliver without a third.
 The execution is the same as in a cluster that is never upgraded. Afterwards, clients may have seen either order, so no choice of a replica keeps every position.
 
-The same deadline is lost for good if the old leader fails while every other reachable voter waits for its second snapshot. That takes f + 1 replicas that are catching up, and a failure. One of them then
+The same deadline is lost for good if the old leader fails while every other reachable voter waits for its second snapshot. That takes f + 1 replicas that are catching up at once. One of them then
 continues with its own deadlines after 20 elections, and logs a warning.

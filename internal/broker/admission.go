@@ -157,7 +157,7 @@ func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
 
 // ListProblems describes the broker's memory pressure and the refusals of the last minute.
 func (b *Broker) ListProblems() []problem.Problem {
-	var problems []problem.Problem
+	problems := b.listAbsentProblems()
 	switch {
 	case b.memory.isExhausted:
 		problems = append(problems, problem.New(problem.BrokerMemoryFull,

@@ -20,6 +20,10 @@ type archive struct {
 	expiresAt  time.Duration
 	// survivors are the brokers that have archived this generation.
 	survivors []wire.NodeID
+	// completeness has the wire.ArchiveSummary.Completeness of this broker, and of the survivors that have sent theirs.
+	completeness map[wire.NodeID]uint64
+	// firstStoredSlot is the last result of topic.Shard.FindStoredTopic.
+	firstStoredSlot int
 }
 
 func (s *shard) buildArchive() *archive {
@@ -39,7 +43,15 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	if next.Inherits && !isMember {
 		archived.expiresAt = b.clock.Now + b.getMaxArchiveLifetime()
 	}
+	archived.completeness = map[wire.NodeID]uint64{b.self: s.state.GetEndOffset() - uint64(s.state.CountMissingBytes())}
 	b.archives[s.id] = append(b.archives[s.id], archived)
+	archived.requestSummaries()
+}
+
+// hasStoredMessages reports whether a client can still read a message from the archive.
+func (a *archive) hasStoredMessages() (found bool) {
+	a.firstStoredSlot, found = a.state.FindStoredTopic(a.firstStoredSlot)
+	return found
 }
 
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
@@ -50,6 +62,7 @@ func (b *Broker) maintainArchives(id int) {
 			archived.state.AgeArchive(b.clock.GetRunningTime()-archived.archivedAt, &b.sweep.retentionPolicy)
 		}
 		archived.requestErasure()
+		archived.requestSummaries()
 	}
 	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
 		return
@@ -143,9 +156,13 @@ func (s *shard) hasArchives() bool {
 	return len(s.listArchiveHolders()) > 0 && s.group.GetLogTime() < s.broker.cluster.Retention
 }
 
-// CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no link to this broker.
+// CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no link to this broker,
+// or runs the previous release, which counts no archive.
 func (b *Broker) CountShardsWithSilentSurvivor() (shardCount int) {
-	isSilent := func(holder wire.NodeInfo) bool { return holder.ID != b.self && b.links.GetPeer(holder.ID) == nil }
+	isSilent := func(holder wire.NodeInfo) bool {
+		peer := b.links.GetPeer(holder.ID)
+		return holder.ID != b.self && (peer == nil || peer.GetVersion() < wire.VersionArchiveSummary)
+	}
 	for _, s := range b.shards {
 		if s != nil && s.group.IsLeader() && s.hasArchives() && slices.ContainsFunc(s.listArchiveHolders(), isSilent) {
 			shardCount++
@@ -158,7 +175,7 @@ func (b *Broker) CountShardsWithSilentSurvivor() (shardCount int) {
 func (b *Broker) buildArchiveReports() (reports []assignment.ArchiveReport) {
 	for id := range b.archives {
 		for _, archived := range b.listEndedReplicas(wire.ShardID(id)) {
-			if state := &archived.state; state.HasStoredMessages() {
+			if state := &archived.state; archived.hasStoredMessages() {
 				reports = append(reports, assignment.ArchiveReport{
 					Shard: archived.id, Generation: archived.generation, EndOffset: state.GetEndOffset(),
 					IsIncomplete: state.CountMissingBytes() > 0 || state.HasLostMessages(),
@@ -206,12 +223,11 @@ func (b *Broker) FindArchive(id wire.ShardID, generation wire.Generation) (archi
 	return archived, &b.shards[id].state
 }
 
-// ListCountedArchives returns the generations of a shard whose first reachable survivor this broker is, so that the
+// ListCountedArchives returns the generations of a shard whose most complete reachable survivor this broker is, so that the
 // brokers together count one replica.
 func (b *Broker) ListCountedArchives(id wire.ShardID) (generations []wire.Generation) {
-	isReachable := func(node wire.NodeID) bool { return node == b.self || b.links.GetPeer(node) != nil }
 	for _, archived := range b.archives[id] {
-		if index := slices.IndexFunc(archived.survivors, isReachable); index < 0 || archived.survivors[index] == b.self {
+		if archived.isCounted() {
 			generations = append(generations, archived.generation)
 		}
 	}
@@ -230,8 +246,8 @@ func (b *Broker) DescribeArchivedTopic(name []byte, maxMessageCount int) (descri
 // CountArchivesWithoutReplica counts the shards with messages in ListCountedArchives for which FindArchive has no cursors.
 func (b *Broker) CountArchivesWithoutReplica() (shardCount int) {
 	for _, id := range b.ListArchivedShards() {
-		hasMessages := func(generation wire.Generation) bool { return b.findState(id, generation).HasStoredMessages() }
-		if b.shards[id] == nil && slices.ContainsFunc(b.ListCountedArchives(id), hasMessages) {
+		hasMessages := func(archived *archive) bool { return archived.isCounted() && archived.hasStoredMessages() }
+		if b.shards[id] == nil && slices.ContainsFunc(b.archives[id], hasMessages) {
 			shardCount++
 		}
 	}

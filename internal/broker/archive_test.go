@@ -123,3 +123,46 @@ func TestRestartedSurvivorLeavesTheRoute(t *testing.T) {
 		t.Fatalf("the route has the replicas %v, expected only the members", replicas)
 	}
 }
+
+func TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	advanced, lagging := f.brokers[0], f.brokers[2]
+	f.publish("old", 10)
+	f.run(time.Second)
+	fenced := f.table.Shards[0]
+	fenced.Fenced = true
+	lagging.Call(func() { lagging.broker.applyRecord(0, &fenced) })
+	advanced.Call(func() {
+		advanced.broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte("old")}, func(wire.Status, wire.PurgeResult) {})
+	})
+	f.publish("new", 10)
+	f.recreateShard([]wire.NodeID{3, 1}, 1, 2, 3)
+	f.publishTable()
+	if result := lagging.broker.findState(0, 1).Read([]byte("old"), wire.Position{}, 1, false, nil); len(result.Contents) > 0 {
+		t.Error("the lagging survivor serves the purged message")
+	}
+	if len(lagging.broker.ListCountedArchives(0)) != 0 || len(advanced.broker.ListCountedArchives(0)) != 1 {
+		t.Error("the advanced survivor is not the only one that counts its archive")
+	}
+}
+
+func TestArchiveWithOnlyInternalMessagesIsNotReported(t *testing.T) {
+	for name, expectedCount := range map[string]int{"$hivelane/group/g": 0, "trip": 1, "dead-letter/g/trip": 1} {
+		f := newFixture(t, 1, Config{})
+		f.publish(name, 10)
+		f.recreateShard([]wire.NodeID{1}, 1, 2, 3)
+		f.publishTable()
+		if archives := f.brokers[0].broker.BuildReport().Archives; len(archives) != expectedCount {
+			t.Errorf("a message on %q gives the archive reports %+v, expected %d", name, archives, expectedCount)
+		}
+	}
+}
+
+func TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete(t *testing.T) {
+	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion), func(f *fixture) { f.maxVersions = map[int]int{2: wire.MinPeerProtocolVersion} })
+	f.recreateShard([]wire.NodeID{2}, 1, 2, 3)
+	f.publishTable()
+	if shardCount := f.brokers[0].broker.CountShardsWithSilentSurvivor(); shardCount != 1 {
+		t.Fatalf("CountShardsWithSilentSurvivor() = %d, expected 1", shardCount)
+	}
+}

@@ -17,6 +17,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		return
 	}
 	b.tableVersion, b.sweep.retentionPolicy = table.Version, table.RetentionPolicy
+	b.memory.absent.records = table.Shards
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)
 	for id := range min(len(table.Shards), len(b.shards)) {
@@ -46,8 +47,12 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	if s == nil {
 		s = b.createShard(id, member, record)
 	}
+	wasFenced := s.group.GetRecord().Fenced
 	if s.group.Update(record) {
 		s.HandleGroupChange()
+	}
+	if record.Fenced && !wasFenced {
+		s.group.VisitUnappliedCommands(s.state.ApplyUnprovenWrite)
 	}
 }
 
@@ -140,6 +145,6 @@ func (b *Broker) beginReport() assignment.Report {
 	}
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
-	report.Archives = b.buildArchiveReports()
+	report.Archives, report.ListsArchives = b.buildArchiveReports(), true
 	return report
 }

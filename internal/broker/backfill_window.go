@@ -90,6 +90,9 @@ func (w *backfillWindow) recordReply(now, roundTrip time.Duration, replyBytes in
 		w.probeDuration += roundTrip
 		w.probeCount++
 	case w.probeCount > 0:
+		if !w.hasProbed {
+			w.size.ForgetRecentRoundTrips()
+		}
 		w.size.RecordRoundTrip(now, w.probeDuration/time.Duration(w.probeCount))
 		w.probeDuration, w.probeCount, w.hasProbed = 0, 0, true
 	case !w.hasProbed:

@@ -3,8 +3,6 @@ package broker
 import (
 	"testing"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // recordReplies records replyCount replies to requests that filled the window, and returns the time of the last.
@@ -35,10 +33,7 @@ func TestBackfillWindowYieldsOnlyToDelayThatItCauses(t *testing.T) {
 		for round := 1; round <= 2; round++ {
 			now = window.recordReplies(now, 5, test.duringProbes*time.Millisecond, true)
 			now = window.recordReplies(now, 1000, test.usual*time.Millisecond, false)
-			sizeBytes := window.size.ComputeSize(now)
-			if round == 1 && test.name == "delay of live traffic" {
-				knownbug.Expect(t, "K61", sizeBytes != test.expectedBytes, "sizeBytes = %d after one probe, against %d", sizeBytes, test.expectedBytes)
-			} else if sizeBytes != test.expectedBytes {
+			if sizeBytes := window.size.ComputeSize(now); sizeBytes != test.expectedBytes {
 				t.Errorf("%s: sizeBytes = %d after %d probes, expected %d", test.name, sizeBytes, round, test.expectedBytes)
 			}
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	RelayFanOut int
 	// OnHeap keeps stored messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
+	// IgnoresAbsentBrokers lets no unreachable member limit its groups, so that a simulation can fill them as the previous release does.
+	IgnoresAbsentBrokers bool
 	// LimitHeap, if set, receives the part of MemoryLimitBytes that is left for the Go heap whenever that changes.
 	LimitHeap func(limitBytes int64)
 }
@@ -122,6 +124,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
 	b.groups.SetMinLeaderVersion(wire.VersionDeterministicApply)
+	b.memory.absent.sizes = make([]announcedSize, cluster.ShardCount)
 	b.updateBacklog()
 	if config.LimitHeap != nil {
 		config.LimitHeap(config.MemoryLimitBytes)
@@ -143,6 +146,8 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeCloseFeed, b.handleCloseFeed)
 	links.Handle(wire.TypeFetch, b.handleFetch)
 	links.Handle(wire.TypeCredit, b.handleCredit)
+	links.Handle(wire.TypeReplicaSizes, b.handleReplicaSizes)
+	links.Handle(wire.TypeArchiveSummary, b.handleArchiveSummary)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
@@ -177,7 +182,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	b.setSlowReport(peer, nil)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
-		b.setCredit(peer.GetInfo().ID, wire.Credit{})
+		b.addAbsentBroker(peer.GetInfo().ID, b.memory.credits[peer.GetInfo().ID].LimitBytes)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}
 }

@@ -207,3 +207,25 @@ func TestSurvivorHoldsFewShardsTwiceAtATime(t *testing.T) {
 		t.Fatalf("TableBytes went from %d through %d to %d, expected a peak of at most 125%%", initialBytes, peakBytes, ledger.TableBytes)
 	}
 }
+
+func TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	leader := f.brokers[0]
+	will := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("will"), WillTopic: []byte("will"), Value: new(wire.Content).Append(nil)}
+	endOfWill := wire.RecordCommand{Operation: wire.RecordRenew, Key: will.Key, Expected: wire.RecordVersion{Epoch: wire.MakeEpoch(1, 0), Sequence: 1}}
+	for index, command := range []wire.RecordCommand{will, endOfWill, {Operation: wire.RecordPut, Key: []byte("session")}} {
+		f.gateway.Call(func() {
+			f.gateway.links.GetPeer(1).Send(&wire.Propose{Generation: 1, Cookie: uint64(1 + index), Command: command.Append(nil)})
+		})
+	}
+	f.world.RunUntil(time.Second, func() bool { return len(f.results) == 3 })
+	if group := leader.broker.shards[0].group; group.GetLastIndex()-group.GetCommitIndex() < 3 || f.results[2] != wire.StatusAcknowledged {
+		t.Fatalf("results = %v at commitIndex=%d, expected three acknowledgments before the leader's commit", f.results, group.GetCommitIndex())
+	}
+	f.recreateShard([]wire.NodeID{1}, 1, 2, 3)
+	f.publishTable()
+	f.checkInheritedCount(2, 1, 2, 3)
+	if endOffset := leader.broker.findState(0, 1).GetEndOffset(); endOffset != 0 {
+		t.Fatalf("the archive has %d bytes of messages, expected none from unproven entries", endOffset)
+	}
+}

@@ -27,6 +27,8 @@ const (
 	snapshotPercent = 94
 	// A principal that holds more than the largest share leaves the others 1/lightShareDivisor of the clients' part.
 	lightShareDivisor = 32
+	// A broker announces its use from 1/announcementMarginDivisor of the clients' part before a threshold depends on it.
+	announcementMarginDivisor = 32
 	// defaultQuotaDivisor makes a runaway topic reach its quota long before its brokers are full.
 	defaultQuotaDivisor = 4
 	// The pool keeps free chunks of up to 1/spareDivisor of the limit, since expiry frees in steps what publishing refills.
@@ -53,6 +55,7 @@ type memoryAccount struct {
 	credits        map[wire.NodeID]wire.Credit
 	// scarcePeerCount is the number of credits that may limit a principal.
 	scarcePeerCount int
+	absent          absentCredits
 	// residentBytes is the pool's size at the last call of Config.LimitHeap.
 	residentBytes int64
 
@@ -95,13 +98,17 @@ func (b *Broker) getCompleteBytes() int64 {
 
 // getClientBytes returns what counts toward the clients' part of the limit.
 func (b *Broker) getClientBytes() int64 {
-	// No principal is admitted beyond the largest share, so any excess was published while this broker was
-	// unreachable. It takes from the reserve, or one runaway client would leave the others nothing. The result stays
-	// near the capacity, since other leaders learn only from it that they must refuse that principal.
+	// Unapplied entries take from the reserve, since a runaway's pins accumulate while a group commits nothing.
 	pool := makeClientPool(b.config.MemoryLimitBytes, b.getCompleteBytes(), false)
-	excessBytes := max(b.memory.ledger.GetLargestHolding()-pool.GetMaxShare(), 0)
-	// Unapplied entries take from the reserve too, since a runaway's pins accumulate while a group commits nothing.
-	excessBytes += b.memory.pendingBytes
+	return discountExcess(pool, b.memory.ledger.GetLargestHolding(), b.memory.pendingBytes)
+}
+
+// discountExcess returns pool.Used without reserveBytes, and without what the largest principal holds beyond the largest share.
+//
+// That excess was admitted without this pool's credit. It takes from the reserve, or one runaway client would leave the others
+// nothing. The result stays near the capacity, since leaders learn only from it that they must refuse that principal.
+func discountExcess(pool fairshare.Pool, largestHoldingBytes, reserveBytes int64) int64 {
+	excessBytes := max(largestHoldingBytes-pool.GetMaxShare(), 0) + reserveBytes
 	return min(pool.Used, max(pool.Used-excessBytes, pool.Capacity-pool.Capacity/lightShareDivisor))
 }
 
@@ -174,7 +181,7 @@ func (b *Broker) sendCredit(peer link.Session) {
 func (b *Broker) selectAnnouncedBytes() int64 {
 	pool, announcedBytes := makeClientPool(b.config.MemoryLimitBytes, b.getClientBytes(), false), b.memory.announcedBytes
 	// The margins announce the use before a threshold depends on it, and keep it from flapping.
-	marginBytes := pool.Capacity / 32
+	marginBytes := pool.Capacity / announcementMarginDivisor
 	if announcedBytes != 0 {
 		marginBytes *= 2
 	}
@@ -226,6 +233,7 @@ func (b *Broker) handleCredit(peer link.Session, body []byte) error {
 	if err := credit.Decode(body); err != nil {
 		return err
 	}
+	b.removeAbsentBroker(peer.GetInfo().ID)
 	b.setCredit(peer.GetInfo().ID, credit)
 	return nil
 }

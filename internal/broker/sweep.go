@@ -35,6 +35,7 @@ func (b *Broker) continueSweep() {
 	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
 	w.policyBytes = 0
 	b.updateBacklog()
+	b.updateAbsentCredits()
 	if b.links.GetFinalizedVersion() < wire.VersionDeterministicApply {
 		b.groups.SetHasFastLinks(b.hasFastLinks())
 	}

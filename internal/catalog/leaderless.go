@@ -135,7 +135,7 @@ func (s *clusterInspection) addReply(answer reply[inspection]) error {
 
 // buildView joins the inspections' reports with state.
 func (s *clusterInspection) buildView(state *control.State) (*control.View, error) {
-	controller := control.NewController(control.NewDefaultOptions(), 0, 0)
+	controller := control.NewController(control.NewDefaultOptions(), 0, time.Now().Unix())
 	for _, answer := range s.replies {
 		var report assignment.Report
 		if err := decodeGob(answer.body.Report, &report); err != nil {

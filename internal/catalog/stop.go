@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -116,10 +117,31 @@ func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Contex
 	if err := queryLeader(ctx, q, &verdict); err != nil {
 		return err
 	}
-	if !verdict.Safe {
+	if a.checkArchives(ctx, &verdict); !verdict.Safe {
 		return errors.New(strings.Join(verdict.Reasons, "; "))
 	}
 	return nil
+}
+
+// checkArchives completes a verdict that may be from a leader of the previous release, which ignores archived messages.
+func (a *Agent) checkArchives(ctx context.Context, verdict *control.StopVerdict) {
+	if !verdict.Safe || a.GetFinalizedVersion() >= assignment.VersionEarlierSurvivors {
+		return
+	}
+	if state := a.getState(); state == nil || !state.MayHaveArchives(time.Now().Unix()) {
+		return
+	}
+	var view *control.View
+	result, err := a.inspectBrokers(ctx, 0, false)
+	if err == nil {
+		view, err = result.buildView(result.state)
+	}
+	if err != nil {
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("list the surviving messages of re-created shards: %v", err))
+	} else {
+		verdict.Reasons = append(verdict.Reasons, view.ListArchiveReasons(verdict.Nodes)...)
+	}
+	verdict.Safe = len(verdict.Reasons) == 0
 }
 
 // reserveStop answers ReserveStop. Once the holders of the reservation have exited, the view shows their absence.

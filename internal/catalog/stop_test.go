@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -113,4 +115,28 @@ func TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker(t *testing.T) {
 	other.waitForVoters("other")
 	founder.kill()
 	other.runQuery(query{Operation: operationRemove, Names: []string{"broker-0"}})
+}
+
+func TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease(t *testing.T) {
+	survivor := startTestCluster(t, 3).brokers[0]
+	id, world := survivor.config.Self.ID, survivor.cluster.world
+	for _, other := range survivor.cluster.brokers[1:] {
+		other.kill()
+	}
+	survivor.cluster.startAll(survivor.cluster.brokers[1:])
+	survivor.waitForStatus(func(status *control.Status) bool { return status.Settled && survivor.getState().Shards[0].Recreated })
+	survivor.AttachBroker(func(context.Context) (assignment.Report, error) {
+		report := world.BuildReport(id)
+		report.Archives = []assignment.ArchiveReport{{EndOffset: 1}}
+		return report, nil
+	}, func(table *assignment.Table) { world.ApplyTable(id, table) })
+	waitUntil(t, func() error {
+		// Each update of the catalog raises the version again.
+		survivor.finalizedVersion.Store(wire.MinPeerProtocolVersion)
+		verdict := control.StopVerdict{Safe: true, Nodes: []string{survivor.config.Self.Name}}
+		if survivor.checkArchives(t.Context(), &verdict); verdict.Safe {
+			return errors.New("the survivor is safe to stop")
+		}
+		return matchError(errors.New(verdict.Reasons[0]), "last copy of their surviving messages")
+	})
 }

@@ -6,6 +6,8 @@ const (
 	TypeBackfillRequest
 	TypeBackfillReply
 	TypeRelayedResult
+	TypeReplicaSizes
+	TypeArchiveSummary
 )
 
 // RelayedResult asks a broker to pass on a Result, because the sender has no link to Origin.

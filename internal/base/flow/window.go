@@ -10,6 +10,7 @@
 package flow
 
 import (
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -69,6 +70,11 @@ func (w *Window) RecordRoundTrip(now, roundTrip time.Duration) {
 	}
 	w.negatedRoundTrip.add(now, w.policy.RoundTripMemory, -int64(roundTrip))
 	w.horizon = time.Duration(w.policy.RoundTripGain*float64(w.GetRoundTrip())) + w.policy.QueueDelay
+}
+
+// ForgetRecentRoundTrips makes the next round trip the shortest recent one. Policy.MaxRoundTripIncrease still applies.
+func (w *Window) ForgetRecentRoundTrips() {
+	w.negatedRoundTrip = recentMaximum{current: math.MinInt64, previous: math.MinInt64}
 }
 
 // GetRoundTrip returns the shortest round trip as of the latest one, or 0 before the first.

@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // commitThrough applies the entries up to index.
@@ -35,6 +36,18 @@ func (g *Group) applyEntries(throughIndex uint64) {
 		g.commitIndex++
 		g.set.statistics.CommittedEntryCount++
 		g.machine.Apply(entry, g.commitIndex <= g.acknowledgeIndex)
+	}
+}
+
+// VisitUnappliedCommands passes the commands after the last applied entry, which may be uncommitted. A panic in visit halts the member.
+func (g *Group) VisitUnappliedCommands(visit func(command []byte)) {
+	if !invariant.IsEnabled {
+		defer g.haltOnPanic()
+	}
+	var entry wire.Entry
+	for index := g.commitIndex; index < g.log.lastIndex && !g.isHalted; index++ {
+		entry.Load(g.log.getBytes(index, index+1))
+		visit(entry.Command)
 	}
 }
 

@@ -1,9 +1,11 @@
 package topic
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // An archived shard is of a generation that has ended. It applies no further entry and sends no snapshot, so its broker may
@@ -28,14 +30,78 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 	return s.releasePurged(pattern)
 }
 
+// ApplyUnprovenWrite applies a command of a fenced replica's log that may have been acknowledged, if it writes a keyed record.
+// If it was not, its writer has no outcome, and the write may take effect too. No message is stored, since another leader
+// may have given its position to a different one.
+func (s *Shard) ApplyUnprovenWrite(encoded []byte) {
+	var command wire.RecordCommand
+	if wire.CommandKind(encoded[0]) != wire.CommandRecord || command.Decode(encoded) != nil || s.isInheriting || s.version == wire.InitialShardVersion {
+		return
+	}
+	stored, written := s.records.byKey[string(command.Key)], keyedRecord{value: command.Value, willTopic: command.WillTopic, willFlags: command.WillFlags}
+	_, fence := written.splitWill()
+	isOtherConnection := func(will *keyedRecord) bool {
+		_, other := will.splitWill()
+		return other.Producer != fence.Producer
+	}
+	isWillDue := stored != nil && len(stored.willTopic) > 0 && stored.expiresAt <= s.now
+	endsWillNow := command.Operation == wire.RecordRenew && command.TimeToLiveMillis == 0
+	if isWillDue || endsWillNow || slices.ContainsFunc(s.records.willsBySession[fence.Session], isOtherConnection) {
+		return
+	}
+	writes := []wire.RecordOperation{wire.RecordPut, wire.RecordSwap, wire.RecordRenew, wire.RecordDelete, wire.RecordDeleteFenced}
+	if slices.Contains(writes, command.Operation) {
+		s.applyRecord(encoded)
+	}
+}
+
 // ReleaseInheritance frees the retained messages, the records and the producers of an archived shard.
 func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()
 	s.clearProducers()
 }
 
-// HasStoredMessages reports whether any message has neither expired nor been erased.
-func (s *Shard) HasStoredMessages() bool { return s.skipErased(s.GetStartOffset()) < s.GetEndOffset() }
+// ListPurges returns the purges whose messages have yet to expire.
+func (s *Shard) ListPurges() (purges []wire.PurgeRule) {
+	for _, rule := range s.removals.rules {
+		if rule.reason == wire.GapPurged {
+			purges = append(purges, wire.PurgeRule{Filter: rule.filter, EndOffset: rule.endOffset})
+		}
+	}
+	return purges
+}
+
+// MergePurges removes the stored messages of an archived shard that another replica's ListPurges covers. The retained
+// messages stay, since an inheritance may be copying them.
+func (s *Shard) MergePurges(purges []wire.PurgeRule) {
+	for _, purge := range purges {
+		endOffset, pattern := min(purge.EndOffset, s.GetEndOffset()), []byte(purge.Filter)
+		isApplied := func(rule *removalRule) bool { return rule.filter == purge.Filter && rule.endOffset >= endOffset }
+		if endOffset <= s.GetStartOffset() || filter.Validate(purge.Filter) != nil || slices.ContainsFunc(s.removals.rules, isApplied) {
+			continue
+		}
+		rule := &removalRule{filter: purge.Filter, reason: wire.GapPurged}
+		s.removals.add(rule)
+		s.removals.advance(rule, endOffset)
+		s.releaseStreamCharges(func(charge streamCharge) bool {
+			return charge.offset < endOffset && filter.Match(pattern, s.findChargedTopic(charge))
+		})
+	}
+}
+
+// FindStoredTopic returns the first slot from firstSlot on whose topic is visible to clients, and has a message that has
+// neither expired nor been removed. If there is none, it returns the end of the table.
+func (s *Shard) FindStoredTopic(firstSlot int) (slot int, found bool) {
+	for slot = s.topics.used.FindNext(firstSlot); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
+		record := s.topics.get(slot)
+		name := s.topics.getName(slot, record)
+		removedOffset, _ := s.removals.findRemovedOffset(name)
+		if record.chain.Sequence > 0 && record.chain.GetHeadOffset() >= max(s.GetStartOffset(), removedOffset) && filter.Match([]byte("#"), name) {
+			return slot, true
+		}
+	}
+	return s.topics.used.Limit(), false
+}
 
 // GetGeneration returns the generation of the shard's offsets.
 func (s *Shard) GetGeneration() wire.Generation { return s.config.Generation }

@@ -113,8 +113,9 @@ type Report struct {
 	IsStopping bool `json:"stopping,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
-	// Archives is sorted by shard. The previous release reports none.
-	Archives []ArchiveReport `json:"archives,omitempty"`
+	// Archives is sorted by shard. The previous release reports none, and does not set ListsArchives.
+	Archives      []ArchiveReport `json:"archives,omitempty"`
+	ListsArchives bool            `json:"lists_archives,omitempty"`
 }
 
 // ArchiveReport describes a replica of an ended generation that still stores messages.

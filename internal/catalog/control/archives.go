@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -21,10 +22,10 @@ func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.Ar
 }
 
 // haveArchivesExpired reports whether the messages from before the shard's current generation have expired at unixSeconds.
-func (v *View) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
+func (s *State) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
 	// archivingMargin covers a survivor that got the table late. A generation is the Unix time of its start.
 	const archivingMargin = time.Minute
-	return time.Duration(unixSeconds-int64(v.state.Shards[id].Generation))*time.Second > v.state.Cluster.Retention+archivingMargin
+	return time.Duration(unixSeconds-int64(s.Shards[id].Generation))*time.Second > s.Cluster.Retention+archivingMargin
 }
 
 // listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from
@@ -43,11 +44,36 @@ func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) b
 				return other.Generation == own.Generation && other.EndOffset >= own.EndOffset && !other.IsIncomplete
 			})
 		}
-		// A survivor that has been silent since before this controller's start may have any archive.
-		isUnknown := !v.hasEnded(holder) && v.nodes[holder].report.Node == 0 && !v.haveArchivesExpired(id, v.unixSeconds)
+		// A survivor of the previous release, or one that has been silent since before this controller's start, may have any archive.
+		isUnknown := !v.hasEnded(holder) && !v.nodes[holder].report.ListsArchives && !v.state.haveArchivesExpired(id, v.unixSeconds)
 		if isUnknown || slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
 			lastHolders = append(lastHolders, holder)
 		}
 	}
 	return lastHolders
+}
+
+// MayHaveArchives reports whether a survivor of any shard can still have messages at unixSeconds.
+func (s *State) MayHaveArchives(unixSeconds int64) bool {
+	for id := range s.iterateShardIDs() {
+		if len(s.Shards[id].ListArchiveHolders()) > 0 && !s.haveArchivesExpired(id, unixSeconds) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListArchiveReasons returns the part of CheckStop's reasons that concerns archived messages.
+func (v *View) ListArchiveReasons(names []string) []string {
+	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
+	isStopped := func(broker *Broker) bool { return isNamed(broker) || v.nodes[broker.Info.ID].isStopping }
+	lossCount := 0
+	for id := range v.state.iterateShardIDs() {
+		lossCount += countIf(v.hasNamedSurvivor(v.listLastArchiveHolders(id, isStopped), isNamed))
+	}
+	if lossCount == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d re-created shards would lose the last copy of their surviving messages, which expire within %s",
+		lossCount, v.state.Cluster.Retention)}
 }

@@ -50,3 +50,14 @@ func TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop(t *testing.T) {
 	c.run(c.state.Cluster.Retention + time.Minute)
 	checkEqual(t, "Safe after the retention window", c.getView().CheckStop([]string{survivor.Info.Name}).Safe, true)
 }
+
+func TestSurvivorOfThePreviousReleaseIsNotSafeToStop(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.restartTogether(c.brokers[1:]...)
+	c.settle()
+	for _, listsArchives := range []bool{true, false} {
+		c.editReport = func(_ *testBroker, report *assignment.Report) { report.ListsArchives = listsArchives }
+		c.run(time.Second)
+		checkEqual(t, "Safe", c.getView().CheckStop([]string{c.brokers[0].Info.Name}).Safe, listsArchives)
+	}
+}

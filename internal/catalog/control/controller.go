@@ -52,7 +52,7 @@ func NewDefaultOptions() Options {
 type Controller struct {
 	options          Options
 	startUnixSeconds int64
-	// unixSeconds is the wall clock at the last call of Plan, or 0.
+	// unixSeconds is the wall clock at the last call of Plan, or at the start.
 	unixSeconds int64
 	// uptime is the time that the controller has been running, without its pauses.
 	uptime, lastCallAt time.Duration
@@ -109,6 +109,7 @@ func NewController(options Options, now time.Duration, unixSeconds int64) *Contr
 	return &Controller{
 		options:          options,
 		startUnixSeconds: unixSeconds,
+		unixSeconds:      unixSeconds,
 		lastCallAt:       now,
 		lastJoinAt:       now,
 		observations:     map[wire.NodeID]*observation{},

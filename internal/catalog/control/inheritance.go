@@ -53,7 +53,7 @@ func (v *View) hasEnded(id wire.NodeID) bool {
 // listEarlierSurvivors returns assignment.Shard.EarlierSurvivors for next, the generation after the shard's current one.
 func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []wire.NodeID {
 	current := &v.state.Shards[id]
-	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || v.haveArchivesExpired(id, int64(next.Generation)) {
+	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || v.state.haveArchivesExpired(id, int64(next.Generation)) {
 		return nil
 	}
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })

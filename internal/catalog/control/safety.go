@@ -76,14 +76,13 @@ type StopVerdict struct {
 func (v *View) CheckStop(names []string) *StopVerdict {
 	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
 	isStopped := func(broker *Broker) bool { return isNamed(broker) || v.nodes[broker.Info.ID].isStopping }
-	quorumLossCount, dataLossCount, inheritingCount, archiveLossCount := 0, 0, 0, 0
+	quorumLossCount, dataLossCount, inheritingCount := 0, 0, 0
 	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
 		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isNamed, isStopped)
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
 		inheritingCount += countIf(v.hasNamedSurvivor(v.listNeededSurvivors(id), isNamed))
-		archiveLossCount += countIf(v.hasNamedSurvivor(v.listLastArchiveHolders(id, isStopped), isNamed))
 	}
 	verdict := &StopVerdict{Nodes: names, Reasons: []string{}, Warnings: v.listStopWarnings(names)}
 	if quorumLossCount > 0 {
@@ -95,10 +94,7 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 	if inheritingCount > 0 {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d re-created shards have yet to copy retained messages and sessions from there", inheritingCount))
 	}
-	if archiveLossCount > 0 {
-		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d re-created shards would lose the last copy of their surviving messages, which expire within %s",
-			archiveLossCount, v.state.Cluster.Retention))
-	}
+	verdict.Reasons = append(verdict.Reasons, v.ListArchiveReasons(names)...)
 	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("the catalog would have %d of its %d voters running", liveCount, len(v.voters)))
 		verdict.Reasons = append(verdict.Reasons, v.describeFailedDisks()...)

@@ -49,6 +49,7 @@ func TestBrokerRestartsBesideReplicasWithoutTheMemoryToCatchUp(t *testing.T) {
 	testScenario(t, func(config *Config) {
 		configureRunaway(config, RunawaySubscribes)
 		config.HostCount, config.BrokerCount, config.TopicCount = 3, 5, 32
+		config.Broker.IgnoresAbsentBrokers = true
 	}, func(s *Simulation) {
 		small, restarted := s.nodes[2], s.nodes[0]
 		s.subscribeOnEveryGateway()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/testing/history"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -40,11 +39,9 @@ func TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp(t *testing.T) {
 		for _, n := range failed {
 			n.process.Pause()
 		}
-		stoppedCount := s.countStoppedTopics(5 * time.Second)
-		if 2*stoppedCount > len(s.topics) {
-			s.abortf("%d of %d topics accept no publish, expected at most half", stoppedCount, len(s.topics))
+		if stoppedCount := s.countStoppedTopics(5 * time.Second); stoppedCount > 0 {
+			s.abortf("%d of %d topics accept no publish 5 s after one host has stopped", stoppedCount, len(s.topics))
 		}
-		knownbug.Expect(t, "K26", stoppedCount > 0, "%d of %d topics accept no publish 5 s after one host has stopped", stoppedCount, len(s.topics))
 		for _, n := range failed {
 			n.process.Resume()
 		}

@@ -1,0 +1,137 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The fullest member limits the clients of its group. An unreachable one must still do so, or it could not hold its
+// replicas when it returns. So the others compute the credit that it would announce, from the sizes of its shards.
+
+const (
+	// A leader announces a size once it is off by 1/sizePrecisionDivisor, and repeats it after sizeRepeatInterval.
+	sizePrecisionDivisor = 128
+	sizeRepeatInterval   = 2 * time.Second
+	sizeLifetime         = 2 * sizeRepeatInterval
+)
+
+// absentCredits is the state for the credits of unreachable brokers.
+type absentCredits struct {
+	// nodes are those brokers. Their limits are in memoryAccount.credits.
+	nodes []wire.NodeID
+	// records is from the catalog's table. It and sizes are indexed by shard ID.
+	records []assignment.Shard
+	sizes   []announcedSize
+}
+
+// announcedSize is the last wire.ReplicaSize of a shard that this broker has sent or received.
+type announcedSize struct {
+	byteCount   int64
+	announcedAt time.Duration
+}
+
+func (b *Broker) addAbsentBroker(node wire.NodeID, limitBytes int64) {
+	if b.config.IgnoresAbsentBrokers {
+		b.setCredit(node, wire.Credit{})
+	} else if a := &b.memory.absent; !slices.Contains(a.nodes, node) && limitBytes > 0 {
+		a.nodes = append(a.nodes, node)
+		b.setCredit(node, wire.Credit{LimitBytes: limitBytes})
+	}
+}
+
+func (b *Broker) removeAbsentBroker(node wire.NodeID) {
+	if a := &b.memory.absent; slices.Contains(a.nodes, node) {
+		a.nodes = slices.DeleteFunc(a.nodes, func(other wire.NodeID) bool { return other == node })
+		b.setCredit(node, wire.Credit{})
+	}
+}
+
+func (b *Broker) handleReplicaSizes(_ link.Session, body []byte) error {
+	var frame wire.ReplicaSizes
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	for _, size := range frame.Sizes {
+		if int(size.Shard) < len(b.shards) {
+			b.memory.absent.sizes[size.Shard] = announcedSize{byteCount: size.ByteCount, announcedAt: b.clock.Now}
+		}
+	}
+	// This broker may have started after that one's failure.
+	if frame.Node != b.self && b.links.GetPeer(frame.Node) == nil {
+		b.addAbsentBroker(frame.Node, frame.LimitBytes)
+	}
+	return nil
+}
+
+func (b *Broker) updateAbsentCredits() {
+	// Backwards, because an update can remove its node.
+	for _, node := range slices.Backward(b.memory.absent.nodes) {
+		b.updateAbsentCredit(node)
+	}
+}
+
+func (b *Broker) updateAbsentCredit(node wire.NodeID) {
+	a, now := &b.memory.absent, b.clock.Now
+	frame := wire.ReplicaSizes{Node: node, LimitBytes: b.memory.credits[node].LimitBytes}
+	usedBytes, hasReplica := int64(0), false
+	for id := range min(len(a.records), len(b.shards)) {
+		if !slices.ContainsFunc(a.records[id].Target, func(member wire.Member) bool { return member.Node == node }) {
+			continue
+		}
+		hasReplica = true
+		switch s, announced := b.shards[id], &a.sizes[id]; {
+		case s != nil && s.isLive():
+			byteCount := s.state.EstimateReplicaBytes()
+			usedBytes += byteCount
+			if s.group.IsLeader() && announced.isStale(byteCount, frame.LimitBytes/int64(len(b.shards)), now) {
+				*announced = announcedSize{byteCount: byteCount, announcedAt: now}
+				frame.Sizes = append(frame.Sizes, wire.ReplicaSize{Shard: s.id, ByteCount: byteCount})
+			}
+		case now-announced.announcedAt < sizeLifetime:
+			usedBytes += announced.byteCount
+		}
+	}
+	if !hasReplica {
+		b.removeAbsentBroker(node)
+		return
+	}
+	b.setCredit(node, b.estimateCredit(frame.LimitBytes, usedBytes))
+	for _, peer := range b.brokers {
+		if len(frame.Sizes) > 0 && peer.GetVersion() >= wire.VersionReplicaSizes {
+			peer.Send(&frame)
+		}
+	}
+}
+
+// isStale reports whether byteCount must be announced. shareBytes is the absent broker's limit per shard.
+func (s *announcedSize) isStale(byteCount, shareBytes int64, now time.Duration) bool {
+	return max(byteCount-s.byteCount, s.byteCount-byteCount) > max(s.byteCount, shareBytes)/sizePrecisionDivisor ||
+		s.byteCount > 0 && now-s.announcedAt >= sizeRepeatInterval
+}
+
+// estimateCredit assumes that the largest principal has the same part of usedBytes as of this broker's memory.
+func (b *Broker) estimateCredit(limitBytes, usedBytes int64) wire.Credit {
+	ledger, pool := &b.memory.ledger, makeClientPool(limitBytes, usedBytes, false)
+	largestFraction := min(float64(ledger.GetLargestHolding())/float64(max(ledger.GetTotal(), 1)), 1)
+	pool.Used = discountExcess(pool, int64(largestFraction*float64(usedBytes)), 0)
+	if pool.AdmitsAnyone(pool.Capacity / announcementMarginDivisor) {
+		return wire.Credit{LimitBytes: limitBytes}
+	}
+	return wire.Credit{LimitBytes: limitBytes, UsedBytes: pool.Used}
+}
+
+// listAbsentProblems names the unreachable brokers that limit clients.
+func (b *Broker) listAbsentProblems() (problems []problem.Problem) {
+	for _, info := range b.links.GetDirectory().Brokers {
+		if slices.Contains(b.memory.absent.nodes, info.ID) && isScarce(b.memory.credits[info.ID]) {
+			problems = append(problems, problem.New(problem.MemoryHigh,
+				"the replicas of the unreachable broker %s would nearly fill its --memory-limit, which still limits their clients; see `hivelane usage`", info.Name))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,64 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The survivors of a generation can have applied different parts of its log. They exchange summaries, so that none serves
+// a message that another has purged, and the most complete one is counted.
+
+// requestSummaries sends this archive's summary to the linked survivors whose own it lacks.
+func (a *archive) requestSummaries() {
+	for _, node := range a.survivors {
+		_, isKnown := a.completeness[node]
+		if peer := a.broker.links.GetPeer(node); !isKnown && peer != nil && peer.GetVersion() >= wire.VersionArchiveSummary {
+			a.sendSummary(peer, false)
+		}
+	}
+}
+
+func (a *archive) sendSummary(peer link.Session, isReply bool) {
+	peer.Send(&wire.ArchiveSummary{
+		Shard: a.id, Generation: a.generation, IsReply: isReply, Completeness: a.completeness[a.broker.self], Purges: a.state.ListPurges(),
+	})
+}
+
+// handleArchiveSummary ignores a generation that is not archived yet, since the archiving requests the summary again.
+func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
+	var summary wire.ArchiveSummary
+	if err := summary.Decode(body); err != nil || int(summary.Shard) >= len(b.archives) {
+		return err
+	}
+	for _, archived := range b.archives[summary.Shard] {
+		if archived.generation != summary.Generation {
+			continue
+		}
+		archived.completeness[peer.GetInfo().ID] = summary.Completeness
+		archived.state.MergePurges(summary.Purges)
+		archived.requestErasure()
+		if !summary.IsReply {
+			archived.sendSummary(peer, true)
+		}
+	}
+	return nil
+}
+
+// isCounted reports whether this is the first of the most complete archives of its generation that are reachable.
+func (a *archive) isCounted() bool {
+	b := a.broker
+	own, ownIndex := a.completeness[b.self], slices.Index(a.survivors, b.self)
+	for index, node := range a.survivors {
+		peer := b.links.GetPeer(node)
+		// The previous release counts no archive.
+		if node == b.self || peer == nil || peer.GetVersion() < wire.VersionArchiveSummary {
+			continue
+		}
+		if other, isKnown := a.completeness[node]; other > own || (other == own || !isKnown) && index < ownIndex {
+			return false
+		}
+	}
+	return true
+}
