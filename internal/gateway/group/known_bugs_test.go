@@ -70,7 +70,7 @@ func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w := h.startWorker()
 	w.grantCredit(4, shardCount)
-	for _, shard := range []int{0, 0, 0, 0, 1, 2, 3, 4} {
+	for _, shard := range []int{0, 0, 0, 1, 2, 3, 4, 5} {
 		h.publish(shard, strings.Repeat("x", 1<<20))
 	}
 	running := w.takeBatch()
