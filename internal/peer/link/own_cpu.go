@@ -12,6 +12,10 @@ const (
 	minStarvedTime  = pauseMemory / 2
 	// A starved node was paused for starvationMargin more than the other machines. The verdict ends below that time.
 	starvationMargin = pauseMemory * 3 / 10
+	// Among machines that are all short of CPU time, chance exceeds that margin. So up to severelyStarvedTime, the node
+	// must also have been paused starvationFactor times as much.
+	starvationFactor    = 4
+	severelyStarvedTime = pauseMemory * 3 / 4
 
 	// maxCountedPreemption per tick makes minPreemptedTime a series of at least eight preemptions.
 	maxCountedPreemption = 15 * time.Millisecond
@@ -82,7 +86,10 @@ func (m *Manager) assessStarvation() {
 		return
 	}
 	// A starved node loses its sessions, so the absence of reports does not count against the verdict.
-	isPausedAsMuch := func(h *host) bool { return h.opinion.pausedTime+starvationMargin > ownTime }
+	isPausedAsMuch := func(h *host) bool {
+		othersTime := h.opinion.pausedTime
+		return max(othersTime+starvationMargin, min(starvationFactor*othersTime, severelyStarvedTime)) > ownTime
+	}
 	m.assessment.isStarved = ownTime > minStarvedTime && len(m.hostTable.hosts) > 0 && !m.isMajority(isPausedAsMuch)
 }
 

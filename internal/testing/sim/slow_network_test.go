@@ -101,6 +101,12 @@ func TestCappedBrokerOnABusyMachine(t *testing.T) {
 	testScenario(t, configureSlowBroker, capBrokerOnBusyMachine)
 }
 
+// In this seed, both gateways are paused slightly more than the brokers for a moment.
+func TestClientsStayOnGatewaysThatAreAsBusyAsTheBrokers(t *testing.T) {
+	const seed = 174
+	testScenarioSeeds(t, seed, seed, configureSlowBroker, capBrokerOnBusyMachine)
+}
+
 // In this seed, both other brokers of three have no CPU for over half of the time.
 func TestCappedBrokerBesideTwoStarvedOnes(t *testing.T) {
 	t.Parallel()
