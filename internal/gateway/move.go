@@ -17,6 +17,8 @@ const (
 	// A degraded gateway moves its services at once, since they cause most of its traffic, and its other clients
 	// evenly over degradedMovePeriod, until it is healthy.
 	degradedMovePeriod = 10 * time.Second
+	// An outlier may deliver nothing, so a few clients do not wait for that whole period.
+	maxOutlierMoveInterval = 2 * time.Millisecond
 	// A gateway that paces its phones moves none in the first pacingTrialDuration, in which that may make it healthy.
 	pacingTrialDuration = 4 * time.Second
 	// A degraded gateway rejects a client for searchDuration. A client that still comes back has found no better one.
@@ -80,6 +82,9 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 		return
 	}
 	serviceCount := g.startMoves(degradedMovePeriod)
+	if status.Reason == health.ReasonOutlier {
+		m.interval = min(m.interval, maxOutlierMoveInterval)
+	}
 	m.nextAt -= time.Duration(serviceCount) * m.interval
 }
 

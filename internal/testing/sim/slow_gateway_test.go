@@ -41,3 +41,24 @@ func TestClientsLeaveAGatewayWithSlowLinks(t *testing.T) {
 		})
 	}
 }
+
+// A delay near the link's timeout ends the gateway's sessions in turn, so it is degraded and never isolated.
+func TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed(t *testing.T) {
+	configure := func(config *Config) {
+		config.BrokerCount, config.GatewayCount, config.ShardCount, config.TopicCount = 4, 2, 16, 40
+		config.ClientCount, config.Keepalive, config.MaxPause = 40, phoneKeepalive, failover.MaxPause
+		if config.Seed%3 == 0 {
+			config.CombinedCount, config.GatewayCount = config.BrokerCount, 0
+		}
+	}
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				s.startPeriodicPublishes()
+				s.runFor(s.world.DrawDuration(time.Second))
+				defer s.startBottleneck(s.getGateway(0), bottleneck{delay: delay})()
+				s.runFor(8 * time.Second)
+			})
+		})
+	}
+}
