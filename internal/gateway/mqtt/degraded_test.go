@@ -13,13 +13,12 @@ func TestSessionResumesOnADegradedGateway(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	rider, driver := c.connect(0, "rider", withSession(60)), c.connect(0, "driver")
 	rider.subscribe("trip/+")
-	c.gateways[1].Output.Delay = 380 * time.Millisecond
+	c.gateways[1].Output.Delay = 500 * time.Millisecond
 	c.run(3 * time.Second)
 	rider.closeSocket()
 	driver.publish("trip/1", "queued")
 	startedAt := c.world.Now()
 	rider = c.resume(1, "rider", withSession(60))
-	t.Log(c.world.Now() - startedAt) //DBG
 	rider.expectPayloads("queued")
 	pause := c.world.Now() - startedAt
 	if limit := 2 * failover.MaxPause; pause > limit {

@@ -139,8 +139,11 @@ func (c *Connection) isUsable() bool { return c != nil && c.probe.state != probe
 func (c *Core) closeReplacedConnections(now time.Duration, replacement *Connection) {
 	for _, connection := range slices.Clone(c.connections) {
 		if !connection.isUsable() && connection.server.roles.Has(replacement.server.roles) {
-			// The cause may have been the client's own link, which the replacement shares.
-			replacement.probe.answerDelay = max(replacement.probe.answerDelay, now-connection.probe.startedAt)
+			// The cause may have been a phone's own link, which the replacement shares. A service needs the rest of
+			// failover.MaxPause for a failure of the replacement.
+			if c.config.Keepalive > DefaultKeepalive {
+				replacement.probe.answerDelay = max(replacement.probe.answerDelay, now-connection.probe.startedAt)
+			}
 			connection.HandleClose(now, errReplaced)
 		}
 	}

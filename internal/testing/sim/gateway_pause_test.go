@@ -75,7 +75,19 @@ func TestPauseAfterThreeSilentGatewaysInARow(t *testing.T) {
 		configureListeningPhone(4 * failover.MaxPause)(config)
 		config.GatewayCount = 5
 	}
-	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, func(s *Simulation) {
+	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, silenceGatewaysInARow(3)))
+}
+
+func TestPauseAfterTwoSilentGatewaysInARow(t *testing.T) {
+	configure := func(config *Config) {
+		configureListeningPhone(failover.MaxPause)(config)
+		config.GatewayCount = 5
+	}
+	testScenario(t, configure, silenceGatewaysInARow(2))
+}
+
+func silenceGatewaysInARow(gatewayCount int) func(s *Simulation) {
+	return func(s *Simulation) {
 		gateways := s.selectNodes(wire.RoleEgress)
 		subscriber := s.newClient(gateways[1:]...)
 		subscriber.subscribeAndWait(subscribeRequest{topic: s.topics[0]})
@@ -86,14 +98,14 @@ func TestPauseAfterThreeSilentGatewaysInARow(t *testing.T) {
 		hasSubscriber := func(n *node) bool {
 			return n != gateways[0] && !n.isDead() && n.engine.Egress.GetStatistics().SubscriptionCount > 0
 		}
-		for range 3 {
+		for range gatewayCount {
 			if !s.runUntil(2*failover.MaxPause, func() bool { return slices.ContainsFunc(gateways, hasSubscriber) }) {
 				s.abortf("the subscriber has no gateway after %s", 2*failover.MaxPause)
 			}
 			gateways[slices.IndexFunc(gateways, hasSubscriber)].crash(true)
 		}
 		s.runFor(4 * failover.MaxPause)
-	}))
+	}
 }
 
 func TestGatewayIsDelayedAndABrokerIsKilled(t *testing.T) {
