@@ -16,3 +16,5 @@ Found by an independent model tester on real processes, in two of three runs.
 | 190 ms | 2.1 s | 1.2 s |
 | 300 ms | 2.5 s | 1.0 s |
 | 600 ms | 2.9 s | 1.2 s |
+
+**Scripts.** `slow_and_broken_link.sh` paused for 1.2 to 1.3 s in three runs, and its control for 0.3 s.

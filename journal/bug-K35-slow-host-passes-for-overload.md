@@ -11,6 +11,9 @@ From the project's earlier records. The test reproduces it with twelve hosts, of
 **Partial fix.** Among eight or more hosts, it is no overload while exactly one has queued recently or is in quarantine. In ten seeds, the longest delivery fell from 6.9-8.7 s to 1.5-2.8 s, and six still exceed 2 s.
 In the longest, the quarantine came after 0.7 s. But one iteration of the slow host's loop took up to a second, so its clients got the request to move only after 2.5 s.
 
+The simulator exaggerates that. The real loop reads the clock again after its reads, and so notices a long iteration within it; the simulator notices it one iteration later.
+With that reading added for a trial, the longest delivery of the ten seeds took 1.1 s. The model was left as it is, since all load tests depend on it.
+
 Nine true overloads of nine hosts, with one of them up to twice as slow, had no quarantine and no unknown outcome, with or without the change. Eight were identical, and one had 3% less goodput.
 
 **Cost.** The rule has no hysteresis. An independent model tester overloaded nine hosts of real processes, one with 73% of the bandwidth of the others (WPA-2). Each node changed its congestion state 13 to 18 times instead of twice,

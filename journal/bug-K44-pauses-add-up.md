@@ -2,9 +2,14 @@
 
 - **State:** open
 - **Test:** `TestPauseAfterThreeSilentGatewaysInARow` in `internal/testing/sim`
-- **Known issue:** If the next gateway falls silent just as a client has moved to it, the pauses add up: about 1 s for each.
+- **Known issue:** If three or more gateways each fall silent just as a client has moved to them, the pauses add up: 0.9 s for each.
 
 From the project's earlier records. In the simulator, two silent gateways in a row paused a subscriber for 1.9 to 2.1 s, and three for up to 3.0 s. On real processes with fixed times between the faults, an independent model tester measured 1.00 s.
 
-Each failover keeps the limit, but the client can only start to time a connection once it has moved there. So any positive timeout exceeds 2 s with enough failures in a row.
-A shorter one would move clients after ordinary retransmissions, and was not tried. Clusters above 16 brokers were not run.
+**Partial fix.** A new connection inherited the old one's silence as its expected delay, so it waited 1.2 s instead of 0.9. Only a phone's does now.
+Two gateways in a row pause for 1.8 s in all of 60 seeds, of which 41 exceeded 2 s before (`TestPauseAfterTwoSilentGatewaysInARow`). It needs the new SDK.
+
+The client can only start to time a connection once it has moved there. So any positive timeout exceeds 2 s with enough failures in a row.
+
+**Failed attempt.** Suspecting a new connection after 500 ms brought three gateways to 1.9 s. But an overloaded gateway that does not read a client sends it a heartbeat only every 500 ms,
+so services could move from one to the next, and a fourth failure would still exceed the limit. Clusters above 16 brokers were not run.

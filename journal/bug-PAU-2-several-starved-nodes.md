@@ -4,12 +4,16 @@
 - **Test:** `TestCappedBrokerBesideTwoStarvedOnes` in `internal/testing/sim`
 - **Known issue:** If all nodes are short of CPU time and two lack it for over half of the time, a move of clients or a slow broker can pause delivery for about 2.1 s.
 
-This remains of [K49](bug-K49-pauses-on-busy-machines.md): 3 of 150 seeds of its scenario, with 2.02 to 2.11 s.
+This remains of [K49](bug-K49-pauses-on-busy-machines.md): 2 of 400 seeds of its scenario, with 2.02 and 2.11 s.
 
 | Seed | Trace |
 |---|---|
 | 26 | Both gateways found themselves starved within 0.3 s. Their clients moved twice, and both rejected them for the 500 ms of the search |
-| 64 | A gateway and a broker were starved, and the clients moved. The pause began before the cap |
-| 104 | The two healthy brokers were starved. Their round trips leave out their own pauses, so the quarantine took 2 s |
+| 104 | The two healthy brokers were starved. Their round trips leave out their own pauses, so the quarantine took 2 s. The challenger then lacked two entries, which cost a second election |
 
-Each step of a failover waits for a node that is paused for up to 250 ms at a time. No fix beyond K49's was tried.
+Each step of a failover waits for a node that is paused for up to 250 ms at a time.
+
+**Partial fix.** Among machines that are all short of CPU time, chance made gateways "starved", and their clients moved for no gain. Below 750 ms per second, a node must now have been paused four times as much as most others.
+That removed four of six failing seeds (`TestClientsStayOnGatewaysThatAreAsBusyAsTheBrokers`).
+
+**Failed attempt.** The voter with the longer log skipped its pre-vote. That fixed seed 104, but six of 400 seeds still failed, one with 2.6 s.

@@ -2,7 +2,13 @@
 
 - **State:** open
 - **Test:** `TestThreeRandomBottlenecksOfASlowSeed` in `internal/testing/sim`
-- **Known issue:** If brokers become slow in quick succession, delivery pauses for up to 3.3 s in about 1 of 200 simulated runs.
+- **Known issue:** If brokers become slow in quick succession, delivery pauses for up to 3.3 s in about 1 of 400 simulated runs.
 
 This remains of [K38](bug-K38-second-slow-broker.md). After its fix, `TestThreeRandomBottlenecksInARow` failed for 2 of seeds 1001 to 1400: 1034 with 3.26 s, and 1154 with 2.17 s.
-Neither was traced. [slow-host-pauses.md](slow-host-pauses.md#what-remains) has the earlier attempts.
+Only 1034 still fails.
+
+**Cause.** The second broker's input was capped at 1 Mbit/s, behind an unlimited queue. When the cap ended, that queue delayed every packet for another 3.2 s, including new handshakes.
+The third broker's input was delayed from that moment, so their common shards had no reachable majority. They elected leaders 50 ms after the queue had drained.
+
+**Failed attempt.** To keep that queue short, catch-up to a quarantined host was limited by the link's window, as in a congestion. Seed 1034 still paused for 3.2 s, and 9 of 400 seeds failed instead of 1.
+[slow-host-pauses.md](slow-host-pauses.md#what-remains) has the earlier attempts.

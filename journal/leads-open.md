@@ -10,4 +10,3 @@ Independent model testers named these, and had no time for them. None is confirm
 | Beyond f | Evicted groups were not tried |
 | Groups | A `group delete` that races a join fails, yet causes gap notices |
 | Checkpoints | The SDK of 8b2de0e with overlapping partitions and saves under 900 ms apart was not tried, nor were concurrent saves on a slow link |
-| Pauses | Under single faults, MQTT clients paused for up to 3.9 s, and a group with changing members for 6.7 s on a busy machine |

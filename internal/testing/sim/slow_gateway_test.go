@@ -62,3 +62,13 @@ func TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed(t *testing.T) {
 		})
 	}
 }
+
+func TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed(t *testing.T) {
+	profile := loadProfile{clientCount: 4000, topicsPerClient: 1, payloadBytes: 16, keepalive: phoneKeepalive, canMove: true}
+	testLoad(t, func(config *Config) { config.BrokerCount, config.GatewayCount = 4, 2 }, profile, func(g *loadGenerator) {
+		g.publishesPerSecond = profile.clientCount / 4
+		g.sim.runFor(5 * time.Second)
+		defer g.sim.startBottleneck(g.sim.getGateway(0), bottleneck{delay: 1100 * time.Millisecond})()
+		expectKnownPause(t, "PAU-7b", g.measureLongestDelivery(8*time.Second, 5*failover.MaxPause))
+	})
+}
