@@ -13,8 +13,8 @@ import (
 
 // watchdogScript reads a process group's ID, and kills that group if its input ends before a second line. On Linux it
 // also kills the leader's descendants in other groups, such as those of timeout(1). It finds those whose parent has exited by the
-// descriptor $1, which it shares only with them.
-// It lists them before any signal, since the kernel hangs up an orphaned group that has a stopped process.
+// descriptor $1, which it shares only with them. That search visits every process, so it waits for the signals of all watchdogs.
+// The script lists descendants before it signals their ancestor, since the kernel hangs up an orphaned group that has a stopped process.
 const watchdogScript = `
 list_targets() {
 	echo "-$1 $1"
@@ -29,7 +29,11 @@ list_orphans() {
 		if [ "$process" != /proc/$$ ] && [ "$process/fd/$1" -ef /proc/$$/fd/"$1" ]; then list_targets "${process#/proc/}"; fi
 	done
 }
-read -r group && { read -r _ || kill -s KILL -- $(list_orphans "$1"; list_targets "$group"); }`
+if read -r group && ! read -r _; then
+	kill -s KILL -- $(list_targets "$group")
+	command -p sleep 0.2
+	kill -s KILL -- $(list_orphans "$1")
+fi`
 
 // minMarkerDescriptor is above the descriptors that scripts redirect.
 const minMarkerDescriptor = 100
@@ -63,7 +67,7 @@ func runWithWatchdog(process *exec.Cmd) error {
 	})
 	defer closeMarker()
 	watchdog := exec.Command(process.Path, "-c", watchdogScript, "watchdog", strconv.Itoa(marker))
-	// Bash would take TMOUT as the timeout of read. The script uses only builtins.
+	// Bash would take TMOUT as the timeout of read. The script needs no PATH.
 	watchdog.Env = []string{}
 	// A signal to this process's group must not reach the watchdog.
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

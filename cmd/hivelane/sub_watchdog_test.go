@@ -6,6 +6,7 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,5 +59,20 @@ func TestWatchdogIgnoresTheShellsReadTimeout(t *testing.T) {
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := runWithWatchdog(process); err != nil {
 		t.Errorf("runWithWatchdog() = %v, expected nil", err)
+	}
+}
+
+func TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses(t *testing.T) {
+	process := exec.Command("sleep", "60")
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := process.Start(); err != nil {
+		t.Fatal(err)
+	}
+	watchdog := exec.Command("/bin/sh", "-x", "-c", watchdogScript, "watchdog", "none")
+	watchdog.Stdin = strings.NewReader(fmt.Sprintln(process.Process.Pid))
+	trace, _ := watchdog.CombinedOutput()
+	beforeSearch, _, hasSearched := strings.Cut(string(trace), "list_orphans")
+	if err := process.Wait(); err == nil || !hasSearched || !strings.Contains(beforeSearch, "kill -s KILL") {
+		t.Errorf("the command ended with %v, and the trace before the search is %q; expected a kill in it", err, beforeSearch)
 	}
 }

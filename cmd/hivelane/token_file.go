@@ -5,9 +5,18 @@ import (
 	"log/slog"
 	"os"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 )
 
-const tokenFilePollInterval = 500 * time.Millisecond
+const (
+	tokenFilePollInterval = 500 * time.Millisecond
+	// tokenFileReadTimeout limits the delay of a dial by a hung file system.
+	tokenFileReadTimeout = 250 * time.Millisecond
+)
+
+// tokenFileReads keeps blocked reads from accumulating.
+var tokenFileReads singleflight.Group
 
 // followTokenFile calls setToken with the token in the file at path, until ctx ends. While the file is missing
 // or empty, the current token stays in use.
@@ -33,20 +42,33 @@ func followTokenFile(ctx context.Context, path string, logger *slog.Logger, setT
 // reloadTokenFile returns the token that followTokenFile would set next, or current. After a pause of the process, a dial
 // would otherwise precede that and use an expired token.
 func reloadTokenFile(ctx context.Context, path, current string) string {
-	// The read of a named pipe could block the dial.
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-		return current
-	}
-	token, err := readFirstWord(path)
-	if err != nil || token == current {
+	token := readTokenForDial(path)
+	if token == "" || token == current {
 		return current
 	}
 	select {
 	case <-time.After(tokenFilePollInterval):
-		if confirmed, _ := readFirstWord(path); confirmed == token {
+		if readTokenForDial(path) == token {
 			return token
 		}
 	case <-ctx.Done():
 	}
 	return current
+}
+
+// readTokenForDial returns "" after a failure or tokenFileReadTimeout.
+func readTokenForDial(path string) (token string) {
+	results := tokenFileReads.DoChan(path, func() (any, error) {
+		// The read of a pipe would take its content from followTokenFile.
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			return "", err
+		}
+		return readFirstWord(path)
+	})
+	select {
+	case result := <-results:
+		token, _ = result.Val.(string)
+	case <-time.After(tokenFileReadTimeout):
+	}
+	return token
 }
