@@ -26,6 +26,26 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [CLI-12](bug-CLI-12-ended-wills-fill-a-shard.md) | fixed | The records of ended wills filled their shard | `TestEndedWillsLeaveNoRecords` |
 | [CLI-13](bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
 | [CLI-14](bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [CON-1](bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
+| [CON-2](bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
+| [CON-3](bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
+| [CON-4](bug-CON-4-paused-sub-uses-an-expired-token.md) | fixed | A `sub` that is paused across its token's expiry exits | `TestTokenIsReloadedBeforeEachDial` |
+| [CON-5](bug-CON-5-orphaned-handler-outlives-sub.md) | fixed | A handler whose parent has exited outlives a killed `sub` | `TestOrphanedHandlerEndsWithAKilledSub` |
+| [CON-6](bug-CON-6-count-omits-cursors.md) | fixed | `sub --count` with several filters omits cursors | `TestSubPrintsTheCursorOfEveryFilterAtItsCount` |
+| [CON-7](bug-CON-7-source-replaces-a-refreshed-token.md) | fixed | A running call of a token source replaces the token of `RefreshToken` | `TestRunningSourceCallDoesNotReplaceARefreshedToken` |
+| [CON-8](bug-CON-8-waiting-shard-stops-its-member.md) | fixed | One waiting shard with a backlog stops its member's other shards | `TestWaitingShardsBacklogDelaysNoOtherShard` |
+| [CON-8b](bug-CON-8b-many-waiting-shards.md) | open | Many waiting shards with large messages stop their member's other shards | `TestSlowCallsWithLargeMessagesDelayNoOtherShard` |
+| [CON-9](bug-CON-9-concurrent-call-outlasts-its-timeout.md) | fixed | A hung concurrent call keeps its topics for almost twice the timeout | `TestConcurrentCallTimesOutFromItsOwnStart` |
+| [CON-10](bug-CON-10-slow-instance-moves-a-checkpoint-back.md) | fixed | In a repartitioning, a slow old instance moves the whole checkpoint back | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
+| [COP-1](bug-COP-1-checkpoint-backlog-of-a-lost-shard.md) | fixed | `groups` omitted a lost shard's new messages from a checkpoint's backlog | `TestCheckpointBacklogIncludesALostShardOfItsPartition`, `TestUnmeasuredBacklogIsNullInJSON` |
+| [COP-2](bug-COP-2-latest-of-an-older-survivor.md) | fixed | `WithLatest` started at the oldest survivor's last message | `TestLatestReaderStartsAtTheNewestMessageOfAllSurvivors` |
+| [COP-3](bug-COP-3-failover-after-a-recreation.md) | fixed | A failover within 10 s of a re-creation ended publishes as unknown | `TestFailoverSoonAfterARecreationAcknowledgesItsPublishes`, `TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks` |
+| [COP-4](bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
+| [COP-5](bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
+| [COP-6](bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease`, `TestSurvivorOfThePreviousReleaseIsNotSafeToStop`, `TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete` |
+| [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md) | open | A survivor of the previous release hides its messages from new readers, and can admit its own stop | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease` |
+| [COP-7](bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
+| [COP-8](bug-COP-8-slow-link-and-broken-link.md) | fixed | A host with one slow link paused its clients when its other link broke | `TestHostWithASlowLinkLosesItsOtherLink` |
 | [CORE-1](bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
 | [CORE-2](bug-CORE-2-earliest-cursor.md) | fixed | An earliest filter has no cursor for unscanned shards | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [CORE-3](bug-CORE-3-archive-fills-survivor.md) | fixed | The survivor of a re-creation kept a whole window beside the new generation | `TestArchivedMessagesExpireOneWindowAfterTheirPublish` |
@@ -33,7 +53,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [CORE-5](bug-CORE-5-purge-ends-idle-epoch.md) | fixed | A purge ended the epoch of idle topics | `TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages` |
 | [CORE-6](bug-CORE-6-full-disk-start-blocks-recreation.md) | fixed | A start on a full disk blocks a later re-creation | `TestStartOnAFailedDiskLeavesItsSuccessorAProof` |
 | [CORE-7](bug-CORE-7-unavailable-shard-slows-catch-up.md) | fixed | One unavailable shard slowed a filter's catch-up of the others | `TestUnavailableShardDoesNotSlowACatchUpUnderARule` |
-| [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md) | open | An idle topic gets a new epoch beside a filter | `TestFilterKeepsTheEpochOfAnIdleTopic` |
+| [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md) | fixed | An idle topic gets a new epoch beside a filter | `TestFilterKeepsTheEpochOfAnIdleTopic` |
+| [CORE-8b](bug-CORE-8b-many-idle-topics-of-a-filter.md) | open | A filter keeps the epochs of a limited number of idle topics | `TestFilterKeepsTheEpochsOfManyIdleTopics` |
 | [DES-1](bug-DES-1-retained-page-depends-on-erasure.md) | fixed | A page of retained messages depended on how far a replica had erased | `TestRestoredReplicasApplyIdentically` |
 | [DES-2](bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
 | [DES-3](bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
@@ -72,6 +93,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K8](bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
 | [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
 | [K9b](bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
+| [K9c](bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
 | [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
@@ -84,6 +106,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K17](bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
 | [K18](bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
 | [K18b](bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
+| [K18c](bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
 | [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect`, `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` |
 | [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
 | [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
@@ -91,7 +114,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K23](bug-K23-headers-outside-byte-rate.md) | fixed | `bytes_per_second` omitted the headers | `TestPropertiesCountAgainstTheByteRateOfTheToken` |
 | [K24](bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
 | [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
-| [K26](bug-K26-small-broker-falls-behind.md) | open | A small broker that was paused while the others filled up leaves its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
+| [K26](bug-K26-small-broker-falls-behind.md) | fixed | A small broker that was paused while the others filled up left its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
 | [K27](bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
 | [K28](bug-K28-no-catch-up-under-a-cap.md) | fixed | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
@@ -100,7 +123,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
 | [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
 | [K34](bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
-| [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts` |
+| [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
 | [K36](bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
 | [K37](bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K38](bug-K38-second-slow-broker.md) | fixed | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
@@ -126,13 +149,15 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K58](bug-K58-exemptions-of-the-promise-check.md) | fixed | Two exemptions of the promise check had no second review | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestRepeatedPubrelSucceeds` |
 | [K59](bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K60](bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
-| [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestBackfillWindowYieldsOnlyToDelayThatItCauses`, `TestWindowDelaysOnlyRetriesAfterBusy` |
+| [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestWindowDelaysOnlyRetriesAfterBusy` |
 | [K62](bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
 | [K64](bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
+| [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
+| [LOG-2c](bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage` |
 | [LOG-3](bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
@@ -150,6 +175,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [MQTT-12](bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
 | [MQTT-13](bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
 | [MQTT-14](bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
+| [MQTT-14b](bug-MQTT-14b-quiet-topic-waits-its-turn.md) | no bug | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
 | [MQTT-15](bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
 | [OPS-1](bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
@@ -170,13 +196,35 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PAU-2](bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
 | [PAU-3](bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
 | [PAU-4](bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
-| [PAU-5](bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes 3 s at a round trip of 380 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
+| [PAU-5](bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes over 2 s at a round trip above 280 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
+| [PAU-6](bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
+| [PAU-7](bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
+| [PAU-7b](bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
+| [PAU-8](bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
+| [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
+| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A wildcard's repeated SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` |
+| [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
+| [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
+| [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | fixed | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
+| [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md) | open | A delivered QoS 1 publish can get a failure code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
+| [PHO-6](bug-PHO-6-no-local-delivers-own-messages.md) | fixed | No Local delivered a client's own will and earlier publishes | `TestNoLocalOmitsTheClientsWill`, `TestNoLocalOmitsPublishesBeforeAResumeAfterAPosition` |
+| [PHO-7](bug-PHO-7-connect-refused-at-the-share.md) | fixed | A subject at its share could not connect to remove its retained messages | `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` |
+| [PHO-7b](bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject with many sessions cannot connect at its share | `TestSubjectWithManySessionsConnectsAboveItsShare` |
+| [PHO-8](bug-PHO-8-retained-scan-follows-queued.md) | fixed | Behind a full backlog, a topic's retained message followed its successors | `TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog` |
+| [PHO-9](bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
+| [PHO-11](bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
+| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
 | [R4](bug-R4-will-after-disconnect.md) | fixed | A will followed a DISCONNECT | `TestDisconnectWhileTheWillsShardIsUnreachable` |
 | [R5](bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
 | [R6](bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
+| [RCD-1](bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
+| [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestAbsentSessionRepeatsNoQoS2Delivery`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
+| [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
+| [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
+| [RCD-5](bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
 | [REC-1](bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
@@ -202,7 +250,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SDK-6](bug-SDK-6-delete-checkpoint-role.md) | fixed | `DeleteCheckpoint` does not dial an egress node | `TestCheckpointWriteDialsAServerWithTheEgressRole` |
 | [SDK-7](bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
 | [SDK-8](bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
-| [SDK-8b](bug-SDK-8b-successors-of-an-idle-topic.md) | open | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap` |
+| [SDK-8b](bug-SDK-8b-successors-of-an-idle-topic.md) | fixed | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap`, `TestForgottenSuccessorIsAGapUntilTheReplacement` |
 | [SDK-L1](bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
 | [SDK-L2](bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
 | [SDK-L3](bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
@@ -212,6 +260,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-4](bug-SES-4-claim-drops-inherited-receipts.md) | fixed | The first CONNECT after a re-creation deleted the inherited QoS 2 receipts | `TestInheritedReceiptOutlastsABrokenConnection` |
 | [SES-5](bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
 | [SES-6](bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
+| [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | fixed | An abandoned CONNECT from a SYN cookie took over a later connection | `TestAbandonedConnectOfUnknownAgeReplacesNoConnection` |
 | [SES-7](bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [SES-8](bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [SES-9](bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
@@ -248,7 +297,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
 | [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
-| [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | open | A replica can diverge while a broker of the previous release leads | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader` |
+| [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
+| [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
 | [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
@@ -258,9 +308,9 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VGR-3](bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
 | [VGR-4](bug-VGR-4-handover-drops-late-acknowledgment.md) | fixed | A handover discards most of a late acknowledgment | `TestLateAcknowledgmentOutlastsAHandover` |
 | [VGR-5](bug-VGR-5-watchdog-read-timeout.md) | fixed | With `TMOUT` and bash as `/bin/sh`, the watchdog kills a healthy command | `TestWatchdogIgnoresTheShellsReadTimeout` |
-| [VGR-6](bug-VGR-6-notice-for-a-reported-message.md) | open | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
+| [VGR-6](bug-VGR-6-notice-for-a-reported-message.md) | fixed | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
 | [VGR-7](bug-VGR-7-removal-of-an-invalid-name.md) | fixed | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid`, `TestPublishOverHTTP` |
-| [VGR-8](bug-VGR-8-acknowledgment-crosses-interruption.md) | open | A call that succeeds just as its stopping gateway ends the member is repeated | `TestAcknowledgmentThatCrossesTheInterruptionRepeatsNoCall` |
+| [VGR-8](bug-VGR-8-acknowledgment-crosses-interruption.md) | fixed | A call that succeeds just as its stopping gateway ends the member is repeated | `TestInterruptedCallIsReportedAfterTheNextJoin`, `TestLateAcknowledgmentWaitsForTheStoppingGatewaysWrite` |
 | [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
 | [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
@@ -281,6 +331,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VSE-4](bug-VSE-4-retained-follows-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed the topic's later queued ones | `TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued` |
 | [VSE-5](bug-VSE-5-arrived-qos0-repeated-as-retained.md) | fixed | A resume repeated received QoS 0 messages as retained ones | `TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained` |
 | [VSE-6](bug-VSE-6-queued-topic-message-evicts-clients.md) | fixed | One large message closed the clients that were behind on a wildcard | `TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody` |
+| [VSE-6b](bug-VSE-6b-large-message-starves.md) | fixed | A topic's large messages starved behind a wildcard while memory was in use | `TestLargeTopicMessageDoesNotStarveWithoutSpareMemory`, `TestWildcardContinuesIfTheAwaitedTopicSendsNothing` |
 | [VUP-1](bug-VUP-1-readers-skip-a-paused-survivor.md) | fixed | Readers skipped the messages of a survivor that paused for 7 s | `TestEarliestReaderWaitsOnlyForAPausedSurvivor` |
 | [VUP-2](bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
 | [VUP-3](bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
@@ -289,7 +340,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [WGR-2](bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
 | [WGR-3](bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
 | [WMQ-1](bug-WMQ-1-retained-follows-later-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed later queued messages | `TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes` |
-| [WMQ-2](bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | open | A resume with a SUBSCRIBE repeats replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained` |
+| [WMQ-2](bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | fixed | A resume with a SUBSCRIBE repeated replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained`, `TestRepeatedSubscribeGetsEachArrivedQoS0MessageOfManyPagesOnce` |
 | [WMQ-3](bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
-| [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | open | A long constant delay collapses admission | `TestLongConstantDelayKeepsTheGoodput` |
+| [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
+| [WPA-1b](bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
 | [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
