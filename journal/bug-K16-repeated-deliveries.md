@@ -9,12 +9,22 @@ From the project's earlier records. It had three parts, of which the one that co
 **Fixed: a late PUBACK could match another message.** After a gateway's death the identifiers continued 10,000 later, and so met those in use after enough deliveries: in the test, at the 22,767th.
 Each connection now has its own block of identifiers, whatever its rate; see [GRP-1](bug-GRP-1-late-puback.md).
 
-**Open: the new identifier** (MQTT-4.4.0-1). An identifier that no save has seen can only be a function of the message, and a wildcard's messages do not fit 16 bits without collisions,
-which would bring back the wrong PUBACK. The alternative is a save before each such delivery, of 16 bytes per shard.
+## The new identifier (MQTT-4.4.0-1)
 
-That was built and undone. The identifier then stayed. But with 500 sessions on one wildcard, 20 messages/s and 1,024 shards, on four cores, the median delivery took 80 and 95 ms instead of 6,
+Either a replicated write precedes each delivery, or none does.
+
+**Without a write, a fix loses messages.** The identifier must then follow from the last save and the message's own shard, since another shard's outage may not delay it.
+A session can have 128 wildcards on 1,024 shards, which is more streams than identifiers, so two messages of different streams get the same one. The next gateway cannot know which of them was in flight.
+If it sends the other one first, a late PUBACK acknowledges a message that has not arrived, which is GRP-1 and breaks M2. Fixed ranges avoid that only for a bounded number of streams, as for a session's first four topics.
+
+**With a write, it breaks B13.** A smaller record would not help: one message for 200,000 subscribers would take 200,000 replicated writes within 50 ms, five times the highest measured rate (G19).
+
+A save before each such delivery was built and undone. The identifier then stayed. But with 500 sessions on one wildcard, 20 messages/s and 1,024 shards, on four cores, the median delivery took 80 and 95 ms instead of 6,
 and the p99 185 and 157 ms instead of 16 and 13, in two runs each. The median publish on unrelated topics took 2.8 and 3.5 ms instead of 0.6 and 0.7. So it breaks the brief's limit of 50 ms for a hot topic at a small fraction
 of that fan-out, while a new identifier breaks no promise of the manual: a QoS 1 receiver keeps no state for it.
 
-**Open: the repetition at QoS 0.** The next connection cannot know whether a message arrived, if its gateway died or its TCP acknowledgment was lost. It must either repeat or skip it,
-and skipping loses messages without a notice ([K5](bug-K5-qos0-skipped-after-a-resume.md)).
+## The repetition at QoS 0: no fix is possible
+
+A gateway cannot write to the socket and to the session's shard atomically. If it dies between the two, the record is the same whether or not the client has the message, and a CONNECT has no position.
+With the socket first, the next gateway repeats a message that may have arrived. With the record first, it skips one that may not have, without a notice ([K5](bug-K5-qos0-skipped-after-a-resume.md)).
+More frequent saves only shorten the repetition, at the cost above.

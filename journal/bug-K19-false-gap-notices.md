@@ -1,24 +1,31 @@
 # K19: a session without a pin gets a false gap
 
 - **State:** open
-- **Test:** `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap` in `internal/gateway/mqtt`; the fixed cases are `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect` and `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` there
-- **Known issue:** An MQTT session that has no pin is ended after an absence longer than the window even if it has missed nothing. That takes a full broker, a long outage at the disconnect, or a shard that is at its limit of pins and has had over 4,096 topics meanwhile.
+- **Test:** `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap` in `internal/gateway/mqtt`; the fixed cases are the other tests of its `missing_pin_test.go`, and `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` in `internal/broker/topic`
+- **Known issue:** An MQTT session that has no pin is ended after an absence longer than the window even if it has missed nothing. That takes a broker that stays full or out of reach for about a window, a gateway that dies before it could write the pin, or a shard that is at its limit of pins and has had over 4,096 topics meanwhile.
 
 From the project's earlier records. The cases were reproduced in the deterministic harness, and not on real processes.
 
 | Case | State |
 |---|---|
-| The topic's shard has no leader at the disconnect | Fixed: the closed connection repeats its pins for about 2 minutes. |
-| The gateway dies within 10 s of a resume | Fixed for a session that was saved at its disconnect and has had no recent delivery: it writes its pins with the CONNACK. After a gateway's death it still waits for its first save, which spreads a reconnect storm. |
+| The topic's shard has no leader at the disconnect | Fixed: the closed connection repeats its pins until its session expires. It has one timer for that; with one per topic, a single session took the retries of all others. |
+| The gateway dies within 10 s of a resume | Fixed: a session that has been absent for more than its lease writes its pins with the CONNACK, after `finalize` also if its previous gateway died. The pins' margin covers a shorter absence. |
 | A shard is at its limit of filter pins | Fixed for up to 4,096 topics per shard, after `finalize`: the shard then keeps the record of every expired topic for the refused pin's lifetime, which answers for any filter (`overflow_pin.go`). |
-| It has more topics, or its broker has no memory for the pin | Open. |
+| The owner is at its limit of overlapping filters | Fixed in the same way. |
+| The broker has no memory for the pin | Fixed if it has some again within the window: the pin is repeated as in an outage. |
+| The shard has more topics, or no attempt succeeds in time | Open. |
 | Another group's removed redelivery | It was fixed earlier: a scan names its group (`TestConsumerBehindTheWindowHasAGapExactlyIfItMissedAMessage`). |
 | A filter's notice comes early | No false notice: the reader has missed a match, and still gets every surviving message. |
 
-## Why the limit stays
+## No complete fix is possible
 
-To rule out a miss after the window, a shard must remember something for each filter, or the name of each expired topic. Its memory is bounded, so some limit remains. Above it, the notice is the only answer that hides no loss.
+Take a shard that has no pin for a filter, because it had no memory for one, or because none reached it. After the window, it is asked whether an expired message matched.
+The filter can select any one topic, so an exact answer needs the set of all expired topics. That set grows without a bound for the session's expiry, and memory is bounded (X19).
+So two histories, with and without a match, leave the same state. B8 requires the notice in the first, and the second gets it too.
+
+A higher limit only moves that point. The kept records are charged to their publishers, so it would let a subscriber get them refused (X14). Refusing a SUBSCRIBE without a pin would break X15,
+and delaying its SUBACK M17.
 
 ## Cost
 
-A resume writes its pins up to 10 s earlier. A gateway keeps up to 4,096 closed connections while their pins fail. A shard at its limit of filter pins keeps up to 4,096 more topic records, which are charged to their publishers.
+A resume writes its pins up to 10 s earlier. A gateway keeps up to 4,096 closed connections while their pins fail, and repeats those every 5 s, or every 30 s after 2 minutes. A shard at its limit of filter pins keeps up to 4,096 more topic records, which are charged to their publishers.

@@ -6,5 +6,15 @@
 
 From the project's earlier records; it is the part of [K5](bug-K5-qos0-skipped-after-a-resume.md) that remains. It was reproduced on real processes and in the simulator.
 
-No fix is possible. MQTT has no acknowledgment at QoS 0. A client that reads a message and then loses its network sends exactly the same segments as one whose program dies
-before the read. So the server could only repeat every QoS 0 message of the window, or report a gap, at each resume.
+## No fix is possible
+
+Take two runs in which the client's TCP acknowledges a QoS 0 PUBLISH, and the host then loses power. In the first the program has read the message, and in the second it has not.
+MQTT has no answer at QoS 0, and a CONNECT has no position, so the cluster gets the same segments in both. It must treat both resumes alike:
+
+| Action | Wrong in |
+|---|---|
+| Skip the message | The second run: this bug |
+| Repeat it | The first: QoS 0 is at most once (MQTT 4.3.1), and every such resume would repeat its whole window |
+| Report a gap | The first: it ends a session that has missed nothing (M8, M9) |
+
+The server cannot ask either. It has no PINGREQ, and may send no QoS 1 message to a QoS 0 subscription (MQTT-3.8.4-8). An answer could also be lost, which gives the same two runs.

@@ -6,8 +6,12 @@
 
 The rest of [VMQ-3](bug-VMQ-3-publish-hides-expiry.md), reproduced on a simulated node.
 
-No complete fix is possible in bounded memory. Without a trace of the session, the cluster sees a CONNECT, a CONNACK that arrived, a PUBLISH and a close. A new client that only
-publishes sends exactly the same. MQTT-3.2.2-3 requires Session Present = 1 for it, and a conforming one discards its unanswered publishes otherwise.
+No complete fix is possible:
+
+1. A trace of the session can be missing. A shard that has lost all replicas has none. And any number of client IDs can expire, and return after any time, so bounded memory (X19) cannot tell each of them from an unused one.
+   A higher limit only moves that point, and a Bloom filter errs in the other direction, like the attempt below.
+2. Without a trace, the cluster sees a CONNECT, a CONNACK with Session Present = 0 that arrived, a PUBLISH and a close. A new client that only publishes sends exactly the same.
+3. MQTT-3.2.2-3 and M8 require Session Present = 1 for that client, and a conforming one discards its unanswered publishes otherwise. So the other client gets it too.
 
 **Fixed:** a re-created shard now inherits its survivor's marks. It needs `finalize`.
 

@@ -67,6 +67,8 @@ type Client struct {
 	publisher []byte
 	// publishTokensFullAt is the time at which the rate limit's token bucket is full again.
 	publishTokensFullAt time.Duration
+	// throttledAt is 0, or the time since which the next publish waits for the rates of the token.
+	throttledAt time.Duration
 	// lastReceivedAt is a running time, because a pause of this node is no silence of the client.
 	lastReceivedAt time.Duration
 
@@ -212,7 +214,7 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refu
 
 // CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
 func (c *Client) CheckAttempt(topic []byte, payloadBytes, headerBytes int) *Refusal {
-	return c.chargePublish(topic, payloadBytes, headerBytes, 0)
+	return c.chargePublish(topic, payloadBytes, headerBytes, c.getPermittedDebt())
 }
 
 // CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later
@@ -240,7 +242,7 @@ func (c *Client) chargePublish(topic []byte, payloadBytes, headerBytes int, maxD
 	default:
 		c.quota.ChargePublish(payloadBytes+max(headerBytes-freeHeaderBytes, 0), c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)
 	}
-	c.publishTokensFullAt = tokensFullAt
+	c.publishTokensFullAt, c.throttledAt = tokensFullAt, 0
 	return nil
 }
 

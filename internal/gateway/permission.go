@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -13,14 +14,30 @@ const MaxFilterCount = 10_000
 // CanPublish reports whether the client's token permits publishing to topic. Unlike CheckPublish, it counts nothing.
 func (c *Client) CanPublish(topic []byte) bool { return c.identity.CanPublish(topic) }
 
-// GetPublishDelay returns the time until CheckPublish no longer refuses a publish for a rate limit.
+// GetPublishDelay returns the time until CheckPublish no longer refuses a publish for a rate limit. The caller has
+// a publish that waits for that time.
 func (c *Client) GetPublishDelay() time.Duration {
 	delay := max(c.publishTokensFullAt+c.gateway.publishInterval-c.gateway.Clock.Now-time.Second, 0)
-	if c.quota != nil && c.quota.GetDelay() > delay {
+	if c.quota == nil {
+		return delay
+	}
+	if quotaDelay := c.quota.GetDelay() - c.getPermittedDebt(); quotaDelay > delay {
 		c.reportTokenRate()
-		return c.quota.GetDelay()
+		c.throttledAt = cmp.Or(c.throttledAt, c.gateway.Clock.Now)
+		return quotaDelay
 	}
 	return delay
+}
+
+// getPermittedDebt returns how long before its subject's next publish is due the connection may publish. That grows with
+// the wait, toward maxWillDebt, so the subject's connections on all gateways publish in about the order of their waits.
+func (c *Client) getPermittedDebt() time.Duration {
+	const halfDebtWait = 5 * time.Second
+	if c.throttledAt == 0 {
+		return 0
+	}
+	wait := c.gateway.Clock.Now - c.throttledAt
+	return time.Duration(float64(maxWillDebt) * float64(wait) / float64(wait+halfDebtWait))
 }
 
 // CheckFilter returns nil if a client that has filterCount filters among subscriptionCount

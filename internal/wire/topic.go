@@ -17,7 +17,12 @@ var ErrInvalidTopic = errors.New("invalid topic name")
 
 // FindShard returns the shard that holds topic. Changing the hash would move every topic.
 func FindShard(topic []byte, shardCount int) ShardID {
-	return ShardID(xxhash.Sum64(topic) >> 32 * uint64(shardCount) >> 32)
+	return FindShardOfHash(xxhash.Sum64(topic), shardCount)
+}
+
+// FindShardOfHash is FindShard for the XXH64 of a topic's name.
+func FindShardOfHash(topicHash uint64, shardCount int) ShardID {
+	return ShardID(topicHash >> 32 * uint64(shardCount) >> 32)
 }
 
 // isPlainTopicByte marks the ASCII characters that a topic name may contain.

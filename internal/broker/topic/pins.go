@@ -125,6 +125,7 @@ func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.S
 		s.extendOverflowPin(expiresAt)
 		return wire.StatusSubjectQuota
 	case s.GetVersion() >= wire.VersionFilterCosts && !set.costs.CanAdd(owner, pattern):
+		s.extendOverflowPin(expiresAt)
 		return wire.StatusSubjectQuota
 	default:
 		set.add(index, &filterPin{filter: pattern, owner: owner, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})

@@ -107,14 +107,20 @@ func (s *Shard) computeRunExpiry(producer *producerRecord, rememberedSeconds uin
 func (s *Shard) settlePublishes(command wire.SettlePublishesCommand) {
 	key := producerKey{command.Producer, command.TopicHash}
 	producer := s.producers.find(key, key.hash())
-	if producer == nil || producer.latest.lastCounter > command.LastCounter {
+	if producer == nil || command.RememberedSeconds == 0 && producer.latest.lastCounter > command.LastCounter {
 		return
 	}
-	expiresAt := s.now + max(producerLifetime, s.config.Retention)
-	producer.latest.expiresAt = min(producer.latest.expiresAt, expiresAt)
+	updateExpiry := func(accepted *run) {
+		if command.RememberedSeconds == 0 {
+			accepted.expiresAt = min(accepted.expiresAt, s.now+max(producerLifetime, s.config.Retention))
+		} else {
+			accepted.expiresAt = max(accepted.expiresAt, s.now+time.Duration(command.RememberedSeconds)*time.Second)
+		}
+	}
+	updateExpiry(&producer.latest)
 	runs := s.producers.getHistory(producer)
 	for index := range runs {
-		runs[index].expiresAt = min(runs[index].expiresAt, expiresAt)
+		updateExpiry(&runs[index])
 	}
 }
 

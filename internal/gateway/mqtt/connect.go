@@ -37,6 +37,10 @@ type handshake struct {
 	// counts from releasableSince, which is stream.Never while the notice is not stored.
 	noticedOwner               uint64
 	noticedAt, releasableSince time.Duration
+	// savedAtUnixMicro is writtenAtUnixMicro of the resumed record, or 0.
+	savedAtUnixMicro int64
+	// clockDeadline is 0 until awaitsClockReading first returns true.
+	clockDeadline time.Duration
 }
 
 func (c *connection) handleConnect(body []byte) *packet.Error {

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,12 @@ import (
 // A provisional cursor needs an upper bound of its age on any gateway. Wall clocks differ and step, and log time omits
 // outages. So the record also has the monotonic clocks of its shard's brokers, which the next gateway compares with their heartbeats.
 
-// maxClockReadingCount covers the replicas of a shard at f = 2.
-const maxClockReadingCount = 5
+const (
+	// maxClockReadingCount covers the replicas of a shard at f = 2.
+	maxClockReadingCount = 5
+	// clockReadingTimeout covers a redial and an echo, and is below the usual timeouts of a client's CONNECT.
+	clockReadingTimeout = 3 * time.Second
+)
 
 // clockReading is a lower bound of a broker's monotonic clock at the write of a record.
 type clockReading struct {
@@ -54,10 +59,23 @@ func (c *connection) measureClockLag(stored *sessionRecord) time.Duration {
 	return clockLag
 }
 
-// awaitsClockReading reports whether a broker of stored is linked, and the link is too new to have had a heartbeat.
-func (c *connection) awaitsClockReading(stored *sessionRecord) bool {
-	isLinked := func(reading clockReading) bool { return c.server.gateway.Links.GetPeer(reading.node) != nil }
-	return slices.ContainsFunc(stored.clockReadings, isLinked) && c.measureClockLag(stored) == stream.Never
+// awaitsClockReading reports whether measureClockLag would overstate the lag for want of a link or a heartbeat that
+// may still come.
+func (h *handshake) awaitsClockReading(stored *sessionRecord) bool {
+	links, now := h.server.gateway.Links, h.server.clock.Now
+	mayBeRunning := func(reading clockReading) bool {
+		return links.GetPeer(reading.node) != nil || h.server.gateway.Routes.IsBrokerUnlinked(reading.node)
+	}
+	// Until a link's first echo, the upper bound includes the time since its dial.
+	isPrecise := func(reading clockReading) bool {
+		lower, upper, found := links.GetClockBounds(reading.node)
+		return found && upper-lower < maxClockOffset
+	}
+	if !slices.ContainsFunc(stored.clockReadings, mayBeRunning) || slices.ContainsFunc(stored.clockReadings, isPrecise) {
+		return false
+	}
+	h.clockDeadline = cmp.Or(h.clockDeadline, now+clockReadingTimeout)
+	return now < h.clockDeadline
 }
 
 // shiftProvisionalCursors translates those of stored to this connection's getCursorTime. It only moves them back,

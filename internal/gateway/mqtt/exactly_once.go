@@ -29,6 +29,8 @@ type receipt struct {
 	unixMicro int64
 	// digest (extended) identifies the message, and is 0 if the record lacks it.
 	digest uint64
+	// topicHash (extended) is the XXH64 of the topic's name, and is 0 if the record lacks it.
+	topicHash uint64
 	// position (extended) is set with isPublished.
 	position    wire.Position
 	isPublished bool
@@ -208,7 +210,7 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 	if !hasOwnCounter {
 		return added
 	}
-	added.counter = message.Counter
+	added.counter, added.topicHash = message.Counter, xxhash.Sum64(message.Topic)
 	if c.getStateLifetime() > 0 && inbox.awaitedSaveCount == 0 {
 		inbox.isSaveBatchOpen = true
 		c.holdAttemptsUntilSaved()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -105,4 +106,73 @@ func TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap(t *testing.T) {
 	t.Parallel()
 	isEnded := resumeWithoutPin(t, 5000)
 	knownbug.Expect(t, "K19", isEnded, "a session that has missed nothing is ended: %t", isEnded)
+}
+
+func TestSessionIsPinnedIfTwoGatewaysDieInTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	c.gateways = append(c.gateways, c.startGateway("third"))
+	c.run(time.Second)
+	c.connect(2, "rider", withSession(pinnedSessionSeconds)).subscribe("trip")
+	c.gateways[2].Kill()
+	c.run(pinAge)
+	c.resume(0, "rider", withSession(pinnedSessionSeconds))
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Kill()
+	checkSessionContinues(c, "rider")
+}
+
+func TestSessionIsPinnedAfterALongPartitionAtItsDisconnect(t *testing.T) {
+	t.Parallel()
+	checkPinsAfterPartition(t, 1, 3*time.Minute)
+}
+
+func checkPinsAfterPartition(t *testing.T, otherTopicCount int, duration time.Duration) {
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 7)
+	clientID := findClientID(3, "rider")
+	rider := c.connect(0, clientID, withSession(pinnedSessionSeconds))
+	rider.subscribe(findTopic("trip/", 0))
+	rider.closeSocket()
+	otherID := findClientID(3, "other")
+	other := c.connect(0, otherID, withSession(pinnedSessionSeconds))
+	for index := range otherTopicCount {
+		other.subscribe(findTopic(fmt.Sprint("other/", index, "/"), 0))
+	}
+	other.closeSocket()
+	c.run(pinAge)
+	setGatewayLinks(c.gateways[0], c.brokers[:3], c.world.Block)
+	c.run(10 * time.Second)
+	c.resume(0, otherID, withSession(pinnedSessionSeconds)).closeSocket()
+	c.run(10 * time.Second)
+	c.resume(0, clientID, withSession(pinnedSessionSeconds)).closeSocket()
+	c.world.Schedule(duration, func() { setGatewayLinks(c.gateways[0], c.brokers[:3], c.world.Unblock) })
+	checkSessionContinues(c, clientID)
+}
+
+func TestSessionIsPinnedBesideTheRetriesOfOneWithManyTopics(t *testing.T) {
+	t.Parallel()
+	checkPinsAfterPartition(t, 200, 20*time.Second)
+}
+
+func TestSessionIsPinnedOnceAFullBrokerHasMemory(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
+	rider := c.connect(0, "rider", withSession(1))
+	rider.subscribe("trip/+")
+	for index, payloadBytes := 0, 512<<10; payloadBytes > 0; index++ {
+		if rider.tryPublish(packets.Publish{Topic: fmt.Sprint("filler/", index), Payload: make([]byte, payloadBytes)}).ReasonCode != 0 {
+			payloadBytes /= 16
+		}
+	}
+	// The longer expiry needs the session's first pin.
+	rider.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(pinnedSessionSeconds))}})
+	c.run(2 * testRetention)
+	driver := c.connect(1, "driver")
+	for shard := range wire.ShardID(testShardCount) {
+		driver.publish(findTopic("other/", shard), "unrelated")
+	}
+	c.run(4 * testRetention)
+	rider = c.resume(1, "rider", withSession(pinnedSessionSeconds))
+	c.run(time.Minute)
+	checkEqual(t, "the connection is closed", rider.isClosed, false)
 }

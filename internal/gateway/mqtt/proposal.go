@@ -39,9 +39,14 @@ func (r result) getVersion() wire.RecordVersion { return wire.RecordVersion(r.po
 
 func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
 
+// isMemoryRefusal reports whether the broker has refused the command for its memory, and not the shard for one of its limits.
+func (r result) isMemoryRefusal() bool {
+	return len(r.value) > 0 && (r.status == wire.StatusSubjectQuota || r.status == wire.StatusMemoryLimit)
+}
+
 // describe returns the status, with the broker's explanation of a refusal for memory.
 func (r result) describe() string {
-	if len(r.value) == 0 || r.status != wire.StatusSubjectQuota && r.status != wire.StatusMemoryLimit {
+	if !r.isMemoryRefusal() {
 		return r.status.String()
 	}
 	return r.status.String() + ": " + string(r.value)

@@ -53,6 +53,31 @@ func (c *connection) addRememberedTopic(message *producer.Request) {
 	}
 }
 
+// renewRememberedTopics accompanies a save of record, which extends the session. The publishes of earlier connections
+// whose outcome it lacks must be remembered for that long too.
+func (c *connection) renewRememberedTopics(record *sessionRecord) {
+	s, state := c.server, &c.session
+	if s.clock.Now < state.rememberedUntil && !state.hasFinalExpiry {
+		return
+	}
+	var topicHashes []uint64
+	for _, next := range record.receipts {
+		isEarlier := next.counter/countersPerConnection < record.lastCounter/countersPerConnection
+		if isEarlier && next.topicHash != 0 && !next.isPublished && !next.isRefused() {
+			topicHashes = append(topicHashes, next.topicHash)
+		}
+	}
+	if len(topicHashes) == 0 || c.getRememberedSeconds() == 0 {
+		return
+	}
+	state.rememberedUntil = s.clock.Now + producer.DefaultTimeout
+	slices.Sort(topicHashes)
+	for _, topicHash := range slices.Compact(topicHashes) {
+		command := wire.SettlePublishesCommand{Producer: record.producer, TopicHash: topicHash, RememberedSeconds: c.getRememberedSeconds()}
+		s.propose(wire.FindShardOfHash(topicHash, s.gateway.Cluster.ShardCount), command.Append(nil), func(result) {})
+	}
+}
+
 // getSettledCounter returns the counter up to which the record answers each repetition without the topic's shard.
 func (r *sessionRecord) getSettledCounter() uint64 {
 	counter := r.lastCounter

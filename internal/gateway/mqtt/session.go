@@ -54,6 +54,8 @@ type session struct {
 	pins *pinQueue
 	// pinnedAt precedes the pin of each subscription that has isPinned.
 	pinnedAt time.Duration
+	// rememberedUntil is the time up to which a save needs no renewRememberedTopics.
+	rememberedUntil time.Duration
 
 	confirmation confirmation
 
@@ -238,6 +240,7 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	case record.isUnconfirmed && state.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark
 	}
+	c.renewRememberedTopics(record)
 	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
 	s.proposeRecord(state.shard, command, func(answer result) {
 		if answer.isAcknowledged() {

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,11 +51,12 @@ func (c *connection) renewPins() {
 }
 
 // renewPinsAfterAbsence follows a resume. If this gateway died before the first save, old pins would end before the session.
-// A session that has just had a delivery, or whose gateway has died, waits for that save, which spreads a reconnect storm.
-func (c *connection) renewPinsAfterAbsence() {
-	s := c.server
-	if absence := time.Duration(s.clock.UnixMicro-c.outbox.sentUntilUnixMicro) * time.Microsecond; absence > s.getSessionLease() {
-		c.renewPins()
+// A session that has just had a delivery, or whose gateway has just died, waits for that save, which spreads a reconnect storm.
+func (h *handshake) renewPinsAfterAbsence() {
+	s := h.server
+	activeUnixMicro := min(h.outbox.sentUntilUnixMicro, cmp.Or(h.savedAtUnixMicro, s.clock.UnixMicro))
+	if absence := time.Duration(s.clock.UnixMicro-activeUnixMicro) * time.Microsecond; absence > s.getSessionLease() {
+		h.renewPins()
 	}
 }
 
@@ -62,13 +64,22 @@ func (c *connection) renewPinsAfterAbsence() {
 func (c *connection) retryPins() bool {
 	s, queue := c.server, c.session.pins
 	isUnpinned := func(next *subscription) bool { return next != nil && !next.isPinned }
-	if !c.session.isReleased || c.isTakenOver || queue.retryCount == maxPinRetryCount || s.pinTurns.retryingCount == maxPinWaiterCount ||
+	if queue.hasRetryTimer {
+		return true
+	}
+	recordAge := s.clock.Now - c.session.writtenAt
+	if !c.session.isReleased || c.isTakenOver || recordAge >= c.session.expiry || s.pinTurns.retryingCount == maxPinWaiterCount ||
 		!slices.ContainsFunc(c.subscriptions.byID, isUnpinned) {
 		return false
 	}
-	queue.retryCount++
+	delay := minPinRetryDelay
+	if recordAge > outageTimeout {
+		delay = maxPinRetryDelay
+	}
+	queue.hasRetryTimer = true
 	s.pinTurns.retryingCount++
-	s.schedulePeriodic(pinRetryInterval, func() {
+	s.schedulePeriodic(delay, func() {
+		queue.hasRetryTimer = false
 		s.pinTurns.retryingCount--
 		c.renewPins()
 	})
@@ -81,7 +92,7 @@ type pinQueue struct {
 	waiting         []*subscription
 	nextCursorIndex int
 	pendingCount    int
-	retryCount      int
+	hasRetryTimer   bool
 	// hasTurn is set while the connection pins a filter, and isWaitingForTurn while it is in pinTurns.waiting.
 	hasTurn, isWaitingForTurn bool
 }
@@ -92,9 +103,9 @@ const (
 	maxPinTurnCount = 8
 	// Beyond maxPinWaiterCount, a connection tries again when it renews its pins.
 	maxPinWaiterCount = 4096
-	// A closed connection repeats its failed pins for about as long as a subscribe waits in an outage.
-	pinRetryInterval = 5 * time.Second
-	maxPinRetryCount = int(outageTimeout / pinRetryInterval)
+	// A closed connection repeats its failed pins until its session expires.
+	minPinRetryDelay = 5 * time.Second
+	maxPinRetryDelay = 30 * time.Second
 )
 
 type pinTurns struct {
@@ -194,7 +205,7 @@ func (c *connection) continuePins() {
 		queue.pendingCount++
 		s.propose(shard, command.Append(nil), func(answer result) {
 			// A shard at its limit of pins is asked again at the next renewal.
-			if answer.isTransient() && answer.status != wire.StatusMemoryLimit {
+			if answer.isOutage() || answer.isMemoryRefusal() {
 				target.isPinned = false
 			}
 			queue.pendingCount--

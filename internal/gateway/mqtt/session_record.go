@@ -38,7 +38,7 @@ type sessionRecord struct {
 	connectionAge, fenceDuration time.Duration
 	// expiry (extended) is set if the session ends before its record: it counts from the write.
 	expiry time.Duration
-	// writtenAtUnixMicro (extended) is the writer's getCursorTime. It and clockReadings are set only with a provisional cursor.
+	// writtenAtUnixMicro (extended) is the writer's wall clock. With a provisional cursor, it is getCursorTime, and clockReadings is set.
 	writtenAtUnixMicro int64
 	clockReadings      []clockReading
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
@@ -159,7 +159,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendBool(buffer, saved.isPublished)
 		if r.isExtended {
 			buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
-			buffer = wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited)
+			buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
 		}
 	}
 	return buffer
@@ -267,7 +267,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		saved := &receipt{packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool()}
 		if record.isExtended {
 			saved.digest, saved.position, saved.refusal = r.ReadUint64(), r.ReadPosition(), packet.Reason(r.ReadUint8())
-			saved.isInherited = r.ReadBool()
+			saved.isInherited, saved.topicHash = r.ReadBool(), r.ReadUint64()
 			saved.isOrphaned = saved.isInherited
 		}
 		record.receipts = append(record.receipts, saved)

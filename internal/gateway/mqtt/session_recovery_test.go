@@ -86,6 +86,22 @@ func TestAnsweredQoS2PublishIsRecognizedAfterTheRetentionWindow(t *testing.T) {
 	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
 }
 
+func TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession(t *testing.T) {
+	t.Parallel()
+	for _, connectionDuration := range []time.Duration{0, 6 * time.Minute} {
+		c := newWillCluster(t)
+		fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+		c.storeWithoutAnswer(fare, 100)
+		for elapsed := time.Duration(0); elapsed < 6*time.Minute; elapsed += connectionDuration + 90*time.Second {
+			driver := c.resume(1, c.clientID, withSession(100))
+			c.run(connectionDuration)
+			driver.closeSocket()
+			c.run(90 * time.Second)
+		}
+		checkEqual(t, fmt.Sprint("second copies after connections of ", connectionDuration), c.repeatAndCountCopies(fare), 0)
+	}
+}
+
 func TestQoS2RepetitionIsRecognizedUntilTheSessionExpires(t *testing.T) {
 	t.Parallel()
 	c := newWillCluster(t)
@@ -121,11 +137,12 @@ func TestRepeatedPublishIsStoredOnce(t *testing.T) {
 		interrupt func(c *willCluster)
 	}{
 		{"QoS 1", 1, func(*willCluster) {}},
-		{"QoS 2 after a broken connection has extended the session", 2, func(c *willCluster) {
-			for range 4 {
-				c.resume(1, c.clientID, withSession(100)).closeSocket()
-				c.run(90 * time.Second)
+		{"QoS 2 after an outage has extended the session", 2, func(c *willCluster) {
+			for _, broker := range c.brokers[:2] {
+				broker.Pause()
+				c.world.Schedule(10*time.Minute, broker.Resume)
 			}
+			c.run(10*time.Minute + 5*time.Second)
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -191,7 +191,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 		}
 	}
 	if isResumed {
-		h.outbox.sentUntilUnixMicro = stored.sentUntilUnixMicro
+		h.outbox.sentUntilUnixMicro, h.savedAtUnixMicro = stored.sentUntilUnixMicro, stored.writtenAtUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
 			h.outbox.lacksFinalSave = true
