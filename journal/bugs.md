@@ -98,7 +98,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K10b](bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
 | [K12](bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
-| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
+| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
 | [K14](bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
 | [K14b](bug-K14b-qos2-with-an-inherited-session.md) | fixed | A QoS 2 publish was stored twice after its session's shard was re-created | `TestQoS2RepetitionIsRecognizedWithAnInheritedSession`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards` |
 | [K15](bug-K15-shared-subscription-outlives-sessions.md) | open | A shared subscription outlives its last session | `TestSharedSubscriptionEndsWithItsLastMember` |
@@ -107,7 +107,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K18](bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
 | [K18b](bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
 | [K18c](bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
-| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestSessionAtTheLimitOfPinsHasNoFalseGap`, `TestSessionIsPinnedAfterAnOutageAtItsDisconnect`, `TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume` |
+| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
 | [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
 | [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
 | [K22](bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
@@ -214,6 +214,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PHO-9](bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
 | [PHO-11](bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
 | [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
+| [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
+| [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -236,6 +238,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [REC-9](bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
 | [REC-10](bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
 | [REC-11](bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
+| [RES-1](bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RST-1](bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
 | [RST-2](bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
 | [RST-3](bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
@@ -345,3 +348,5 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
 | [WPA-1b](bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
 | [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
+| [XGR-1](bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
+| [XGR-2](bug-XGR-2-blocked-token-file-stops-a-failover.md) | fixed | A blocked read of `--token-file` stops a failover | `TestBlockedTokenFileDoesNotStopADial` |
