@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestOrphanedHandlerEndsWithAKilledSub` in `cmd/hivelane`
-- **Change:** On Linux, the death of `sub --exec` also kills a background handler in another process group whose parent has exited, after 200 ms. The command inherits one more descriptor, numbered 100 or above.
+- **Change:** On Linux, the death of `sub --exec` also kills a background handler in another process group whose parent has exited. The command inherits one more descriptor, numbered 100 or above.
 
 The rest of [VGR-3](bug-VGR-3-command-under-timeout.md), found by an independent model tester with `(timeout 20 HANDLER &) | cat`.
 

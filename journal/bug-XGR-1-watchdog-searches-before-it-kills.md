@@ -6,4 +6,6 @@
 
 It was found by an independent model tester: with `--concurrency 256`, the last handler ran for 2.7 s after the kill.
 
-**Cause.** Since [CON-5](bug-CON-5-orphaned-handler-outlives-sub.md), each watchdog searched all processes for orphans before its first signal. It now searches 200 ms afterwards; without that delay, the first searches still starved the other watchdogs.
+**Cause.** Since [CON-5](bug-CON-5-orphaned-handler-outlives-sub.md), each watchdog searched all processes for orphans before its first signal. It now searches once all watchdogs have sent their signals.
+
+**Failed attempts.** A search directly after the signal starved the other watchdogs, and so did a `sleep` process before it.

@@ -13,7 +13,7 @@ import (
 
 // watchdogScript reads a process group's ID, and kills that group if its input ends before a second line. On Linux it
 // also kills the leader's descendants in other groups, such as those of timeout(1). It finds those whose parent has exited by the
-// descriptor $1, which it shares only with them. That search visits every process, so it waits for the signals of all watchdogs.
+// descriptor $1, which it shares only with them. That search visits every process, so it waits until all watchdogs have closed descriptor 4.
 // The script lists descendants before it signals their ancestor, since the kernel hangs up an orphaned group that has a stopped process.
 const watchdogScript = `
 list_targets() {
@@ -31,7 +31,8 @@ list_orphans() {
 }
 if read -r group && ! read -r _; then
 	kill -s KILL -- $(list_targets "$group")
-	command -p sleep 0.2
+	exec 4>&-
+	read -r _ <&3
 	kill -s KILL -- $(list_orphans "$1")
 fi`
 
@@ -41,15 +42,29 @@ const minMarkerDescriptor = 100
 // markerMutex keeps the processes of one command from inheriting the marker of a concurrent one.
 var markerMutex sync.Mutex
 
-// openMarker returns an inheritable descriptor of a new file.
+// barrierPipe has the descriptors 3 and 4 of all watchdogs. markerMutex guards it.
+var barrierPipe []*os.File
+
+// openMarker returns an inheritable descriptor of a new file. Its first call opens barrierPipe.
 func openMarker() (descriptor int, err error) {
+	if barrierPipe == nil {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return 0, err
+		}
+		barrierPipe = []*os.File{reader, writer}
+	}
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return 0, err
 	}
 	defer reader.Close()
 	defer writer.Close()
-	return unix.FcntlInt(reader.Fd(), unix.F_DUPFD, minMarkerDescriptor)
+	if descriptor, err = unix.FcntlInt(reader.Fd(), unix.F_DUPFD, minMarkerDescriptor); err != nil {
+		// The limit of open files may be lower. A POSIX shell redirects only single digits.
+		return unix.FcntlInt(reader.Fd(), unix.F_DUPFD, 10)
+	}
+	return descriptor, nil
 }
 
 // runWithWatchdog runs process, a shell that must lead a process group, and has that group killed if this process dies meanwhile.
@@ -67,8 +82,8 @@ func runWithWatchdog(process *exec.Cmd) error {
 	})
 	defer closeMarker()
 	watchdog := exec.Command(process.Path, "-c", watchdogScript, "watchdog", strconv.Itoa(marker))
-	// Bash would take TMOUT as the timeout of read. The script needs no PATH.
-	watchdog.Env = []string{}
+	// Bash would take TMOUT as the timeout of read. The script uses only builtins.
+	watchdog.Env, watchdog.ExtraFiles = []string{}, barrierPipe
 	// A signal to this process's group must not reach the watchdog.
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := watchdog.StdinPipe()

@@ -76,3 +76,13 @@ func TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses(t *testing.T) {
 		t.Errorf("the command ended with %v, and the trace before the search is %q; expected a kill in it", err, beforeSearch)
 	}
 }
+
+func TestCommandRunsUnderALowLimitOfOpenFiles(t *testing.T) {
+	ctx, f := startAdministeredCluster(t)
+	f.publish(ctx, t, "job/1", "handled")
+	script := `ulimit -n 64; exec "$0" sub job/1 --earliest --count 1 --exec cat --server "$1"`
+	output, err := exec.CommandContext(ctx, "/bin/sh", "-c", script, devclustertest.BuildBinary(t), f.servers[0]).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "handled") {
+		t.Errorf("sub printed %q and ended with %v, expected the payload and no error", output, err)
+	}
+}
