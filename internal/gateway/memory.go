@@ -91,6 +91,9 @@ func (g *Gateway) SetMemoryLimit(limitBytes int64) {
 	if g.Ingress != nil {
 		g.Ingress.LimitHeldBytes(max(limitBytes, minMemoryLimitBytes) / 8)
 	}
+	if g.Groups != nil {
+		g.Groups.LimitStalledBytes(max(limitBytes, minMemoryLimitBytes) / 16)
+	}
 }
 
 // GetMemoryBytes returns what the clients hold.

@@ -72,6 +72,8 @@ type Groups struct {
 	timers     timer.Queue[func()]
 	pacer      pacer
 	statistics Statistics
+	// stalledBytes is the sum over the members.
+	stalledBytes, stalledLimitBytes int64
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
 	phase time.Duration
 	// message is scratch space; a value on the stack would escape through the Sink interface.

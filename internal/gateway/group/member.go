@@ -140,6 +140,7 @@ func (m *Member) setState(next memberState) {
 	if next >= memberClosed {
 		m.sink = nil
 		m.subscription.Close()
+		m.setStalledBytes(0)
 	}
 }
 

@@ -151,7 +151,9 @@ func (m *Member) computeShardQueuedBytes() int {
 // excludeStalledQueues lets the other shards continue if the queues are full of entries that wait for their own shard's
 // call, notice or dead letter. Discarding those entries instead would lose the ones that are about to expire.
 func (m *Member) excludeStalledQueues() {
-	if !m.isFeedBlocked || m.isSinkFull || findFirstLease(&m.ready) != nil {
+	m.setStalledBytes(m.stalledBytes)
+	isOnlyCallRunning := m.credit.granted > 0 && m.credit.concurrency == 1 && m.pendingCount > 0
+	if !m.isFeedBlocked || m.isSinkFull || isOnlyCallRunning || findFirstLease(&m.ready) != nil {
 		return
 	}
 	for _, l := range m.leases {
@@ -159,9 +161,20 @@ func (m *Member) excludeStalledQueues() {
 			l.closeFeed()
 		}
 	}
-	m.stalledBytes = min(m.queuedBytes, maxStalledBytes)
+	unusedBytes := max(m.tier.stalledLimitBytes-m.tier.stalledBytes, 0)
+	m.setStalledBytes(int(min(int64(m.stalledBytes)+unusedBytes, maxStalledBytes)))
 	m.scheduleResume()
 }
+
+// setStalledBytes limits byteCount to queuedBytes.
+func (m *Member) setStalledBytes(byteCount int) {
+	byteCount = min(byteCount, m.queuedBytes)
+	m.tier.stalledBytes += int64(byteCount - m.stalledBytes)
+	m.stalledBytes = byteCount
+}
+
+// LimitStalledBytes limits what all members together may queue beyond their usual limit, behind slow calls and notices.
+func (t *Groups) LimitStalledBytes(limitBytes int64) { t.stalledLimitBytes = limitBytes }
 
 // addMessage sends or copies the next message of an active lease.
 func (l *lease) addMessage(message *wire.FilterMessage) {
@@ -217,7 +230,7 @@ func (k *feedSink) findReadingLease(shard wire.ShardID) *lease {
 }
 
 func (k *feedSink) checkCapacity() bool {
-	k.stalledBytes = min(k.stalledBytes, k.queuedBytes)
+	(*Member)(k).setStalledBytes(k.stalledBytes)
 	k.isFeedBlocked = k.queuedBytes-k.stalledBytes >= maxQueuedBytes
 	return !k.isFeedBlocked
 }

@@ -2,9 +2,12 @@ package group_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
 )
 
 func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
@@ -17,7 +20,7 @@ func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
 		{"slow call", 1000, 4, 1, 3500, 1, false},
 		{"slow call with large messages", 1, 4, 1, 4, 1000, false},
 		{"slow calls with large batches", 1000, 4, 3, 35, 100, false},
-		{"unacknowledged notice", 1, 1, 1, 20, 100, true},
+		{"unacknowledged notice", 1, 2, 1, 20, 100, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t, 0, 0)
@@ -46,4 +49,20 @@ func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
 			h.checkEqual("number of deliveries", deliveryCount, expectedCount)
 		})
 	}
+}
+
+func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.runOnGateway(func() { h.gateway.Gateway.SetMemoryLimit(32 << 20) })
+	first, second := h.joinGroup("job/+", "first"), h.joinGroup("job/+", "second")
+	first.grantCredit(1, shardCount)
+	second.grantCredit(1, shardCount)
+	for shard := range 6 {
+		h.publish(shard, "running", "next", strings.Repeat("x", 1<<20))
+		h.runFor(time.Second)
+	}
+	h.checkEqual("MiB of both members", strconv.Itoa((first.member.CountBufferedBytes()+second.member.CountBufferedBytes())>>20), 4)
+	first.closeMember(group.Left)
+	h.runFor(time.Second)
+	h.checkEqual("MiB of the remaining member", strconv.Itoa(second.member.CountBufferedBytes()>>20), 3)
 }
