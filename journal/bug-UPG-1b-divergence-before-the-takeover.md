@@ -18,10 +18,12 @@ The old leader publishes a will early if a stale deadline precedes it. That dead
 | Guard | Before the reset has taken effect, a replica applies no entry that a stale deadline could change. It keeps its log and vote, and gets a snapshot from after that entry. |
 | Old followers | An upgraded replica proposes the reset for them: after each snapshot that it sends or change of members, and every 2 s under an old leader, if the shard has records that expire. |
 
+A reset that a limit refuses is repeated every 2 s. Its pins alone prevent blocks. If they are refused too, the guard keeps the replica equal, at the cost of further snapshots while an old broker leads.
+
 An old leader sends no snapshot to a follower whose entries it still has. So the blocked follower answers that it does not exist, until the leader has discarded them or its term has ended.
 Halting the replica was rejected, because an old catalog leader never replaces it.
 
-The takeover of UPG-1 stays, since replicas are compared only under an upgraded leader. [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) is what remains.
+The takeover of UPG-1 stays, since replicas are compared only under an upgraded leader. [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) and [UPG-1d](bug-UPG-1d-stale-inherited-deadline.md) remain.
 
 ## Results
 

@@ -113,11 +113,15 @@ func (a *Agent) claimStop(ctx context.Context, queryLeader func(context.Context,
 
 func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
 	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
-	var verdict control.StopVerdict
-	if err := queryLeader(ctx, q, &verdict); err != nil {
-		return err
+	// The leader is asked last, because its reservation keeps the other hosts from stopping.
+	verdict := control.StopVerdict{Safe: true, Nodes: names}
+	if a.checkArchives(ctx, &verdict); verdict.Safe {
+		verdict = control.StopVerdict{}
+		if err := queryLeader(ctx, q, &verdict); err != nil {
+			return err
+		}
 	}
-	if a.checkArchives(ctx, &verdict); !verdict.Safe {
+	if !verdict.Safe {
 		return errors.New(strings.Join(verdict.Reasons, "; "))
 	}
 	return nil

@@ -133,10 +133,14 @@ func TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease(t *testing.T) {
 	waitUntil(t, func() error {
 		// Each update of the catalog raises the version again.
 		survivor.finalizedVersion.Store(wire.MinPeerProtocolVersion)
-		verdict := control.StopVerdict{Safe: true, Nodes: []string{survivor.config.Self.Name}}
-		if survivor.checkArchives(t.Context(), &verdict); verdict.Safe {
-			return errors.New("the survivor is safe to stop")
+		isReserved := false
+		err := survivor.reserveStop(t.Context(), func(_ context.Context, q query, body any) error {
+			isReserved, *body.(*control.StopVerdict) = true, control.StopVerdict{Safe: true, Nodes: q.Names}
+			return nil
+		}, survivor.config.Self.Name)
+		if isReserved {
+			return errors.New("the survivor holds the leader's reservation")
 		}
-		return matchError(errors.New(verdict.Reasons[0]), "last copy of their surviving messages")
+		return matchError(err, "last copy of their surviving messages")
 	})
 }

@@ -46,12 +46,11 @@ func (s *Shard) CanApply(logTime time.Duration) bool {
 		slices.ContainsFunc(s.retained.messages, func(entry *retainedEntry) bool { return entry.expiresAt <= logTime })
 }
 
+// computeMinHiddenDeadline ignores inherited retained messages. They expire at any log time, so on a busy shard
+// each snapshot would be followed by an entry that needs another.
 func (s *Shard) computeMinHiddenDeadline() time.Duration {
 	interval := coarseExpiryInterval
-	switch {
-	case s.config.Inherits && s.retained.hasHiddenDeadline:
-		interval = 1 // An inherited message expires at any log time.
-	case s.now.Truncate(recordTickInterval) <= s.restoredAt:
+	if s.now.Truncate(recordTickInterval) <= s.restoredAt {
 		interval = recordTickInterval // wire.RecordGetOrStart leaves the tick of a record that it has expired.
 	}
 	return s.now.Truncate(interval) + interval

@@ -44,13 +44,10 @@ func (l *unalignedLog) applyCommands(commands ...[]byte) {
 func runUnalignedLogs(t *testing.T, runRound func(l *unalignedLog, applyTraffic func(time.Duration))) {
 	for seed := range *determinismSeedCount {
 		random := rand.New(rand.NewPCG(seed, 2))
-		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false), Inherits: seed%3 == 0}
+		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false)}
 		l := &unalignedLog{t: t, leader: New(config), follower: New(config)}
 		generator := commandGenerator{random: random, reference: l.leader}
 		l.applyCommands(wire.AppendVersionCommand(nil, wire.MinPeerProtocolVersion))
-		if config.Inherits {
-			l.applyCommands(generator.drawInheritance()...)
-		}
 		maxInterval := 20 * time.Millisecond << random.IntN(4)
 		for range 4 {
 			runRound(l, func(duration time.Duration) {
@@ -76,9 +73,6 @@ func TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects(t *testing.T) {
 
 func TestDeadlineResetEndsHiddenDeadlinesWithoutABlock(t *testing.T) {
 	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
-		if l.leader.config.Inherits {
-			return // Its deadlines are no multiples of an interval, so the pins do not cover them.
-		}
 		applyTraffic(2 * time.Second)
 		l.restoreFollower()
 		l.applyCommands(l.follower.BuildDeadlineReset(1, uint64(l.now), 1)...)
@@ -114,4 +108,63 @@ func TestFollowerOfThePreviousReleaseEqualsItsLeader(t *testing.T) {
 		t.Fatal("the replicas differ after the reset of an upgraded replica")
 	}
 	knownbug.Expect(t, "UPG-1c", !compareStates(false), "only the leader has published the will")
+}
+
+// newInheritingLog returns a log whose follower has just been restored, and whose will is due at 510 ms. If hasStaleDeadline
+// is set, the leader has a deadline at 520 ms, from an inherited message that was replaced.
+func newInheritingLog(t *testing.T, hasStaleDeadline bool) *unalignedLog {
+	buildRetained := func(counter uint64, headers wire.Headers) []byte {
+		header, content := wire.PublishHeader{Counter: counter, Flags: wire.PublishRetain}, wire.Content{Headers: headers, Payload: []byte("x")}
+		return (&wire.PublishCommand{PublishHeader: header, Topic: []byte("location"), Content: content.Append(nil)}).Append(nil)
+	}
+	config, versionCommand := Config{Generation: 1, Retention: time.Hour, Pool: retention.NewPool(false)}, wire.AppendVersionCommand(nil, wire.MinPeerProtocolVersion)
+	earlier := New(config)
+	earlier.Apply(0, versionCommand)
+	if hasStaleDeadline {
+		earlier.Apply(0, buildRetained(1, wire.Headers{}.Add(wire.MessageExpiryHeader, "1")))
+	}
+	earlier.Apply(480*time.Millisecond, wire.TickCommand)
+	part, _ := earlier.BuildInheritance(0, 1<<20)
+	config.Generation, config.Inherits = 2, true
+	l := &unalignedLog{t: t, leader: New(config), follower: New(config)}
+	will := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("k"), TimeToLiveMillis: 510, WillTopic: []byte("will"), Value: new(wire.Content).Append(nil)}
+	l.applyCommands(versionCommand, part.Append(nil), buildRetained(2, nil), will.Append(nil))
+	l.restoreFollower()
+	l.applyCommands(l.follower.BuildDeadlineReset(1, 1, 1)...)
+	l.now = 500 * time.Millisecond
+	l.applyCommands(wire.TickCommand)
+	return l
+}
+
+func TestInheritingShardIsNotBlockedAfterAnAlignedTick(t *testing.T) {
+	l := newInheritingLog(t, false)
+	l.now = 530 * time.Millisecond
+	if l.applyCommands(wire.TickCommand); l.blockCount > 0 {
+		t.Fatal("the follower needs another snapshot")
+	}
+}
+
+func TestStaleInheritedDeadlineDuringTheResetChangesNothing(t *testing.T) {
+	l := newInheritingLog(t, true)
+	l.leader.Apply(530*time.Millisecond, wire.TickCommand)
+	isApplied := l.follower.CanApply(530 * time.Millisecond)
+	l.follower.Apply(530*time.Millisecond, wire.TickCommand)
+	knownbug.Expect(t, "UPG-1d", isApplied && l.leader.GetEndOffset() != l.follower.GetEndOffset(), "only the leader has published the will")
+}
+
+// A full broker, or a full quota of retained messages, refuses the last command of each reset.
+func TestRepeatedResetsPreventBlocksWithoutTheirRetainedMessage(t *testing.T) {
+	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
+		applyTraffic(time.Second)
+		l.restoreFollower()
+		applyTraffic(recordTickInterval)
+		l.blockCount = 0
+		for range 2 {
+			l.applyCommands(l.follower.BuildDeadlineReset(1, 1, 1)[:DeadlineResetDuration/coarseExpiryInterval]...)
+			applyTraffic(2 * time.Second)
+		}
+		if l.blockCount > 0 {
+			t.Fatalf("blockCount = %d at %s, expected 0", l.blockCount, l.now)
+		}
+	})
 }

@@ -1,0 +1,11 @@
+# UPG-1d: before `finalize`, the deadline of a replaced inherited message can make a new replica diverge
+
+- **State:** open
+- **Test:** `TestStaleInheritedDeadlineDuringTheResetChangesNothing` in `internal/broker/topic`
+- **Known issue:** Before `finalize`, a will can get another position on a new replica of a shard that was once re-created. That needs an inherited retained message that has been replaced, and that would have expired within about 2 s after the replica's snapshot and 100 ms of the will.
+
+What remains of [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md), and of [CORE-1](bug-CORE-1-will-divergence.md), where the 2 s had no limit. It was not run on real processes.
+
+An inherited message expires at any log time, so neither aligned ticks nor pins cover its stale deadline. The reset removes it, but 8b2de0e gives a retained message a lifetime of at least 1 s.
+
+**Failed attempt.** A replica took another snapshot at each entry that such a deadline could change. On a busy shard that never ended, and replicas then continued without one, which is less safe: [XCO-1](bug-XCO-1-snapshot-loop-in-a-recreated-shard.md).
