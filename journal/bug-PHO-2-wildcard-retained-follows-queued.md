@@ -9,6 +9,7 @@ Found by an independent model tester: `2, 3`, and then the retained 1.
 **Cause.** The scan started at cursors that had passed the backlog, and its messages joined the end of it.
 
 **Fix.** The SUBSCRIBE removes the subscription's live messages from the backlog and moves its cursors back (`rewindQueuedMessages`). Those before a queued gap notice stay.
+That precedes the save of the SUBSCRIBE, since a QoS 2 delivery during that save would follow the SUBACK (`TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage`).
 Inserting the retained message into the backlog was tried first, and failed: a prompt client empties the backlog before the page arrives.
 
 **Scripts.** `wildcard_retained_follows_queued.py` and its control hold.

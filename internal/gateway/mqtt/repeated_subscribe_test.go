@@ -103,3 +103,31 @@ func TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog(t *testing.T) {
 	c.run(time.Second)
 	checkEqual(t, "deliveries", formatPayloads(messages["alarm"]), "1* 2 3 4")
 }
+
+func TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage(t *testing.T) {
+	topic := findTopic("alarm/", 0)
+	for _, filter := range []string{topic, "alarm/#"} {
+		t.Run(filter, func(t *testing.T) {
+			c := newWillCluster(t)
+			monitor, sensor := c.connect(0, findClientID(3, ""), withSession(60), withReceiveMaximum(1)), c.connect(1, "sensor")
+			options := packets.SubOptions{Topic: filter, QoS: 2}
+			monitor.subscribe("bulk/+")
+			monitor.trySubscribe(nil, options)
+			sensor.retain(topic, "1")
+			monitor.expectPayloads("1")
+			sensor.publish("bulk/1", "a")
+			sensor.send(&packets.Publish{Topic: "bulk/1"})
+			first := expect[*packets.Publish](monitor)
+			c.run(time.Second)
+			sensor.publishAtQoS2(topic, "2")
+			c.run(time.Second)
+			messages := monitor.recordMessages()
+			c.interruptWillShard(100 * time.Millisecond)
+			monitor.send(&packets.Subscribe{PacketID: 9, Subscriptions: []packets.SubOptions{options}})
+			c.run(50 * time.Millisecond)
+			monitor.send(&packets.Puback{PacketID: first.PacketID})
+			c.run(time.Second)
+			checkEqual(t, "deliveries", formatPayloads(messages[topic]), "1* 2")
+		})
+	}
+}

@@ -44,7 +44,7 @@ func (c *connection) skipGap(target *subscription, end sessionCursor) {
 }
 
 // rewindQueuedMessages returns a subscription's live messages from the backlog to their source, so that they follow
-// the retained scan that the caller adds. Those before a gap stay, since they could not be fetched again.
+// the retained messages of its repeated SUBSCRIBE. Those before a gap stay, since they could not be fetched again.
 func (c *connection) rewindQueuedMessages(target *subscription) {
 	if target.backlogBytes == 0 || c.session.loss != nil {
 		return
@@ -67,10 +67,12 @@ func (c *connection) rewindQueuedMessages(target *subscription) {
 			deliveries.Push(queued)
 		}
 	}
-	if target.feed == nil {
+	if target.feed != nil {
+		target.feed.Close()
+	} else {
 		c.server.gateway.Egress.Unsubscribe(&c.subscriber, target.id)
-		c.startSubscription(target)
 	}
+	c.startSubscription(target)
 }
 
 // addRetainedScan sends a subscription the retained messages that precede its cursors.

@@ -54,6 +54,8 @@ type Server struct {
 	// connections is indexed by token, from the CONNECT until the session has been released.
 	connections map[uint64]*connection
 	notices     noticeSink
+	// lateSaves has the closed connections whose final save waits for a leader of their shard.
+	lateSaves map[wire.ShardID][]*connection
 
 	// pinTurns has the connections that pin a filter, and answerBytes counts the values of the results in tasks.
 	pinTurns    pinTurns
@@ -76,7 +78,7 @@ type Server struct {
 func New(host *gateway.Gateway, random *rand.Rand) *Server {
 	s := &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
-		maxPacketBytes: host.GetMaxRequestBytes(),
+		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 	}
 	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
 	return s

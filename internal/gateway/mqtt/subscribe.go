@@ -272,6 +272,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained, existing.hasRetainedRequest = true, true
 		existing.resetRetainedProgress()
+		q.rewindQueuedMessages(existing)
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	granted.target = existing
@@ -388,7 +389,6 @@ func (q *requestQueue) activateEntry(granted *entry) {
 		q.queueRetained(target, granted.retained)
 	default:
 		// A repeated filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
-		q.rewindQueuedMessages(target)
 		q.addRetainedScan(target)
 	}
 	target.holdCount--

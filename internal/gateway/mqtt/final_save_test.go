@@ -1,0 +1,36 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+func TestFinalSaveFollowsAnOutageOfTheSessionsShard(t *testing.T) {
+	const outage = 10 * time.Second
+	for _, absence := range []time.Duration{outage - time.Second, outage + 5*time.Second} {
+		t.Run(fmt.Sprint(absence), func(t *testing.T) {
+			c, clientID, topic := newWillCluster(t), findClientID(3, ""), findTopic("trip/", 0)
+			rider := c.connect(0, clientID, withSession(600))
+			rider.subscribe("trip/+")
+			c.interruptWillShard(outage)
+			c.dispatch.send(&packets.Publish{Topic: topic, Payload: []byte("once")})
+			rider.expectPayloads("once")
+			c.dispatch.publish(topic, "unacknowledged")
+			packetID := expect[*packets.Publish](rider).PacketID
+			rider.closeSocket()
+			c.run(absence)
+			for attemptCount := 0; rider.isClosed || attemptCount == 0; attemptCount++ {
+				checkEqual(t, "the shard stays unavailable", attemptCount > 1000, false)
+				c.run(10 * time.Millisecond)
+				rider = c.dial(1)
+				rider.send(makeConnect(clientID, withSession(600)))
+				c.waitUntil("answer or close", func() bool { return len(rider.received) > 0 || rider.isClosed })
+			}
+			checkEqual(t, "session present", expect[*packets.Connack](rider).SessionPresent, true)
+			checkEqual(t, "packet identifier", rider.expectPayloads("unacknowledged")[0].PacketID, packetID)
+		})
+	}
+}
