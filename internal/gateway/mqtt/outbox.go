@@ -233,12 +233,12 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	}
 	verdict := c.addProperties(&message, next, &content)
 	packetBytes := message.CountBytes(c.version)
-	isSkipped := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher) || message.QoS == 2 && c.isDiscardedDelivery(next, &content)
-	isDropped := isSkipped || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
+	isOwn := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher)
+	isDropped := isOwn || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
 	switch {
 	case isDropped && message.QoS == 2 && !c.releaseReservation(next.computeKey()):
 		return false
-	case isSkipped:
+	case isOwn:
 		return true
 	case verdict.isExpired:
 		return c.replaceDelivery(next, wire.GapExpired.String())
@@ -281,9 +281,9 @@ func (c *connection) mayHaveBeenSent(next *delivery, unixMicro int64) bool {
 	case kindLive:
 		return unixMicro <= source.sentUntilUnixMicro
 	case kindRetained:
-		return c.outbox.lacksFinalSave && source.isResumed && !source.hasRetainedRequest
+		return unixMicro <= source.sentUntilUnixMicro && !source.hasRetainedRequest
 	case kindGapNotice:
-		return c.outbox.lacksFinalSave && source.isResumed && c.getAge() < reservationLifetime
+		return c.outbox.lacksFinalSave && source.sentUntilUnixMicro != 0 && c.getAge() < reservationLifetime
 	default:
 		return false
 	}

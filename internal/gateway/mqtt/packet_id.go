@@ -39,8 +39,6 @@ const (
 	stageAwaitsRelease
 	// stageAwaitsPubcomp no longer holds the cursor back. The next connection repeats the PUBREL.
 	stageAwaitsPubcomp
-	// stageDiscarded (extended) is an unreleased delivery whose client has since been told that it has no session.
-	stageDiscarded
 )
 
 // sentDelivery is a delivery in flight. It has no subscription at stageAwaitsPubcomp, and while it

@@ -341,7 +341,7 @@ func (c *connection) sendDueAcks() {
 		}
 		c.sendAnswer(&answer, detail, stream.Deferred)
 		if ack.closeCause != nil {
-			c.disconnect(ack.closeCause)
+			c.closeAfterRefresh(ack.qos, ack.closeCause)
 		}
 		*ack = (pendingAck{})
 		if len(s.spareAcks) < maxSpareAckCount {

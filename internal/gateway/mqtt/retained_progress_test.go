@@ -259,3 +259,15 @@ func TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath(t *testing.T) {
 	c.gateways[1].Kill()
 	checkEqual(t, "DUP of its repetition", c.resume(0, "rider", withSession(600), withPositions).expectPayloads("12")[0].Duplicate, true)
 }
+
+func TestRetainedMessageRepeatedBehindAnUnreleasedOneHasDUP(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+	driver.send(&packets.Publish{Topic: findTopic("trip/a", 0), Payload: []byte("unreleased"), QoS: 2, PacketID: 9, Retain: true})
+	expect[*packets.Pubrec](driver)
+	driver.retain(findTopic("trip/b", 0), "acknowledged")
+	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip/+", QoS: 2})
+	rider.expectPayloads("unreleased", "acknowledged")
+	rider.closeSocket()
+	checkEqual(t, "DUP", c.resume(1, "rider", withSession(600)).expectPayloads("unreleased", "acknowledged")[1].Duplicate, true)
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Session Present = 0 is the only gap notice of a client without positions, and its CONNACK can be lost. So a client
@@ -33,6 +32,7 @@ type confirmation struct {
 	hasReadConnack, hasHandledConnack bool
 	// followsIdlePing is set by a PINGREQ whose PINGRESP follows the answers to all publishes, until the next packet.
 	followsIdlePing bool
+	hasQoS2Delivery bool
 }
 
 // recordConfirmingPacket takes each valid packet after the CONNECT.
@@ -60,7 +60,11 @@ func (c *connection) mayPrecedeConnack(packetType packet.Type) bool {
 	if isAnswer := packetType == packet.TypePuback || packetType == packet.TypePubrec; isAnswer && c.outbox.writtenBytes > uint64(state.connackBytes) {
 		return false
 	}
-	return c.server.clock.Now < state.pipelinedUntil || uint64(c.Conn.CountUnacknowledgedBytes()) > c.outbox.writtenBytes-uint64(state.connackBytes)
+	return c.server.clock.Now < state.pipelinedUntil || !c.hasConnackArrived()
+}
+
+func (c *connection) hasConnackArrived() bool {
+	return uint64(c.Conn.CountUnacknowledgedBytes()) <= c.outbox.writtenBytes-uint64(c.session.confirmation.connackBytes)
 }
 
 // limitPipelinedInput follows each HandleData.
@@ -90,7 +94,7 @@ func (c *connection) dropPendingRequests() {
 	if !c.hasPendingRequests() {
 		return
 	}
-	c.session.confirmation.hasReadConnack = false
+	c.session.confirmation.hasReadConnack, c.session.confirmation.hasQoS2Delivery = false, false
 	if q := c.requests; q != nil {
 		q.waiting, q.batch, q.lookups, q.applied = nil, nil, nil, nil
 	}
@@ -101,34 +105,16 @@ func (c *connection) dropPendingRequests() {
 
 // updateConfirmation precedes each save.
 func (c *connection) updateConfirmation() {
-	if state := &c.session.confirmation; state.isPending && c.canConfirmSession() {
+	state := &c.session.confirmation
+	// Another Session Present = 0 would make the client take a repeated QoS 2 delivery for a new one. So the
+	// CONNACK's arrival suffices then, unless the flag reports the end of a session.
+	if state.isPending && state.hasQoS2Delivery && !state.needsSubscribe && c.hasConnackArrived() {
+		state.hasReadConnack = true
+	}
+	if state.isPending && c.canConfirmSession() {
 		state.isPending, state.needsSubscribe = false, false
 	}
 }
 
 // optionReportedAbsent (extended) is a bit that MQTT reserves. It marks a subscription from Session Present = 0 until its next SUBSCRIBE.
 const optionReportedAbsent packet.Options = 1 << 7
-
-// markStateDiscarded precedes a Session Present = 0 for a session that continues. The client then discards its own part (MQTT-3.2.2-5).
-func (c *connection) markStateDiscarded() {
-	for _, resumed := range c.subscriptions.byID {
-		resumed.options |= optionReportedAbsent
-	}
-	for _, packetID := range c.outbox.reservedIDs {
-		if sent := c.outbox.inFlight[packetID]; sent.stage != stageAwaitsPuback {
-			sent.stage = stageDiscarded
-			c.outbox.inFlight[packetID] = sent
-		}
-	}
-}
-
-// isDiscardedDelivery reports whether the client could not recognize next as a repetition. One with positions can, and
-// a later SUBSCRIBE may have asked for it.
-func (c *connection) isDiscardedDelivery(next *delivery, content *wire.Content) bool {
-	if len(c.outbox.reservedIDs) == 0 || c.sendsPositions || !next.subscription.isResumed {
-		return false
-	}
-	packetID, found := c.outbox.reservedIDs[next.computeKey()]
-	isRequested := next.subscription.hasRetainedRequest && content.Flags&wire.PublishRetain != 0
-	return found && c.outbox.inFlight[packetID].stage == stageDiscarded && !isRequested
-}

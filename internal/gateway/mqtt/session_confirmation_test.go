@@ -7,6 +7,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestNewSessionIsPresentOnlyOnceItsClientHasSentAPacket(t *testing.T) {
@@ -194,34 +195,33 @@ func TestEndedSessionDoesNotReturnAfterAGatewaysDeath(t *testing.T) {
 	dispatch.expectPayloads("12")
 }
 
-func TestAbsentSessionRepeatsNoQoS2Delivery(t *testing.T) {
-	for name, isInterrupted := range map[string]bool{"same connection": false, "next connection": true} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, gateway.Config{})
-			dispatch, driver := c.connect(1, "dispatch"), c.dial(0)
-			driver.send(makeConnect("driver", withSession(600)))
-			driver.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 2}}})
-			c.run(time.Second)
-			dispatch.publish("offers", "first")
-			dispatch.publishAtQoS2("offers", "once")
-			c.run(time.Second)
-			checkEqual(t, "packets", len(driver.received), 4)
-			driver.closeSocket()
-			dispatch.publishAtQoS2("offers", "unsent")
+// reconnectAfterPipelinedQoS2 breaks a connection whose SUBSCRIBE preceded its CONNACK, with one QoS 2 delivery arrived
+// and one lost. It checks that both are repeated, and returns Session Present, without which the first is a duplicate.
+func (c *cluster) reconnectAfterPipelinedQoS2() (isSessionPresent bool) {
+	dispatch, driver := c.connect(1, "dispatch"), c.dial(0)
+	driver.send(makeConnect("driver", withSession(600)))
+	driver.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 2}}})
+	c.run(time.Second)
+	dispatch.publishAtQoS2("offers", "arrived")
+	c.run(time.Second)
+	checkEqual(c.t, "packets", len(driver.received), 3)
+	driver.process.PowerOff()
+	dispatch.publishAtQoS2("offers", "lost")
+	c.run(time.Second)
+	driver, answer := c.tryConnect(1, "driver", withSession(600))
+	driver.expectPayloads("arrived", "lost")
+	return answer.SessionPresent
+}
 
-			driver = c.connect(1, "driver", withSession(600), withReceiveMaximum(1))
-			if isInterrupted {
-				expect[*packets.Publish](driver)
-				driver.publish("location", "1")
-				driver = c.resume(0, "driver", withSession(600))
-			}
-			messages := driver.recordMessages()
-			c.run(time.Second)
-			driver.send(&packets.Pubcomp{PacketID: expect[*packets.Pubrel](driver).PacketID})
-			c.run(time.Second)
-			checkEqual(t, "deliveries", formatPayloads(messages["offers"]), "first unsent")
-		})
-	}
+func TestQoS2DeliveryConfirmsANewSession(t *testing.T) {
+	checkEqual(t, "session present", newCluster(t, 1, gateway.Config{}).reconnectAfterPipelinedQoS2(), true)
+}
+
+func TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.resumeAfterGap(func(*client) {}).expectPlainClose()
+	isSessionPresent := c.reconnectAfterPipelinedQoS2()
+	knownbug.Expect(t, "RCD-2b", !isSessionPresent, "the delivery is repeated after Session Present = %t", isSessionPresent)
 }
 
 func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {

@@ -27,8 +27,6 @@ type subscription struct {
 	lacksRetained bool
 	// hasRetainedRequest means that a SUBSCRIBE of this connection has asked for them, even those that have arrived before.
 	hasRetainedRequest bool
-	// isResumed means that the cursors come from the session record.
-	isResumed bool
 	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.

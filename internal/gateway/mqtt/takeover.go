@@ -198,13 +198,13 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
 		}
 		for _, resumed := range stored.subscriptions {
-			resumed.isResumed, resumed.sentUntilUnixMicro = true, h.outbox.sentUntilUnixMicro
+			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
+			if !h.isSessionPresent {
+				resumed.options |= optionReportedAbsent
+			}
 			h.addSubscription(resumed)
 		}
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
-		if !h.isSessionPresent {
-			h.markStateDiscarded()
-		}
 	}
 }
 

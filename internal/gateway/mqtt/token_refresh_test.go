@@ -63,3 +63,13 @@ func TestNarrowerTokenIsAnsweredBeforeTheClose(t *testing.T) {
 		})
 	}
 }
+
+func TestQoS2TokenRefreshIsCompletedBeforeTheClose(t *testing.T) {
+	phone := newClusterWithTokens(t).connect(0, "phone", withToken("ann"), withWill("ann/status", 0))
+	phone.send(&packets.Publish{Topic: "$hivelane/token", Payload: []byte(narrowToken), QoS: 2, PacketID: 8})
+	expect[*packets.Pubrec](phone)
+	phone.publish("ann/trip", "queued")
+	phone.send(&packets.Pubrel{PacketID: 8})
+	expect[*packets.Pubcomp](phone)
+	phone.expectDisconnect(packets.DisconnectNotAuthorized)
+}
