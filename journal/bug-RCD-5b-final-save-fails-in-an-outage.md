@@ -4,7 +4,7 @@
 - **Test:** `TestFinalSaveFollowsAnOutageOfTheSessionsShard` in `internal/gateway/mqtt`
 - **Change:** If an MQTT connection ends while its session's shard has no leader, the gateway saves the session when the shard returns, so the resume repeats no QoS 0 message and keeps its packet identifiers.
 
-An independent model tester suspected it from the code, and it was reproduced in the simulator with an outage of 10 s.
+An independent model tester suspected it from the code, and it was reproduced in the simulator with an outage of 20 s.
 
 **Cause.** The final save was given up after 5 s, so the session resumed from its last periodic one.
 

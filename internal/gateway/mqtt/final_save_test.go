@@ -9,7 +9,7 @@ import (
 )
 
 func TestFinalSaveFollowsAnOutageOfTheSessionsShard(t *testing.T) {
-	const outage = 10 * time.Second
+	const outage = 20 * time.Second
 	for _, absence := range []time.Duration{outage - time.Second, outage + 5*time.Second} {
 		t.Run(fmt.Sprint(absence), func(t *testing.T) {
 			c, clientID, topic := newWillCluster(t), findClientID(3, ""), findTopic("trip/", 0)

@@ -268,10 +268,14 @@ func (c *connection) releaseSession(done func()) {
 // the will is discarded. That needs no deadline, since an unavailable shard gets no new sessions.
 func (c *connection) saveDisconnect(done func()) {
 	c.saveSession(func(bool) {
-		if state := &c.session; state.isOwned && state.hasMetOutage && (state.hasFinalExpiry || c.will.isDiscarded && c.will.isPending) {
+		switch state := &c.session; {
+		case !state.isOwned || !state.hasMetOutage:
+		case state.hasFinalExpiry || c.will.isDiscarded && c.will.isPending:
 			c.server.schedule(maxRetryDelay, func() { c.saveDisconnect(done) })
-		} else {
-			done()
+			return
+		case state.isReleased:
+			c.saveAfterOutage()
 		}
+		done()
 	})
 }
