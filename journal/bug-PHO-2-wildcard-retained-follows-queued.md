@@ -1,15 +1,16 @@
-# PHO-2: a wildcard's repeated SUBSCRIBE sent a retained message after its successors
+# PHO-2: a repeated SUBSCRIBE can send a retained message after its successors
 
-- **State:** fixed
+- **State:** open
 - **Test:** `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` in `internal/gateway/mqtt`
-- **Change:** A client that is behind and repeats a SUBSCRIBE gets each retained message before the later messages of its topic. The gateway fetches its queued messages again, so one that has expired since gives a gap.
+- **Known issue:** An MQTT client that is behind on a wildcard and repeats that SUBSCRIBE gets a topic's retained message after its queued later ones. For an exact topic of that connection, this takes a QoS 2 delivery during the SUBSCRIBE, or a read of the retained message that waits over 1 s.
 
-Found by an independent model tester: `2, 3`, and then the retained 1.
+Found by an independent model tester: `2, 3`, and then the retained 1. Mosquitto gave the same order in that tester's run.
 
-**Cause.** The scan started at cursors that had passed the backlog, and its messages joined the end of it.
+**Cause.** The scan starts at cursors that have passed the backlog, and its messages join the end of it.
 
-**Fix.** The SUBSCRIBE removes the subscription's live messages from the backlog and moves its cursors back (`rewindQueuedMessages`). Those before a queued gap notice stay.
-That precedes the save of the SUBSCRIBE, since a QoS 2 delivery during that save would follow the SUBACK (`TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage`).
-Inserting the retained message into the backlog was tried first, and failed: a prompt client empties the backlog before the page arrives.
+**Two attempts failed.**
 
-**Scripts.** `wildcard_retained_follows_queued.py` and its control hold.
+- Inserting the retained message into the backlog changed nothing on real processes: a prompt client empties the backlog before the page arrives.
+- Dropping the queued messages and moving the cursors back gave the right order, but lost those that had left the window ([XMQ-5](bug-XMQ-5-resubscribe-drops-queued.md)).
+
+Holding them until every page has been read would let one unavailable shard delay the others, and the pages need the room that they take.

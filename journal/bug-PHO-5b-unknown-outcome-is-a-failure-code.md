@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT 5 client repeats a publish after a reconnect, and a quota (at QoS 1, or with `counter`) or its new token refuses the repetition, its only answer is a failure code although the first copy can be delivered. With the DUP flag that is 0x80, which means unknown.
+- **Known issue:** If an MQTT 5 client repeats a publish after a reconnect, and a quota (at QoS 1, or with `counter`) or its new token refuses the repetition, its only answer is a failure code although the first copy can be delivered. With the DUP flag, or a `counter` under the same client ID, that is 0x80, which means unknown.
 
 The rest of [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md).
 

@@ -8,6 +8,6 @@ Found by an independent model tester, in up to 3 of 10 rounds.
 
 **Cause.** With a full backlog, a SUBSCRIBE reads the retained message again later. The topic's queued messages were sent meanwhile.
 
-**Fix.** That of [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md).
+**Fix.** The backlog waits at the first of them for that read, for at most 1 s. [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) has what remains.
 
 **Scripts.** `retained_scan_follows_queued_messages.py` and its control hold.

@@ -27,7 +27,7 @@ func connectAboveShare(t *testing.T, sessionCount int) (*client, *packets.Connac
 	}
 	// Another subject's message lowers the share.
 	c.connect(0, "other", withToken("bob")).publish("bob/map", string(make([]byte, 500_000)))
-	return c.tryConnect(1, "cleaner", withToken("ann"))
+	return c.tryConnect(1, "cleaner", withToken("ann"), withWill("ann/status", 0))
 }
 
 func TestSubjectAboveItsShareConnectsToRemoveARetainedMessage(t *testing.T) {

@@ -162,11 +162,6 @@ func (c *connection) queueDelivery(next delivery) {
 	c.UpdateUsage()
 }
 
-func (c *connection) releaseQueuedDelivery(removed *delivery) {
-	c.outbox.backlog.chargeDelivery(removed, -1)
-	c.releaseCopy(removed.reference)
-}
-
 // resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
 func (c *connection) resumeDeliveries() {
 	o := &c.outbox
@@ -175,9 +170,13 @@ func (c *connection) resumeDeliveries() {
 	}
 	c.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
 	if waiting := o.backlog; waiting != nil {
-		for waiting.deliveries.Len() > 0 && (waiting.deliveries.Get(0).subscription.isRemoved || c.sendDelivery(waiting.deliveries.Get(0))) {
+		for waiting.deliveries.Len() > 0 {
+			if next := waiting.deliveries.Get(0); !next.subscription.isRemoved && (c.awaitsRetainedScan(next) || !c.sendDelivery(next)) {
+				break
+			}
 			sent := waiting.deliveries.Pop()
-			c.releaseQueuedDelivery(sent)
+			waiting.chargeDelivery(sent, -1)
+			c.releaseCopy(sent.reference)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
 			}

@@ -310,7 +310,8 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
 	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
-		if ack.isDuplicate && (ack.qos == 1 || ack.isNamed) {
+		// A program's own retry of a counter has no DUP flag.
+		if ack.isDuplicate && (ack.qos == 1 || ack.isNamed) || ack.isNamed && c.server.clock.Now < c.session.fencedUntil {
 			failure = convertToUnknown(failure)
 		}
 		ack.isDue, ack.refusal = true, failure

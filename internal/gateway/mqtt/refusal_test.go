@@ -179,6 +179,8 @@ func TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits(t *testing
 	driver.subscribe("offers")
 	c.gateways[0].Pause()
 	driver.send(&fare)
-	fare.Duplicate = true
-	checkEqual(t, "reason of the repetition", c.resume(1, "driver", withSession(600)).tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+	driver = c.resume(1, "driver", withSession(600))
+	for _, fare.Duplicate = range []bool{true, false} {
+		checkEqual(t, "reason of the repetition", driver.tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+	}
 }

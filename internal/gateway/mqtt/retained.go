@@ -2,16 +2,22 @@ package mqtt
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
+
+// maxScanWait bounds the time for which the backlog waits for a retainedScan, whose shard may be unavailable.
+const maxScanWait = time.Second
 
 // retainedScan reads the retained message of a topic whose SUBSCRIBE could not keep it. The topic's live
 // messages wait meanwhile. A filter has no such scan: filterfeed reads its retained messages.
 type retainedScan struct {
 	target    *subscription
 	isStarted bool
+	// The target's live messages in the backlog wait until awaitedUntil at most.
+	awaitedUntil time.Duration
 }
 
 // queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
@@ -43,38 +49,6 @@ func (c *connection) skipGap(target *subscription, end sessionCursor) {
 	}
 }
 
-// rewindQueuedMessages returns a subscription's live messages from the backlog to their source, so that they follow
-// the retained messages of its repeated SUBSCRIBE. Those before a gap stay, since they could not be fetched again.
-func (c *connection) rewindQueuedMessages(target *subscription) {
-	if target.backlogBytes == 0 || c.session.loss != nil {
-		return
-	}
-	deliveries := &c.outbox.backlog.deliveries
-	deliveryCount, firstIndex := deliveries.Len(), deliveries.Len()
-	for ; firstIndex > 0; firstIndex-- {
-		queued := deliveries.Get(firstIndex - 1)
-		if queued.subscription == target && queued.kind == kindGapNotice {
-			break
-		}
-		if queued.subscription == target && queued.kind == kindLive {
-			target.cursors[queued.cursorIndex] = queued.cursorBefore
-		}
-	}
-	for index := range deliveryCount {
-		if queued := deliveries.Pop(); index >= firstIndex && queued.subscription == target && queued.kind == kindLive {
-			c.releaseQueuedDelivery(queued)
-		} else {
-			deliveries.Push(queued)
-		}
-	}
-	if target.feed != nil {
-		target.feed.Close()
-	} else {
-		c.server.gateway.Egress.Unsubscribe(&c.subscriber, target.id)
-	}
-	c.startSubscription(target)
-}
-
 // addRetainedScan sends a subscription the retained messages that precede its cursors.
 func (c *connection) addRetainedScan(target *subscription) {
 	hadScan := target.hasRetainedScan
@@ -86,8 +60,19 @@ func (c *connection) addRetainedScan(target *subscription) {
 	case !hadScan && !filter.HasWildcard(target.filter):
 		target.holdCount++
 		waiting := c.outbox.ensureBacklog()
-		waiting.scans = append(waiting.scans, &retainedScan{target: target})
+		waiting.scans = append(waiting.scans, &retainedScan{target: target, awaitedUntil: c.server.clock.Now + maxScanWait})
+		if target.backlogBytes > 0 {
+			c.server.schedule(maxScanWait, c.resumeDeliveries)
+		}
 	}
+}
+
+// awaitsRetainedScan reports whether a delivery in the backlog may follow a retained message that is still being read.
+func (c *connection) awaitsRetainedScan(queued *delivery) bool {
+	source := queued.subscription
+	return queued.kind == kindLive && source.hasRetainedScan && source.feed == nil && slices.ContainsFunc(c.outbox.backlog.scans, func(scan *retainedScan) bool {
+		return scan.target == source && c.server.clock.Now < scan.awaitedUntil
+	})
 }
 
 func (c *connection) cancelRetainedScan(target *subscription) {

@@ -272,7 +272,6 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained, existing.hasRetainedRequest = true, true
 		existing.resetRetainedProgress()
-		q.rewindQueuedMessages(existing)
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	granted.target = existing
