@@ -13,6 +13,8 @@ const (
 	// A round trip is steady once it has stayed within 1/steadyToleranceDivisor of its mean for minSteadyDuration.
 	steadyToleranceDivisor = 10
 	minSteadyDuration      = failover.MaxPause
+	// Above maxSteadyRoundTrip, a queue changes too slowly to leave that tolerance in time.
+	maxSteadyRoundTrip = minSteadyDuration
 	// steadyMemory outlasts the round trips in which TCP probes or regains its window, and the next minSteadyDuration.
 	steadyMemory = 10 * time.Second
 )
@@ -51,7 +53,7 @@ func (s *steadyDelayMeter) addSample(now, roundTrip time.Duration) {
 	s.sampleCount++
 	s.mean += (roundTrip - s.mean) / time.Duration(s.sampleCount)
 	switch {
-	case now-s.startedAt >= minSteadyDuration:
+	case now-s.startedAt >= minSteadyDuration && s.mean <= maxSteadyRoundTrip:
 		s.roundTrip, s.confirmedAt = s.mean, now
 	case now-s.confirmedAt > steadyMemory:
 		s.roundTrip = 0
