@@ -121,6 +121,8 @@ type windowTable struct {
 	linkDelay time.Duration
 	// steadyRoundTrip replaces a base latency from before the network became slow, since a commit takes a round trip.
 	steadyRoundTrip time.Duration
+	// latestQueueing is that of the links at the last update.
+	latestQueueing time.Duration
 	// meanLatency is that of the acknowledgments, and meanQueueing that of the links at each update.
 	meanLatency, meanQueueing time.Duration
 	excessCount               uint64
@@ -285,7 +287,7 @@ func (i *Ingress) updateTransitTime() {
 	wallTime := time.Duration(i.clock.UnixMicro) * time.Microsecond
 	t.path.advanceTime(i.clock.Now, wallTime, t.usual.isOverloadLasting(i.clock.Now), t.total.pendingCost, t.total.baseLatency)
 	queueing := i.links.MeasureCommonQueueing()
-	t.steadyRoundTrip = i.links.GetSteadyRoundTrip()
+	t.latestQueueing, t.steadyRoundTrip = queueing, i.links.GetSteadyRoundTrip()
 	t.hasLongLinkQueues = t.isClusterOverloaded && queueing > t.steadyRoundTrip+maxLinkQueue
 	if t.hasLongLinkQueues {
 		t.total.recordResult(i.clock.Now, 0) // A period without a result now shows the capacity, and no pause.
@@ -301,6 +303,14 @@ func (i *Ingress) updateTransitTime() {
 	}
 }
 
+// measureSilence returns the time since the last acknowledgment of w's leader, or 0 if the links' queues can explain it.
+func (t *windowTable) measureSilence(now time.Duration, w *Window) time.Duration {
+	if t.latestQueueing > maxQueue {
+		return 0
+	}
+	return now - w.acknowledgedAt
+}
+
 // assignShard moves a shard and its pending cost to the window of leader, which is 0 if there is none.
 func (t *windowTable) assignShard(now time.Duration, state *shardState, leader wire.NodeID) {
 	if previous := state.window; previous != nil {
@@ -311,7 +321,7 @@ func (t *windowTable) assignShard(now time.Duration, state *shardState, leader w
 		previous.shardCount--
 		if previous.shardCount == 0 {
 			delete(t.byLeader, previous.leader)
-			t.usual.startFailover(now, now-previous.acknowledgedAt)
+			t.usual.startFailover(now, t.measureSilence(now, previous))
 		}
 		state.window = nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"
@@ -56,7 +57,13 @@ func (r *Reader) HandleRouteChange(change route.Change) {
 
 // GetSettleDelay returns SettleDelay after a route change. Moving a feed pauses it for a round trip, so on a slow
 // network that also waits for the failover's first deliveries.
-func (r *Reader) GetSettleDelay() time.Duration { return SettleDelay + r.links.GetRoundTripMargin() }
+func (r *Reader) GetSettleDelay() time.Duration {
+	if margin := r.links.GetRoundTripMargin(); margin <= failover.MaxPause {
+		return SettleDelay + margin
+	}
+	// No wait keeps the pause limit on such a network.
+	return SettleDelay
+}
 
 // Settle forgets the shard's refusals, so that its best broker is the source again.
 func (r *Reader) Settle(shard wire.ShardID) {
