@@ -27,6 +27,8 @@ const (
 	// A step is a fraction of the oldest message's age, which bounds both that message's delay and the number of passes.
 	stepsPerAge   = 16
 	minCutoffStep = 100 * time.Millisecond
+	// Each pass takes a round trip, for which the shards with younger messages pause.
+	minRoundTripsPerStep = 8
 
 	// The first pass waits up to maxHeadDelay for the shards that have yet to report a head, a checkpoint or their retained messages.
 	maxHeadDelay     = 500 * time.Millisecond
@@ -117,7 +119,8 @@ func (s *Subscription) finishPass() {
 	switch {
 	case oldestTime != stream.Never:
 		age := t.clock.Now - oldestTime
-		o.cutoff = oldestTime + max(min(age/stepsPerAge, (t.routes.GetCluster().Retention-age)/2), minCutoffStep)
+		step := max(age/stepsPerAge, minRoundTripsPerStep*t.links.GetBaselineRoundTrip())
+		o.cutoff = oldestTime + max(min(step, (t.routes.GetCluster().Retention-age)/2), minCutoffStep)
 		s.checkAllShards()
 	case !isAnyShardBehind:
 		o.cutoff, o.deferredTimes = noCutoff, nil

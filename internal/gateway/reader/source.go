@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route"

@@ -104,6 +104,24 @@ func TestHostRestartsOnANetworkThatWasAlwaysDistant(t *testing.T) {
 	})
 }
 
+// In this seed, the filter's client is on the killed host, and so resumes with a short backlog on every shard.
+func TestFilterResumesAfterAKillOnADistantNetwork(t *testing.T) {
+	const seed, hostCount = 7, 5
+	configure := func(config *Config) {
+		config.HostCount, config.BrokerCount, config.CombinedCount, config.ReplicaCount = hostCount, hostCount, hostCount, hostCount
+		config.GatewayCount, config.ShardCount, config.TopicCount, config.ClientCount, config.MaxPause = 0, 32, 40, 6, failover.MaxPause
+	}
+	testScenarioSeeds(t, seed, seed, configure, func(s *Simulation) {
+		s.startEvenLoad()
+		defer s.delayAllHosts(95 * time.Millisecond)()
+		s.runFor(6*time.Second + s.world.DrawDuration(time.Second))
+		killed := s.nodes[s.config.Seed%hostCount]
+		killed.crash(false)
+		s.runFor(6 * time.Second)
+		killed.start()
+	})
+}
+
 const delayedOfferedRate = 300
 
 // testGoodputUnderDelay passes the publishes per second that are acknowledged from 20 s after the start of delay. The
