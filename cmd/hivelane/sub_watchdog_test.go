@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -85,4 +87,32 @@ func TestCommandRunsUnderALowLimitOfOpenFiles(t *testing.T) {
 	if err != nil || !strings.Contains(string(output), "handled") {
 		t.Errorf("sub printed %q and ended with %v, expected the payload and no error", output, err)
 	}
+}
+
+func TestWatchdogSearchesOnlyAfterTheOthersHaveSignaled(t *testing.T) {
+	process := exec.Command("sleep", "60")
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	reader, writer, err := os.Pipe()
+	if err = errors.Join(err, process.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	watchdog := exec.Command("/bin/sh", "-c", watchdogScript, "watchdog", "none")
+	watchdog.Stdin, watchdog.ExtraFiles = strings.NewReader(fmt.Sprintln(process.Process.Pid)), []*os.File{reader, writer}
+	if err := watchdog.Start(); err != nil {
+		t.Fatal(err)
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = watchdog.Wait() // Its last kill has no target.
+	}()
+	_ = process.Wait()
+	select {
+	case <-ended:
+		t.Error("the watchdog has ended while another holds the pipe, expected it to wait")
+	case <-time.After(time.Second):
+	}
+	writer.Close()
+	<-ended
 }
