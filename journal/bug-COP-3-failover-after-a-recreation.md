@@ -10,6 +10,6 @@ Found by an independent model tester: 140 to 210 publishes ended as unknown, and
 
 **Fix.** The leader of a re-created shard adds the link's measured bound to the age before it appends the command, also for a proxied one. From version 5 on, the shard adds nothing.
 
-**Changed test.** The table in `internal/broker/topic/shard_test.go` that checks the margin now runs at version 4, where the margin still applies. The new test in `internal/broker` checks both outcomes at version 5, with the proposal delayed on the link.
+**Changed test.** The table in `internal/broker/topic/shard_test.go` runs at version 4 with the margin, and at version 5 without. At first it ran only at version 4, which a model reviewer showed to be weaker. The new test in `internal/broker` checks both outcomes at version 5, with the proposal delayed on the link.
 
 **Cost.** Such a leader decodes each publish once more; that was not measured.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap` in `internal/gateway/mqtt`; the fixed cases are the other tests of its `missing_pin_test.go`, and `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` in `internal/broker/topic`
-- **Known issue:** An MQTT session that has no pin is ended after an absence longer than the window even if it has missed nothing. That takes a broker that stays full or out of reach for about a window, a gateway that dies before it could write the pin, or a shard that is at its limit of pins and has had over 4,096 topics meanwhile.
+- **Known issue:** An MQTT session that has no pin is ended after an absence longer than the window even if it has missed nothing. That takes a broker that stays full or out of reach for about a window, a gateway that dies before it could write the pin or already repeats the pins of 4,096 sessions, or a shard that is at its limit of pins and has had over 4,096 topics meanwhile.
 
 From the project's earlier records. The cases were reproduced in the deterministic harness, and not on real processes.
 
@@ -24,7 +24,9 @@ The filter can select any one topic, so an exact answer needs the set of all exp
 So two histories, with and without a match, leave the same state. B8 requires the notice in the first, and the second gets it too.
 
 A higher limit only moves that point. The kept records are charged to their publishers, so it would let a subscriber get them refused (X14). Refusing a SUBSCRIBE without a pin would break X15,
-and delaying its SUBACK M17.
+and delaying its SUBACK beyond 2 s M17.
+
+**Not tried.** A wildcard's SUBACK could wait those 2 s for its pins, which would narrow the case of a gateway that dies first.
 
 ## Cost
 

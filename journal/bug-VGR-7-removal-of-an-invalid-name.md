@@ -1,7 +1,7 @@
 # VGR-7: a client cannot remove a retained message whose topic is no longer valid
 
 - **State:** fixed
-- **Test:** `TestRemovalPassesForANameThatIsNoLongerValid` in `internal/gateway/mqtt`, and `TestPublishOverHTTP` in `internal/gateway/httppublish`
+- **Test:** `TestRemovalPassesForANameThatIsNoLongerValid` in `client` and `internal/gateway/mqtt`, and `TestPublishOverHTTP` in `internal/gateway/httppublish`
 - **Change:** An empty retained publish removes a retained message that 8b2de0e stored under a topic with U+0080 to U+009F or a noncharacter.
 
 It was found by an independent model tester, after an upgrade.
@@ -13,5 +13,3 @@ where no retained one exists. That blocks no subscriber, because every MQTT deli
 
 **Elsewhere.** The other new refusal of names is `dead-letter/` ([K22](bug-K22-forged-dead-letter.md)). It keeps no exemption, since a removal there would be a forged dead letter with
 an empty payload. Its upgrade step now says to remove such retained messages first.
-
-The expected failure in `client` only checked that the removal was accepted. Its replacement also checks that the stored message is gone, and that a payload is still refused.
