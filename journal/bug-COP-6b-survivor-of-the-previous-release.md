@@ -9,4 +9,4 @@ What remains of [COP-6](bug-COP-6-previous-release-admits-a-survivor.md). Both p
 The stop is decided between two processes of 8b2de0e, so this release cannot prevent it.
 
 An old broker serves an archived topic only for a position in that topic's epoch, and a filter only for a cursor in that generation. A new reader has neither, and the catalog's table of an unfinalized
-cluster has no earlier generation. The leader could learn the generation during the inheritance, and a gateway could scan it for each topic's epoch. That was not built.
+cluster has no earlier generation. The leader could learn the generation during the inheritance, and a gateway could scan it for each topic's epoch. That fix is untried.

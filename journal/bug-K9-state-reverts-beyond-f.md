@@ -17,3 +17,6 @@ Those that are provably committed are now applied: [K9b](bug-K9b-committed-entri
 With three replicas, a follower applies an entry as it stores it, so only a surviving leader has such entries. It cannot tell two histories apart: a follower has acknowledged the entry, or both followers
 have elected another leader and replaced it. Applying a replaced one would give a message a position that another one had. That promise holds beyond f today.
 A retained message and an idempotency key each include such a position. The two histories would differ on disk only if each election waited for a write to it, but a failover must work with a failed disk (B14, O8).
+
+**Untried.** The proof does not cover the removal of a retained message, which leaves no position, or a key that is inherited without its position. Applying either needs the producer's duplicate
+and fence checks, or a repeated removal would delete a later retained message.

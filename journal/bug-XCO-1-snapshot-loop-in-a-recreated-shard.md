@@ -8,6 +8,6 @@ Found by an independent model tester, against the fix of [UPG-1b](bug-UPG-1b-div
 
 In an inheriting generation, the guard assumed a hidden deadline at any log time. So each expiry blocked the replica before its reset had taken effect, and the next snapshot hid the deadlines again.
 
-That case is removed, from the randomized tests too. What it covered is [UPG-1d](bug-UPG-1d-stale-inherited-deadline.md).
+That case is removed. What it covered is [UPG-1d](bug-UPG-1d-stale-inherited-deadline.md).
 
 `upgrade_after_recreation.py` now pauses for at most 0.1 s, at 10 and 40 sessions per second.

@@ -44,10 +44,13 @@ func (l *unalignedLog) applyCommands(commands ...[]byte) {
 func runUnalignedLogs(t *testing.T, runRound func(l *unalignedLog, applyTraffic func(time.Duration))) {
 	for seed := range *determinismSeedCount {
 		random := rand.New(rand.NewPCG(seed, 2))
-		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false)}
+		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false), Inherits: seed%3 == 0}
 		l := &unalignedLog{t: t, leader: New(config), follower: New(config)}
 		generator := commandGenerator{random: random, reference: l.leader}
 		l.applyCommands(wire.AppendVersionCommand(nil, wire.MinPeerProtocolVersion))
+		if config.Inherits {
+			l.applyCommands(generator.drawInheritance()...)
+		}
 		maxInterval := 20 * time.Millisecond << random.IntN(4)
 		for range 4 {
 			runRound(l, func(duration time.Duration) {
@@ -73,6 +76,9 @@ func TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects(t *testing.T) {
 
 func TestDeadlineResetEndsHiddenDeadlinesWithoutABlock(t *testing.T) {
 	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
+		if l.leader.config.Inherits {
+			return // Its deadlines are no multiples of an interval, so the pins do not cover them.
+		}
 		applyTraffic(2 * time.Second)
 		l.restoreFollower()
 		l.applyCommands(l.follower.BuildDeadlineReset(1, uint64(l.now), 1)...)
@@ -155,6 +161,9 @@ func TestStaleInheritedDeadlineDuringTheResetChangesNothing(t *testing.T) {
 // A full broker, or a full quota of retained messages, refuses the last command of each reset.
 func TestRepeatedResetsPreventBlocksWithoutTheirRetainedMessage(t *testing.T) {
 	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
+		if l.leader.config.Inherits {
+			return // Its deadlines are no multiples of an interval, so the pins do not cover them.
+		}
 		applyTraffic(time.Second)
 		l.restoreFollower()
 		applyTraffic(recordTickInterval)
