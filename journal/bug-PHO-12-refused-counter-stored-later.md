@@ -8,6 +8,6 @@ Found by an independent model tester. The client got 0x97, and the message was d
 
 **Cause.** A broker refuses a publish for its memory before the append, so the repetition never fences the earlier connection.
 
-**Fix.** That of [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md). A retry with the same counter is safe, and resolves the outcome. The answer is still a failure code, which is [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md).
+**Fix.** The mitigation of [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md). The answer is still a failure code, which is [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md).
 
 **Scripts.** `refused_publish_stored_by_paused_gateway.py` now gets 0x80 for the delivered publish. It still exits with 1, since it takes every failure code for a refusal.

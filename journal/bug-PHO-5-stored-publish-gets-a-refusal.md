@@ -8,6 +8,6 @@ Found by an independent model tester. The PUBACK was lost with the connection, a
 
 **Cause.** At QoS 1 a repetition is a new publish ([K13](bug-K13-repeated-publish-stored-twice.md)), and its refusal says nothing about the first copy. The same holds at any QoS if a new token forbids the topic.
 
-**Fix.** Those answers have a code that no refusal has, and a reason string that says so. [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md) is what remains.
+**Fix.** It only mitigates the wrong answer. Those answers have a code that no refusal has, and a reason string that says so. [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md) is what remains.
 
 **Scripts.** `refused_qos1_is_delivered.py` now gets 0x80. It still exits with 1, since it takes every failure code for a refusal.

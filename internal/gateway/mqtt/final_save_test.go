@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
 )
 
 func TestFinalSaveFollowsAnOutageOfTheSessionsShard(t *testing.T) {
@@ -33,4 +35,20 @@ func TestFinalSaveFollowsAnOutageOfTheSessionsShard(t *testing.T) {
 			checkEqual(t, "packet identifier", rider.expectPayloads("unacknowledged")[0].PacketID, packetID)
 		})
 	}
+}
+
+func TestFinalSaveOfAMovedClientFollowsTheIsolation(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", withSession(600))
+	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip"})
+	c.connect(1, "driver").publish("trip", "once")
+	c.run(10 * time.Millisecond)
+	for _, broker := range c.brokers[1:] {
+		broker.Pause()
+		c.world.Schedule(15*time.Second, broker.Resume)
+	}
+	rider.expectPayloads("once")
+	rider.expectPlainClose()
+	c.run(20 * time.Second)
+	c.resume(1, "rider", withSession(600)).expectPayloads()
 }

@@ -10,7 +10,7 @@ const leaderPollInterval = releaseTimeout / 5
 func (c *connection) saveAfterOutage() {
 	s, shard := c.server, c.session.shard
 	hasCursors := c.isPersistent() && c.subscriptions.countSubscriptions() > 0
-	if !hasCursors || c.phase != phaseConnected || c.isMoving || s.gateway.Routes.GetLeader(shard) != nil {
+	if !hasCursors || c.phase != phaseConnected || s.gateway.Routes.GetLeader(shard) != nil {
 		return
 	}
 	if s.lateSaves[shard] = append(s.lateSaves[shard], c); len(s.lateSaves[shard]) == 1 {
@@ -24,7 +24,10 @@ func (s *Server) continueLateSaves(shard wire.ShardID) {
 		return
 	}
 	for _, closed := range s.lateSaves[shard] {
-		closed.saveDisconnect(func() {})
+		// The shard's time has gone on if only this gateway was cut off, so a later save would prolong the session.
+		if !closed.isMoving || s.clock.Now-closed.session.writtenAt < s.getSessionLease() {
+			closed.saveDisconnect(func() {})
+		}
 	}
 	delete(s.lateSaves, shard)
 }

@@ -48,3 +48,14 @@ func TestWillStandsIfACloseDropsAPublishToItsTopic(t *testing.T) {
 	c.run(35 * time.Second)
 	c.dispatch.expectPayloads("online", "offline")
 }
+
+func TestPublishBeforeADisconnectOutlastsAnOutage(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptWillShard(10 * time.Second)
+	c.run(2 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
+	driver.send(new(packets.Disconnect))
+	c.run(30 * time.Second)
+	c.dispatch.expectPayloads("last")
+}
