@@ -91,8 +91,7 @@ type tokenRefresher struct {
 	nextResult           *tokenResult
 	// calledAt is the start of the call that has returned the token, with a monotonic reading.
 	calledAt time.Time
-	// override is the token of the last RefreshToken, at overriddenAt.
-	override     string
+	// overriddenAt is the time of the last RefreshToken.
 	overriddenAt time.Time
 }
 
@@ -206,7 +205,7 @@ func (t *tokenRefresher) overrideToken(token string) error {
 	defer t.mutex.Unlock()
 	err := t.setToken(token)
 	if err == nil {
-		t.override, t.overriddenAt = token, time.Now()
+		t.overriddenAt = time.Now()
 	}
 	return err
 }
@@ -218,9 +217,12 @@ func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time,
 	// Neither an expired token nor that of an earlier call replaces a valid one. Otherwise the server decides, since this
 	// host's clock may be wrong.
 	isUsable := now.Before(expiresAt) && !calledAt.Before(t.calledAt)
-	isOverridden := calledAt.Before(t.overriddenAt) && token != t.override
-	if err == nil && !isOverridden && (isUsable || !now.Before(t.expiresAt)) {
-		if err = t.setToken(token); err == nil {
+	if err == nil && (isUsable || !now.Before(t.expiresAt)) {
+		// A later RefreshToken keeps its token, as if it had followed this result.
+		if !calledAt.Before(t.overriddenAt) {
+			err = t.setToken(token)
+		}
+		if err == nil {
 			t.refreshAt, t.expiresAt = now.Add(expiresAt.Sub(now)/3*2).Round(0), expiresAt.Round(0)
 			t.calledAt = calledAt
 		}

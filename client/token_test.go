@@ -164,7 +164,7 @@ func TestRunningSourceCallDoesNotReplaceARefreshedToken(t *testing.T) {
 		}))
 		time.Sleep(tokenLifetime*2/3 + 100*time.Millisecond)
 		check(t, conn.RefreshToken("refreshed"))
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(tokenLifetime / 2)
 		cluster.expectTokenAfterReconnect(t, conn, "refreshed")
 		time.Sleep(tokenLifetime / 4)
 		cluster.expectTokenAfterReconnect(t, conn, "valid")

@@ -8,5 +8,5 @@ The rest of [VGR-3](bug-VGR-3-command-under-timeout.md), found by an independent
 
 **Cause.** Such a handler is neither in the command's process group nor among its children.
 
-**Fix.** Each run of the command inherits a descriptor of its own, and the watchdog also kills the processes that have it. Only a daemon, which closes its descriptors too, still detaches.
+**Fix.** Each run of the command inherits a descriptor of its own, and the watchdog also kills the processes that have it. A daemon, which also starts a session or closes its descriptors, still detaches (`TestWatchdogKillsNoDaemon`).
 A subreaper was rejected, since Go can make the shell one only by starting the whole binary again for each batch.

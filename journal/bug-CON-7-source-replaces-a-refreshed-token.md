@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestRunningSourceCallDoesNotReplaceARefreshedToken` in `client`
-- **Change:** The SDK ignores the result of a token source call that began before a `RefreshToken`, and calls the source again.
+- **Change:** A token source call that began before a `RefreshToken` no longer replaces its token, and only schedules the next call.
 
 It was found by an independent model tester: the older token lacked a trip's permission, and ended that subscription.
 

@@ -13,7 +13,8 @@ import (
 
 // watchdogScript reads a process group's ID, and kills that group if its input ends before a second line. On Linux it
 // also kills the leader's descendants in other groups, such as those of timeout(1). It finds those whose parent has exited by the
-// descriptor $1, which it shares only with them. That search visits every process, so it waits until all watchdogs have closed descriptor 4.
+// descriptor $1, which it shares only with them, and omits daemons, which have another session.
+// That search visits every process, so it waits until all watchdogs have closed descriptor 4.
 // The script lists descendants before it signals their ancestor, since the kernel hangs up an orphaned group that has a stopped process.
 const watchdogScript = `
 list_targets() {
@@ -24,9 +25,13 @@ list_targets() {
 		for child in $children; do list_targets "$child"; done
 	done
 }
+print_session() {
+	read -r fields <"$1/stat" && set -- ${fields##*) } && echo "$4"
+}
 list_orphans() {
 	for process in /proc/[0-9]*; do
-		if [ "$process" != /proc/$$ ] && [ "$process/fd/$1" -ef /proc/$$/fd/"$1" ]; then list_targets "${process#/proc/}"; fi
+		[ "$process" != /proc/$$ ] && [ "$process/fd/$1" -ef /proc/$$/fd/"$1" ] &&
+			[ "$(print_session "$process")" = "$(print_session /proc/$$)" ] && list_targets "${process#/proc/}"
 	done
 }
 if read -r group && ! read -r _; then
