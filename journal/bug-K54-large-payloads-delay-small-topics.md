@@ -6,4 +6,13 @@
 
 From the project's earlier records. In the test, two messages of 1 MiB per second raise the p99 of twelve small topics from below 5 ms to 187 ms with the first seed, and to at least 43 ms with 30 seeds, on links of 100 Mbit/s.
 
-**Cause.** A link is one ordered stream of whole frames. A fix must split large frames and interleave other shards' frames, which changes the peer protocol and the order on which routes and the finalization rely. It was not tried.
+**Cause.** A link is one ordered stream of whole frames. A fix must split large frames and interleave other shards' frames, which changes the peer protocol and the order on which routes and the finalization rely.
+
+**Trial.** To find what splitting could gain, the test's client sent each MiB as 64 messages of 16 KiB. No fix was built.
+
+| Parts, five seeds | p99 of the small topics, against a limit of 25 ms |
+|---|---|
+| All at once, or at the link's rate | 44 to 51 ms |
+| At a third of the link's rate | 5 to 6 ms |
+
+So splitting alone misses the limit. The senders must also interleave or pace the parts below a link's rate, which they do not know.

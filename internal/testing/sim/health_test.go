@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/peer/health"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // configureHealthHosts returns a configuration of hosts with two nodes that have all roles.
@@ -227,8 +228,31 @@ func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
 
 // A degraded gateway still delivers, and an isolated one does not.
 func TestClientsPreferADegradedGatewayToAnIsolatedOne(t *testing.T) {
-	configure := func(config *Config) { config.GatewayCount, config.CombinedCount, config.ClientCount = 2, 0, 12 }
-	testScenario(t, configure, func(s *Simulation) {
+	testScenario(t, configureTwoGatewaysWithClients, degradeGatewayBesideIsolatedOne(func(s *Simulation, subscriptionCount int) {
+		if subscriptionCount > 0 {
+			s.abortf("the isolated gateway has %d subscriptions, expected none", subscriptionCount)
+		}
+	}))
+}
+
+// In this seed, the degraded gateway is healthy for a moment, and so moves its clients twice within 3 s.
+func TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne(t *testing.T) {
+	t.Parallel()
+	const seed = 189
+	maxCount := 0
+	measurePause(t, seed, configureTwoGatewaysWithClients, degradeGatewayBesideIsolatedOne(func(_ *Simulation, subscriptionCount int) {
+		maxCount = max(maxCount, subscriptionCount)
+	}))
+	knownbug.ExpectAtTimes(t, "VPA-2b", maxCount > 0, "the isolated gateway had %d subscriptions", maxCount)
+}
+
+func configureTwoGatewaysWithClients(config *Config) {
+	config.GatewayCount, config.CombinedCount, config.ClientCount = 2, 0, 12
+}
+
+// degradeGatewayBesideIsolatedOne calls check during each of two faults, with the isolated gateway's subscriptions.
+func degradeGatewayBesideIsolatedOne(check func(s *Simulation, subscriptionCount int)) func(s *Simulation) {
+	return func(s *Simulation) {
 		s.subscribeToAllTopics()
 		s.startSteadyWorkload()
 		isolated, degraded := s.getGateway(0), s.getGateway(1)
@@ -238,15 +262,13 @@ func TestClientsPreferADegradedGatewayToAnIsolatedOne(t *testing.T) {
 			stop := s.startBottleneck(degraded, bottleneck{delay: 400 * time.Millisecond, isRamp: true})
 			s.runFor(8 * time.Second)
 			s.expectHealth(health.Status{State: health.Degraded, Reason: health.ReasonOutlier}, degraded)
-			if count := isolated.engine.Egress.GetStatistics().SubscriptionCount; count > 0 {
-				s.abortf("the isolated gateway has %d subscriptions, expected none", count)
-			}
+			check(s, isolated.engine.Egress.GetStatistics().SubscriptionCount)
 			stop()
 			s.runFor(40 * time.Second)
 			s.expectHealth(health.Status{}, degraded)
 		}
 		heal()
-	})
+	}
 }
 
 // The shards with two replicas on the remaining hosts keep their majority, although every gateway is isolated.
