@@ -31,6 +31,8 @@ type handshake struct {
 
 	// hasExpiryMark means that the client's last record had subscriptions, and has expired.
 	hasExpiryMark bool
+	// mayBeAbandoned means that the CONNECT has an unknown age, and its client has closed the connection.
+	mayBeAbandoned bool
 	// predecessor is the last connection that the handshake has found to be earlier than its own.
 	predecessor connectionID
 	// noticedOwner is the last connection that was asked, at noticedAt, to release the session. Its releaseTimeout
@@ -121,7 +123,7 @@ func (h *handshake) begin() {
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
-	h.requireCurrentConnect(func() { h.claimSession(wire.RecordVersion{}, nil) })
+	h.awaitAbandonedClose(func() { h.claimSession(wire.RecordVersion{}, nil) })
 }
 
 // changePhase asserts that a handshake begins and ends only once.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A CONNECT can wait in the network, in a paused gateway or for its shard, while its client gives up and connects
@@ -23,6 +22,8 @@ const (
 	maxConnectAge = leaseMargin - 3*time.Second
 	// abandonedCloseDelay is the assumed time from the arrival of an abandoned CONNECT to that of its FIN.
 	abandonedCloseDelay = 500 * time.Millisecond
+	// maxCookieAge is the time for which Linux accepts a SYN cookie.
+	maxCookieAge = 2 * time.Minute
 )
 
 // connectionID identifies one of a session's connections, also after its release.
@@ -35,18 +36,15 @@ func (r *sessionRecord) getConnectionID() connectionID {
 // getAge returns an upper bound of the time since the client sent its CONNECT.
 func (c *connection) getAge() time.Duration { return c.server.clock.Now - c.session.openedAt }
 
-// requireCurrentConnect calls next unless a CONNECT of unknown age is followed by its client's close.
-func (h *handshake) requireCurrentConnect(next func()) {
+// awaitAbandonedClose sets mayBeAbandoned, and then calls next.
+func (h *handshake) awaitAbandonedClose(next func()) {
 	if !stream.IsHandshakeAgeUnknown(h.Conn) {
 		next()
 		return
 	}
 	h.server.schedule(abandonedCloseDelay, func() {
-		if h.IsClosed() || stream.HasPeerClosed(h.Conn) {
-			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
-		} else {
-			next()
-		}
+		h.mayBeAbandoned = h.IsClosed() || stream.HasPeerClosed(h.Conn)
+		next()
 	})
 }
 
@@ -59,6 +57,8 @@ func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Durati
 	age, hasPeerClosed := h.getAge(), stream.HasPeerClosed(h.Conn)
 	storedAge := stored.connectionAge + recordAge
 	switch {
+	case h.mayBeAbandoned:
+		return storedAge < age+maxCookieAge
 	case !stored.isExtended:
 		return hasPeerClosed && age > maxUncomparedAge
 	case hasPeerClosed && age > orderTolerance:

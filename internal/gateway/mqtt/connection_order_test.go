@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -242,4 +243,22 @@ func TestAbandonedConnectOfUnknownAgeReplacesNoConnection(t *testing.T) {
 		checkEqual(t, "the late connection is closed", late.isClosed, isAbandoned)
 		checkEqual(t, "the current connection is closed", current.isClosed, !isAbandoned)
 	}
+}
+
+func TestPipelinedPublishAndCloseOfUnknownAgeIsStored(t *testing.T) {
+	n := newSingleNode(gateway.Config{})
+	dispatch := n.open()
+	dispatch.deliver(t, encodePackets(makeConnect("dispatch"), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "meter"}}}))
+	publishAndClose := func() (isStored bool) {
+		meter := &cookieConn{memoryConn: &memoryConn{node: n}, hasPeerClosed: true}
+		meter.handler = n.engine.MQTT.Accept(meter)
+		meter.deliver(t, encodePackets(makeConnect("meter"), &packets.Publish{Topic: "meter"}))
+		meter.handler.HandleClose(nil)
+		deliveries, _ := dispatch.takeDeliveries(t)
+		return len(deliveries) == 1
+	}
+	checkEqual(t, "the first publish is stored", publishAndClose(), true)
+	n.run(5 * time.Second)
+	isStored := publishAndClose()
+	knownbug.Expect(t, "SES-6c", !isStored, "the publish after a recent connection is stored: %t", isStored)
 }
