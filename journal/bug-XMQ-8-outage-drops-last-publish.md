@@ -1,13 +1,14 @@
-# XMQ-8: an outage of 5 s dropped the publish before a DISCONNECT
+# XMQ-8: an outage drops the unacknowledged publish before a DISCONNECT
 
-- **State:** fixed
+- **State:** open
 - **Test:** `TestPublishBeforeADisconnectOutlastsAnOutage` in `internal/gateway/mqtt`
-- **Change:** A gateway retries a QoS 1 or 2 publish for the full 30 s even if its client has sent a DISCONNECT. A drain waits for that, within `--shutdown-timeout`.
+- **Known issue:** If an MQTT client sends a DISCONNECT without waiting for its PUBACK, and the topic's shard has no leader for 3 s, that publish is dropped and the will is still cancelled. Wait for the PUBACK.
 
-Found by an independent model tester. Devices sent a retained "offline" and a DISCONNECT without waiting, and up to 20 of 20 stayed "online".
+Found by an independent model tester. Devices sent a retained "offline" and a DISCONNECT in an outage of 5 s, and up to 20 of 20 stayed "online", as on 8b2de0e.
 
-**Cause.** A closed connection gave up after 3 s without a leader, since its client would repeat the publish. One that has disconnected does not.
+**Cause.** A closed connection does not wait out an outage.
 
-**Fix.** It retries as an open one does. After 30 s the unacknowledged publish is still dropped, and a will never follows a DISCONNECT that was handled.
+**Tried and undone.** Retrying for 30 s after a DISCONNECT stored the publish. But the closed connections' publishes then filled the gateway, which closed live clients of healthy shards (YMQ-2).
+They also delayed the session's expiry and a requested will (YMQ-3). Those break promises to other clients, while this publish has no acknowledgment.
 
-**Scripts.** `outage_drops_publish_and_will.py` and its control hold.
+**Not tried.** Such retries within a memory limit of their own, with the session and the will settled at the close.

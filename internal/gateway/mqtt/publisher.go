@@ -148,8 +148,7 @@ func (p *publisher) handleTimer() {
 func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	c := p.connection
 	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
-	// One that has disconnected normally may never repeat the publish.
-	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && (!c.IsClosed() || c.hasDisconnectedNormally) {
+	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && !c.IsClosed() {
 		status = wire.StatusBusy
 	}
 	c.CountResult(status)

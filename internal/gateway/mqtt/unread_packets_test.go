@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestDrainStoresThePublishesBeforeADisconnect(t *testing.T) {
@@ -57,5 +59,11 @@ func TestPublishBeforeADisconnectOutlastsAnOutage(t *testing.T) {
 	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
 	driver.send(new(packets.Disconnect))
 	c.run(30 * time.Second)
-	c.dispatch.expectPayloads("last")
+	isDropped := len(c.dispatch.received) == 0
+	if !isDropped {
+		c.dispatch.expectPayloads("last")
+	}
+	c.connect(1, c.clientID).publish(c.topic, "next")
+	c.dispatch.expectPayloads("next")
+	knownbug.Expect(t, "XMQ-8", isDropped, "the publish is dropped: %t", isDropped)
 }
