@@ -27,6 +27,20 @@ type absentCredits struct {
 	// records is from the catalog's table. It and sizes are indexed by shard ID.
 	records []assignment.Shard
 	sizes   []announcedSize
+	// replicaCounts is derived from records, or nil.
+	replicaCounts map[wire.NodeID]int
+}
+
+func (a *absentCredits) countReplicas(node wire.NodeID) int {
+	if a.replicaCounts == nil {
+		a.replicaCounts = make(map[wire.NodeID]int)
+		for id := range a.records {
+			for _, member := range a.records[id].Target {
+				a.replicaCounts[member.Node]++
+			}
+		}
+	}
+	return a.replicaCounts[node]
 }
 
 // announcedSize is the last wire.ReplicaSize of a shard that this broker has sent or received.
@@ -69,6 +83,7 @@ func (b *Broker) handleReplicaSizes(_ link.Session, body []byte) error {
 }
 
 func (b *Broker) updateAbsentCredits() {
+	b.memory.absent.replicaCounts = nil
 	// Backwards, because an update can remove its node.
 	for _, node := range slices.Backward(b.memory.absent.nodes) {
 		b.updateAbsentCredit(node)
@@ -78,12 +93,12 @@ func (b *Broker) updateAbsentCredits() {
 func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 	a, now := &b.memory.absent, b.clock.Now
 	frame := wire.ReplicaSizes{Node: node, LimitBytes: b.memory.credits[node].LimitBytes}
-	usedBytes, hasReplica := int64(0), false
+	usedBytes, replicaCount := int64(0), 0
 	for id := range min(len(a.records), len(b.shards)) {
 		if !slices.ContainsFunc(a.records[id].Target, func(member wire.Member) bool { return member.Node == node }) {
 			continue
 		}
-		hasReplica = true
+		replicaCount++
 		switch s, announced := b.shards[id], &a.sizes[id]; {
 		case s != nil && s.isLive():
 			byteCount := s.state.EstimateReplicaBytes()
@@ -96,16 +111,32 @@ func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 			usedBytes += announced.byteCount
 		}
 	}
-	if !hasReplica {
+	if replicaCount == 0 {
 		b.removeAbsentBroker(node)
 		return
 	}
+	usedBytes = int64(float64(usedBytes) * b.computeKeptFraction(node, replicaCount))
 	b.setCredit(node, b.estimateCredit(frame.LimitBytes, usedBytes))
 	for _, peer := range b.brokers {
 		if len(frame.Sizes) > 0 && peer.GetVersion() >= wire.VersionReplicaSizes {
 			peer.Send(&frame)
 		}
 	}
+}
+
+// computeKeptFraction returns the part of its replicaCount replicas that an absent broker keeps once the other absent brokers of
+// its machine are back. A repair moves their replicas to the one that fails last, and a rebalance divides them again.
+func (b *Broker) computeKeptFraction(node wire.NodeID, replicaCount int) float64 {
+	brokers := b.links.GetDirectory().Brokers
+	index := slices.IndexFunc(brokers, func(info wire.NodeInfo) bool { return info.ID == node })
+	brokerCount, totalCount := 1, replicaCount
+	for _, info := range brokers {
+		if index >= 0 && info.ID != node && info.ID != b.self && info.SharesMachineWith(&brokers[index]) && b.links.GetPeer(info.ID) == nil {
+			brokerCount++
+			totalCount += b.memory.absent.countReplicas(info.ID)
+		}
+	}
+	return min(float64(totalCount)/float64(brokerCount*replicaCount), 1)
 }
 
 // isStale reports whether byteCount must be announced. shareBytes is the absent broker's limit per shard.
