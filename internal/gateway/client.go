@@ -18,6 +18,8 @@ const (
 	maxNameBytes = 128
 	// maxWillDebt lets a client with a will connect while its subject's other connections publish at the token's rate.
 	maxWillDebt = time.Second
+	// leadLifetime is the time in which a subject repays the lead of a waiting publish, that publish, and the wills behind it.
+	leadLifetime = 4 * maxWillDebt
 )
 
 // Protocol is the protocol-specific side of a Client.
@@ -214,13 +216,20 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refu
 
 // CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
 func (c *Client) CheckAttempt(topic []byte, payloadBytes, headerBytes int) *Refusal {
+	if c.throttledAt != 0 {
+		c.account.leadEndsAt = c.gateway.Clock.Now + leadLifetime
+	}
 	return c.chargePublish(topic, payloadBytes, headerBytes, c.getPermittedDebt())
 }
 
 // CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later
 // without a gateway.
 func (c *Client) CheckWill(topic []byte, payloadBytes, headerBytes int) *Refusal {
-	return c.chargePublish(topic, payloadBytes, headerBytes, maxWillDebt)
+	maxDebt := maxWillDebt
+	if c.gateway.Clock.Now < c.account.leadEndsAt {
+		maxDebt *= 2
+	}
+	return c.chargePublish(topic, payloadBytes, headerBytes, maxDebt)
 }
 
 // chargePublish refuses a subject whose next publish is due later than in maxDebt.

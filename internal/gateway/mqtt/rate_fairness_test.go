@@ -43,3 +43,17 @@ func TestConnectionsAtTheTokensRateDoNotStarveAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingPublishesDoNotLockOutAConnectWithAWill(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 1}}})
+	for index := range 30 {
+		uploader := c.connect(0, fmt.Sprint(index), withToken("driver"))
+		for range 10 {
+			uploader.send(&packets.Publish{Topic: "backlog"})
+		}
+	}
+	for index := range 15 {
+		c.run(2 * time.Second)
+		c.connect(0, fmt.Sprint("phone-", index), withToken("driver"), withWill("status", 0))
+	}
+}
