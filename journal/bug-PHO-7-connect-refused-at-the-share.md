@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` in `internal/gateway/mqtt`
-- **Change:** A subject at its share of the brokers' memory can still open an MQTT connection, up to four sessions and wills per shard.
+- **Change:** A subject at its share of the brokers' memory can still open an MQTT connection without a will, while it has fewer than four records on that shard.
 
 Found by an independent model tester: up to 20 of 20 CONNECTs got 0x97.
 

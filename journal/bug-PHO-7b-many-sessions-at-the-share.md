@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestSubjectWithManySessionsConnectsAboveItsShare` in `internal/gateway/mqtt`
-- **Known issue:** A subject at its share of the brokers' memory gets no further MQTT connection on a shard that has four of its sessions and wills, and none with a will of 1 KiB or more. It can remove retained messages on an open connection, or with the SDK or HTTP.
+- **Known issue:** A subject at its share of the brokers' memory gets no further MQTT connection on a shard that has four of its sessions and wills. It can remove retained messages on an open connection, or with the SDK or HTTP.
 
 The rest of [PHO-7](bug-PHO-7-connect-refused-at-the-share.md), reproduced in the simulator.
 

@@ -1,9 +1,10 @@
-# XMQ-6: a subject at its share could not connect with a will
+# XMQ-6: a subject at its share cannot connect with a will
 
-- **State:** fixed
-- **Test:** `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` in `internal/gateway/mqtt`
-- **Change:** A subject at its share of the brokers' memory can also connect with a will below 1 KiB.
+- **State:** open
+- **Test:** `TestSubjectAboveItsShareConnectsWithAWill` in `internal/gateway/mqtt`
+- **Known issue:** A subject at its share of the brokers' memory is refused an MQTT connection with a will. To remove its retained messages, connect without one.
 
-Found by an independent model tester, as the rest of [PHO-7](bug-PHO-7-connect-refused-at-the-share.md), which exempted only the session's record. The will's now has the same exemption.
+Found by an independent model tester, as the rest of [PHO-7](bug-PHO-7-connect-refused-at-the-share.md), which exempts only the session's record.
 
-**Scripts.** `removal_with_will_refused.py` and its control hold.
+**Tried and undone.** With the same exemption for a will, the removals passed. But a published will becomes a message without admission, and frees its record. So twelve devices
+that reconnected in a loop took the brokers from 70% to 83% of their memory in a minute (YMQ-4), at which everybody's publishes are refused.

@@ -88,11 +88,8 @@ const (
 	VersionOverflowPin = 5
 )
 
-// SessionKeyPrefix starts the key of an MQTT session's record, and WillKeyPrefix that of a will.
-const (
-	SessionKeyPrefix = "mqtt/session/"
-	WillKeyPrefix    = "mqtt/will/"
-)
+// SessionKeyPrefix starts the key of an MQTT session's record.
+const SessionKeyPrefix = "mqtt/session/"
 
 // TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
 const TakeoverTopicPrefix = "$hivelane/takeover/"

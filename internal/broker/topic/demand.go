@@ -13,8 +13,8 @@ import (
 // limit can still update its sessions.
 const recordGrowthStepBytes = 1 << 10
 
-// exemptSessionCount is the number of an owner's records up to which a shard does not count a new, small MQTT session or will.
-// Every connection has a session, and a principal at its limit must connect to remove its retained messages.
+// exemptSessionCount is the number of an owner's records up to which a shard does not count a new, small MQTT session.
+// Every connection has one, and a principal at its limit must connect to remove its retained messages.
 const exemptSessionCount = 4
 
 // removalReservationTimeout ends a reservation whose removal was lost, or refused in apply.
@@ -128,8 +128,7 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
 	}
-	isSessionOrWill := bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix)) || bytes.HasPrefix(command.Key, []byte(wire.WillKeyPrefix))
-	isNewSession := isWrite && isSessionOrWill && s.records.byKey[string(command.Key)] == nil
+	isNewSession := isWrite && bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix)) && s.records.byKey[string(command.Key)] == nil
 	if isNewSession && demand.ByteCount < recordGrowthStepBytes && len(command.Owner) > 0 && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
 		demand.ByteCount, demand.ExemptBytes = 0, demand.ByteCount
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // connectAboveShare connects for a subject that has sessionCount sessions, and retained messages above its share of the brokers.
-func connectAboveShare(t *testing.T, sessionCount int) (*client, *packets.Connack) {
+func connectAboveShare(t *testing.T, sessionCount int, options ...connectOption) (*client, *packets.Connack) {
 	verifier := &subjectVerifier{}
 	c := newClusterWithRetention(t, 1, gateway.Config{Verifier: verifier}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = 32 << 20 })
 	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
@@ -27,7 +27,7 @@ func connectAboveShare(t *testing.T, sessionCount int) (*client, *packets.Connac
 	}
 	// Another subject's message lowers the share.
 	c.connect(0, "other", withToken("bob")).publish("bob/map", string(make([]byte, 500_000)))
-	return c.tryConnect(1, "cleaner", withToken("ann"), withWill("ann/status", 0))
+	return c.tryConnect(1, "cleaner", append(options, withToken("ann"))...)
 }
 
 func TestSubjectAboveItsShareConnectsToRemoveARetainedMessage(t *testing.T) {
@@ -45,6 +45,15 @@ func TestSubjectWithManySessionsConnectsAboveItsShare(t *testing.T) {
 		checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
 	}
 	knownbug.Expect(t, "PHO-7b", answer.ReasonCode != 0, "the CONNACK has reason %#x", answer.ReasonCode)
+}
+
+func TestSubjectAboveItsShareConnectsWithAWill(t *testing.T) {
+	t.Parallel()
+	_, answer := connectAboveShare(t, 1, withWill("ann/status", 0))
+	if answer.ReasonCode != packets.ConnackQuotaExceeded {
+		checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	}
+	knownbug.Expect(t, "XMQ-6", answer.ReasonCode != 0, "the CONNACK has reason %#x", answer.ReasonCode)
 }
 
 func TestWillFollowsThePublishesThatARateLimitDelays(t *testing.T) {

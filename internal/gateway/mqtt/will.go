@@ -48,7 +48,7 @@ type will struct {
 	renewalInterval time.Duration
 }
 
-func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte(wire.WillKeyPrefix), token) }
+func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
 
 func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*wire.Content, *packet.Error) {
 	if err := validateTopic(request); err != nil {
