@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+func TestSmallHostWithOneBrokenLinkCanCatchUp(t *testing.T) {
+	testScenarioSeeds(t, 1, 1, func(config *Config) {
+		configureRunaway(config, RunawayMessages)
+		config.HostCount, config.BrokerCount, config.TopicCount = 3, 5, 32
+	}, func(s *Simulation) {
+		heal := s.blockTraffic(listAddresses(s.nodes[2]), listAddresses(s.nodes[0], s.nodes[3]), false)
+		s.fillWithRunaway()
+		heal()
+		s.runFor(10 * time.Second)
+		statistics := s.nodes[2].engine.Broker.GetStatistics()
+		neededPercent := 100 * (statistics.MemoryBytes + statistics.MissingBytes) / statistics.MemoryLimitBytes
+		knownbug.Expect(t, "YCO-2", neededPercent > 83, "the small host's replicas need %d%% of its limit", neededPercent)
+		s.addMemoryForRepair()
+	})
+}
