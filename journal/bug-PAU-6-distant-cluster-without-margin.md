@@ -15,3 +15,5 @@ A regression of [K30](bug-K30-distance-passes-for-congestion.md), never released
 | A new cluster at 380 ms | Leaderships still moved after 3 minutes | Settles |
 | A host's kill and restart after a rise to 380 ms: median pause | 2.9 s | 1.7 s |
 | The same at 200 ms from the start | 1.4 s | 0.9 s |
+
+Seed 109 of the first 200 still pauses for 2.14 s, which is [PAU-5](bug-PAU-5-failover-on-a-distant-network.md).
