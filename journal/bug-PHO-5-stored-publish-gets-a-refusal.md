@@ -1,13 +1,20 @@
 # PHO-5: the repetition of a stored QoS 1 publish got a refusal's code
 
-- **State:** fixed
+- **State:** open
 - **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Change:** An MQTT 5 publish with the DUP flag that is refused, and whose first copy may be stored, gets reason 0x80 instead of 0x97 or 0x87.
+- **Known issue:** If a quota (at QoS 1) or a new token refuses an MQTT 5 publish that is repeated after a reconnect, its only answer is a failure code although the first copy was delivered. That code is 0x80; treat it as unknown.
 
 Found by an independent model tester. The PUBACK was lost with the connection, a quota filled, and the repetition got 0x97 although the message was delivered.
 
 **Cause.** At QoS 1 a repetition is a new publish ([K13](bug-K13-repeated-publish-stored-twice.md)), and its refusal says nothing about the first copy. The same holds at any QoS if a new token forbids the topic.
 
-**Fix.** It only mitigates the wrong answer. Those answers have a code that no refusal has, and a reason string that says so. [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md) is what remains.
+**Mitigation.** With the DUP flag, those answers have 0x80, which no refusal has, and a reason string that says so. It still breaks two promises: that an unknown outcome closes the connection (M4),
+and, for a library that takes every failure code for a refusal, that a refused publish is never delivered (G5).
+
+The gateway cannot know whether a QoS 1 packet without a `counter` was stored before ([K13](bug-K13-repeated-publish-stored-twice.md)), and MQTT has three answers. Success could be false. A failure code is this bug.
+A close makes the client repeat that packet first on every connection, as in [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md). If retained messages fill its share, their removals
+then never pass, and if its token forbids the topic, nothing does. So each answer breaks a promise, and the failure code is the only one that neither loses a message nor stops the client.
+
+**Not tried.** With a `counter`, a fix is possible: before the refusal, an entry without a payload could return the stored position, or else fence that counter.
 
 **Scripts.** `refused_qos1_is_delivered.py` now gets 0x80. It still exits with 1, since it takes every failure code for a refusal.

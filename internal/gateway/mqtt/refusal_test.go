@@ -148,7 +148,7 @@ func TestRefusedRepetitionThatMayBeStoredIsUnknown(t *testing.T) {
 		if reason != 0 {
 			checkEqual(t, "reason of the repetition", reason, packets.PubackUnspecifiedError)
 		}
-		knownbug.Expect(t, "PHO-5b", reason != 0, "a stored publish gets the failure code %#x", reason)
+		knownbug.Expect(t, "PHO-5", reason != 0, "a stored publish gets the failure code %#x", reason)
 		phone.publish("ann/trip", "later")
 	}
 }
@@ -180,7 +180,12 @@ func TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits(t *testing
 	c.gateways[0].Pause()
 	driver.send(&fare)
 	driver = c.resume(1, "driver", withSession(600))
-	for _, fare.Duplicate = range []bool{true, false} {
-		checkEqual(t, "reason of the repetition", driver.tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+	hasFailureCode := func(isDuplicate bool) bool {
+		fare.Duplicate = isDuplicate
+		reason := driver.tryPublish(fare).ReasonCode
+		checkEqual(t, "reason of the repetition", reason, packets.PubackUnspecifiedError)
+		return reason != 0
 	}
+	knownbug.Expect(t, "PHO-12", hasFailureCode(true), "a repetition gets a failure code while its first copy can be stored")
+	knownbug.Expect(t, "XMQ-7", hasFailureCode(false), "a retry gets a failure code while its first copy can be stored")
 }
