@@ -201,19 +201,19 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PAU-7](bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
 | [PAU-7b](bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
 | [PAU-8](bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
+| [PAU-9](bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
 | [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
-| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A wildcard's repeated SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` |
+| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | open | A repeated SUBSCRIBE can send a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` |
 | [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
 | [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
-| [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | fixed | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
-| [PHO-5b](bug-PHO-5b-unknown-outcome-is-a-failure-code.md) | open | A delivered QoS 1 publish can get a failure code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
+| [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
 | [PHO-6](bug-PHO-6-no-local-delivers-own-messages.md) | fixed | No Local delivered a client's own will and earlier publishes | `TestNoLocalOmitsTheClientsWill`, `TestNoLocalOmitsPublishesBeforeAResumeAfterAPosition` |
 | [PHO-7](bug-PHO-7-connect-refused-at-the-share.md) | fixed | A subject at its share could not connect to remove its retained messages | `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` |
 | [PHO-7b](bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject with many sessions cannot connect at its share | `TestSubjectWithManySessionsConnectsAboveItsShare` |
 | [PHO-8](bug-PHO-8-retained-scan-follows-queued.md) | fixed | Behind a full backlog, a topic's retained message followed its successors | `TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog` |
 | [PHO-9](bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
 | [PHO-11](bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
-| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
+| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | open | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
 | [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
@@ -223,10 +223,12 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [R5](bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
 | [R6](bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
 | [RCD-1](bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
-| [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestAbsentSessionRepeatsNoQoS2Delivery`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
+| [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
+| [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | open | A repeated Session Present = 0 can duplicate a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated` |
 | [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
 | [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
+| [RCD-5b](bug-RCD-5b-final-save-fails-in-an-outage.md) | fixed | A close during an outage of the session's shard acted like a gateway's death | `TestFinalSaveFollowsAnOutageOfTheSessionsShard`, `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
 | [REC-1](bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
@@ -264,6 +266,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-5](bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
 | [SES-6](bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
 | [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | fixed | An abandoned CONNECT from a SYN cookie took over a later connection | `TestAbandonedConnectOfUnknownAgeReplacesNoConnection` |
+| [SES-6c](bug-SES-6c-closed-connect-of-unknown-age.md) | open | A closed CONNECT from a SYN cookie cannot be ordered | `TestPipelinedPublishAndCloseOfUnknownAgeIsStored` |
 | [SES-7](bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [SES-8](bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [SES-9](bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
@@ -302,6 +305,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
 | [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
 | [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
+| [UPG-1d](bug-UPG-1d-stale-inherited-deadline.md) | open | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | `TestStaleInheritedDeadlineDuringTheResetChangesNothing` |
 | [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
@@ -325,6 +329,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
 | [VPA-1](bug-VPA-1-isolated-gateways-reject-for-too-long.md) | fixed | Isolated gateways pause the shards that keep their majority | `TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority` |
 | [VPA-2](bug-VPA-2-isolated-gateways-never-admit.md) | fixed | Isolated gateways never admit a service that also lists silent ones | `TestIsolatedGatewayAdmitsAClientThatReturnsRarely` |
+| [VPA-2b](bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md) | open | An isolated gateway admits a client that has moved several times | `TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne` |
 | [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
 | [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
@@ -348,5 +353,21 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
 | [WPA-1b](bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
 | [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
+| [XCO-1](bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | `TestInheritingShardIsNotBlockedAfterAnAlignedTick` |
+| [XCO-2](bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease` |
 | [XGR-1](bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
 | [XGR-2](bug-XGR-2-blocked-token-file-stops-a-failover.md) | fixed | A blocked read of `--token-file` stops a failover | `TestBlockedTokenFileDoesNotStopADial` |
+| [XGR-3](bug-XGR-3-stalled-queues-fill-a-gateway.md) | fixed | Members with a slow gap notice fill their gateway | `TestStalledQueuesShareAPartOfTheGatewaysMemory` |
+| [XGR-4](bug-XGR-4-exec-fails-under-a-low-file-limit.md) | fixed | `sub --exec` fails under a limit of 100 open files | `TestCommandRunsUnderALowLimitOfOpenFiles` |
+| [XGR-5](bug-XGR-5-early-watchdogs-starve-the-others.md) | fixed | A few handlers of a killed `sub` still overlap the next member | `TestWatchdogSearchesOnlyAfterTheOthersHaveSignaled` |
+| [XMQ-1](bug-XMQ-1-absent-session-drops-qos2.md) | fixed | An unconfirmed session lost the QoS 2 messages of its dead connection | `TestQoS2DeliveryConfirmsANewSession` |
+| [XMQ-2](bug-XMQ-2-qos2-refresh-loops.md) | fixed | Paho repeated an expired QoS 2 token refresh on every connection | `TestQoS2TokenRefreshIsCompletedBeforeTheClose` |
+| [XMQ-3](bug-XMQ-3-acknowledged-retained-lacks-dup.md) | fixed | A retained message that was repeated behind a QoS 2 delivery lacked the DUP flag | `TestRetainedMessageRepeatedBehindAnUnreleasedOneHasDUP` |
+| [XMQ-5](bug-XMQ-5-resubscribe-drops-queued.md) | fixed | A repeated SUBSCRIBE dropped queued messages that had left the window | `TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow` |
+| [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) | open | A subject at its share cannot connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
+| [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | open | A program's retry of a counter was refused, and its first copy stored | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
+| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | open | An outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage` |
+| [YCO-1](bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
+| [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | open | With one broken link to a small host, the others store more than it can hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
+| [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | open | Before a re-creation, a lagging replica serves purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
+| [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
