@@ -164,8 +164,10 @@ func TestRunningSourceCallDoesNotReplaceARefreshedToken(t *testing.T) {
 		}))
 		time.Sleep(tokenLifetime*2/3 + 100*time.Millisecond)
 		check(t, conn.RefreshToken("refreshed"))
-		time.Sleep(tokenLifetime / 2)
-		cluster.expectTokenAfterReconnect(t, conn, "refreshed")
+		for _, delay := range []time.Duration{300 * time.Millisecond, tokenLifetime / 2} {
+			time.Sleep(delay)
+			cluster.expectTokenAfterReconnect(t, conn, "refreshed")
+		}
 		time.Sleep(tokenLifetime / 4)
 		cluster.expectTokenAfterReconnect(t, conn, "valid")
 	})

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` in `internal/gateway/mqtt`
-- **Known issue:** An MQTT client that is behind on a wildcard and repeats that SUBSCRIBE gets a topic's retained message after its queued later ones. For an exact topic of that connection, this takes a QoS 2 delivery during the SUBSCRIBE, or a read of the retained message that waits over 1 s.
+- **Known issue:** An MQTT client that is behind on a wildcard and repeats that SUBSCRIBE gets a topic's retained message after its queued later ones, even if that message was queued too.
 
 Found by an independent model tester: `2, 3`, and then the retained 1. Mosquitto gave the same order in that tester's run.
 
@@ -14,3 +14,5 @@ Found by an independent model tester: `2, 3`, and then the retained 1. Mosquitto
 - Dropping the queued messages and moving the cursors back gave the right order, but lost those that had left the window ([XMQ-5](bug-XMQ-5-resubscribe-drops-queued.md)).
 
 Holding them until every page has been read would let one unavailable shard delay the others, and the pages need the room that they take.
+
+By the code, an exact topic of that connection is affected if the read of its retained message waits over 1 s. That was not reproduced.

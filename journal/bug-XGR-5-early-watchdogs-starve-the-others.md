@@ -9,3 +9,5 @@ The rest of [XGR-1](bug-XGR-1-watchdog-searches-before-it-kills.md), found by an
 **Cause.** The first fix delayed the search by a `sleep`, whose processes and later searches took the CPU from the watchdogs that had yet to signal.
 
 **Fix.** All watchdogs hold one pipe, close it after their signals, and wait for its end.
+
+**Script.** Five of six runs had no overlap, and one had 1 of 256. Before CON-5, 1 of 16 overlapped once, since the kill races with the handover.

@@ -11,3 +11,5 @@ Found by an independent model tester. At one publish per second, only 1 to 3 of 
 **Fix.** For 4 s after a waiting publish of its subject on that gateway, a will may have one more second of debt.
 
 **Scripts.** `rate_debt_blocks_will.py` and its control hold.
+
+Across gateways it remains, as in 8b2de0e: [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md).

@@ -371,3 +371,4 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | open | With one broken link to a small host, the others store more than it can hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
 | [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | open | Before a re-creation, a lagging replica serves purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
 | [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
+| [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | open | A backlog on another gateway locks out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill` |

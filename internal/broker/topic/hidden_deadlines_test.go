@@ -40,11 +40,11 @@ func (l *unalignedLog) applyCommands(commands ...[]byte) {
 	}
 }
 
-// runUnalignedLogs calls runRound several times for each seed. Its second argument applies random commands for a duration.
-func runUnalignedLogs(t *testing.T, runRound func(l *unalignedLog, applyTraffic func(time.Duration))) {
+// runUnalignedLogs calls runRound several times for each seed. applyTraffic applies random commands for a duration.
+func runUnalignedLogs(t *testing.T, mayInherit bool, runRound func(l *unalignedLog, applyTraffic func(time.Duration))) {
 	for seed := range *determinismSeedCount {
 		random := rand.New(rand.NewPCG(seed, 2))
-		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false), Inherits: seed%3 == 0}
+		config := Config{Generation: 2, Retention: determinismRetention, Pool: retention.NewPool(false), Inherits: mayInherit && seed%3 == 0}
 		l := &unalignedLog{t: t, leader: New(config), follower: New(config)}
 		generator := commandGenerator{random: random, reference: l.leader}
 		l.applyCommands(wire.AppendVersionCommand(nil, wire.MinPeerProtocolVersion))
@@ -66,7 +66,7 @@ func runUnalignedLogs(t *testing.T, runRound func(l *unalignedLog, applyTraffic 
 }
 
 func TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects(t *testing.T) {
-	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
+	runUnalignedLogs(t, true, func(l *unalignedLog, applyTraffic func(time.Duration)) {
 		for duration := time.Millisecond; duration < 5*time.Second; duration *= 2 {
 			l.restoreFollower()
 			applyTraffic(duration)
@@ -75,10 +75,8 @@ func TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects(t *testing.T) {
 }
 
 func TestDeadlineResetEndsHiddenDeadlinesWithoutABlock(t *testing.T) {
-	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
-		if l.leader.config.Inherits {
-			return // Its deadlines are no multiples of an interval, so the pins do not cover them.
-		}
+	// Inherited deadlines are no multiples of an interval, so the pins do not cover them (UPG-1d).
+	runUnalignedLogs(t, false, func(l *unalignedLog, applyTraffic func(time.Duration)) {
 		applyTraffic(2 * time.Second)
 		l.restoreFollower()
 		l.applyCommands(l.follower.BuildDeadlineReset(1, uint64(l.now), 1)...)
@@ -160,10 +158,8 @@ func TestStaleInheritedDeadlineDuringTheResetChangesNothing(t *testing.T) {
 
 // A full broker, or a full quota of retained messages, refuses the last command of each reset.
 func TestRepeatedResetsPreventBlocksWithoutTheirRetainedMessage(t *testing.T) {
-	runUnalignedLogs(t, func(l *unalignedLog, applyTraffic func(time.Duration)) {
-		if l.leader.config.Inherits {
-			return // Its deadlines are no multiples of an interval, so the pins do not cover them.
-		}
+	// Inherited deadlines are no multiples of an interval, so the pins do not cover them (UPG-1d).
+	runUnalignedLogs(t, false, func(l *unalignedLog, applyTraffic func(time.Duration)) {
 		applyTraffic(time.Second)
 		l.restoreFollower()
 		applyTraffic(recordTickInterval)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestConnectionsAtTheTokensRateDoNotStarveAnother(t *testing.T) {
@@ -56,4 +57,30 @@ func TestWaitingPublishesDoNotLockOutAConnectWithAWill(t *testing.T) {
 		c.run(2 * time.Second)
 		c.connect(0, fmt.Sprint("phone-", index), withToken("driver"), withWill("status", 0))
 	}
+}
+
+func TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill(t *testing.T) {
+	const connectCount = 15
+	c := newCluster(t, 1, gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 1}}})
+	for index := range 30 {
+		uploader := c.connect(0, fmt.Sprint(index), withToken("driver"))
+		for range 3 {
+			uploader.send(&packets.Publish{Topic: "backlog"})
+		}
+	}
+	c.run(10 * time.Second)
+	admittedCount := 0
+	for index := range connectCount {
+		phone := c.dial(1)
+		phone.send(makeConnect(fmt.Sprint("phone-", index), withToken("driver"), withWill("status", 0)))
+		c.run(2130 * time.Millisecond)
+		if len(phone.received) > 0 {
+			checkEqual(t, "CONNACK reason", expect[*packets.Connack](phone).ReasonCode, 0)
+			phone.send(&packets.Disconnect{})
+			admittedCount++
+		}
+	}
+	knownbug.Expect(t, "YMQ-5", admittedCount < connectCount, "%d of %d connections were admitted", admittedCount, connectCount)
+	c.run(time.Minute)
+	c.connect(1, "phone", withToken("driver"), withWill("status", 0))
 }

@@ -90,11 +90,15 @@ func TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages(t *testing.T) {
 	messages := monitor.recordMessages()
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	c.run(time.Second)
-	payloads := formatPayloads(messages["trip/42"])
-	if payloads != "2 3 1*" {
-		checkEqual(t, "deliveries", payloads, "1* 2 3")
+	expectLateRetainedMessage(t, formatPayloads(messages["trip/42"]), "1* 2 3", "2 3 1*")
+}
+
+func expectLateRetainedMessage(t *testing.T, payloads, expected, known string) {
+	t.Helper()
+	if payloads != known {
+		checkEqual(t, "deliveries", payloads, expected)
 	}
-	knownbug.Expect(t, "PHO-2", payloads == "2 3 1*", "the deliveries are %s", payloads)
+	knownbug.Expect(t, "PHO-2", payloads == known, "the deliveries are %s", payloads)
 }
 
 func TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow(t *testing.T) {
@@ -107,4 +111,71 @@ func TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow(t *testing.T)
 	monitor.subscribe("trip/+")
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	monitor.expectPayloads("2", "3")
+}
+
+func TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder(t *testing.T) {
+	for name, isRetainedQueued := range map[string]bool{"sent": false, "queued": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			monitor, sensor := c.connect(0, "monitor", withSession(60), withReceiveMaximum(1)), c.connect(1, "sensor")
+			topics := []string{findTopic("trip/a", 0), findTopic("trip/b", 0)}
+			monitor.subscribe("trip/+")
+			if isRetainedQueued {
+				sensor.publish(topics[0], "unacknowledged")
+			}
+			sensor.retain(topics[0], "a1")
+			sensor.retain(topics[1], "b1")
+			if !isRetainedQueued {
+				monitor.expectPayloads("a1", "b1")
+				sensor.publish(findTopic("trip/c", 0), "unacknowledged")
+			}
+			first := expect[*packets.Publish](monitor)
+			sensor.publish(topics[0], "a2", "a3")
+			sensor.publish(topics[1], "b2")
+			c.run(time.Second)
+			monitor.subscribe("trip/+")
+			messages := monitor.recordMessages()
+			monitor.send(&packets.Puback{PacketID: first.PacketID})
+			c.run(time.Second)
+			known := map[string]string{"sent": "a2 a3 a1*, b2 b1*", "queued": "a1 a2 a3 a1*, b1 b2 b1*"}[name]
+			expectLateRetainedMessage(t, formatPayloads(messages[topics[0]])+", "+formatPayloads(messages[topics[1]]), "a1* a2 a3, b1* b2", known)
+		})
+	}
+}
+
+func TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage(t *testing.T) {
+	topic := findTopic("alarm/", 0)
+	for _, filter := range []string{topic, "alarm/#"} {
+		t.Run(filter, func(t *testing.T) {
+			c := newWillCluster(t)
+			monitor, sensor := c.connect(0, findClientID(3, ""), withSession(60), withReceiveMaximum(1)), c.connect(1, "sensor")
+			options := packets.SubOptions{Topic: filter, QoS: 2}
+			monitor.subscribe("bulk/+")
+			monitor.trySubscribe(nil, options)
+			sensor.retain(topic, "1")
+			monitor.expectPayloads("1")
+			sensor.publish("bulk/1", "a")
+			sensor.send(&packets.Publish{Topic: "bulk/1"})
+			first := expect[*packets.Publish](monitor)
+			c.run(time.Second)
+			sensor.publishAtQoS2(topic, "2")
+			c.run(time.Second)
+			messages := monitor.recordMessages()
+			c.interruptWillShard(100 * time.Millisecond)
+			monitor.send(&packets.Subscribe{PacketID: 9, Subscriptions: []packets.SubOptions{options}})
+			c.run(50 * time.Millisecond)
+			monitor.send(&packets.Puback{PacketID: first.PacketID})
+			c.run(time.Second)
+			if filter == topic {
+				checkEqual(t, "deliveries", formatPayloads(messages[topic]), "1* 2")
+				return
+			}
+			packetID := messages[topic][len(messages[topic])-1].PacketID
+			monitor.send(&packets.Pubrec{PacketID: packetID})
+			c.run(time.Second)
+			monitor.send(&packets.Pubcomp{PacketID: packetID})
+			c.run(time.Second)
+			expectLateRetainedMessage(t, formatPayloads(messages[topic]), "1* 2", "2 1*")
+		})
+	}
 }
