@@ -225,6 +225,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [RCD-1](bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
 | [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
 | [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | open | A repeated Session Present = 0 can duplicate a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated` |
+| [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md) | open | After a repeated Session Present = 0, the retained message comes twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` |
 | [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
 | [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
@@ -371,4 +372,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | open | With one broken link to a small host, the others store more than it can hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
 | [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | open | Before a re-creation, a lagging replica serves purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
 | [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
+| [YMQ-2](bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway |  |
+| [YMQ-3](bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end |  |
+| [YMQ-4](bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills |  |
 | [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | open | A backlog on another gateway locks out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill` |

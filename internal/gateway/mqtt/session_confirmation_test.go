@@ -238,3 +238,24 @@ func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {
 		driver.expectPayloads()
 	}
 }
+
+func TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	subscribe := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}}
+	c.connectPipelined(subscribe)
+	dispatch := c.connect(1, "dispatch")
+	dispatch.retain("offers", "1")
+	dispatch.publish("offers", "2")
+	driver := c.dial(0)
+	messages := driver.recordMessages()
+	driver.send(makeConnect("driver", withSession(600)))
+	c.run(100 * time.Millisecond)
+	driver.send(subscribe)
+	c.run(time.Second)
+	const known = "1 2 1*"
+	payloads := formatPayloads(messages["offers"])
+	if payloads != known {
+		checkEqual(t, "deliveries", payloads, "1* 2")
+	}
+	knownbug.Expect(t, "RCD-2c", payloads == known, "the deliveries are %s", payloads)
+}
