@@ -277,6 +277,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
 | [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
 | [SIM-1](bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
+| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | open | A follower of an idle shard stays one entry behind | `TestFollowerOfAnIdleShardAppliesTheLastEntry` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |

@@ -2,7 +2,7 @@
 
 ## Speed
 
-8b2de0e and 600bede ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each used its own benchmark and SDK. Cells have the median and the range.
+8b2de0e and 18ba587 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each used its own benchmark and SDK. Cells have the median and the range.
 
 ```sh
 bin/hivelane-bench run bench/workloads/backend.toml --scale=0.2 --hosts=3 --warmup-s=2 --duration-s=8
@@ -10,16 +10,26 @@ bin/hivelane-bench run bench/workloads/backend.toml --scale=0.6 --hosts=3 --warm
 bin/hivelane-bench run bench/workloads/peak.toml --scale=0.04 --server-cores=20 --warmup-s=1 --drain-s=10 --p99-limit=surge_phones=50 --duration-s=8 --mqtt --tls
 ```
 
-| Case | Figure | 8b2de0e | 600bede |
+| Case | Figure | 8b2de0e | 18ba587 |
 |---|---|---|---|
-| 300,000 publishes/s on 6 cores | p50 in ms | 0.75 (0.74 to 0.98) | 0.82 (0.76 to 0.83) |
-| | p99 in ms | 2.2 (1.9 to 2.9) | 2.3 (2.2 to 2.5) |
-| 900,000/s offered to 6 cores | Thousand publishes/s | 842 (813 to 904) | 865 (811 to 867) |
-| | Failed requests | 14,617 (0 to 14,701) | 0 (0 to 96,977) |
-| MQTT with TLS, 60,000/s on 20 cores | p50 in ms | 0.38 (0.35 to 0.50) | 0.41 (0.40 to 0.50) |
-| | p99 in ms | 1.1 (0.97 to 1.1) | 1.1 (1.0 to 1.2) |
+| 300,000 publishes/s on 6 cores | p50 in ms | 0.82 (0.75 to 0.84) | 0.75 (0.72 to 0.79) |
+| | p99 in ms | 2.5 (2.1 to 3.1) | 2.0 (1.9 to 2.3) |
+| 900,000/s offered to 6 cores | Thousand publishes/s | 821 (812 to 888) | 780 (740 to 801) |
+| | Longest pause in s | 1.1 (0.7 to 1.8) | 2.5 (1.2 to 2.8) |
+| MQTT with TLS, 60,000/s on 20 cores | p50 in ms | 0.38 (0.30 to 0.67) | 0.48 (0.46 to 0.54) |
+| | p99 in ms | 1.1 (0.90 to 4.6) | 1.1 (1.1 to 2.0) |
 
-Every run was correct, and each median lies within the range of 8b2de0e. These workloads have no QoS 2, wills, checkpoints or groups, so the costs that those bugs' entries name are not in them.
+Every run was correct. In the overload, the throughput is 5% lower and the longest pause twice as long. The cause is not traced: 600bede had the throughput of 8b2de0e, and the
+calibration loop was also slower in these runs of 18ba587. The workloads have no QoS 2, wills, checkpoints or groups, so the costs that those bugs' entries name are not in them.
+
+## Checks at 18ba587
+
+- **The reproductions of 8b2de0e,** without the soak and the controls: 85 of 86 scripts exit with 0, and `client_library_faults.py` (K12) with 1.
+- **The simulator.** One of 31,000 new seeds above 30,000,000 failed, which is [SIM-2](bug-SIM-2-idle-follower-stays-behind.md).
+- **200 seeds of each scenario,** at c1faf43 and for at most 40 s each: 142 tests passed, and 63 did not finish. Three failed in one seed each: `TestCappedBrokerOnABusyMachine` (26, PAU-2),
+  `TestHostRestartsOnANetworkThatWasAlwaysDistant` (109, PAU-5), and the precondition of `TestPreemptedGatewayRejectsNoPhone` (186, as on 8b2de0e).
+- **A record of 30 minutes at f = 2,** at 54ced43, with HTTP and a corrected checker: no loss in 6.9 million observations. Its 11 reports are repeated or late deliveries, and the three that were read are
+  [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md). Pauses were not judged. The run at f = 1 was at 847fbe7, and lost nothing either.
 
 ## Checks at b8ce19a
 
