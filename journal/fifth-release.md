@@ -30,6 +30,7 @@ calibration loop was also slower in these runs of 18ba587. The workloads have no
   `TestHostRestartsOnANetworkThatWasAlwaysDistant` (109, PAU-5), and the precondition of `TestPreemptedGatewayRejectsNoPhone` (186, as on 8b2de0e).
 - **A record of 30 minutes at f = 2,** at 54ced43, with HTTP and a corrected checker: no loss in 6.9 million observations. Its 11 reports are repeated or late deliveries, and the three that were read are
   [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md). Pauses were not judged. The run at f = 1 was at 847fbe7, and lost nothing either.
+- **An intermittent failure.** `TestIdleConnectionHoldsNoBuffer` failed in 10 of 300 runs on a busy machine, because it measured the heap before the loop had released its last chunk. It now waits for that, with the same limit.
 
 ## Checks at b8ce19a
 

@@ -233,6 +233,8 @@ func TestIdleConnectionHoldsNoBuffer(t *testing.T) {
 		sendBytes(t, client, "d")
 		expectBytes(t, client, "cd")
 	}
+	// The loop releases its last chunk after the client has read it. During the collections, that would keep the pool's table.
+	callOnLoop(t, loop, func() {})
 	withConnections := measureHeap()
 	callOnLoop(t, loop, func() {
 		for _, owner := range loop.watchers {
