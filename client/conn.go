@@ -29,14 +29,16 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/streamwrapper"
 )
 
 // Conn is a client of one cluster.
 type Conn struct {
 	transport transportOptions
 	tokens    *tokenRefresher
-	// tokenReload may be nil.
+	// tokenReload and wrapStream may be nil.
 	tokenReload clientcore.TokenReload
+	wrapStream  streamwrapper.Func
 	// goroutines counts the dialers, readers, writers and dispatchers, for Close. A WaitGroup must not leave zero
 	// during a Wait, so after the critical section that closes the core, only a counted goroutine starts another.
 	goroutines sync.WaitGroup
@@ -80,7 +82,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	}
 	connected := make(chan error, 1)
 	c := &Conn{transport: settings.transport, clock: newClock(), timerDeadline: stream.Never, connected: connected}
-	c.tokenReload = clientcore.FindTokenReload(ctx)
+	c.tokenReload, c.wrapStream = clientcore.FindTokenReload(ctx), streamwrapper.FromContext(ctx)
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true

@@ -38,6 +38,9 @@ func (s *socket) dial(ctx context.Context) (net.Conn, error) {
 		return nil, err
 	}
 	stream, err := transport.dialer(ctx, address)
+	if err == nil && s.conn.wrapStream != nil {
+		stream, err = s.conn.wrapStream(stream)
+	}
 	if err != nil || transport.tlsConfig == nil {
 		return stream, err
 	}

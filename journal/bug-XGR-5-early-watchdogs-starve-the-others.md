@@ -10,4 +10,4 @@ The rest of [XGR-1](bug-XGR-1-watchdog-searches-before-it-kills.md), found by an
 
 **Fix.** All watchdogs hold one pipe, close it after their signals, and wait for its end.
 
-**Script.** Five of six runs had no overlap, and one had 1 of 256. Before CON-5, 1 of 16 overlapped once, since the kill races with the handover.
+**Script.** Five of six runs had no overlap, and one had 1 of 256. That is [XGR-5b](bug-XGR-5b-handover-races-with-the-kill.md).

@@ -13,12 +13,16 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/sdk/streamwrapper"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const subConnectTimeout = 10 * time.Second
 
 type subOptions struct {
+	// sockets is empty without --group.
+	sockets sharedSockets
+
 	server           *serverFlags
 	json             *bool
 	after            []string
@@ -83,6 +87,9 @@ func (o *subOptions) run(command *cobra.Command, arguments []string) error {
 	sources, err := o.buildSources(arguments)
 	if err != nil {
 		return newUsageError("%w", err)
+	}
+	if o.group.name != "" {
+		command.SetContext(streamwrapper.NewContext(command.Context(), o.sockets.shareStream))
 	}
 	conn, err := o.server.connect(command, subConnectTimeout)
 	if err != nil {

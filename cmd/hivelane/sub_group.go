@@ -91,7 +91,7 @@ func (o *subOptions) runGroup(ctx context.Context, command *cobra.Command, stop 
 		if lines.Len() == 0 {
 			return nil
 		}
-		err := runShellCommand(o.exec, lines.Bytes(), output, diagnostics)
+		err := o.runShellCommand(lines.Bytes(), output, diagnostics)
 		if errors.Is(err, errRetryRequested) {
 			return client.RetryAfter(0)
 		}

@@ -27,7 +27,7 @@ var layers = []struct {
 }{
 	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
 	{"core", true, []string{"broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement", "sdk"}},
-	{"SDK", false, []string{"client", "sdk/hostaddress", "driver/tcpack"}},
+	{"SDK", false, []string{"client", "sdk/hostaddress", "sdk/streamwrapper", "driver/tcpack"}},
 	{"credentials and files", false, []string{"auth", "base/textfile"}},
 	{"peer session", true, []string{"peer"}},
 	{"tier", true, []string{"broker", "gateway/egress", "gateway/filterfeed", "gateway/group", "gateway/ingress", "gateway/reader"}},
