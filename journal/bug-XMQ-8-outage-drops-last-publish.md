@@ -1,14 +1,16 @@
-# XMQ-8: an outage drops the unacknowledged publish before a DISCONNECT
+# XMQ-8: an outage dropped the unacknowledged publish before a DISCONNECT
 
-- **State:** open
-- **Test:** `TestPublishBeforeADisconnectOutlastsAnOutage` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT client sends a DISCONNECT without waiting for its PUBACK, and the topic's shard has no leader for 3 s, that publish is dropped and the will is still cancelled. Wait for the PUBACK.
+- **State:** fixed
+- **Test:** `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` in `internal/gateway/mqtt`
+- **Change:** After `finalize`, an MQTT publish at QoS 1 or 2 before a normal DISCONNECT waits out an outage for 30 s, as that of an open connection does. Such publishes may take a sixteenth of a gateway's buffers.
 
 Found by an independent model tester. Devices sent a retained "offline" and a DISCONNECT in an outage of 5 s, and up to 20 of 20 stayed "online", as on 8b2de0e.
 
-**Cause.** A closed connection does not wait out an outage.
+**Cause.** A closed connection did not wait out an outage.
 
-**Tried and undone.** Retrying for 30 s after a DISCONNECT stored the publish. But the closed connections' publishes then filled the gateway, which closed live clients of healthy shards (YMQ-2).
-They also delayed the session's expiry and a requested will (YMQ-3). Those break promises to other clients, while this publish has no acknowledgment.
+**Tried and undone.** Plain retries for 30 s filled the gateway ([YMQ-2](bug-YMQ-2-closed-connections-fill-a-gateway.md)), and delayed the session's expiry and a requested will ([YMQ-3](bug-YMQ-3-retry-delays-the-session-end.md)).
 
-**Not tried.** Such retries within a memory limit of their own, with the session and the will settled at the close.
+**Fix** (`late_publishes.go`). The retries have their own memory limit, whose last part is for small publishes. The session is released as soon as they meet the outage.
+Its record then stays for at least 65 s, so that the client's next connection inherits the producer and fences them. A connection whose will is due gets no such retries, since the will follows its publishes.
+
+**Scripts.** `outage_drops_publish_and_will.py` holds with outages of 5 and 20 s, and so do its control, `disconnected_publish_order.py`, and the scripts of YMQ-2 and YMQ-3.

@@ -99,6 +99,9 @@ func (g *Gateway) SetMemoryLimit(limitBytes int64) {
 // GetMemoryBytes returns what the clients hold.
 func (g *Gateway) GetMemoryBytes() int64 { return g.memory.state.Used + g.memory.buffers.Used }
 
+// GetBufferCapacity returns the number of bytes that the clients' buffers share.
+func (g *Gateway) GetBufferCapacity() int64 { return g.memory.buffers.Capacity }
+
 // resizeBuffers gives the buffers whatever the state does not use.
 func (m *memoryBudget) resizeBuffers() {
 	m.maxBufferBytes = m.clientBytes - min(m.state.Used, m.state.Capacity)

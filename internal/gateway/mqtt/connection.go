@@ -245,16 +245,19 @@ func (c *connection) HandleClose(error) {
 }
 
 // continueClosing settles the will and releases the session, once the handshake and all accepted
-// publishes have ended. The will therefore follows the client's last message.
+// publishes, except late ones, have ended. The will therefore follows the client's last message.
 func (c *connection) continueClosing() {
-	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() || c.will.isCancelling {
+	c.endResolvedLatePublishes()
+	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() && c.inbox.late == nil || c.will.isCancelling {
 		return
 	}
 	c.isClosing = false
 	c.settleWill(func() {
 		c.releaseSession(func() {
-			delete(c.server.connections, c.session.token)
-			c.server.statistics.ClosingCount--
+			c.awaitLatePublishes(func() {
+				delete(c.server.connections, c.session.token)
+				c.server.statistics.ClosingCount--
+			})
 		})
 	})
 }

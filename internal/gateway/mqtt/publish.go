@@ -41,6 +41,8 @@ type inbox struct {
 	rememberedTopics []rememberedTopic
 	// repetitions is nil unless a repeated QoS 2 publish is unresolved.
 	repetitions *repetitionSet
+	// late is nil unless the connection is closed and its publishes wait out an outage.
+	late *latePublishes
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
 	lastLookupCounter uint64
 	// pendingReleaseCount is the number of PUBRELs that wait for a save.
@@ -279,6 +281,10 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 		}
 		return
 	}
+	if c.inbox.late != nil {
+		c.handleLateOutcome(&outcome)
+		return
+	}
 	if ack.receipt != nil {
 		c.resolveReceipt(ack.receipt, &outcome)
 	}
@@ -320,8 +326,7 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 	}
 	c.sendDueAcks()
 	c.disconnect(failure)
-	c.inbox.isAbandoning = true
-	c.server.schedule(0, c.abandonPublishes)
+	c.stopPublishes()
 }
 
 func (c *connection) sendDueAcks() {

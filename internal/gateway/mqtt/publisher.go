@@ -148,7 +148,7 @@ func (p *publisher) handleTimer() {
 func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	c := p.connection
 	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
-	if status == wire.StatusUnavailable && c.inbox.acks.Len() > 0 && !c.IsClosed() {
+	if status == wire.StatusUnavailable && c.canAwaitLeader() {
 		status = wire.StatusBusy
 	}
 	c.CountResult(status)
@@ -162,6 +162,12 @@ func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position w
 
 // ResumeProposals implements ingress.Sink. The producer waits for its own timer.
 func (p *publisher) ResumeProposals() {}
+
+// stopPublishes is abandonPublishes for a caller that must not call a producer.
+func (c *connection) stopPublishes() {
+	c.inbox.isAbandoning = true
+	c.server.schedule(0, c.abandonPublishes)
+}
 
 // abandonPublishes gives up the unresolved publishes of a closed connection.
 func (c *connection) abandonPublishes() {

@@ -51,11 +51,13 @@ type Server struct {
 	taskJob stream.Job
 	tasks   fifo.Queue[func()]
 	timers  timer.Queue[func()]
-	// connections is indexed by token, from the CONNECT until the session has been released.
+	// connections is indexed by token, from the CONNECT until the session has been released and no publish is unresolved.
 	connections map[uint64]*connection
 	notices     noticeSink
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
+	// lateBytes is the memory of the closed connections with late publishes.
+	lateBytes int64
 
 	// pinTurns has the connections that pin a filter, and answerBytes counts the values of the results in tasks.
 	pinTurns    pinTurns

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestDrainStoresThePublishesBeforeADisconnect(t *testing.T) {
@@ -49,21 +47,4 @@ func TestWillStandsIfACloseDropsAPublishToItsTopic(t *testing.T) {
 	driver.send(new(packets.Disconnect))
 	c.run(35 * time.Second)
 	c.dispatch.expectPayloads("online", "offline")
-}
-
-func TestPublishBeforeADisconnectOutlastsAnOutage(t *testing.T) {
-	c := newWillCluster(t)
-	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
-	c.interruptWillShard(10 * time.Second)
-	c.run(2 * time.Second)
-	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
-	driver.send(new(packets.Disconnect))
-	c.run(30 * time.Second)
-	isDropped := len(c.dispatch.received) == 0
-	if !isDropped {
-		c.dispatch.expectPayloads("last")
-	}
-	c.connect(1, c.clientID).publish(c.topic, "next")
-	c.dispatch.expectPayloads("next")
-	knownbug.Expect(t, "XMQ-8", isDropped, "the publish is dropped: %t", isDropped)
 }

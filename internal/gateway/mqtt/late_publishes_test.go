@@ -1,0 +1,114 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+)
+
+func TestPublishBeforeADisconnectOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, hasWill := range []bool{true, false} {
+		c := newWillCluster(t)
+		driver := c.connect(0, c.clientID, withWill(c.topic, 0), func(request *packets.Connect) { request.WillFlag = hasWill })
+		c.interruptWillShard(10 * time.Second)
+		c.run(2 * time.Second)
+		driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
+		driver.send(new(packets.Disconnect))
+		c.run(30 * time.Second)
+		c.dispatch.expectPayloads("last")
+		checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+		c.connect(1, c.clientID).publish(c.topic, "next")
+		c.dispatch.expectPayloads("next")
+	}
+}
+
+func TestLatePublishDoesNotFollowTheNextConnection(t *testing.T) {
+	t.Parallel()
+	for _, properties := range []*packets.Properties{nil, makeUser("producer_id", "meter", "counter", "1")} {
+		c := newWillCluster(t)
+		driver := c.connect(0, c.clientID)
+		c.interruptWillShard(10 * time.Second)
+		c.run(2 * time.Second)
+		driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("offline"), QoS: 1, PacketID: 1, Properties: properties})
+		driver.send(new(packets.Disconnect))
+		c.run(3 * time.Second)
+		checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 1)
+		c.gateways[0].Pause()
+		// A released session without late publishes has no record by then.
+		c.run(20 * time.Second)
+		c.connect(1, c.clientID).publish(c.topic, "online")
+		c.gateways[0].Resume()
+		c.run(20 * time.Second)
+		c.dispatch.expectPayloads("online")
+	}
+}
+
+func TestRepetitionOfALateQoS2PublishIsStoredOnce(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withSession(600))
+	c.interruptWillShard(10 * time.Second)
+	c.run(5 * time.Second)
+	fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 1}
+	driver.send(fare)
+	driver.send(new(packets.Disconnect))
+	c.dispatch.expectPayloads("fare")
+	driver, fare.Duplicate = c.resume(1, c.clientID, withSession(600)), true
+	driver.send(fare)
+	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+	c.dispatch.expectPayloads()
+}
+
+func TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill(t *testing.T) {
+	c := newWillCluster(t)
+	willTopic := findTopic("status/", 0)
+	c.dispatch.subscribe(willTopic)
+	driver, meter := c.connect(0, c.clientID, withSession(2)), c.connect(0, findClientID(0, "meter"), withWill(willTopic, 0))
+	driver.subscribe(findTopic("offers/", 0))
+	c.interruptWillShard(time.Minute)
+	c.run(5 * time.Second)
+	for index, reason := range []byte{packets.DisconnectNormalDisconnection, packets.DisconnectDisconnectWithWillMessage} {
+		device := []*client{driver, meter}[index]
+		device.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 9})
+		device.send(&packets.Disconnect{ReasonCode: reason})
+	}
+	c.run(3 * time.Second)
+	checkEqual(t, "published wills", len(c.dispatch.received), 1)
+	c.connect(1, c.clientID, withSession(2))
+}
+
+func TestLatePublishesDoNotFillTheGateway(t *testing.T) {
+	t.Parallel()
+	const memoryLimitBytes = 32 << 20
+	c := &willCluster{cluster: newClusterWithBrokers(t, 1, gateway.Config{MemoryLimitBytes: memoryLimitBytes}, 6)}
+	bystander, topic := c.connect(0, findClientID(0, "bystander")), findTopic("status/", 3)
+	bystander.subscribe(topic)
+	publishAndDisconnect := func(name, topic string, payload []byte) {
+		device := c.connect(0, findClientID(0, name))
+		device.send(&packets.Publish{Topic: topic, Payload: payload, QoS: 1, PacketID: 1})
+		device.send(new(packets.Disconnect))
+		c.run(50 * time.Millisecond)
+	}
+	// The second outage needs the memory that the first has freed.
+	for range 2 {
+		c.interruptWillShard(20 * time.Second)
+		c.run(5 * time.Second)
+		publishAndDisconnect("first", topic, make([]byte, 300_000))
+		for index := range 40 {
+			publishAndDisconnect(fmt.Sprint("camera", index), findTopic("image/", 3), make([]byte, 500_000))
+		}
+		if usedBytes := c.gateways[0].engine.Gateway.GetMemoryBytes(); usedBytes > memoryLimitBytes/16 {
+			t.Fatalf("the clients hold %d bytes, expected at most %d", usedBytes, memoryLimitBytes/16)
+		}
+		publishAndDisconnect("light", topic, []byte("offline"))
+		bystander.publish(findTopic("trip/", 0), string(make([]byte, 20_000)))
+		c.run(15 * time.Second)
+		first, second := expect[*packets.Publish](bystander), expect[*packets.Publish](bystander)
+		checkEqual(t, "delivered bytes", len(first.Payload)+len(second.Payload), 300_000+len("offline"))
+		c.run(time.Second)
+	}
+}
