@@ -9,6 +9,6 @@ Found by two independent model testers; the second part also as PHO-10. The clie
 **Cause.** Since [MQTT-2](bug-MQTT-2-publish-hides-gap.md), such a session continues behind Session Present = 0. Its client discards its packet identifiers, and so takes a repetition for a new message. Its subscription counted as existing for Retain Handling 1.
 
 **Fix.** After that CONNACK, a subscription is new until its next SUBSCRIBE. A new session with a QoS 2 delivery counts as confirmed once TCP has acknowledged its CONNACK, so the flag is not repeated.
-[RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) is what remains. A first fix omitted the repetition instead, which caused [XMQ-1](bug-XMQ-1-absent-session-drops-qos2.md).
+[RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) has the other cases. A first fix omitted the repetition instead, which caused [XMQ-1](bug-XMQ-1-absent-session-drops-qos2.md).
 
 **Scripts.** `rcd2_absent_session_keeps_state.py`, `absent_session_omits_retained.py` and their controls hold.

@@ -26,6 +26,11 @@ func (s *Subscription) FindOmittedMessages(shard wire.ShardID, before wire.Shard
 	s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained.omissions = search
 }
 
+// FindAllOmittedMessages is FindOmittedMessages up to the end of the shard's stream.
+func (s *Subscription) FindAllOmittedMessages(shard wire.ShardID) {
+	s.FindOmittedMessages(shard, streamEnd)
+}
+
 // IsOmittedMessage reports whether a page has omitted the retained message at position for its live copy.
 func (s *Subscription) IsOmittedMessage(shard wire.ShardID, position wire.Position) bool {
 	if s.startup == nil {

@@ -177,13 +177,7 @@ func (h *handshake) accept() {
 		s.statistics.PersistentSessionCount++
 	}
 	h.repeatReleases()
-	for _, resumed := range h.subscriptions.byID {
-		if resumed.lacksRetained {
-			resumed.lacksRetained = false
-			h.addRetainedScan(resumed)
-		}
-		h.startSubscription(resumed)
-	}
+	h.startResumedSubscriptions(h.isSessionPresent)
 	h.resumeDeliveries()
 	h.renewPinsAfterAbsence()
 	h.scheduleSessionSave()

@@ -218,16 +218,16 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if c.outbox.isReservedAtQoS2(next) {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
-	if message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next) {
-		if !next.replacesRetained || !next.subscription.hasRetainedRequest || content.Flags&wire.PublishRetain == 0 || len(content.Payload) == 0 {
-			return true
-		}
-		message.Retain = true
+	hasArrived := message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next)
+	if next.replacesRetained && next.subscription.hasRetainedRequest && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
+		message.Retain = message.Retain || hasArrived || next.subscription.isNewToClient
+	} else if hasArrived {
+		return true
 	}
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
-	if message.QoS == 2 && c.isCompletingDeliveries || !c.releasePassedReservations(next) {
+	if message.QoS == 2 && (c.isCompletingDeliveries || c.awaitConfirmation()) || !c.releasePassedReservations(next) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)

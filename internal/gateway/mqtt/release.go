@@ -120,7 +120,6 @@ func (c *connection) holdDelivery(message *packet.Publish, source origin) {
 		queue.heldAtQoS0.Push(source)
 	case 2:
 		queue.heldCount++
-		c.session.confirmation.hasQoS2Delivery = true
 	}
 	c.requireSavedSession(func() {
 		if c.IsClosed() {

@@ -89,3 +89,31 @@ func (c *connection) releaseReservation(key deliveryKey) bool {
 	c.requireSavedSession(func() { c.freeHeldBytes(queue, pubrelBytes) })
 	return true
 }
+
+// detachRemovedDeliveries gives the unreleased deliveries of removed subscriptions keys that no message has. A later
+// subscription with the same filter would otherwise send its retained message as their repetition, which the client ignores.
+func (c *connection) detachRemovedDeliveries() {
+	o := &c.outbox
+	if o.exactlyOnce == nil {
+		return
+	}
+	replaceKey := func(packetID uint16) deliveryKey {
+		sent := o.inFlight[packetID]
+		sent.key = deliveryKey(packetID)
+		o.inFlight[packetID] = sent
+		return sent.key
+	}
+	for packetID, sent := range o.inFlight {
+		if sent.source != nil && sent.subscription != nil && sent.subscription.isRemoved {
+			replaceKey(packetID)
+		}
+	}
+	for index := range o.exactlyOnce.reservations {
+		next := &o.exactlyOnce.reservations[index]
+		if next.subscription != nil && next.subscription.isRemoved && o.reservedIDs[next.key] == next.packetID {
+			delete(o.reservedIDs, next.key)
+			next.key = replaceKey(next.packetID)
+			o.reservedIDs[next.key] = next.packetID
+		}
+	}
+}

@@ -120,3 +120,33 @@ func TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"price", "price/#"} {
+		for _, unsubscribesAfterResume := range []bool{false, true} {
+			c := newCluster(t, 1, gateway.Config{})
+			rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
+			pricing.send(&packets.Publish{Topic: "price", Payload: []byte("12"), QoS: 2, PacketID: 1, Retain: true})
+			expect[*packets.Pubrec](pricing)
+			options, unsubscribe := packets.SubOptions{Topic: filter, QoS: 2}, &packets.Unsubscribe{PacketID: 9, Topics: []string{filter}}
+			rider.trySubscribe(nil, options)
+			unreleasedID := expect[*packets.Publish](rider).PacketID
+			if !unsubscribesAfterResume {
+				rider.send(unsubscribe)
+				expect[*packets.Unsuback](rider)
+			}
+			rider.closeSocket()
+
+			rider = c.dial(1)
+			rider.send(makeConnect("rider", withSession(300)))
+			rider.send(unsubscribe)
+			c.run(time.Second)
+			rider.received = nil
+			rider.trySubscribe(nil, options)
+			if packetID := expect[*packets.Publish](rider).PacketID; packetID == unreleasedID {
+				t.Errorf("filter %q, unsubscribesAfterResume=%t: the retained message has the unreleased identifier %d", filter, unsubscribesAfterResume, packetID)
+			}
+		}
+	}
+}

@@ -15,6 +15,12 @@ import (
 // pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
 const pipelinedReadDelay = 20 * time.Millisecond
 
+// confirmationPollInterval paces the waits for TCP's acknowledgment of a CONNACK, which causes no event.
+const confirmationPollInterval = 50 * time.Millisecond
+
+// confirmationTimeout bounds the time for which a connection's QoS 2 deliveries wait for the confirmation.
+const confirmationTimeout = 5 * time.Second
+
 // maxQueuedPublishDuration is the assumed time in which a library sends the publishes that it has queued offline.
 const maxQueuedPublishDuration = 15 * time.Minute
 
@@ -22,6 +28,8 @@ const maxQueuedPublishDuration = 15 * time.Minute
 type confirmation struct {
 	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
 	pipelinedUntil time.Duration
+	// awaitedUntil ends the wait of the QoS 2 deliveries, and is 0 before it begins.
+	awaitedUntil time.Duration
 	// connackBytes is outbox.writtenBytes after the CONNACK.
 	connackBytes uint16
 	isPending    bool
@@ -32,7 +40,8 @@ type confirmation struct {
 	hasReadConnack, hasHandledConnack bool
 	// followsIdlePing is set by a PINGREQ whose PINGRESP follows the answers to all publishes, until the next packet.
 	followsIdlePing bool
-	hasQoS2Delivery bool
+	// hasQoS2Delivery is set once such a delivery waits or is sent, and hasProbe once a PUBREL asks for a packet.
+	hasQoS2Delivery, hasProbe bool
 }
 
 // recordConfirmingPacket takes each valid packet after the CONNECT.
@@ -57,7 +66,8 @@ func (c *connection) recordConfirmingPacket(packetType packet.Type) {
 
 func (c *connection) mayPrecedeConnack(packetType packet.Type) bool {
 	state := &c.session.confirmation
-	if isAnswer := packetType == packet.TypePuback || packetType == packet.TypePubrec; isAnswer && c.outbox.writtenBytes > uint64(state.connackBytes) {
+	isAnswer := packetType == packet.TypePuback || packetType == packet.TypePubrec || packetType == packet.TypePubcomp && state.hasProbe
+	if isAnswer && c.outbox.writtenBytes > uint64(state.connackBytes) {
 		return false
 	}
 	return c.server.clock.Now < state.pipelinedUntil || !c.hasConnackArrived()
@@ -100,6 +110,44 @@ func (c *connection) dropPendingRequests() {
 	}
 	if deferred := c.subscriptions.deferred; deferred != nil {
 		*deferred = deferredRequests{}
+	}
+}
+
+// awaitConfirmation reports whether a QoS 2 delivery must wait, because its save would not confirm the session.
+// If so, resumeDeliveries follows.
+func (c *connection) awaitConfirmation() (isWaiting bool) {
+	s, state := c.server, &c.session.confirmation
+	if !state.isPending {
+		return false
+	}
+	state.hasQoS2Delivery = true
+	c.updateConfirmation()
+	// An unavailable shard, or a client that sends no SUBSCRIBE, can delay the confirmation beyond the retention window.
+	isUnbounded := c.subscriptions.deferred.countEntries() > 0 || state.needsSubscribe && !state.hasHandledConnack
+	if !state.isPending || isUnbounded || !c.isPersistent() || !s.writesExtendedSessions() {
+		return false
+	}
+	if state.awaitedUntil == 0 {
+		state.awaitedUntil = s.clock.Now + confirmationTimeout
+		s.schedule(0, c.pollConfirmation)
+	}
+	return s.clock.Now < state.awaitedUntil
+}
+
+// pollConfirmation offers the waiting deliveries again until their wait ends.
+func (c *connection) pollConfirmation() {
+	state := &c.session.confirmation
+	if c.IsClosed() {
+		return
+	}
+	// A server has no PINGREQ, but a client answers a PUBREL even for an unknown identifier (MQTT 3.7.2.1).
+	if state.needsSubscribe && !state.hasReadConnack && !state.hasProbe {
+		state.hasProbe = true
+		c.sendPubrels(c.outbox.drawPooledID(), 0)
+	}
+	c.resumeDeliveries()
+	if state.isPending && c.server.clock.Now < state.awaitedUntil {
+		c.server.schedule(confirmationPollInterval, c.pollConfirmation)
 	}
 }
 

@@ -217,11 +217,82 @@ func TestQoS2DeliveryConfirmsANewSession(t *testing.T) {
 	checkEqual(t, "session present", newCluster(t, 1, gateway.Config{}).reconnectAfterPipelinedQoS2(), true)
 }
 
-func TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
+// subscribePipelinedAfterGap returns a client that has not read its CONNACK yet, and whose subscription has a QoS 2 message.
+func (c *cluster) subscribePipelinedAfterGap() *client {
 	c.resumeAfterGap(func(*client) {}).expectPlainClose()
-	isSessionPresent := c.reconnectAfterPipelinedQoS2()
-	knownbug.Expect(t, "RCD-2b", !isSessionPresent, "the delivery is repeated after Session Present = %t", isSessionPresent)
+	driver := c.dial(0)
+	driver.send(makeConnect("driver", withSession(600)))
+	driver.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 2}}})
+	c.run(time.Second)
+	c.connect(1, "dispatch").publishAtQoS2("offers", "once")
+	c.run(time.Second)
+	checkEqual(c.t, "session present", expect[*packets.Connack](driver).SessionPresent, false)
+	expect[*packets.Suback](driver)
+	return driver
+}
+
+// countQoS2Deliveries breaks the connection of driver before any PUBREC, and reconnects. It returns how often a client
+// that discards its packet identifiers at Session Present = 0 passes the message "once" to its program.
+func (c *cluster) countQoS2Deliveries(driver *client, clientID string) (count int, isSessionPresent bool) {
+	c.run(100 * time.Millisecond)
+	driver.process.PowerOff()
+	resumed, answer := c.tryConnect(1, clientID, withSession(600))
+	count, packetID := 1, resumed.expectPayloads("once")[0].PacketID
+	for _, received := range driver.received {
+		if message, isMessage := received.(*packets.Publish); isMessage && (!answer.SessionPresent || message.PacketID != packetID) {
+			count++
+		}
+	}
+	return count, answer.SessionPresent
+}
+
+func TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated(t *testing.T) {
+	t.Parallel()
+	for _, sendsPubcomp := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		driver := c.subscribePipelinedAfterGap()
+		if probe, isPubrel := driver.received[0].(*packets.Pubrel); isPubrel && sendsPubcomp {
+			driver.send(&packets.Pubcomp{PacketID: probe.PacketID, ReasonCode: packets.PubcompPacketIdentifierNotFound})
+		}
+		count, isSessionPresent := c.countQoS2Deliveries(driver, "driver")
+		checkEqual(t, "deliveries to the program", count, 1)
+		checkEqual(t, "session present", isSessionPresent, sendsPubcomp)
+	}
+}
+
+func TestQoS2DeliveryFollowsAnUnansweredProbe(t *testing.T) {
+	t.Parallel()
+	driver := newCluster(t, 1, gateway.Config{}).subscribePipelinedAfterGap()
+	expect[*packets.Pubrel](driver)
+	driver.expectPayloads("once")
+}
+
+// countQoS2DeliveriesBesideSubscribe publishes while a new session's second SUBSCRIBE has waited for waitDuration.
+func countQoS2DeliveriesBesideSubscribe(t *testing.T, waitDuration time.Duration) int {
+	c := newWillCluster(t)
+	topic := findTopic("offers/", 0)
+	dispatch, driver := c.connect(1, findClientID(0, "dispatch")), c.connect(0, c.clientID, withSession(600))
+	c.interruptWillShard(20 * time.Second)
+	driver.unsent = encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 2}}})
+	driver.process.Call(driver.flush)
+	// The second SUBSCRIBE arrives during the batch of the first.
+	c.run(100 * time.Microsecond)
+	driver.send(&packets.Subscribe{PacketID: 2, Subscriptions: []packets.SubOptions{{Topic: c.topic, QoS: 2}}})
+	c.run(waitDuration)
+	dispatch.publishAtQoS2(topic, "once")
+	checkEqual(t, "answered SUBSCRIBE", expect[*packets.Suback](driver).PacketID, 1)
+	count, isSessionPresent := c.countQoS2Deliveries(driver, c.clientID)
+	checkEqual(t, "session present", isSessionPresent, false)
+	return count
+}
+
+func TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated(t *testing.T) {
+	checkEqual(t, "deliveries to the program", countQoS2DeliveriesBesideSubscribe(t, 20*time.Millisecond), 1)
+}
+
+func TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated(t *testing.T) {
+	count := countQoS2DeliveriesBesideSubscribe(t, 8*time.Second)
+	knownbug.Expect(t, "RCD-2e", count == 2, "the program gets the message %d times", count)
 }
 
 func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {
@@ -237,25 +308,4 @@ func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {
 		driver.trySubscribe(nil, options)
 		driver.expectPayloads()
 	}
-}
-
-func TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	subscribe := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}}
-	c.connectPipelined(subscribe)
-	dispatch := c.connect(1, "dispatch")
-	dispatch.retain("offers", "1")
-	dispatch.publish("offers", "2")
-	driver := c.dial(0)
-	messages := driver.recordMessages()
-	driver.send(makeConnect("driver", withSession(600)))
-	c.run(100 * time.Millisecond)
-	driver.send(subscribe)
-	c.run(time.Second)
-	const known = "1 2 1*"
-	payloads := formatPayloads(messages["offers"])
-	if payloads != known {
-		checkEqual(t, "deliveries", payloads, "1* 2")
-	}
-	knownbug.Expect(t, "RCD-2c", payloads == known, "the deliveries are %s", payloads)
 }

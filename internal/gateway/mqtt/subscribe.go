@@ -228,6 +228,9 @@ func (q *requestQueue) applyBatch() {
 			}
 		}
 	}
+	if slices.ContainsFunc(q.applied, func(next *entry) bool { return next.isUnsubscribe }) {
+		q.detachRemovedDeliveries()
+	}
 	q.countConfirmation()
 }
 
@@ -266,6 +269,8 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 		granted.Options &^= packet.OptionRetainedIfNew
 	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
+	existing.isNewToClient = existing.awaitsSubscribe
+	existing.endSubscribeWait()
 	existing.holdCount++
 	existing.isPinned = existing.isPinned || granted.isPinned
 	// The save precedes the retained message, which a gateway's death must not lose.

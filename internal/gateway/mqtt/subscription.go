@@ -27,7 +27,10 @@ type subscription struct {
 	lacksRetained bool
 	// hasRetainedRequest means that a SUBSCRIBE of this connection has asked for them, even those that have arrived before.
 	hasRetainedRequest bool
-	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
+	// awaitsSubscribe is set after Session Present = 0. If a SUBSCRIBE ends that wait, it sets isNewToClient, and the
+	// live copy of an omitted retained message then has the RETAIN flag.
+	awaitsSubscribe, isNewToClient bool
+	// holdCount is the number of reasons for which messages wait: awaitsSubscribe, the SUBACK, and retained messages.
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
 	idBase uint16
@@ -234,9 +237,14 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
-	for shard, arrivedUntil := range opened.arrivedUntil {
-		if opened.hasRetainedScan && opened.hasRetainedRequest && opened.cursors[shard].precedes(arrivedUntil) {
-			feed.FindOmittedMessages(shard, wire.ConvertToShardCursor(wire.Position(arrivedUntil)))
+	if opened.hasRetainedScan && opened.hasRetainedRequest {
+		for index, cursor := range opened.cursors {
+			switch shard := wire.ShardID(index); {
+			case opened.isNewToClient:
+				feed.FindAllOmittedMessages(shard)
+			case cursor.precedes(opened.arrivedUntil[shard]):
+				feed.FindOmittedMessages(shard, wire.ConvertToShardCursor(wire.Position(opened.arrivedUntil[shard])))
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,12 @@
+# RCD-2d: a late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message
+
+- **State:** open
+- **Test:** `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` in `internal/gateway/mqtt`
+- **Known issue:** If a new session's connection breaks before its SUBACKs, and the next one waits over 1 s to subscribe after Session Present = 0, it already gets that subscription's messages. Its SUBSCRIBE then brings the retained message again, as any repeated one does.
+
+The rest of [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md), found while fixing it and reproduced in the simulator.
+
+Until its SUBSCRIBE, such a client sends the same packets as one that has subscribed once and will not again. Both alternatives lose a message:
+
+- Without the timeout, the second client gets nothing.
+- Without the repetition, a program that registers its handler with the SUBSCRIBE never sees the retained message.
