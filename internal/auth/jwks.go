@@ -21,14 +21,17 @@ const (
 	jwksUnknownKeyInterval = 10 * time.Second
 	jwksUnknownKeyBurst    = 3
 	jwksTimeout            = 10 * time.Second
-	// jwksWaitTimeout is how long a token waits for a fetch. It is below the default handshake timeout.
-	jwksWaitTimeout = 5 * time.Second
+	// KeyFetchWaitTimeout is how long a token waits for a fetch. It is below the default handshake timeout.
+	KeyFetchWaitTimeout = 5 * time.Second
 	// maxJWKSWaiterCount leaves most of a node's offload goroutines to the tokens of known keys. Further
-	// tokens get ErrKeysUnavailable at once.
+	// tokens get ErrKeyFetchPending at once.
 	maxJWKSWaiterCount = 4
 	// maxUnknownKeyCount bounds jwks.unknownKeys, which is emptied on overflow.
 	maxUnknownKeyCount = 1024
 )
+
+// ErrKeyFetchPending is ErrKeysUnavailable while a fetch that may bring the key is due or running, and none has failed.
+var ErrKeyFetchPending = fmt.Errorf("%w: the node is waiting for the identity provider's answer", ErrKeysUnavailable)
 
 // jwks is the keySource of an identity provider.
 type jwks struct {
@@ -180,7 +183,11 @@ func (j *jwks) confirmUnknownKey(name string) error {
 	if j.waiterCount < maxJWKSWaiterCount {
 		j.waitForFetch(key.nextFetch)
 	}
-	if j.err != nil || j.lastSucceeded < key.nextFetch || len(j.keys) == 0 {
+	// A node without any key is not ready, and its clients should try another.
+	if j.err == nil && j.lastSucceeded < key.nextFetch && len(j.keys) > 0 {
+		return ErrKeyFetchPending
+	}
+	if j.err != nil || len(j.keys) == 0 {
 		return fmt.Errorf("%w: the node is waiting for the identity provider", ErrKeysUnavailable)
 	}
 	return nil
@@ -189,7 +196,7 @@ func (j *jwks) confirmUnknownKey(name string) error {
 // waitForFetch releases mutex while it waits for the fetch with number, or for a failure.
 func (j *jwks) waitForFetch(number uint64) {
 	j.waiterCount++
-	timeout := time.After(jwksWaitTimeout)
+	timeout := time.After(KeyFetchWaitTimeout)
 	for hasTimedOut := false; !hasTimedOut && j.err == nil && j.lastSucceeded < number; {
 		fetchEnded := j.fetchEnded
 		j.mutex.Unlock()

@@ -130,7 +130,7 @@ func TestUnknownKeysCauseFewFetchesAndNoWrongRefusal(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		provider.SetKeys(0, 1)
-		expectVerdict(t, credentials, 1, ErrKeysUnavailable)
+		expectVerdict(t, credentials, 1, ErrKeyFetchPending)
 		group.Wait()
 		if count := provider.requestCount.Load(); count > 1+jwksUnknownKeyBurst {
 			t.Errorf("100 unknown keys caused %d requests", count)

@@ -10,6 +10,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// minKeyPollDelay is the first delay between the verifications of a token that waits for its key.
+const minKeyPollDelay = 100 * time.Millisecond
+
 var errKeyRemoved = errors.New("the key that signed the token was removed")
 
 // Authenticate verifies the first token, or a later one for the same subject. Reads pause meanwhile.
@@ -18,7 +21,7 @@ var errKeyRemoved = errors.New("the key that signed the token was removed")
 // done is not called if the connection closes first. If the token's key is unavailable or its connections are
 // used up, Authenticate closes the connection with a transient status.
 func (c *Client) Authenticate(token string, done func(err error)) {
-	c.VerifyToken(token, func(err error) {
+	c.verifyToken(token, func(err error) {
 		if errors.Is(err, auth.ErrKeysUnavailable) {
 			c.Disconnect(wire.StatusBusy, err.Error())
 		} else {
@@ -27,19 +30,29 @@ func (c *Client) Authenticate(token string, done func(err error)) {
 	})
 }
 
-// VerifyToken is Authenticate, except that done gets transient errors too.
-func (c *Client) VerifyToken(token string, done func(err error)) {
-	verifier := c.gateway.config.Verifier
-	if verifier == nil {
+// verifyToken is Authenticate, except that done gets transient errors too.
+func (c *Client) verifyToken(token string, done func(err error)) {
+	if c.gateway.config.Verifier == nil {
 		done(nil)
 		return
 	}
-	var identity *auth.Identity
-	var err error
 	c.pauseReads(pausedForToken)
 	c.scheduleCheck()
-	c.gateway.Network.Offload(func() { identity, err = verifier.VerifyToken(token) }, func() {
+	c.offloadVerification(token, c.gateway.Clock.Now, done)
+}
+
+// offloadVerification polls for a pending key, since the verifier lets only a few tokens wait for its fetch.
+func (c *Client) offloadVerification(token string, startedAt time.Duration, done func(err error)) {
+	g := c.gateway
+	var identity *auth.Identity
+	var err error
+	g.Network.Offload(func() { identity, err = g.config.Verifier.VerifyToken(token) }, func() {
 		if c.isClosed {
+			return
+		}
+		retryAt := g.Clock.Now + max(minKeyPollDelay, (g.Clock.Now-startedAt)/4)
+		if errors.Is(err, auth.ErrKeyFetchPending) && retryAt < startedAt+auth.KeyFetchWaitTimeout {
+			g.tokenRetries.Add(retryAt, func() { c.offloadVerification(token, startedAt, done) })
 			return
 		}
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
@@ -86,6 +87,9 @@ type Gateway struct {
 	// clients has every open connection.
 	clients deadlineHeap
 	yielded fifo.Queue[*Client]
+	// tokenRetries repeats the verifications that wait for a key.
+	tokenRetries     timer.Queue[func()]
+	pendingRefreshes map[*Client]*pendingRefresh
 
 	// accounts has the connected subjects, and bannedSubjects is sorted.
 	accounts        map[string]*account
@@ -110,7 +114,7 @@ func New(dependencies Dependencies, config Config) *Gateway {
 	config = config.applyDefaults()
 	g := &Gateway{
 		Dependencies: dependencies, config: config, publishInterval: time.Second / time.Duration(config.MaxPublishRate),
-		accounts: make(map[string]*account),
+		accounts: make(map[string]*account), pendingRefreshes: make(map[*Client]*pendingRefresh),
 	}
 	g.Health.Observe(g.handleHealthChange)
 	g.memory.cursors.Capacity = maxCursorCount
@@ -142,5 +146,5 @@ func (g *Gateway) Poll() time.Duration {
 	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
 	g.evictClients()
-	return min(pacingDeadline, moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.clients.getDeadline())
+	return min(pacingDeadline, moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.retryTokens(), g.clients.getDeadline())
 }

@@ -52,7 +52,10 @@ func (c *Client) RejoinQuota(done func()) {
 // the connection. A connection that is open already is not refused for a new token's limit.
 func (c *Client) joinQuota(done func()) {
 	switch limits := c.identity.Limits; {
-	case c.quota != nil || limits == (auth.Limits{}):
+	case limits == (auth.Limits{}):
+		c.LeaveQuota()
+		done()
+	case c.quota != nil:
 		done()
 	case c.isActive:
 		c.addToQuota(0, done)

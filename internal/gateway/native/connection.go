@@ -3,11 +3,9 @@
 package native
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
@@ -183,12 +181,7 @@ func (c *connection) handleRefreshToken(body []byte) error {
 	if err := refresh.Decode(body); err != nil {
 		return err
 	}
-	c.VerifyToken(refresh.Token, func(err error) {
-		// A refresh has no answer, so the connection can continue until its current token expires. The
-		// client then connects again with the new one.
-		if errors.Is(err, auth.ErrKeysUnavailable) {
-			return
-		}
+	c.RefreshToken(refresh.Token, func(err error) {
 		c.disconnectIfRejected(err)
 		if err == nil {
 			c.endForbiddenSubscriptions()
