@@ -12,4 +12,4 @@ A regression of [K40](bug-K40-clients-stay-on-isolated-gateway.md), never releas
 
 The tester's clients now resume after 8.6 s, against 7.7 to 12.4 s on 8b2de0e. That wait for several silent gateways in a row is [K44](bug-K44-pauses-add-up.md).
 
-**Cost.** A client that other gateways move many times during one isolation can be admitted by the isolated one.
+**Cost.** The isolated gateway can admit a client that others move many times, which then [moves on](bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md).

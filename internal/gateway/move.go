@@ -62,6 +62,11 @@ func (g *Gateway) Drain(period time.Duration) {
 
 func (g *Gateway) isDraining() bool { return g.Health.GetStatus().State == health.Draining }
 
+// IsIsolated reports whether the node is isolated, unless it serves the shards that a loss of most machines has left.
+func (g *Gateway) IsIsolated() bool {
+	return g.Health.GetStatus().State == health.Isolated && !g.Health.MayServeAsMuchAsOthers()
+}
+
 func (g *Gateway) handleHealthChange(status health.Status) {
 	m := &g.mover
 	if status.State == health.Healthy {
@@ -164,7 +169,7 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 func (g *Gateway) shouldRejectConnection(producer uint64, isService bool) bool {
 	searches, now := g.mover.searches, g.Clock.Now
 	// isolatedSearchDuration exceeds failover.MaxPause, which still holds for the shards that have a leader.
-	isIsolated := g.Health.GetStatus().State == health.Isolated && !g.Health.MayServeAsMuchAsOthers()
+	isIsolated := g.IsIsolated()
 	current, found := searches[producer]
 	if !found && (searches == nil || len(searches) >= maxSearchingCount) {
 		return false

@@ -79,13 +79,19 @@ type Welcome struct {
 	ClusterID   uint64
 	ShardCount  uint32
 	NodeName    string
+	// IsIsolated means that other gateways may serve more shards. It is encoded only if set.
+	IsIsolated bool
 }
 
 // Append appends the frame.
 func (f *Welcome) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeWelcome)
 	buffer = AppendUint64(append(AppendUint32(buffer, f.ClockMillis), byte(f.Roles)), f.ClusterID)
-	return EndFrame(AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName), start)
+	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
+	if f.IsIsolated {
+		buffer = AppendBool(buffer, true)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -93,22 +99,28 @@ func (f *Welcome) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ClockMillis, f.Roles, f.ClusterID = r.ReadUint32(), Roles(r.ReadUint8()), r.ReadUint64()
 	f.ShardCount, f.NodeName = r.ReadUint32(), r.ReadString()
+	f.IsIsolated = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 
 // Pong answers a ping. One also precedes a StatusTooOld, in case the client's estimate has drifted.
 type Pong struct {
 	ClockMillis uint32
-	// WriteIntervalMillis asks the client to space its writes of publishes. It is encoded only if it is not 0.
+	// WriteIntervalMillis asks the client to space its writes of publishes.
 	WriteIntervalMillis uint16
+	// IsIsolated replaces that field of the Welcome. These two fields are encoded up to the last that is not zero.
+	IsIsolated bool
 }
 
 // Append appends the frame.
 func (f *Pong) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypePong)
 	buffer = AppendUint32(buffer, f.ClockMillis)
-	if f.WriteIntervalMillis != 0 {
+	if f.WriteIntervalMillis != 0 || f.IsIsolated {
 		buffer = AppendUint16(buffer, f.WriteIntervalMillis)
+	}
+	if f.IsIsolated {
+		buffer = AppendBool(buffer, true)
 	}
 	return EndFrame(buffer, start)
 }
@@ -120,6 +132,7 @@ func (f *Pong) Decode(body []byte) error {
 	if r.HasMore() {
 		f.WriteIntervalMillis = r.ReadUint16()
 	}
+	f.IsIsolated = r.HasMore() && r.ReadBool()
 	return r.Finish("pong frame")
 }
 

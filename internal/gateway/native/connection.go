@@ -170,7 +170,7 @@ func (c *connection) sendWelcome() {
 	c.lastPongAt = g.Clock.Now
 	welcome := wire.Welcome{
 		ClockMillis: c.getClockMillis(), Roles: g.Self.Roles,
-		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
+		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name, IsIsolated: g.IsIsolated(),
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()
@@ -244,6 +244,6 @@ func (c *connection) announceWriteInterval() {
 func (c *connection) SendHeartbeat() {
 	c.lastPongAt = c.gateway.Clock.Now
 	c.writeIntervalMillis = c.getWriteIntervalMillis()
-	pong := wire.Pong{ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis}
+	pong := wire.Pong{ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis, IsIsolated: c.gateway.IsIsolated()}
 	c.Conn.Commit(pong.Append(c.Conn.Buffer(0)), stream.Deferred)
 }

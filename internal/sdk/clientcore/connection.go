@@ -68,6 +68,7 @@ type Connection struct {
 	lastPingAt         time.Duration
 	nextProbeAt        time.Duration
 	probe              probe
+	isolation          isolation
 }
 
 // HandleOpen reports that the dial succeeded.
@@ -170,6 +171,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		}
 		c.serverClockMillis, c.serverClockReadAt = pong.ClockMillis, now
 		c.probe.isServerCongested = pong.WriteIntervalMillis > 0
+		c.recordIsolation(now, pong.IsIsolated)
 		if c.core.ingress == c {
 			c.core.producer.SetWriteInterval(now, time.Duration(pong.WriteIntervalMillis)*time.Millisecond)
 		}
@@ -236,6 +238,9 @@ func (c *Connection) getPingDeadline() time.Duration {
 	reportsRegularly := c.core.config.ListBacklogs != nil && c.core.config.Keepalive <= DefaultKeepalive
 	if c.needsBacklogReport || reportsRegularly {
 		interval = backlogReportInterval
+	}
+	if deadline, found := c.getIsolationPingDeadline(); found {
+		interval = min(interval, deadline-c.lastPingAt)
 	}
 	return min(c.lastSentAt+c.core.config.Keepalive, c.lastPingAt+interval)
 }

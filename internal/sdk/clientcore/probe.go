@@ -132,13 +132,20 @@ func (c *Connection) endProbe(now time.Duration) {
 	}
 }
 
-// isUsable reports whether a role's connection exists and is not suspected.
-func (c *Connection) isUsable() bool { return c != nil && c.probe.state != probeSuspected }
+// isAnswering reports whether a role's connection exists and is not suspected.
+func (c *Connection) isAnswering() bool { return c != nil && c.probe.state != probeSuspected }
 
-// closeReplacedConnections closes the suspected connections that have one of replacement's roles.
+// isUsable reports whether a role's connection needs no replacement.
+func (c *Connection) isUsable() bool { return c.isAnswering() && !c.isIsolated() }
+
+// closeReplacedConnections closes the suspected or isolated connections that have one of replacement's roles.
 func (c *Core) closeReplacedConnections(now time.Duration, replacement *Connection) {
 	for _, connection := range slices.Clone(c.connections) {
-		if !connection.isUsable() && connection.server.roles.Has(replacement.server.roles) {
+		switch {
+		case connection.isUsable() || !connection.server.roles.Has(replacement.server.roles):
+		case connection.isAnswering():
+			connection.HandleClose(now, errIsolated)
+		default:
 			// The cause may have been a phone's own link, which the replacement shares. A service needs the rest of
 			// failover.MaxPause for a failure of the replacement.
 			if c.config.Keepalive > DefaultKeepalive {

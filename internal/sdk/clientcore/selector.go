@@ -51,6 +51,8 @@ type serverSelector struct {
 	rejectionCount int
 	retryAt        time.Duration
 	lastErr        error
+	// isIsolationDialDue permits one dial for the replacement of an isolated gateway.
+	isIsolationDialDue bool
 }
 
 func newServerSelector(addresses []string, random *rand.Rand) serverSelector {

@@ -38,11 +38,16 @@ const (
 func (c *Core) GetLastFailure() error { return c.selector.lastErr }
 
 // findMissingRoles returns the roles of which a new connection must have one to be useful.
-func (c *Core) findMissingRoles() (missing wire.Roles) {
-	if !c.ingress.isUsable() {
+func (c *Core) findMissingRoles() wire.Roles { return c.findRolesWithout((*Connection).isUsable) }
+
+// findUnansweredRoles is findMissingRoles without those that an isolated gateway serves.
+func (c *Core) findUnansweredRoles() wire.Roles { return c.findRolesWithout((*Connection).isAnswering) }
+
+func (c *Core) findRolesWithout(predicate func(*Connection) bool) (missing wire.Roles) {
+	if !predicate(c.ingress) {
 		missing |= wire.RoleIngress
 	}
-	if !c.egress.isUsable() {
+	if !predicate(c.egress) {
 		missing |= wire.RoleEgress
 	}
 	if missing == wire.RoleIngress|wire.RoleEgress && c.neededRoles == 0 {
@@ -56,7 +61,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if c.findMissingRoles() != 0 {
 		c.failUnavailableRoles(now)
 	}
-	if c.findMissingRoles() == 0 {
+	if c.findMissingRoles() == 0 || c.findUnansweredRoles() == 0 && !c.selector.isIsolationDialDue {
 		return stream.Never
 	}
 	pendingCount := 0
@@ -75,6 +80,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	}
 	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
+	c.selector.isIsolationDialDue = false
 	if now >= raceAt {
 		c.selector.raceCount++
 		pendingCount = 0
@@ -153,6 +159,10 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 		return &StatusError{Status: wire.StatusWrongRole}
 	}
 	selected.isRefusing = false
+	if !welcome.Roles.Has(c.findUnansweredRoles()) && (welcome.IsIsolated || c.hasCurrentBatch()) {
+		connection.release()
+		return nil
+	}
 	c.closeReplacedConnections(now, connection)
 	selected.err, c.selector.lastErr = nil, nil
 	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
@@ -162,6 +172,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	c.assignRoles()
 	connection.finishEarlyResume()
 	c.cancelSurplusDials()
+	connection.recordIsolation(now, welcome.IsIsolated)
 	c.config.Logger.Info("connected", "server", selected.String(), "node", welcome.NodeName)
 	c.config.HandleEvent(Event{Kind: EventConnected})
 	return nil

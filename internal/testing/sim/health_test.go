@@ -7,7 +7,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/peer/health"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // configureHealthHosts returns a configuration of hosts with two nodes that have all roles.
@@ -243,7 +242,26 @@ func TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne(t *testing.T)
 	measurePause(t, seed, configureTwoGatewaysWithClients, degradeGatewayBesideIsolatedOne(func(_ *Simulation, subscriptionCount int) {
 		maxCount = max(maxCount, subscriptionCount)
 	}))
-	knownbug.ExpectAtTimes(t, "VPA-2b", maxCount > 0, "the isolated gateway had %d subscriptions", maxCount)
+	if maxCount > 0 {
+		t.Errorf("the isolated gateway had %d subscriptions, expected none", maxCount)
+	}
+}
+
+func TestClientsLeaveAnIsolatedGatewayOnceAnotherReturns(t *testing.T) {
+	testScenario(t, configureTwoGatewaysWithClients, func(s *Simulation) {
+		s.subscribeToAllTopics()
+		s.startSteadyWorkload()
+		isolated, other := s.getGateway(0), s.getGateway(1)
+		defer s.blockTraffic(listAddresses(isolated), listAddresses(s.listNodesExcept(isolated)...), false)()
+		other.process.Pause()
+		s.runFor(20 * time.Second)
+		admittedCount := isolated.engine.Egress.GetStatistics().SubscriptionCount
+		other.process.Resume()
+		s.runFor(failover.MaxPause)
+		if remainingCount := isolated.engine.Egress.GetStatistics().SubscriptionCount; admittedCount == 0 || remainingCount > 0 {
+			s.abortf("the isolated gateway has %d of %d subscriptions, expected none of several", remainingCount, admittedCount)
+		}
+	})
 }
 
 func configureTwoGatewaysWithClients(config *Config) {
