@@ -56,6 +56,10 @@ func (g *Group) planChains() {
 		l.chains = append(l.chains, chain{head: f.Member, link: f.link})
 	}
 	g.updateSecondaryReaders()
+	// A follower in a tail may have stored the last entry in another position.
+	if l.announcedCommitIndex < l.sentIndex && l.getMaxTailLength() > 0 {
+		l.needsDirectCommit = true
+	}
 
 	// The follower that was to acknowledge the entries in flight may be gone. A second Result is harmless.
 	g.acknowledgeIndex = g.log.lastIndex
@@ -65,6 +69,13 @@ func (g *Group) planChains() {
 	}
 	g.requestTick()
 	g.machine.HandleGroupChange()
+}
+
+func (l *leadership) getMaxTailLength() (maxLength int) {
+	for index := range l.commitChainCount {
+		maxLength = max(maxLength, len(l.chains[index].tail))
+	}
+	return maxLength
 }
 
 // findNextInChain returns the member to which id forwards, or 0.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -38,6 +39,8 @@ type leadership struct {
 	alignedTickTime time.Duration
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
+	// needsDirectCommit is set while a follower may depend on a forwarded commit index. The leader does not learn of its loss.
+	needsDirectCommit bool
 	// stallCount is the number of ticks that have waited for awaitedIndex to commit.
 	stallCount              int
 	awaitedIndex            uint64
@@ -146,6 +149,10 @@ func (g *Group) broadcast() {
 	if l.transfer.successor != nil || g.hasStalled() || l.sentIndex < g.log.lastIndex && g.isCommitAwaited() {
 		flags = wire.AppendReportNow
 	}
+	if l.sentIndex < g.log.lastIndex {
+		// The end of a chain commits these entries itself.
+		l.needsDirectCommit = l.getMaxTailLength() > 1
+	}
 	afterIndex := l.sentIndex
 	l.sentIndex = g.log.lastIndex
 	for index := range l.chains {
@@ -161,6 +168,23 @@ func (g *Group) broadcast() {
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
 		g.advanceCommit()
+	}
+}
+
+// isLogReplicated reports whether every entry is committed, and stored by every streaming follower.
+func (g *Group) isLogReplicated() bool {
+	isBehind := func(f *follower) bool { return f.state == followerStreaming && f.matchIndex < g.log.lastIndex }
+	return g.commitIndex == g.log.lastIndex && !slices.ContainsFunc(g.leadership.followers, isBehind)
+}
+
+// sendCommitDirectly bypasses the chains, since no later append would reveal a loss on them.
+func (g *Group) sendCommitDirectly() {
+	l := g.leadership
+	l.announcedCommitIndex, l.announcedCompactIndex, l.needsDirectCommit = g.commitIndex, g.log.baseIndex, false
+	for _, f := range l.followers {
+		if f.state == followerStreaming {
+			g.sendEntries(f.link, f.ID, g.commitIndex, g.commitIndex, 0, nil)
+		}
 	}
 }
 

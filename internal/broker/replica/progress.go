@@ -341,10 +341,15 @@ func (g *Group) tickLeader() {
 			g.requestVoteFloors()
 		}
 		g.compactLog()
-		if l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
+		isDirectCommitDue := l.needsDirectCommit && g.isLogReplicated()
+		if isDirectCommitDue || l.announcedCommitIndex < g.commitIndex || l.announcedCompactIndex < g.log.baseIndex {
 			isSettled = false
 			// No delivery waits for this empty append, and in a congested network those of all groups can fill a link.
-			if l.idleCount > g.set.countMarginTicks() {
+			switch {
+			case l.idleCount <= g.set.countMarginTicks():
+			case isDirectCommitDue:
+				g.sendCommitDirectly()
+			default:
 				g.requestBroadcast()
 			}
 		}

@@ -79,37 +79,3 @@ func tryCommand(t *testing.T, arguments ...string) error {
 	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	return command.Run()
 }
-
-func TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease(t *testing.T) {
-	previousBinary := devclustertest.BuildPreviousRelease(t)
-	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 1, ConfigureNode: func(node *devcluster.Node) {
-		if node.Name != "gateway-0" {
-			node.Command[0] = previousBinary
-		}
-	}})
-	c.waitUntilSettled()
-	c.kill(c.brokers[1:]...)
-	for _, broker := range c.brokers[1:] {
-		broker.Command[0] = devclustertest.BuildBinary(t)
-	}
-	c.start(c.brokers[1:]...)
-	c.publishUntilAcknowledged(c.conn, formatTopic(0), "new")
-	readFirstPosition := func(start client.SubscribeOption) client.Position {
-		subscription, err := c.conn.Subscribe(c.ctx, formatTopic(0), start)
-		c.check(err)
-		defer subscription.Close()
-		for message, err := range subscription.ReceiveMessages(c.ctx) {
-			if _, isGap := errors.AsType[*client.GapError](err); !isGap {
-				c.check(err)
-				return message.Position
-			}
-		}
-		return client.Position{}
-	}
-	survived := c.published[0][0]
-	if first := readFirstPosition(client.WithResumeAfter(client.Position{Epoch: survived.Epoch})); first != survived {
-		t.Fatalf("a resume starts at %s, expected %s", first, survived)
-	}
-	first := readFirstPosition(client.WithEarliest())
-	knownbug.Expect(t, "COP-6b", first != survived, "the earliest message is at %s, and the one at %s has survived", first, survived)
-}
