@@ -12,6 +12,9 @@ import (
 
 // The fullest member limits the clients of its group. An unreachable one must still do so, or it could not hold its
 // replicas when it returns. So the others compute the credit that it would announce, from the sizes of its shards.
+//
+// If only some leaders lack a link to it, their sizes are not the whole sum. The linked brokers then forward those sizes
+// to it, so that its own credit includes what it has missed, and relay that credit to those leaders.
 
 const (
 	// A leader announces a size once it is off by 1/sizePrecisionDivisor, and repeats it after sizeRepeatInterval.
@@ -29,6 +32,16 @@ type absentCredits struct {
 	sizes   []announcedSize
 	// replicaCounts is derived from records, or nil.
 	replicaCounts map[wire.NodeID]int
+	// relayed has keys from nodes.
+	relayed map[wire.NodeID]relayedCredit
+	// missedBytes is what this broker's own replicas lack of their announced sizes. It is 0 from missedUntil on.
+	missedBytes int64
+	missedUntil time.Duration
+}
+
+type relayedCredit struct {
+	credit    wire.Credit
+	expiresAt time.Duration
 }
 
 func (a *absentCredits) countReplicas(node wire.NodeID) int {
@@ -61,11 +74,12 @@ func (b *Broker) addAbsentBroker(node wire.NodeID, limitBytes int64) {
 func (b *Broker) removeAbsentBroker(node wire.NodeID) {
 	if a := &b.memory.absent; slices.Contains(a.nodes, node) {
 		a.nodes = slices.DeleteFunc(a.nodes, func(other wire.NodeID) bool { return other == node })
+		delete(a.relayed, node)
 		b.setCredit(node, wire.Credit{})
 	}
 }
 
-func (b *Broker) handleReplicaSizes(_ link.Session, body []byte) error {
+func (b *Broker) handleReplicaSizes(sender link.Session, body []byte) error {
 	var frame wire.ReplicaSizes
 	if err := frame.Decode(body); err != nil {
 		return err
@@ -75,15 +89,47 @@ func (b *Broker) handleReplicaSizes(_ link.Session, body []byte) error {
 			b.memory.absent.sizes[size.Shard] = announcedSize{byteCount: size.ByteCount, announcedAt: b.clock.Now}
 		}
 	}
-	// This broker may have started after that one's failure.
-	if frame.Node != b.self && b.links.GetPeer(frame.Node) == nil {
+	switch peer := b.links.GetPeer(frame.Node); {
+	case frame.Node == b.self:
+		b.memory.absent.missedUntil = b.clock.Now + sizeLifetime
+	case peer == nil:
+		// This broker may have started after that one's failure.
 		b.addAbsentBroker(frame.Node, frame.LimitBytes)
+	default:
+		if peer.GetVersion() >= wire.VersionReplicaSizes {
+			peer.Send(&frame)
+		}
+		sender.Send(&wire.RelayedCredit{Node: frame.Node, Credit: b.memory.credits[frame.Node]})
 	}
 	return nil
 }
 
+func (b *Broker) handleRelayedCredit(_ link.Session, body []byte) error {
+	var frame wire.RelayedCredit
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if a := &b.memory.absent; slices.Contains(a.nodes, frame.Node) {
+		a.relayed[frame.Node] = relayedCredit{credit: frame.Credit, expiresAt: b.clock.Now + sizeLifetime}
+	}
+	return nil
+}
+
+func (b *Broker) countMissedBytes() (missedBytes int64) {
+	a, now := &b.memory.absent, b.clock.Now
+	if now >= a.missedUntil {
+		return 0
+	}
+	for id, s := range b.shards {
+		if announced := a.sizes[id]; s != nil && !s.group.IsLeader() && now-announced.announcedAt < sizeLifetime {
+			missedBytes += max(announced.byteCount-s.state.EstimateReplicaBytes(), 0)
+		}
+	}
+	return missedBytes
+}
+
 func (b *Broker) updateAbsentCredits() {
-	b.memory.absent.replicaCounts = nil
+	b.memory.absent.replicaCounts, b.memory.absent.missedBytes = nil, b.countMissedBytes()
 	// Backwards, because an update can remove its node.
 	for _, node := range slices.Backward(b.memory.absent.nodes) {
 		b.updateAbsentCredit(node)
@@ -116,7 +162,11 @@ func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 		return
 	}
 	usedBytes = int64(float64(usedBytes) * b.computeKeptFraction(node, replicaCount))
-	b.setCredit(node, b.estimateCredit(frame.LimitBytes, usedBytes))
+	credit := b.estimateCredit(frame.LimitBytes, usedBytes)
+	if relayed := a.relayed[node]; now < relayed.expiresAt && relayed.credit.UsedBytes > credit.UsedBytes {
+		credit.UsedBytes, credit.IsExhausted = relayed.credit.UsedBytes, relayed.credit.IsExhausted
+	}
+	b.setCredit(node, credit)
 	for _, peer := range b.brokers {
 		if len(frame.Sizes) > 0 && peer.GetVersion() >= wire.VersionReplicaSizes {
 			peer.Send(&frame)

@@ -124,7 +124,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
 	b.groups.SetMinLeaderVersion(wire.VersionDeterministicApply)
-	b.memory.absent.sizes = make([]announcedSize, cluster.ShardCount)
+	b.memory.absent = absentCredits{sizes: make([]announcedSize, cluster.ShardCount), relayed: make(map[wire.NodeID]relayedCredit)}
 	b.updateBacklog()
 	if config.LimitHeap != nil {
 		config.LimitHeap(config.MemoryLimitBytes)
@@ -147,6 +147,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeFetch, b.handleFetch)
 	links.Handle(wire.TypeCredit, b.handleCredit)
 	links.Handle(wire.TypeReplicaSizes, b.handleReplicaSizes)
+	links.Handle(wire.TypeRelayedCredit, b.handleRelayedCredit)
 	links.Handle(wire.TypeArchiveSummary, b.handleArchiveSummary)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)

@@ -99,8 +99,10 @@ func (b *Broker) getCompleteBytes() int64 {
 // getClientBytes returns what counts toward the clients' part of the limit.
 func (b *Broker) getClientBytes() int64 {
 	// Unapplied entries take from the reserve, since a runaway's pins accumulate while a group commits nothing.
-	pool := makeClientPool(b.config.MemoryLimitBytes, b.getCompleteBytes(), false)
-	return discountExcess(pool, b.memory.ledger.GetLargestHolding(), b.memory.pendingBytes)
+	// So do the missed ones, whose principals this broker does not know.
+	missedBytes := b.memory.absent.missedBytes
+	pool := makeClientPool(b.config.MemoryLimitBytes, b.getCompleteBytes()+missedBytes, false)
+	return discountExcess(pool, b.memory.ledger.GetLargestHolding(), b.memory.pendingBytes+missedBytes)
 }
 
 // discountExcess returns pool.Used without reserveBytes, and without what the largest principal holds beyond the largest share.

@@ -8,6 +8,7 @@ const (
 	TypeRelayedResult
 	TypeReplicaSizes
 	TypeArchiveSummary
+	TypeRelayedCredit
 )
 
 // RelayedResult asks a broker to pass on a Result, because the sender has no link to Origin.

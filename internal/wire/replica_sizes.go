@@ -1,9 +1,10 @@
 package wire
 
-// VersionReplicaSizes adds ReplicaSizes.
+// VersionReplicaSizes adds ReplicaSizes and RelayedCredit.
 const VersionReplicaSizes = 5
 
 // ReplicaSizes lets the brokers compute the Credit of one that the sender cannot reach. Each leader lists its own shards.
+// A receiver with a link to Node forwards the frame to it, and answers with RelayedCredit.
 type ReplicaSizes struct {
 	Node       NodeID
 	LimitBytes int64
@@ -34,4 +35,24 @@ func (f *ReplicaSizes) Decode(body []byte) error {
 		f.Sizes = append(f.Sizes, ReplicaSize{Shard: ShardID(r.ReadUint16()), ByteCount: int64(r.ReadUint64())})
 	}
 	return r.Finish("replica sizes frame")
+}
+
+// RelayedCredit is the Credit of a broker that the receiver cannot reach.
+type RelayedCredit struct {
+	Node   NodeID
+	Credit Credit
+}
+
+// Append appends the frame.
+func (f *RelayedCredit) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeRelayedCredit)
+	return EndFrame(f.Credit.Append(AppendUint64(buffer, uint64(f.Node))), start)
+}
+
+// Decode parses the frame's body.
+func (f *RelayedCredit) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Node = NodeID(r.ReadUint64())
+	r.ReadBytes(HeaderBytes)
+	return f.Credit.Decode(r.ReadRest())
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 )
 
 func TestSmallHostWithOneBrokenLinkCanCatchUp(t *testing.T) {
@@ -18,7 +18,10 @@ func TestSmallHostWithOneBrokenLinkCanCatchUp(t *testing.T) {
 		s.runFor(10 * time.Second)
 		statistics := s.nodes[2].engine.Broker.GetStatistics()
 		neededPercent := 100 * (statistics.MemoryBytes + statistics.MissingBytes) / statistics.MemoryLimitBytes
-		knownbug.Expect(t, "YCO-2", neededPercent > 83, "the small host's replicas need %d%% of its limit", neededPercent)
+		if neededPercent > assignment.RestartPercent {
+			s.abortf("the small host's replicas need %d%% of its limit, expected at most %d%%", neededPercent, assignment.RestartPercent)
+		}
+		s.waitUntilComplete()
 		s.addMemoryForRepair()
 	})
 }
