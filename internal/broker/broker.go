@@ -149,6 +149,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeReplicaSizes, b.handleReplicaSizes)
 	links.Handle(wire.TypeRelayedCredit, b.handleRelayedCredit)
 	links.Handle(wire.TypeArchiveSummary, b.handleArchiveSummary)
+	links.Handle(wire.TypePurgeList, b.handlePurgeList)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)

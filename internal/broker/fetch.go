@@ -81,6 +81,10 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}
+	if s.missedPurges.matchesTopic(request.Topic) {
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+		return
+	}
 	// Only the backfill can declare a message lost: it asks members that the egress node cannot reach.
 	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.CountMissingBytes() == 0)
 	switch {

@@ -77,6 +77,9 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former
 // members, which are in no route.
 func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
+	if len(s.missedPurges.rules) > 0 {
+		return wire.ScanResult{Status: wire.FetchUnavailable}
+	}
 	var limiter *ageLimiter
 	if limit != nil && !request.AcceptLoss {
 		limiter = &ageLimiter{ScanAgeLimit: *limit, logTime: s.group.GetLogTime()}

@@ -48,6 +48,7 @@ type shard struct {
 	isBackfilling           bool
 	isErasing               bool
 	purge                   *purgeRequest
+	missedPurges            missedPurges
 	timeBound               logTimeBound
 	comparison              comparison
 	deadlineReset           deadlineReset
@@ -201,6 +202,7 @@ func (s *shard) reconcile() {
 		s.closeAllFeeds()
 		s.failConfirmations(stream.Never)
 	}
+	s.requestPurges()
 	s.proposeUpgrade()
 	s.startInheritance()
 	s.proposeDeadlineReset()

@@ -1,6 +1,6 @@
 package wire
 
-// VersionArchiveSummary adds ArchiveSummary.
+// VersionArchiveSummary adds ArchiveSummary and PurgeList.
 const VersionArchiveSummary = 5
 
 // ArchiveSummary tells another survivor of a shard's ended generation how far the sender has applied it.
@@ -24,18 +24,51 @@ type PurgeRule struct {
 func (f *ArchiveSummary) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeArchiveSummary)
 	buffer = AppendUint64(AppendBool(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.IsReply), f.Completeness)
-	for _, purge := range f.Purges {
+	return EndFrame(appendPurges(buffer, f.Purges), start)
+}
+
+func appendPurges(buffer []byte, purges []PurgeRule) []byte {
+	for _, purge := range purges {
 		buffer = AppendUint64(AppendBytes16(buffer, purge.Filter), purge.EndOffset)
 	}
-	return EndFrame(buffer, start)
+	return buffer
+}
+
+func readPurges(r *Reader) (purges []PurgeRule) {
+	for r.HasMore() {
+		purges = append(purges, PurgeRule{Filter: r.ReadString(), EndOffset: r.ReadUint64()})
+	}
+	return purges
 }
 
 // Decode parses the frame's body.
 func (f *ArchiveSummary) Decode(body []byte) error {
 	r := NewReader(body)
-	f.Shard, f.Generation, f.IsReply, f.Completeness, f.Purges = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadBool(), r.ReadUint64(), nil
-	for r.HasMore() {
-		f.Purges = append(f.Purges, PurgeRule{Filter: r.ReadString(), EndOffset: r.ReadUint64()})
-	}
+	f.Shard, f.Generation, f.IsReply, f.Completeness = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadBool(), r.ReadUint64()
+	f.Purges = readPurges(&r)
 	return r.Finish("archive summary frame")
+}
+
+// PurgeList has the purges that the sender has applied in a shard's generation. With IsRequest, it asks for the receiver's instead.
+// A receiver without any does not answer.
+type PurgeList struct {
+	Shard      ShardID
+	Generation Generation
+	IsRequest  bool
+	Purges     []PurgeRule
+}
+
+// Append appends the frame.
+func (f *PurgeList) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypePurgeList)
+	buffer = AppendBool(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.IsRequest)
+	return EndFrame(appendPurges(buffer, f.Purges), start)
+}
+
+// Decode parses the frame's body.
+func (f *PurgeList) Decode(body []byte) error {
+	r := NewReader(body)
+	f.Shard, f.Generation, f.IsRequest = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadBool()
+	f.Purges = readPurges(&r)
+	return r.Finish("purge list frame")
 }

@@ -9,6 +9,7 @@ const (
 	TypeReplicaSizes
 	TypeArchiveSummary
 	TypeRelayedCredit
+	TypePurgeList
 )
 
 // RelayedResult asks a broker to pass on a Result, because the sender has no link to Origin.

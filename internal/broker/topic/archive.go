@@ -71,15 +71,23 @@ func (s *Shard) ListPurges() (purges []wire.PurgeRule) {
 	return purges
 }
 
+// LacksPurge reports whether this replica may serve a message that purge has removed on another one.
+func (s *Shard) LacksPurge(purge wire.PurgeRule) bool {
+	endOffset := min(purge.EndOffset, s.GetEndOffset())
+	coversPurge := func(rule *removalRule) bool {
+		return rule.endOffset >= endOffset && (rule.filter == purge.Filter || filter.Match([]byte(rule.filter), []byte(purge.Filter)))
+	}
+	return endOffset > s.GetStartOffset() && filter.Validate(purge.Filter) == nil && !slices.ContainsFunc(s.removals.rules, coversPurge)
+}
+
 // MergePurges removes the stored messages of an archived shard that another replica's ListPurges covers. The retained
 // messages stay, since an inheritance may be copying them.
 func (s *Shard) MergePurges(purges []wire.PurgeRule) {
 	for _, purge := range purges {
-		endOffset, pattern := min(purge.EndOffset, s.GetEndOffset()), []byte(purge.Filter)
-		isApplied := func(rule *removalRule) bool { return rule.filter == purge.Filter && rule.endOffset >= endOffset }
-		if endOffset <= s.GetStartOffset() || filter.Validate(purge.Filter) != nil || slices.ContainsFunc(s.removals.rules, isApplied) {
+		if !s.LacksPurge(purge) {
 			continue
 		}
+		endOffset, pattern := min(purge.EndOffset, s.GetEndOffset()), []byte(purge.Filter)
 		rule := &removalRule{filter: purge.Filter, reason: wire.GapPurged}
 		s.removals.add(rule)
 		s.removals.advance(rule, endOffset)
