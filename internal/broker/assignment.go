@@ -52,7 +52,7 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 		s.HandleGroupChange()
 	}
 	if record.Fenced && !wasFenced {
-		s.group.VisitUnappliedCommands(s.state.ApplyUnprovenWrite)
+		s.group.VisitUnappliedCommands(s.state.NewUnprovenWrites().ApplyCommand)
 	}
 }
 

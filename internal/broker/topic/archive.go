@@ -30,31 +30,6 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 	return s.releasePurged(pattern)
 }
 
-// ApplyUnprovenWrite applies a command of a fenced replica's log that may have been acknowledged, if it writes a keyed record.
-// If it was not, its writer has no outcome, and the write may take effect too. No message is stored, since another leader
-// may have given its position to a different one.
-func (s *Shard) ApplyUnprovenWrite(encoded []byte) {
-	var command wire.RecordCommand
-	if wire.CommandKind(encoded[0]) != wire.CommandRecord || command.Decode(encoded) != nil || s.isInheriting || s.version == wire.InitialShardVersion {
-		return
-	}
-	stored, written := s.records.byKey[string(command.Key)], keyedRecord{value: command.Value, willTopic: command.WillTopic, willFlags: command.WillFlags}
-	_, fence := written.splitWill()
-	isOtherConnection := func(will *keyedRecord) bool {
-		_, other := will.splitWill()
-		return other.Producer != fence.Producer
-	}
-	isWillDue := stored != nil && len(stored.willTopic) > 0 && stored.expiresAt <= s.now
-	endsWillNow := command.Operation == wire.RecordRenew && command.TimeToLiveMillis == 0
-	if isWillDue || endsWillNow || slices.ContainsFunc(s.records.willsBySession[fence.Session], isOtherConnection) {
-		return
-	}
-	writes := []wire.RecordOperation{wire.RecordPut, wire.RecordSwap, wire.RecordRenew, wire.RecordDelete, wire.RecordDeleteFenced}
-	if slices.Contains(writes, command.Operation) {
-		s.applyRecord(encoded)
-	}
-}
-
 // ReleaseInheritance frees the retained messages, the records and the producers of an archived shard.
 func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()

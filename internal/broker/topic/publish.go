@@ -10,8 +10,7 @@ import (
 
 func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	var publish wire.PublishCommand
-	if publish.Decode(command) != nil || !isValidName(publish.Topic) || len(publish.Content) > wire.MaxClientBodyBytes ||
-		publish.PreviousCounter >= publish.Counter {
+	if publish.Decode(command) != nil || !isValidPublish(&publish) {
 		return wire.StatusInvalid, wire.Position{}
 	}
 	var target lookup
@@ -34,12 +33,9 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return wire.StatusUnknown, wire.Position{}
 	case publish.Fence.LastCounter != 0 && s.getLastCounter(fenceKey) >= publish.Fence.LastCounter:
 		return wire.StatusTooOld, wire.Position{}
-	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
-		return wire.StatusUnknown, wire.Position{}
-	case publish.PreviousCounter > lastCounter:
-		return wire.StatusPredecessorMissing, wire.Position{}
-	case !s.hasQuota(record, &publish):
-		return wire.StatusTopicQuota, wire.Position{}
+	}
+	if status := s.checkNewPublish(&publish, record, lastCounter); status != wire.StatusAcknowledged {
+		return status, wire.Position{}
 	}
 
 	if record == nil {
@@ -57,6 +53,23 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		s.raiseFence(fenceKey, &publish)
 	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+func isValidPublish(publish *wire.PublishCommand) bool {
+	return isValidName(publish.Topic) && len(publish.Content) <= wire.MaxClientBodyBytes && publish.PreviousCounter < publish.Counter
+}
+
+// checkNewPublish decides on a publish that is neither on record nor fenced. record is nil for a new topic.
+func (s *Shard) checkNewPublish(publish *wire.PublishCommand, record *topicRecord, lastCounter uint64) wire.Status {
+	switch {
+	case publish.RetryAgeMillis > 0 && !s.remembersAttempts(time.Duration(publish.RetryAgeMillis)*time.Millisecond):
+		return wire.StatusUnknown
+	case publish.PreviousCounter > lastCounter:
+		return wire.StatusPredecessorMissing
+	case !s.hasQuota(record, publish):
+		return wire.StatusTopicQuota
+	}
+	return wire.StatusAcknowledged
 }
 
 // addProducer charges the record to the principal of publish.

@@ -1,0 +1,86 @@
+package topic
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// UnprovenWrites applies the commands at the end of a fenced replica's log, which may have been acknowledged. If one was not,
+// its writer has no outcome, and it may take effect too. No message is stored, since another leader may have given its position
+// to a different one.
+type UnprovenWrites struct {
+	shard *Shard
+	// lastCounters has the producers' counters that the publishes so far would have raised. The shard's records must not
+	// have them, or a repetition of a publish that was never committed could not succeed.
+	lastCounters map[producerKey]uint64
+}
+
+// NewUnprovenWrites must follow the last call of Apply.
+func (s *Shard) NewUnprovenWrites() *UnprovenWrites {
+	return &UnprovenWrites{shard: s, lastCounters: make(map[producerKey]uint64)}
+}
+
+// ApplyCommand takes the commands in log order.
+func (u *UnprovenWrites) ApplyCommand(encoded []byte) {
+	switch s, kind := u.shard, wire.CommandKind(encoded[0]); {
+	case s.isInheriting || s.version == wire.InitialShardVersion:
+	case kind == wire.CommandRecord:
+		s.applyUnprovenRecord(encoded)
+	case kind == wire.CommandPublish:
+		u.applyPublish(encoded)
+	}
+}
+
+func (u *UnprovenWrites) getLastCounter(key producerKey) uint64 {
+	return max(u.lastCounters[key], u.shard.getLastCounter(key))
+}
+
+// applyPublish has the two effects that need no position: the removal of a retained message, and the use of an idempotency key.
+func (u *UnprovenWrites) applyPublish(encoded []byte) {
+	var publish wire.PublishCommand
+	if publish.Decode(encoded) != nil || !isValidPublish(&publish) {
+		return
+	}
+	var target lookup
+	target.compute(&publish)
+	s, fenceKey := u.shard, producerKey{publish.Fence.Producer, target.key.topicHash}
+	lastCounter, hasKey := u.getLastCounter(target.key), publish.Flags&wire.PublishFingerprint != 0
+	isRepetition := publish.Counter <= lastCounter || hasKey && lastCounter > 0
+	isFenced := publish.Fence.LastCounter != 0 && u.getLastCounter(fenceKey) >= publish.Fence.LastCounter
+	if _, record := s.topics.find(publish.Topic); isRepetition || isFenced || s.checkNewPublish(&publish, record, lastCounter) != wire.StatusAcknowledged {
+		return
+	}
+	u.lastCounters[target.key] = publish.Counter
+	u.lastCounters[fenceKey] = max(u.lastCounters[fenceKey], publish.Fence.FirstCounter)
+	if publish.Flags&wire.PublishRetain != 0 && !hasPayload(publish.Content) {
+		s.retained.put(s.makeRetainedEntry(&publish, wire.Position{}))
+	}
+	if hasKey && !s.producers.isFull() {
+		// A repetition of a run without positions is answered "unknown".
+		producer := s.addProducer(target.key, &publish)
+		s.recordRun(producer, run{lastCounter: publish.Counter, expiresAt: s.computeRunExpiry(producer, 0)}, 0)
+	}
+}
+
+func (s *Shard) applyUnprovenRecord(encoded []byte) {
+	var command wire.RecordCommand
+	if command.Decode(encoded) != nil {
+		return
+	}
+	stored, written := s.records.byKey[string(command.Key)], keyedRecord{value: command.Value, willTopic: command.WillTopic, willFlags: command.WillFlags}
+	_, fence := written.splitWill()
+	isOtherConnection := func(will *keyedRecord) bool {
+		_, other := will.splitWill()
+		return other.Producer != fence.Producer
+	}
+	isWillDue := stored != nil && len(stored.willTopic) > 0 && stored.expiresAt <= s.now
+	endsWillNow := command.Operation == wire.RecordRenew && command.TimeToLiveMillis == 0
+	if isWillDue || endsWillNow || slices.ContainsFunc(s.records.willsBySession[fence.Session], isOtherConnection) {
+		return
+	}
+	writes := []wire.RecordOperation{wire.RecordPut, wire.RecordSwap, wire.RecordRenew, wire.RecordDelete, wire.RecordDeleteFenced}
+	if slices.Contains(writes, command.Operation) {
+		s.applyRecord(encoded)
+	}
+}
