@@ -46,9 +46,9 @@ func (s *shard) updateOffer() {
 	if leader := s.group.GetLeader().Node; leader != 0 && !s.group.IsLeader() {
 		s.offer.Route = wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader}
 		s.offer.Replicas, s.offer.ArchiveHolders = s.listReplicas()
+		s.offer.OutdatedGenerations = s.listOutdatedGenerations(s.offer.ArchiveHolders)
 	}
-	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && slices.Equal(s.offer.ArchiveHolders, previous.ArchiveHolders) &&
-		slices.Equal(s.offer.Replicas, previous.Replicas) {
+	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && s.offer.HasSameSources(&previous.Route) {
 		return
 	}
 	// A gateway keeps an offer while it lists the leader as neither slow nor unlinked, as it does between the two.

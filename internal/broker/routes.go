@@ -21,10 +21,10 @@ func (s *shard) updateRoute() {
 		return
 	}
 	route.Replicas, route.ArchiveHolders = s.listReplicas()
+	route.OutdatedGenerations = s.listOutdatedGenerations(route.ArchiveHolders)
 
 	previous := &s.route
-	if route.Term == previous.Term && route.Leader == previous.Leader && slices.Equal(route.ArchiveHolders, previous.ArchiveHolders) &&
-		slices.Equal(route.CommitPoints, previous.CommitPoints) && slices.Equal(route.Replicas, previous.Replicas) {
+	if route.Term == previous.Term && route.Leader == previous.Leader && slices.Equal(route.CommitPoints, previous.CommitPoints) && route.HasSameSources(previous) {
 		return
 	}
 	if route.Leader != 0 {

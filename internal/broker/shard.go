@@ -57,7 +57,8 @@ type shard struct {
 	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
 	proposedStartUnixMicro int64
 	// inheritanceTerm is the term in which this replica last started an inheritance.
-	inheritanceTerm uint64
+	inheritanceTerm   uint64
+	generationQueries map[wire.NodeID]*generationQuery
 	// nextEvictionAt is a log time before which no lease record is abandoned.
 	nextEvictionAt time.Duration
 }

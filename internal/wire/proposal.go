@@ -1,6 +1,9 @@
 package wire
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Frames for routing and proposals use types 80 to 95.
 const (
@@ -32,12 +35,21 @@ type Route struct {
 	Replicas []NodeID
 	// ArchiveHolders are those of Replicas that may store unexpired messages of earlier generations. It needs VersionArchiveRoutes.
 	ArchiveHolders []NodeID
+	// OutdatedGenerations are those that the ArchiveHolders of an earlier version have, in order. Such a broker serves an archive
+	// only to a cursor of its generation. The first is 0 while one of them has yet to name its generations.
+	OutdatedGenerations []Generation
 }
 
 // HasArchives reports whether the route has ArchiveHolders.
 func (f *Route) HasArchives() bool { return len(f.ArchiveHolders) > 0 }
 
-// VersionArchiveRoutes adds Route.ArchiveHolders.
+// HasSameSources reports whether readers ask the same brokers for the same generations under both routes.
+func (f *Route) HasSameSources(other *Route) bool {
+	return slices.Equal(f.Replicas, other.Replicas) && slices.Equal(f.ArchiveHolders, other.ArchiveHolders) &&
+		slices.Equal(f.OutdatedGenerations, other.OutdatedGenerations)
+}
+
+// VersionArchiveRoutes adds Route.ArchiveHolders and Route.OutdatedGenerations.
 const VersionArchiveRoutes = 5
 
 // FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
@@ -57,6 +69,9 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
 	if f.HasArchives() {
 		buffer = appendIDs(buffer, f.ArchiveHolders)
+		for _, generation := range f.OutdatedGenerations {
+			buffer = AppendUint32(buffer, uint32(generation))
+		}
 	}
 	return EndFrame(buffer, start)
 }
@@ -67,9 +82,12 @@ func (f *Route) Decode(body []byte) error {
 	f.Shard, f.Generation, f.Term = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64()
 	f.Version, f.Leader = r.ReadUint32(), NodeID(r.ReadUint64())
 	f.CommitPoints, f.Replicas = readIDs(&r, f.CommitPoints), readIDs(&r, f.Replicas)
-	f.ArchiveHolders = f.ArchiveHolders[:0]
+	f.ArchiveHolders, f.OutdatedGenerations = f.ArchiveHolders[:0], nil
 	if r.HasMore() {
 		f.ArchiveHolders = readIDs(&r, f.ArchiveHolders)
+	}
+	for r.HasMore() {
+		f.OutdatedGenerations = append(f.OutdatedGenerations, Generation(r.ReadUint32()))
 	}
 	return r.Finish("route frame")
 }

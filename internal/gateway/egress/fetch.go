@@ -132,10 +132,18 @@ func (e *Egress) askNextReplica(f *fetch) {
 		e.finishFetch(f, nil)
 		return
 	}
-	if !e.reader.SelectNextReplica(&f.round) {
+	if !e.reader.SelectNextReplica(&f.round, f.acceptsLoss) {
 		e.finishRound(f)
 		return
 	}
+	after := f.after
+	if generation := f.round.ArchiveGeneration; generation != 0 {
+		after = wire.Position{Epoch: wire.MakeEpoch(generation, 0)}
+	}
+	e.sendFetch(f, after)
+}
+
+func (e *Egress) sendFetch(f *fetch, after wire.Position) {
 	table, peer := &e.fetches, f.round.Peer
 	table.lastRequest++
 	f.request, f.sentAt = table.lastRequest, e.clock.Now
@@ -143,7 +151,7 @@ func (e *Egress) askNextReplica(f *fetch) {
 	table.outstanding = append(table.outstanding, f)
 	table.usedBytes += f.costBytes
 	e.statistics.FetchCount++
-	frame := wire.Fetch{Request: f.request, After: f.after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
+	frame := wire.Fetch{Request: f.request, After: after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
 	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
 
@@ -208,22 +216,33 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	answer := &page{after: e.fetches.outstanding[index].after, gapReason: max(result.Gap, wire.GapExpired), fetchedAt: e.clock.Now}
 	answer.start = result.Cursor
 	messages := wire.NewReader(result.Messages)
+	// The previous release cannot read an archive's newest message, so the fetch reads on to its end.
+	archiveGeneration := e.fetches.outstanding[index].round.ArchiveGeneration
+	seeksLatest := answer.after == wire.BeforeLatestArchived && archiveGeneration != 0 && archiveGeneration == wire.GetGeneration(result.Cursor)
 	for messages.HasMore() {
-		answer.addresses.Push(e.cache.store(messages.ReadBytes32(), e.clock.Now))
+		if content := messages.ReadBytes32(); seeksLatest && messages.HasMore() {
+			answer.start.Sequence++
+		} else {
+			answer.addresses.Push(e.cache.store(content, e.clock.Now))
+		}
 	}
 	if err := messages.Finish("fetch result frame"); err != nil {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
 	answer.hasSkippedSurvivor = f.round.HasSkippedSurvivor
-	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone {
+	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone || archiveGeneration != 0 {
 		answer.gapReason = wire.GapLost
 	}
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
-	if e.recordAnswer(f, result.Status, answer) {
+	switch {
+	case e.recordAnswer(f, result.Status, answer):
 		f.plan = f.plan.planNextPage(f.round.Peer.GetInfo().ID, e.clock.Now-f.sentAt, e.links.GetBaselineRoundTrip())
 		e.finishFetch(f, answer)
-	} else {
+	case seeksLatest && !answer.isEmpty() && f.waiters.first != nil:
+		f.plan.limitBytes = maxPageBytes
+		e.sendFetch(f, wire.Position{Epoch: answer.start.Epoch, Sequence: answer.start.Sequence + 1})
+	default:
 		e.askNextReplica(f)
 	}
 	return nil

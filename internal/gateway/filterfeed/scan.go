@@ -143,7 +143,7 @@ func (sc *scan) selectReplica() link.Session {
 	if !sc.round.IsStarted() {
 		t.reader.StartRound(&sc.round, s.feed.partition.GetShard(sc.shardIndex), s.cursors[sc.shardIndex].generation)
 	}
-	if !t.reader.SelectNextReplica(&sc.round) {
+	if !t.reader.SelectNextReplica(&sc.round, sc.acceptLoss) {
 		return nil
 	}
 	return sc.round.Peer
@@ -177,6 +177,9 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		request := wire.Scan{
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
 			Filter: []byte(s.feed.filter), Check: sc.check,
+		}
+		if generation := sc.round.ArchiveGeneration; generation > sc.requested.Generation {
+			request.Cursor, request.Check = wire.ShardCursor{Generation: generation}, wire.RemovalCheck{}
 		}
 		if queue.peer.GetVersion() >= wire.VersionConsumerFilters {
 			request.GroupID = []byte(s.groupID)
@@ -345,6 +348,9 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	// A live span or the sink may have moved or stopped the cursor, which makes the result obsolete.
 	cursor := &s.cursors[index]
 	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check
+	if sc.round.ArchiveGeneration > sc.requested.Generation {
+		result.Gap = wire.GapLost
+	}
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:

@@ -24,10 +24,13 @@ const (
 type Round struct {
 	// Peer is the replica that was asked last.
 	Peer link.Session
+	// ArchiveGeneration is not 0 if Peer must be asked for the start of that generation instead of the cursor.
+	ArchiveGeneration wire.Generation
 
-	shard     wire.ShardID
-	replicas  []wire.NodeID
-	nextIndex int
+	generation wire.Generation
+	shard      wire.ShardID
+	replicas   []wire.NodeID
+	nextIndex  int
 	// changeCount is the shard's count when replicas was copied.
 	changeCount uint64
 	isStarted   bool
@@ -63,7 +66,7 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 	state, shardRoute := &r.shards[shard], r.routes.GetRoute(shard)
 	round.Reset()
 	round.shard, round.changeCount, round.isStarted = shard, state.changeCount, true
-	round.IsEarlierGeneration = generation < shardRoute.Generation
+	round.generation, round.IsEarlierGeneration = generation, generation < shardRoute.Generation
 	if state.source != nil {
 		round.replicas = append(round.replicas, state.source.GetInfo().ID)
 	}
@@ -93,8 +96,29 @@ func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
 	return int(r.rankBroker(shard, id))
 }
 
-// SelectNextReplica sets round.Peer, and returns false at the end of the round.
-func (r *Reader) SelectNextReplica(round *Round) bool {
+// selectNextArchive reports whether round.Peer is a survivor of the previous release that may have a further archive.
+func (r *Reader) selectNextArchive(round *Round) bool {
+	shardRoute, peer := r.routes.GetRoute(round.shard), round.Peer
+	if round.nextIndex == 0 || peer == nil || peer.GetVersion() >= wire.VersionArchiveRoutes || !slices.Contains(shardRoute.ArchiveHolders, peer.GetInfo().ID) {
+		return false
+	}
+	for _, generation := range shardRoute.OutdatedGenerations {
+		if generation == 0 || peer.IsClosed() {
+			r.skipUnreachable(round, peer.GetInfo().ID)
+		} else if generation > max(round.generation, round.ArchiveGeneration) {
+			round.ArchiveGeneration = generation
+			return true
+		}
+	}
+	return false
+}
+
+// SelectNextReplica sets round.Peer, and returns false at the end of the round. acceptsLoss permits a later generation.
+func (r *Reader) SelectNextReplica(round *Round, acceptsLoss bool) bool {
+	if acceptsLoss && round.IsEarlierGeneration && r.selectNextArchive(round) {
+		return true
+	}
+	round.ArchiveGeneration = 0
 	for round.nextIndex < len(round.replicas) {
 		id := round.replicas[round.nextIndex]
 		round.nextIndex++
