@@ -64,7 +64,7 @@ type Credentials struct {
 
 	adminTokenHashes, viewerTokenHashes *reloadable[[][sha256.Size]byte]
 	peer                                *reloadable[peerCredentials]
-	server                              *reloadable[*tls.Certificate]
+	server                              *reloadable[serverCredentials]
 	keys                                keySource
 	keyRemovals                         chan struct{}
 	logger                              *slog.Logger
@@ -100,7 +100,7 @@ func LoadForAdminPort(config Config) (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load peer certificate: %w", err)
 	}
-	server, err := loadReloadable(config.Logger, parseServerCertificate, getPath(serverCertificateFile), getPath(serverKeyFile))
+	server, err := loadReloadable(config.Logger, newServerCertificateParser(), getPath(serverCertificateFile), getPath(serverKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load server certificate: %w", err)
 	}
@@ -109,7 +109,7 @@ func LoadForAdminPort(config Config) (*Credentials, error) {
 		PeerTLS: func() *tls.Config { return peer.getValue().config },
 		ClientTLS: &tls.Config{
 			MinVersion:     tls.VersionTLS12,
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return server.getValue(), nil },
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return server.getValue().certificate, nil },
 			// The event loop writes each batch whole, so small first records would only add overhead.
 			DynamicRecordSizingDisabled: true,
 		},
@@ -160,17 +160,6 @@ func parseTokenList(contents [][]byte) ([][sha256.Size]byte, error) {
 		hashes = append(hashes, sha256.Sum256([]byte(token)))
 	}
 	return hashes, nil
-}
-
-func parseServerCertificate(contents [][]byte) (*tls.Certificate, error) {
-	certificate, err := tls.X509KeyPair(contents[0], contents[1])
-	if err != nil {
-		return nil, err
-	}
-	if time.Now().After(certificate.Leaf.NotAfter) {
-		return nil, fmt.Errorf("the certificate expired at %s", certificate.Leaf.NotAfter.Format(time.RFC3339))
-	}
-	return &certificate, nil
 }
 
 func parsePeerTLS(contents [][]byte) (peerCredentials, error) {

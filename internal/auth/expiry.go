@@ -52,5 +52,5 @@ func (c *Credentials) ListCertificateExpiries() []CertificateExpiry {
 		return nil
 	}
 	peer := c.peer.getValue()
-	return []CertificateExpiry{peer.expiry, peer.caExpiry, findExpiry("server", c.server.getValue().Leaf)}
+	return []CertificateExpiry{peer.expiry, peer.caExpiry, c.server.getValue().expiry}
 }

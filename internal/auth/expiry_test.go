@@ -2,8 +2,15 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"log/slog"
 	"strings"
 	"testing"
@@ -51,4 +58,49 @@ func ReplacePeerCertificate(t *testing.T, directory string, expiresAt time.Time)
 	requireNoError(t, err)
 	requireNoError(t, set.writeCertificate(NodeDirectory+"/"+peerCertificateFile, NodeDirectory+"/"+peerKeyFile, issuer,
 		&x509.Certificate{DNSNames: []string{PeerName}, NotAfter: expiresAt}))
+}
+
+// issueCertificate returns a certificate that is valid from start to end after now. A nil issuer signs it with its own key.
+func issueCertificate(t *testing.T, name string, issuer *tls.Certificate, start, end time.Duration) *tls.Certificate {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	requireNoError(t, err)
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, NotBefore: time.Now().Add(start), NotAfter: time.Now().Add(end), IsCA: true, BasicConstraintsValid: true,
+	}
+	issuer = cmp.Or(issuer, &tls.Certificate{Leaf: template, PrivateKey: key})
+	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	requireNoError(t, err)
+	leaf, err := x509.ParseCertificate(encoded)
+	requireNoError(t, err)
+	return &tls.Certificate{Certificate: append([][]byte{encoded}, issuer.Certificate...), Leaf: leaf, PrivateKey: key}
+}
+
+func TestServerCertificateIsCheckedWithItsIntermediate(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, test := range []struct {
+		name                                    string
+		leafStart, intermediateEnd, expectedEnd time.Duration
+	}{
+		{"valid", -day, 900 * day, 300 * day},
+		{"intermediate expires first", -day, day, day},
+		{"intermediate has expired", -day, -day, CertificateValidity},
+		{"leaf is not valid yet", day, 900 * day, CertificateValidity},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			set, expected := generateSet(t), time.Now().Add(test.expectedEnd)
+			credentials := loadSet(t, set, Config{})
+			intermediate := issueCertificate(t, "intermediate", issueCertificate(t, "root", nil, -9*day, 999*day), -9*day, test.intermediateEnd)
+			leaf := issueCertificate(t, "leaf", intermediate, test.leafStart, 300*day)
+			var chain []byte
+			for _, encoded := range leaf.Certificate {
+				chain = append(chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
+			}
+			requireNoError(t, set.writePrivateKey(NodeDirectory+"/"+serverKeyFile, leaf.PrivateKey.(*ecdsa.PrivateKey)))
+			requireNoError(t, set.writeFile(NodeDirectory+"/"+serverCertificateFile, chain))
+			time.Sleep(reloadInterval)
+			if actual := credentials.ListCertificateExpiries()[2].ExpiresAt; !actual.Equal(expected) {
+				t.Errorf("%s: ExpiresAt = %v, expected %v", test.name, actual, expected)
+			}
+		})
+	}
 }

@@ -21,7 +21,7 @@ var ticketKeyOffsets = []int64{0, -1, -2, -3, -4, -5, -6, -7, 1}
 // The ticket keys are derived from that key, whose holder can impersonate the server anyway. A ticket replaces
 // the certificate only: the client's token is verified on every connection.
 type sessionTickets struct {
-	getCertificate func() *tls.Certificate
+	getCertificate func() serverCredentials
 	getTime        func() time.Time
 	// local has random keys that crypto/tls rotates. A TLS 1.2 ticket holds the secret of the session's traffic,
 	// so a derived key would end forward secrecy. TLS 1.3 makes a new key exchange when it resumes.
@@ -35,7 +35,7 @@ type sessionTickets struct {
 }
 
 // enableSharedTickets makes config, whose certificate is the result of getCertificate, use sessionTickets.
-func enableSharedTickets(config *tls.Config, getCertificate func() *tls.Certificate, getTime func() time.Time) {
+func enableSharedTickets(config *tls.Config, getCertificate func() serverCredentials, getTime func() time.Time) {
 	tickets := &sessionTickets{getCertificate: getCertificate, getTime: getTime}
 	config.WrapSession = func(state tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
 		keys, err := tickets.selectKeys(state.Version)
@@ -58,7 +58,7 @@ func (t *sessionTickets) selectKeys(version uint16) (*tls.Config, error) {
 	if version != tls.VersionTLS13 {
 		return &t.local, nil
 	}
-	certificate, period := t.getCertificate(), t.getTime().Unix()/int64(ticketKeyPeriod/time.Second)
+	certificate, period := t.getCertificate().certificate, t.getTime().Unix()/int64(ticketKeyPeriod/time.Second)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if certificate != t.certificate || period != t.period {
