@@ -11,4 +11,4 @@ Found by an independent model tester, against the fix of [OPS-7b](bug-OPS-7b-new
 | An old leader of the catalog ignores archives | Before `finalize`, the broker that asks also inspects the others, and applies the check itself |
 | An old survivor reports no archives, which passed for none | A report says whether it lists them |
 
-`previous_leader_admits_survivor.py` and its control exit with 0. In `previous_survivor.py`, `groups` and `safe-to-stop` now exit with 1. That script still fails because of [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md).
+`previous_leader_admits_survivor.py` and its control exit with 0. In `previous_survivor.py`, `groups` and `safe-to-stop` now exit with 1. That script also needed [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md).

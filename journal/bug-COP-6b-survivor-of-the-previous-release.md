@@ -1,12 +1,16 @@
-# COP-6b: a survivor of the previous release hides its messages from new readers, and can admit its own stop
+# COP-6b: a survivor of the previous release hid its messages from new readers
 
-- **State:** open
-- **Test:** `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease` in `internal/catalog/processtest`
-- **Known issue:** If the only survivor of a loss beyond f runs 8b2de0e, a start at the earliest message skips its messages; a resume gets them. If 8b2de0e also leads the catalog, the survivor's SIGTERM does not wait, so run `safe-to-stop` against an upgraded broker first.
+- **State:** fixed
+- **Test:** `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease` and `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` in `internal/catalog/processtest`
+- **Change:** After a loss beyond f during an upgrade, a start at the earliest or latest message includes the messages of a survivor that still runs 8b2de0e. It needs an upgraded gateway and leader.
 
-What remains of [COP-6](bug-COP-6-previous-release-admits-a-survivor.md). Both parts are [OPS-7b](bug-OPS-7b-new-readers-skip-archives.md) on a broker that lacks its fix.
+What remained of [COP-6](bug-COP-6-previous-release-admits-a-survivor.md), which an independent model tester found.
 
-The stop is decided between two processes of 8b2de0e, so this release cannot prevent it.
+**Cause.** An old broker serves an archive only to a cursor of that generation. A new reader has none, and the catalog's table has no earlier generation.
 
-An old broker serves an archived topic only for a position in that topic's epoch, and a filter only for a cursor in that generation. A new reader has neither, and the catalog's table of an unfinalized
-cluster has no earlier generation. The leader could learn the generation during the inheritance, and a gateway could scan it for each topic's epoch. That fix is untried.
+**Fix.** An old survivor names its latest earlier generation in an inheritance reply, so each replica asks it for one after the other (`broker/outdated_archives.go`). The route lists them.
+Before a gateway accepts a loss, it asks each old survivor for the start of each. It waits for a survivor that has not named its generations as for an unreachable one.
+
+**Cost.** A start at the latest message reads the topic's whole archive from such a survivor.
+
+`previous_survivor.py` and its control exit with 0. [COP-6c](bug-COP-6c-previous-release-admits-its-own-stop.md) remains.

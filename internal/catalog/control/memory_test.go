@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 const testLimitBytes = 96_000_000
@@ -184,4 +185,22 @@ func TestStatusProjectsTheLossOfAMachine(t *testing.T) {
 		checkEqual(t, test.name+": projected bytes", c.getNodeStatus(c.brokers[0]).ProjectedMemoryBytes, testLimitBytes/100*test.expectedPercent)
 		checkEqual(t, test.name+": warning count", len(c.getView().CheckStop([]string{"broker-0"}).Warnings), 0)
 	}
+}
+
+func TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated(t *testing.T) {
+	restartSmaller := func(c *memoryCluster) {
+		c.kill(c.brokers[0])
+		c.limitPercents[c.brokers[0]] = 25
+		c.start(c.brokers[0])
+		c.run(time.Minute)
+	}
+	withSpare := newMemoryCluster(t, 4, 4, 3, 40)
+	restartSmaller(withSpare)
+	checkEqual(t, "under-replicated shards with a spare machine", withSpare.getStatus().UnderReplicatedShardCount, 0)
+
+	c := newMemoryCluster(t, 3, 3, 3, 40)
+	restartSmaller(c)
+	shardCount := c.getStatus().UnderReplicatedShardCount
+	knownbug.Expect(t, "K26b", shardCount > 0, "%d shards are under-replicated", shardCount)
+	c.expectNoRoom(shardCount)
 }
