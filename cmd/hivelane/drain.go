@@ -24,8 +24,15 @@ func configureBrokerChange(command *cobra.Command, path string, finish func(admi
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	command.Args = cobra.MinimumNArgs(1)
 	command.RunE = func(command *cobra.Command, names []string) error {
-		names, err := resolveHostNames(command.Context(), admin, names, true)
+		status, err := fetchStatus(command.Context(), admin)
 		if err != nil {
+			return err
+		}
+		expandNames := expandBrokerNames
+		if path == catalog.RemovePath {
+			expandNames = expandRemovedNames
+		}
+		if names, err = expandNames(status, names); err != nil {
 			return err
 		}
 		if err := admin.call(command.Context(), http.MethodPost, path, catalog.NodesRequest{Nodes: names}, nil); err != nil {

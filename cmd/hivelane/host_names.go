@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -115,11 +116,27 @@ func expandHostNames(status *control.Status, names []string, selectsBrokers bool
 	return expanded, nil
 }
 
+func expandBrokerNames(status *control.Status, names []string) ([]string, error) {
+	return expandHostNames(status, names, true)
+}
+
+// expandRemovedNames is expandBrokerNames with the hosts' dead gateways.
+func expandRemovedNames(status *control.Status, names []string) ([]string, error) {
+	expanded, brokerError := expandBrokerNames(status, names)
+	allNames, err := expandHostNames(status, names, false)
+	for _, node := range status.Nodes {
+		if !node.Reachable && slices.Contains(allNames, node.Name) && !slices.Contains(expanded, node.Name) {
+			expanded = append(expanded, node.Name)
+		}
+	}
+	return expanded, cmp.Or(brokerError, err)
+}
+
 // resolveHostNames is expandHostNames with the current status.
-func resolveHostNames(ctx context.Context, admin *adminFlags, names []string, selectsBrokers bool) ([]string, error) {
+func resolveHostNames(ctx context.Context, admin *adminFlags, names []string) ([]string, error) {
 	status, err := fetchStatus(ctx, admin)
 	if err != nil {
 		return nil, err
 	}
-	return expandHostNames(status, names, selectsBrokers)
+	return expandHostNames(status, names, false)
 }

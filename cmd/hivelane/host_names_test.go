@@ -65,3 +65,19 @@ func TestExpandHostNames(t *testing.T) {
 		}
 	}
 }
+
+func TestHostWithAFormerBrokerAndADeadGateway(t *testing.T) {
+	status := &control.Status{Nodes: []control.NodeStatus{
+		{Name: "host-0", Roles: []string{"broker"}},
+		{Name: "host-0", Roles: []string{"egress"}, Reachable: true},
+		{Name: "host-1", Roles: []string{"egress"}},
+		{Name: "host-2", Roles: []string{"egress"}, Reachable: true},
+	}}
+	if absence := describeAbsentNode(status, []string{"host-0"}); absence != "" {
+		t.Errorf("describeAbsentNode() = %q, expected nothing for the running gateway", absence)
+	}
+	names, err := expandRemovedNames(status, []string{"host"})
+	if actual, expected := strings.Join(names, " "), "host-0 host-1"; err != nil || actual != expected {
+		t.Errorf("expandRemovedNames() = %q, %v, expected %q", actual, err, expected)
+	}
+}

@@ -37,7 +37,7 @@ The answer reserves nothing: two callers can each be told that their node is saf
 		var verdict control.StopVerdict
 		check := func(ctx context.Context) (string, error) {
 			// A host's nodes can join while this command waits.
-			names, err := resolveHostNames(ctx, admin, names, false)
+			names, err := resolveHostNames(ctx, admin, names)
 			if err != nil {
 				return "", err
 			}

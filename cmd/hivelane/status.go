@@ -152,11 +152,12 @@ func waitForStatus(command *cobra.Command, admin *adminFlags, timeout time.Durat
 // describeAbsentNode returns "" if all the named nodes are running and linked.
 func describeAbsentNode(status *control.Status, names []string) string {
 	for _, name := range names {
-		index := slices.IndexFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name })
-		if index < 0 {
+		nodes := selectNodes(status, func(node control.NodeStatus) bool { return node.Name == name })
+		if len(nodes) == 0 {
 			return fmt.Sprintf("node %q has not joined", name)
 		}
-		if node := status.Nodes[index]; !node.Reachable || node.State == control.NodePartitioned {
+		// A gateway that has taken a stopped broker's name is listed after it.
+		if node := nodes[len(nodes)-1]; !node.Reachable || node.State == control.NodePartitioned {
 			return fmt.Sprintf("node %q is %s", name, node.State)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -51,4 +52,22 @@ func TestAdminAPI(t *testing.T) {
 	gateway.waitUntilSettled()
 	check(http.MethodPost, RemovePath, first, http.StatusOK, "broker-0")
 	check(http.MethodPost, DrainPath, first, http.StatusNotFound, `named "broker-0"`)
+}
+
+func TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName(t *testing.T) {
+	c := startTestCluster(t, 4)
+	observer, former := c.brokers[0], []string{"broker-3"}
+	observer.waitUntilSettled()
+	observer.runQuery(query{Operation: operationDrain, Names: former})
+	observer.waitForStatus(func(status *control.Status) bool { return status.Nodes[3].State == control.NodeDrained })
+	c.brokers[3].kill()
+	gateway := c.newNode("gateway", wire.RoleEgress)
+	gateway.config.Self.Name = former[0]
+	gateway.start()
+	observer.waitForStatus(func(status *control.Status) bool { return len(status.Nodes) == 5 })
+	observer.runQuery(query{Operation: operationRemove, Names: former})
+	status := observer.waitForStatus(func(status *control.Status) bool { return len(status.Nodes) == 4 })
+	if kept := status.Nodes[3]; kept.HasRole(wire.RoleBroker) || !kept.Reachable {
+		t.Errorf("the remaining node is %+v, expected the running gateway", kept)
+	}
 }

@@ -225,11 +225,16 @@ func (l *leader) selectHistory(current *leaderSession) *control.History {
 	return shared
 }
 
-// removeNodes forgets the named brokers and dead gateways, all or none.
+// removeNodes forgets the named brokers and dead gateways, all or none. A host that has restarted with fewer
+// brokers gives their names to gateways.
 func (l *leader) removeNodes(names []string) error {
 	l.mutex.Lock()
-	brokerNames := slices.DeleteFunc(slices.Clone(names), l.history.Clone().RemoveGateway)
+	history := l.history.Clone()
 	l.mutex.Unlock()
+	brokerNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, isBroker := l.node.fsm.getState().FindBroker(name)
+		return !isBroker && history.RemoveGateway(name)
+	})
 	if len(brokerNames) > 0 {
 		_, err := l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
 			return l.controller.RemoveBrokers(now, state, brokerNames)
@@ -240,8 +245,10 @@ func (l *leader) removeNodes(names []string) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, name := range names {
-		l.history.RemoveGateway(name)
+	for _, gateway := range slices.Clone(l.history.Gateways) {
+		if slices.Contains(names, gateway.Info.Name) && l.sessions[gateway.Info.ID] == nil {
+			l.history.RemoveGateway(gateway.Info.Name)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -36,6 +37,9 @@ func runRandomSchedules(t *testing.T, isMemoryShort bool) {
 			c.run(15 * time.Second)
 			leader := int(c.record.Target[0].ID)
 			c.expectLeader(leader)
+			for _, member := range c.record.Target {
+				c.expectApplied(strings.Join(c.getNode(leader).applied, " "), int(member.ID))
+			}
 			c.propose(leader, "last")
 			c.run(time.Second)
 			c.checkConvergence(c.getNode(leader))

@@ -8,15 +8,17 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // RecordEvents adds an event for each change that the complete status current shows, and returns those events.
 // previous is the status of the last call, or nil in a leader's first.
 func (h *History) RecordEvents(now time.Time, previous, current *Status) []Event {
 	initialVersion := h.Version
-	h.recordNodeStates(now, current.Nodes)
+	nodes := omitReplacedBrokers(current.Nodes)
+	h.recordNodeStates(now, nodes)
 	if previous != nil {
-		h.recordNodeChanges(now, previous.Nodes, current.Nodes)
+		h.recordNodeChanges(now, omitReplacedBrokers(previous.Nodes), nodes)
 	}
 	leaderCounts := h.recordLeaderships(now, current.Nodes)
 	h.recordProblems(now, slices.DeleteFunc(slices.Clone(current.ProblemDetails), func(found problem.Problem) bool {
@@ -37,6 +39,15 @@ func (h *History) RecordEvents(now time.Time, previous, current *Status) []Event
 		h.Version++
 	}
 	return events
+}
+
+// omitReplacedBrokers leaves one node per name. A gateway can have that of a broker that has yet to be removed.
+func omitReplacedBrokers(nodes []NodeStatus) []NodeStatus {
+	counts := make(map[string]int, len(nodes))
+	for _, node := range nodes {
+		counts[node.Name]++
+	}
+	return slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return counts[node.Name] > 1 && node.HasRole(wire.RoleBroker) })
 }
 
 // recordNodeStates compares with the History, so that a new leader reports the failure of the previous one.

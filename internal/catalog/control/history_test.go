@@ -105,3 +105,11 @@ func TestNewLeaderReportsTheLeadershipsThatMovedBeforeIt(t *testing.T) {
 	f.broker.LeaderCount, f.previous = 8, nil
 	checkEqual(t, "events", f.recordEvents(), "leadership of 3 shards moved to broker")
 }
+
+func TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.broker.State, f.broker.Reachable = NodeDown, false
+	f.SetGateway(GatewayRecord{Info: wire.NodeInfo{ID: 3, Name: f.broker.Name, Roles: wire.RoleEgress}})
+	f.recordEvents()
+	checkEqual(t, "events without a change", f.recordEvents(), "")
+}

@@ -1,0 +1,100 @@
+package processtest
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+// startPreviousBrokers returns three brokers of the previous release, and an upgraded gateway.
+func startPreviousBrokers(t *testing.T) *processCluster {
+	previousBinary := devclustertest.BuildPreviousRelease(t)
+	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 1, ConfigureNode: func(node *devcluster.Node) {
+		if node.Name != "gateway-0" {
+			node.Command[0] = previousBinary
+		}
+	}})
+	c.waitUntilSettled()
+	return c
+}
+
+// loseMajority restarts all brokers but the first with binary, and returns the position of the next message.
+func (c *processCluster) loseMajority(binary string) client.Position {
+	c.kill(c.brokers[1:]...)
+	for _, broker := range c.brokers[1:] {
+		broker.Command[0] = binary
+	}
+	c.start(c.brokers[1:]...)
+	c.waitUntilSettled()
+	return c.publishUntilAcknowledged(c.conn, formatTopic(0), "new")
+}
+
+// readPositions returns those of the first topic, up to last. A gap after a message is the zero position.
+func (c *processCluster) readPositions(filter string, start client.SubscribeOption, last client.Position) (positions []client.Position) {
+	subscription, err := c.conn.Subscribe(c.ctx, filter, start)
+	c.check(err)
+	defer subscription.Close()
+	for message, err := range subscription.ReceiveMessages(c.ctx) {
+		_, isGap := errors.AsType[*client.GapError](err)
+		if isGap && len(positions) > 0 {
+			positions = append(positions, client.Position{})
+		}
+		if isGap {
+			continue
+		}
+		if c.check(err); message.Topic == formatTopic(0) {
+			if positions = append(positions, message.Position); !message.Position.Before(last) {
+				break
+			}
+		}
+	}
+	return positions
+}
+
+func TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease(t *testing.T) {
+	c := startPreviousBrokers(t)
+	expected := slices.Clone(c.published[0])
+	for range 2 {
+		last := c.loseMajority(devclustertest.BuildBinary(t))
+		expected = append(expected, client.Position{}, last)
+		for _, filter := range []string{formatTopic(0), "#"} {
+			if actual := c.readPositions(filter, client.WithEarliest(), last); !slices.Equal(actual, expected) {
+				t.Errorf("positions for %q = %v, expected %v", filter, actual, expected)
+			}
+		}
+	}
+}
+
+func TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease(t *testing.T) {
+	c := startPreviousBrokers(t)
+	var expected client.Position
+	// The messages take several pages.
+	for range 20 {
+		expected = c.publishUntilAcknowledged(c.conn, "archived", strings.Repeat("x", 20_000))
+	}
+	c.waitUntilSettled()
+	c.loseMajority(devclustertest.BuildBinary(t))
+	subscription, err := c.conn.Subscribe(c.ctx, "archived", client.WithLatest())
+	c.check(err)
+	c.publishUntilAcknowledged(c.conn, "archived", "new")
+	for message, err := range subscription.ReceiveMessages(c.ctx) {
+		if c.check(err); message.Position != expected {
+			t.Errorf("the latest message is at %s, expected %s", message.Position, expected)
+		}
+		break
+	}
+}
+
+func TestSurvivorOfThePreviousReleaseRefusesItsOwnStop(t *testing.T) {
+	c := startPreviousBrokers(t)
+	survivor := c.brokers[0]
+	c.loseMajority(survivor.Command[0])
+	err := tryCommand(t, "safe-to-stop", survivor.Name, "--admin", survivor.AdminAddress)
+	knownbug.Expect(t, "COP-6c", err == nil, "the survivor's own check of its stop ends with %v", err)
+}
