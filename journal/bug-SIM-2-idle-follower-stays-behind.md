@@ -9,7 +9,8 @@ Found by seed 30019733 of `TestSeeds`, at 18ba587. The commit indexes stayed at 
 **Cause.** A follower stored the entry at the head of a chain, and so needed the leader's commit index. The chains then changed, that index went through another follower, and their session ended.
 The leader had all progress reports, so it sent nothing more.
 
-**Fix.** Once a shard is idle and every streaming follower has the whole log, the leader sends the commit index to each directly. A loss on that link ends its session, and the catch-up after it carries the index.
-The direct frames replace the forwarded ones, or add one per follower when a shard becomes idle.
+**Fix.** If a follower may depend on a forwarded commit index, the leader of an idle shard sends it to each follower directly. A loss on that link ends its session, and the catch-up after it carries the index.
+With five replicas that is needed only after a change of the chains, since a chain's end commits its entries itself.
 
-**Failed attempt.** Sending every such commit index directly, also under load, raised the failures of `TestCappedBrokerOnABusyMachine` from 2 to 6 of 300 seeds.
+A first version did so at every idle moment. That changed the random schedule of seed 3 of `TestCappedBrokerOnABusyMachine` into a case of [PAU-2](bug-PAU-2-several-starved-nodes.md).
+Of 750 seeds with five replicas, 14 failed with that version and 8 without any fix.

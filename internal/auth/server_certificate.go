@@ -49,7 +49,9 @@ func listServerChain(certificate *tls.Certificate) []*x509.Certificate {
 	slices.SortFunc(intermediates, func(a, b *x509.Certificate) int { return b.NotAfter.Compare(a.NotAfter) })
 	chain := []*x509.Certificate{certificate.Leaf}
 	for {
-		index := slices.IndexFunc(intermediates, func(issuer *x509.Certificate) bool { return bytes.Equal(issuer.RawSubject, chain[len(chain)-1].RawIssuer) })
+		index := slices.IndexFunc(intermediates, func(issuer *x509.Certificate) bool {
+			return bytes.Equal(issuer.RawSubject, chain[len(chain)-1].RawIssuer)
+		})
 		if index < 0 {
 			return chain
 		}

@@ -44,7 +44,7 @@ func (s *shard) sendRoute(gateway link.Session) {
 // adaptRoute clears what the gateway's version cannot decode.
 func adaptRoute(route wire.Route, gateway link.Session) wire.Route {
 	if gateway.GetVersion() < wire.VersionArchiveRoutes {
-		route.ArchiveHolders = nil
+		route.ArchiveHolders, route.OutdatedGenerations = nil, nil
 	}
 	return route
 }

@@ -67,7 +67,7 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
 	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
-	if f.HasArchives() {
+	if f.HasArchives() || len(f.OutdatedGenerations) > 0 {
 		buffer = appendIDs(buffer, f.ArchiveHolders)
 		for _, generation := range f.OutdatedGenerations {
 			buffer = AppendUint32(buffer, uint32(generation))

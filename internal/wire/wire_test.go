@@ -23,6 +23,7 @@ var (
 		&Subscribe{}, &Unsubscribe{}, &Subscribed{}, &Message{}, &Gap{}, &SubscribeFailure{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
+		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &PurgeList{},
 		&TunnelOffer{}, &TunnelEnd{}, &DivertedChunk{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
@@ -87,6 +88,9 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 			reflect.ValueOf(value).Elem().Set(fields)
 			if charged, isCharged := value.(*ChargedFilterFeed); isCharged {
 				charged.Update.Added = make([]byte, 2*spanBytes)
+			}
+			if closed, isClosed := value.(*FeedClosed); isClosed && closed.Refusal == StatusAcknowledged {
+				closed.Principal, closed.Detail = nil, "" // Only a refusal has them.
 			}
 			if request, isSubscribe := value.(*SubscribeFilter); isSubscribe && request.Start != StartRetained {
 				// Only this start has the field Retained.
