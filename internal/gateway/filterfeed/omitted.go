@@ -16,28 +16,23 @@ type omissionSearch struct {
 	// isPending is set while the shard's read is one of this search.
 	isPending, isComplete bool
 	// positions has the retained messages that precede before, and that no page has had.
-	positions map[wire.Position]bool
+	positions OmittedMessages
 }
 
-// FindOmittedMessages makes IsOmittedMessage answer for the messages of shard that precede before. It must precede
-// the confirmation of a subscription with wire.StartRetained.
-func (s *Subscription) FindOmittedMessages(shard wire.ShardID, before wire.ShardCursor) {
-	search := &omissionSearch{before: before, isPending: true, positions: map[wire.Position]bool{}}
+// OmittedMessages has the positions of one shard's omitted messages. A search adds them with the zero value, and
+// the sink may replace that with the cursor after the live copy.
+type OmittedMessages map[wire.Position]wire.ShardCursor
+
+// FindOmittedMessages adds to found the omitted messages of shard that precede before, and whose topic follows afterTopic.
+// It is complete before the shard's first live message. The call must precede the confirmation of a subscription with wire.StartRetained.
+func (s *Subscription) FindOmittedMessages(shard wire.ShardID, before wire.ShardCursor, afterTopic string, found OmittedMessages) {
+	search := &omissionSearch{before: before, afterTopic: []byte(afterTopic), isPending: true, positions: found}
 	s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained.omissions = search
 }
 
-// FindAllOmittedMessages is FindOmittedMessages up to the end of the shard's stream.
-func (s *Subscription) FindAllOmittedMessages(shard wire.ShardID) {
-	s.FindOmittedMessages(shard, streamEnd)
-}
-
-// IsOmittedMessage reports whether a page has omitted the retained message at position for its live copy.
-func (s *Subscription) IsOmittedMessage(shard wire.ShardID, position wire.Position) bool {
-	if s.startup == nil {
-		return false
-	}
-	search := s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained.omissions
-	return search != nil && search.positions[position]
+// FindAllOmittedMessages is FindOmittedMessages for all topics, up to the end of the shard's stream.
+func (s *Subscription) FindAllOmittedMessages(shard wire.ShardID, found OmittedMessages) {
+	s.FindOmittedMessages(shard, streamEnd, "", found)
 }
 
 // isReading accepts a nil receiver.
@@ -51,7 +46,7 @@ func (o *omissionSearch) acceptPage(page *wire.RetainedList) bool {
 		return true
 	case o.isPending:
 		for _, message := range page.Messages {
-			o.positions[message.Position] = true
+			o.positions[message.Position] = wire.ShardCursor{}
 		}
 		o.afterTopic, o.isPending, o.isComplete = bytes.Clone(page.ContinueAfter), false, len(page.ContinueAfter) == 0
 		return false

@@ -15,7 +15,7 @@ func (c *connection) hasArrivedAtMostOnce(next *delivery) bool {
 	return found && next.kind == kindLive && !c.sendsPositions && !arrivedUntil.precedes(next.cursorAfter)
 }
 
-// recordArrivals sets arrivedUntil in copies, the subscriptions to save, which are indexed by ID and may be nil.
+// recordArrivals sets arrivedUntil, repeatsRetained and omittedMessages in copies, the subscriptions to save, which are indexed by ID and may be nil.
 func (c *connection) recordArrivals(copies []*subscription) {
 	type cursorKey struct {
 		source *subscription
@@ -28,6 +28,9 @@ func (c *connection) recordArrivals(copies []*subscription) {
 		if _, found := firstUndelivered[key]; !found && undelivered.kind == kindLive {
 			firstUndelivered[key] = undelivered.cursorBefore
 		}
+		if source := undelivered.subscription; undelivered.kind == kindRetained && !source.isRemoved {
+			copies[source.id].repeatsRetained = source.repeatsRetained
+		}
 	}
 	for id, saved := range copies {
 		if saved == nil {
@@ -39,11 +42,18 @@ func (c *connection) recordArrivals(copies []*subscription) {
 			if first, found := firstUndelivered[cursorKey{source, shard}]; found {
 				arrivedUntil = first
 			}
+			ownArrivedUntil := arrivedUntil
 			if inherited := source.arrivedUntil[shard]; arrivedUntil.precedes(inherited) {
 				arrivedUntil = inherited
 			}
 			if saved.cursors[index].precedes(arrivedUntil) {
 				saved.setArrivedUntil(shard, arrivedUntil)
+			}
+			if source.lacksRetained || source.hasRetainedScan || source.isRetainedOmittedAfter([]sessionCursor{ownArrivedUntil}) {
+				saved.repeatsRetained = source.repeatsRetained
+			}
+			if len(source.omittedMessages) > 0 {
+				source.saveOmittedMessages(saved, shard, ownArrivedUntil)
 			}
 		}
 	}

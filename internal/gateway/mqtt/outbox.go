@@ -219,7 +219,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
 	hasArrived := message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next)
-	if next.replacesRetained && next.subscription.hasRetainedRequest && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
+	if next.replacesRetained && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
 		message.Retain = message.Retain || hasArrived || next.subscription.isNewToClient
 	} else if hasArrived {
 		return true

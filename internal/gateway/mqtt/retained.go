@@ -26,7 +26,7 @@ func (c *connection) queueRetained(target *subscription, list *wire.RetainedList
 		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
 			target.omittedRetained = new(position)
 		} else if queued := c.findQueuedMessage(target, message.Position); queued != nil && queued.position == message.Position {
-			target.omittedRetained, queued.replacesRetained = new(position), true
+			target.omittedRetained, queued.replacesRetained = new(position), target.repeatsRetained
 		} else {
 			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
 			c.outbox.backlog.moveLastBefore(queued)

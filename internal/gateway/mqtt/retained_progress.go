@@ -64,7 +64,7 @@ func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string, freeBy
 	return growthBytes
 }
 
-// getByteCount, hasArrived, encodeLastTopics and encodeArrivedTopics accept a nil receiver.
+// getByteCount, hasArrived, getLastArrivedTopic, encodeLastTopics and encodeArrivedTopics accept a nil receiver.
 func (p *retainedProgress) getByteCount() int32 {
 	if p == nil {
 		return 0
@@ -74,6 +74,13 @@ func (p *retainedProgress) getByteCount() int32 {
 
 func (p *retainedProgress) hasArrived(shard wire.ShardID, topic []byte) bool {
 	return p != nil && string(topic) <= p.arrivedTopics[shard]
+}
+
+func (p *retainedProgress) getLastArrivedTopic(shard wire.ShardID) string {
+	if p == nil {
+		return ""
+	}
+	return max(p.lastTopics[shard], p.arrivedTopics[shard])
 }
 
 func (p *retainedProgress) encodeLastTopics() wire.RetainedProgress {
@@ -238,6 +245,16 @@ func (c *connection) saveRetainedProgress(copies []*subscription) (excessBytes i
 	for id, saved := range copies {
 		if saved != nil && saved.retainedProgress != nil {
 			saved.retainedProgress.arrivedTopics = c.subscriptions.byID[id].listArrivedTopics(&freeBytes)
+		}
+	}
+	for _, saved := range copies {
+		if saved == nil {
+			continue
+		}
+		if byteCount := saved.omittedMessages.countMessages() * savedOmissionBytes; byteCount <= int(freeBytes) {
+			freeBytes -= int32(byteCount)
+		} else {
+			saved.omittedMessages = nil
 		}
 	}
 	return max(maxBytesWithProgress-maxSavedSubscriptionBytes-int(freeBytes), 0)

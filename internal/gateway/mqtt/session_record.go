@@ -148,6 +148,7 @@ func (r *sessionRecord) encode() []byte {
 		if r.isExtended {
 			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeArrivedTopics())
+			buffer = saved.appendOmittedMessages(buffer)
 		}
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
@@ -251,6 +252,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		}
 		if record.isExtended {
 			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32(), r.ReadBytes32())
+			saved.readOmittedMessages(&r)
 		}
 		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {

@@ -275,7 +275,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	existing.isPinned = existing.isPinned || granted.isPinned
 	// The save precedes the retained message, which a gateway's death must not lose.
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
-		existing.lacksRetained, existing.hasRetainedRequest = true, true
+		existing.lacksRetained, existing.hasRetainedRequest, existing.repeatsRetained, existing.omittedMessages = true, true, true, nil
 		existing.resetRetainedProgress()
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0

@@ -27,6 +27,8 @@ type subscription struct {
 	lacksRetained bool
 	// hasRetainedRequest means that a SUBSCRIBE of this connection has asked for them, even those that have arrived before.
 	hasRetainedRequest bool
+	// repeatsRetained (extended) is set with it, and is saved for a topic until the requested message has arrived.
+	repeatsRetained bool
 	// awaitsSubscribe is set after Session Present = 0. If a SUBSCRIBE ends that wait, it sets isNewToClient, and the
 	// live copy of an omitted retained message then has the RETAIN flag.
 	awaitsSubscribe, isNewToClient bool
@@ -60,6 +62,8 @@ type subscription struct {
 	gapReceipts      gapReceipts
 	// omittedRetained is nil, or the position of a topic's retained message that a SUBSCRIBE left to its live copy.
 	omittedRetained *sessionCursor
+	// omittedMessages (extended) is its counterpart for a wildcard.
+	omittedMessages omittedMessages
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
 	// QoS 0 messages up to those positions have arrived.
 	arrivedUntil map[wire.ShardID]sessionCursor
@@ -237,16 +241,7 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
-	if opened.hasRetainedScan && opened.hasRetainedRequest {
-		for index, cursor := range opened.cursors {
-			switch shard := wire.ShardID(index); {
-			case opened.isNewToClient:
-				feed.FindAllOmittedMessages(shard)
-			case cursor.precedes(opened.arrivedUntil[shard]):
-				feed.FindOmittedMessages(shard, wire.ConvertToShardCursor(wire.Position(opened.arrivedUntil[shard])))
-			}
-		}
-	}
+	c.findOmittedMessages(opened)
 	return nil
 }
 
@@ -317,7 +312,7 @@ func (c *connection) DeliverMessage(source *egress.Subscription, sequence uint64
 		topic:  s.name, position: wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, content: content,
 	}
 	next.cursorAfter = sessionCursor(next.position)
-	next.replacesRetained = target.omittedRetained != nil && *target.omittedRetained == next.cursorAfter
+	next.replacesRetained = target.omittedRetained != nil && target.repeatsRetained && *target.omittedRetained == next.cursorAfter
 	c.session.loss.recordOffer(content)
 	if target.holdCount > 0 || !c.queueTopicMessage(&next) && (c.outbox.hasBacklog() || !c.sendDelivery(&next)) {
 		c.outbox.isBlocked = true
@@ -379,12 +374,14 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	next := delivery{
 		origin: origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before}, cursorAfter: convertShardCursor(span.GetEnd()),
 		topic: message.Topic, position: message.Position, content: message.Content,
-		replacesRetained: s.feed.IsOmittedMessage(span.Shard, message.Position),
 	}
 	if message.IsRetained() {
 		next.kind, next.cursorBefore = kindRetained, sessionCursor{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	} else {
 		s.recordLiveDelivery(span.Shard, message.Content)
+		if _, isOmitted := s.omittedMessages[span.Shard][message.Position]; isOmitted {
+			next.recordLiveCopy()
+		}
 	}
 	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
 		c.queueFilterMessage(&next)

@@ -1,0 +1,107 @@
+package mqtt
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A retained message that follows the cursor is omitted for its live copy, and a resumed session skips that copy if it has
+// arrived at QoS 0. A later SUBSCRIBE has asked for it again, so the session sends it, on whichever connection reaches it.
+
+// savedOmissionBytes is a shard and a position.
+const savedOmissionBytes = 2 + 16
+
+// omittedMessages has a wildcard's omitted retained messages, until their live copies have arrived.
+type omittedMessages map[wire.ShardID]filterfeed.OmittedMessages
+
+func (s *subscription) ensureOmittedMessages(shard wire.ShardID) filterfeed.OmittedMessages {
+	if s.omittedMessages == nil {
+		s.omittedMessages = make(omittedMessages)
+	}
+	if s.omittedMessages[shard] == nil {
+		s.omittedMessages[shard] = make(filterfeed.OmittedMessages)
+	}
+	return s.omittedMessages[shard]
+}
+
+// findOmittedMessages follows the start of a wildcard's feed.
+func (c *connection) findOmittedMessages(s *subscription) {
+	// A resumed scan needs its saved progress to tell which retained messages the client still lacks.
+	if !s.hasRetainedScan || !s.hasRetainedRequest && !c.server.writesExtendedSessions() {
+		return
+	}
+	for index, cursor := range s.cursors {
+		switch shard := wire.ShardID(index); {
+		case s.isNewToClient:
+			s.feed.FindAllOmittedMessages(shard, s.ensureOmittedMessages(shard))
+		case cursor.precedes(s.arrivedUntil[shard]):
+			if afterTopic := s.retainedProgress.getLastArrivedTopic(shard); afterTopic != wire.AfterAllTopics {
+				before := wire.ConvertToShardCursor(wire.Position(s.arrivedUntil[shard]))
+				s.feed.FindOmittedMessages(shard, before, afterTopic, s.ensureOmittedMessages(shard))
+			}
+		}
+	}
+}
+
+// recordLiveCopy marks a wildcard's delivery as the live copy of an omitted retained message.
+func (d *delivery) recordLiveCopy() {
+	d.replacesRetained = true
+	d.subscription.ensureOmittedMessages(d.cursorIndex)[d.position] = wire.ConvertToShardCursor(wire.Position(d.cursorAfter))
+}
+
+// saveOmittedMessages copies to saved the messages of shard that are pending, if this connection's deliveries have arrived until arrivedUntil.
+func (s *subscription) saveOmittedMessages(saved *subscription, shard wire.ShardID, arrivedUntil sessionCursor) {
+	omitted := s.omittedMessages[shard]
+	awaitsCopies := s.hasRetainedScan || arrivedUntil.precedes(s.arrivedUntil[shard])
+	for position, cursorAfter := range omitted {
+		isOffered := cursorAfter != wire.ShardCursor{}
+		if isOffered && !arrivedUntil.precedes(convertShardCursor(cursorAfter)) || !isOffered && !awaitsCopies {
+			delete(omitted, position)
+		} else if _, skipsCopies := saved.arrivedUntil[shard]; skipsCopies {
+			saved.ensureOmittedMessages(shard)[position] = wire.ShardCursor{}
+		}
+	}
+	if len(omitted) == 0 && !s.hasRetainedScan {
+		delete(s.omittedMessages, shard)
+	}
+}
+
+func (o omittedMessages) countMessages() (count int) {
+	for _, omitted := range o {
+		count += len(omitted)
+	}
+	return count
+}
+
+// appendOmittedMessages encodes repeatsRetained for a topic, and omittedMessages for a filter.
+func (s *subscription) appendOmittedMessages(buffer []byte) []byte {
+	if !readsAllShards(s.filter) {
+		return wire.AppendBool(buffer, s.repeatsRetained)
+	}
+	o := s.omittedMessages
+	buffer = wire.AppendUint32(buffer, uint32(o.countMessages()))
+	comparePositions := func(a, b wire.Position) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sequence, b.Sequence))
+	}
+	for _, shard := range slices.Sorted(maps.Keys(o)) {
+		for _, position := range slices.SortedFunc(maps.Keys(o[shard]), comparePositions) {
+			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(shard)), position)
+		}
+	}
+	return buffer
+}
+
+func (s *subscription) readOmittedMessages(r *wire.Reader) {
+	if !readsAllShards(s.filter) {
+		s.repeatsRetained = r.ReadBool()
+		return
+	}
+	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
+		omitted := s.ensureOmittedMessages(wire.ShardID(r.ReadUint16()))
+		omitted[r.ReadPosition()] = wire.ShardCursor{}
+	}
+}
