@@ -8,6 +8,6 @@ Found by an independent model tester, in up to 3 of 10 rounds.
 
 **Cause.** With a full backlog, a SUBSCRIBE reads the retained message again later. The topic's queued messages were sent meanwhile.
 
-**Fix.** The backlog waits at the first of them for that read, for at most 1 s. [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) has what remains.
+**Fix.** They wait for that read. [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) removed a first limit of 1 s.
 
 **Scripts.** `retained_scan_follows_queued_messages.py` and its control hold.

@@ -11,3 +11,5 @@ The exception of [MQTT-8](bug-MQTT-8-omitted-retained.md) held only on the conne
 
 **Fix** (`omitted_retained.go`). In session format 5, a topic saves that its requested message has not arrived. A wildcard searches the topics beyond its saved progress for omitted messages,
 and saves their positions until they have arrived. Those share the record's room for that progress ([LOG-2c](bug-LOG-2c-progress-of-many-wildcards.md)).
+
+**Scripts.** `mixed_qos_model.py` and a variant had no case in about 2,500 sessions. The variant had one in 539 before the fix.

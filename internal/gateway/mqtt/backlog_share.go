@@ -140,7 +140,10 @@ func (b *backlog) moveLastBefore(successor *delivery) {
 
 // findAnnouncedStart returns the position in a SUBACK. For a repeated SUBSCRIBE, it precedes the topic's queued messages.
 func (c *connection) findAnnouncedStart(granted *entry) wire.Position {
-	if !granted.start.IsZero() {
+	if !granted.start.IsZero() && c.outbox.backlog != nil {
+		if withheld := c.outbox.backlog.withheld[withheldKey{source: granted.target}]; withheld != nil {
+			return wire.Position(withheld.deliveries[0].cursorBefore)
+		}
 		if queued := c.findQueuedMessage(granted.target, wire.Position{}); queued != nil {
 			return wire.Position(queued.cursorBefore)
 		}

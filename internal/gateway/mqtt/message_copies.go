@@ -78,8 +78,7 @@ func (c *connection) releaseCopy(reference *countedCopy) {
 // releaseAllCopies leaves a closed connection only the origins, which the last save of its session needs.
 func (c *connection) releaseAllCopies() {
 	o := &c.outbox
-	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
-		queued := o.backlog.deliveries.Get(index)
+	for queued := range o.backlog.listDeliveries {
 		c.releaseCopy(queued.reference)
 		queued.content, queued.reference = nil, nil
 	}

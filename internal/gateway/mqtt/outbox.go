@@ -69,6 +69,9 @@ type backlog struct {
 	awaitedTopic *subscription
 	awaitedUntil time.Duration
 	scans        []*retainedScan
+	// withheld has the deliveries that wait for a wildcard's retained messages. byteCount excludes their withheldBytes.
+	withheld      map[withheldKey]*withheldShard
+	withheldBytes int
 }
 
 // outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
@@ -145,20 +148,24 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 			return
 		}
 	}
-	for index := 0; o.backlog != nil && index < o.backlog.deliveries.Len(); index++ {
-		if !yield(&o.backlog.deliveries.Get(index).origin) {
+	for queued := range o.backlog.listDeliveries {
+		if !yield(&queued.origin) {
 			return
 		}
 	}
 }
 
-// queueDelivery copies a delivery to the backlog.
-func (c *connection) queueDelivery(next delivery) {
+func (c *connection) copyDelivery(next delivery) *delivery {
 	next.topic = bytes.Clone(next.topic)
 	next.content, next.reference = c.acquireCopy(next.content)
-	waiting := c.outbox.ensureBacklog()
-	waiting.deliveries.Push(&next)
-	waiting.chargeDelivery(&next, 1)
+	return &next
+}
+
+// queueDelivery copies a delivery to the backlog.
+func (c *connection) queueDelivery(next delivery) {
+	copied, waiting := c.copyDelivery(next), c.outbox.ensureBacklog()
+	waiting.deliveries.Push(copied)
+	waiting.chargeDelivery(copied, 1)
 	c.UpdateUsage()
 }
 
@@ -171,7 +178,12 @@ func (c *connection) resumeDeliveries() {
 	c.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 {
-			if next := waiting.deliveries.Get(0); !next.subscription.isRemoved && (c.awaitsRetainedScan(next) || !c.sendDelivery(next)) {
+			next := waiting.deliveries.Get(0)
+			if waiting.awaitsRetainedScan(next) {
+				next.subscription.withholdDeliveries()
+				continue
+			}
+			if !next.subscription.isRemoved && !c.sendDelivery(next) {
 				break
 			}
 			sent := waiting.deliveries.Pop()
@@ -185,7 +197,7 @@ func (c *connection) resumeDeliveries() {
 			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
 		}
 		c.continueRetainedScans()
-		if !o.hasBacklog() && len(waiting.scans) == 0 && waiting.awaitedTopic == nil {
+		if !o.hasBacklog() && len(waiting.scans)+len(waiting.withheld) == 0 && waiting.awaitedTopic == nil {
 			o.backlog = nil
 		}
 	}

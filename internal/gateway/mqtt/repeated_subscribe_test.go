@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained(t *testing.T) {
@@ -90,15 +89,7 @@ func TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages(t *testing.T) {
 	messages := monitor.recordMessages()
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	c.run(time.Second)
-	expectLateRetainedMessage(t, formatPayloads(messages["trip/42"]), "1* 2 3", "2 3 1*")
-}
-
-func expectLateRetainedMessage(t *testing.T, payloads, expected, known string) {
-	t.Helper()
-	if payloads != known {
-		checkEqual(t, "deliveries", payloads, expected)
-	}
-	knownbug.Expect(t, "PHO-2", payloads == known, "the deliveries are %s", payloads)
+	checkEqual(t, "deliveries", formatPayloads(messages["trip/42"]), "1* 2 3")
 }
 
 func TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow(t *testing.T) {
@@ -137,8 +128,9 @@ func TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder(t *testing.T
 			messages := monitor.recordMessages()
 			monitor.send(&packets.Puback{PacketID: first.PacketID})
 			c.run(time.Second)
-			known := map[string]string{"sent": "a2 a3 a1*, b2 b1*", "queued": "a1 a2 a3 a1*, b1 b2 b1*"}[name]
-			expectLateRetainedMessage(t, formatPayloads(messages[topics[0]])+", "+formatPayloads(messages[topics[1]]), "a1* a2 a3, b1* b2", known)
+			// A queued message keeps RETAIN = 0, since a program may ignore retained messages.
+			expected := map[string]string{"sent": "a1* a2 a3, b1* b2", "queued": "a1 a2 a3, b1 b2"}[name]
+			checkEqual(t, "deliveries", formatPayloads(messages[topics[0]])+", "+formatPayloads(messages[topics[1]]), expected)
 		})
 	}
 }
@@ -175,7 +167,7 @@ func TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage(t *testi
 			c.run(time.Second)
 			monitor.send(&packets.Pubcomp{PacketID: packetID})
 			c.run(time.Second)
-			expectLateRetainedMessage(t, formatPayloads(messages[topic]), "1* 2", "2 1*")
+			checkEqual(t, "deliveries", formatPayloads(messages[topic]), "1* 2")
 		})
 	}
 }

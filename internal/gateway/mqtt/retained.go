@@ -2,22 +2,16 @@ package mqtt
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
-
-// maxScanWait bounds the time for which the backlog waits for a retainedScan, whose shard may be unavailable.
-const maxScanWait = time.Second
 
 // retainedScan reads the retained message of a topic whose SUBSCRIBE could not keep it. The topic's live
 // messages wait meanwhile. A filter has no such scan: filterfeed reads its retained messages.
 type retainedScan struct {
 	target    *subscription
 	isStarted bool
-	// The target's live messages in the backlog wait until awaitedUntil at most.
-	awaitedUntil time.Duration
 }
 
 // queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
@@ -60,19 +54,17 @@ func (c *connection) addRetainedScan(target *subscription) {
 	case !hadScan && !filter.HasWildcard(target.filter):
 		target.holdCount++
 		waiting := c.outbox.ensureBacklog()
-		waiting.scans = append(waiting.scans, &retainedScan{target: target, awaitedUntil: c.server.clock.Now + maxScanWait})
-		if target.backlogBytes > 0 {
-			c.server.schedule(maxScanWait, c.resumeDeliveries)
-		}
+		waiting.scans = append(waiting.scans, &retainedScan{target: target})
 	}
 }
 
-// awaitsRetainedScan reports whether a delivery in the backlog may follow a retained message that is still being read.
-func (c *connection) awaitsRetainedScan(queued *delivery) bool {
+// awaitsRetainedScan reports whether a delivery in the backlog may follow a topic's retained message that is being read, or awaits its SUBACK.
+func (b *backlog) awaitsRetainedScan(queued *delivery) bool {
 	source := queued.subscription
-	return queued.kind == kindLive && source.hasRetainedScan && source.feed == nil && slices.ContainsFunc(c.outbox.backlog.scans, func(scan *retainedScan) bool {
-		return scan.target == source && c.server.clock.Now < scan.awaitedUntil
-	})
+	if !source.hasRetainedScan && !source.lacksRetained || source.feed != nil || !queued.canBeWithheld() {
+		return false
+	}
+	return queued.kind == kindLive && b.acceptsWithheld() || b.withheld[withheldKey{source: source}] != nil
 }
 
 func (c *connection) cancelRetainedScan(target *subscription) {
@@ -104,6 +96,7 @@ func (c *connection) startRetainedScan(scan *retainedScan) {
 			// Keeping every message in flight would multiply the limit by maxLookupCount.
 			scan.isStarted = false
 		default:
+			target.releaseTopicDeliveries()
 			if list.Decode(answer.value) == nil {
 				c.queueRetained(target, &list)
 			}

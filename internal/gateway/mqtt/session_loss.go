@@ -67,7 +67,7 @@ func (l *sessionLoss) recordOffer(encodedContent []byte) {
 // checkFinalDeliveries closes the connection after an interval without old messages that outlasts a failover.
 func (c *connection) checkFinalDeliveries() {
 	loss := c.session.loss
-	areMessagesWaiting := c.outbox.isBlocked || c.outbox.hasBacklog()
+	areMessagesWaiting := c.outbox.isBlocked || c.outbox.hasBacklog() || c.outbox.backlog.getWithheldBytes() > 0
 	isCatchingUp := loss.isCatchingUp || areMessagesWaiting
 	// The next check can come after the client has made room, and before a waiting message has been fetched again.
 	loss.isCatchingUp = areMessagesWaiting

@@ -277,6 +277,9 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained, existing.hasRetainedRequest, existing.repeatsRetained, existing.omittedMessages = true, true, true, nil
 		existing.resetRetainedProgress()
+		if existing.feed != nil && q.outbox.backlog.acceptsWithheld() {
+			existing.withholdDeliveries()
+		}
 	}
 	q.subscriptions.usesNoLocal = q.subscriptions.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
 	granted.target = existing
@@ -387,12 +390,13 @@ func (q *requestQueue) sendReasons(answered *request) {
 
 func (q *requestQueue) activateEntry(granted *entry) {
 	target := granted.target
+	target.releaseTopicDeliveries()
 	switch {
 	case !granted.needsRetained(), granted.isNew && target.feed != nil:
-	case granted.retained != nil && !granted.head.Before(granted.start):
+	case granted.retained != nil && !granted.head.Before(granted.start) && !target.hasRetainedScan:
 		q.queueRetained(target, granted.retained)
 	default:
-		// A repeated filter, a message that was not kept, or one that a delivery since the lookup may have replaced.
+		// A repeated filter, a message that was not kept or is being read, or one that a delivery since the lookup may have replaced.
 		q.addRetainedScan(target)
 	}
 	target.holdCount--

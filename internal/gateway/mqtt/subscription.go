@@ -167,6 +167,9 @@ func (c *connection) removeSubscription(removed *subscription) {
 	default:
 		c.server.gateway.Egress.Unsubscribe(&c.subscriber, removed.id)
 	}
+	for cursorIndex := range removed.cursors {
+		removed.releaseWithheldDeliveries(wire.ShardID(cursorIndex))
+	}
 	c.cancelRetainedScan(removed)
 	removed.resetRetainedProgress()
 	removed.isRemoved, removed.cursors = true, nil
@@ -383,7 +386,8 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 			next.recordLiveCopy()
 		}
 	}
-	if c.outbox.hasBacklog() || !c.sendDelivery(&next) {
+	isWithheld := next.kind == kindRetained && c.mergeWithheldDeliveries(&next)
+	if !isWithheld && (c.outbox.hasBacklog() || !c.sendDelivery(&next)) {
 		c.queueFilterMessage(&next)
 	}
 	s.advanceCursor(span)
@@ -400,6 +404,10 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	if progress.Kind == wire.ProgressRetainedShardEnd {
 		for span := range progress.Spans.All() {
 			s.recordShardEnd(span.Shard)
+			// With lacksRetained, a SUBSCRIBE is about to start another scan.
+			if !s.lacksRetained && s.releaseWithheldDeliveries(span.Shard) {
+				s.endShardProgress(span.Shard)
+			}
 		}
 		return true
 	}

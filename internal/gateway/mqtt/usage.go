@@ -21,7 +21,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	if c.IsClosed() {
 		return usage
 	}
-	usage.MessageBytes += o.getBacklogBytes() + o.getHeldBytes() - int(o.countedCopyBytes) + len(o.inFlight)*trackedDeliveryBytes
+	usage.MessageBytes += o.getBacklogBytes() + o.backlog.getWithheldBytes() + o.getHeldBytes() - int(o.countedCopyBytes) + len(o.inFlight)*trackedDeliveryBytes
 	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes) + int(set.sentTopicBytes)
 	if q := c.requests; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
