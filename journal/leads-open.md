@@ -8,10 +8,8 @@ Independent model testers named these, and had no time for them. None is confirm
 | Beyond f | Evicted groups were not tried |
 | Upgrade | Before `finalize`, one will of 16,666 connections followed a pipelined DISCONNECT |
 | Upgrade | `WithRetained` skipped messages in a rolling upgrade; probably SDK-8, whose fix needs `finalize` |
-| MQTT | WebSocket connections skip the wait of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) |
 | MQTT | In 2 of 4,900 sessions, a wildcard that repeated its SUBSCRIBE and reconnected at once did not get one retained QoS 0 message again. In the recorded case it had received it live. The fix of RCD-4 may cause it |
 | MQTT | Under faults, one session had Session Present = 0 after its SUBACKs; it may have been unconfirmed |
-| Limits | A subject's throttled MQTT connections starved its SDK publishes (0 of 60 acknowledged), also on 8b2de0e |
 | Beyond f | 14 to 19 of 60 resuming MQTT connections were closed, and their wills published |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
@@ -23,3 +21,5 @@ Independent model testers named these, and had no time for them. None is confirm
 | Acknowledgments without a position, and a stale latest message, in mixed clusters | The first end at `finalize` (HIST-5). The second showed only beside gateways of 8b2de0e, in four runs |
 | Brokers of 8b2de0e take all three ranks that call an unlinked machine | Not reproduced in 40 trials |
 | A `group delete` that races a join fails, yet causes gap notices | It did in 6 of 46 races, and no message was missed. The manual says that a failed deletion can be partial |
+| WebSocket connections skip the wait of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | They need none: their age counts from the gateway's answer to the upgrade, which a client awaits. With SYN cookies and no timestamps, no late CONNECT won at any of four points of failure |
+| A will waits for its subject's rate | It follows a publish that its client sent before the close, and that one waited for 28 s. The manual says so |

@@ -29,6 +29,14 @@ func (c *Client) GetPublishDelay() time.Duration {
 	return delay
 }
 
+// GetWillDelay returns the time until CheckWill no longer refuses a will for the rates of the token.
+func (c *Client) GetWillDelay() time.Duration {
+	if c.quota == nil {
+		return 0
+	}
+	return max(c.quota.GetDelay()-maxWillDebt, 0)
+}
+
 // getPermittedDebt returns how long before its subject's next publish is due the connection may publish. That grows with
 // the wait, toward maxWillDebt, so the subject's connections on all gateways publish in about the order of their waits.
 func (c *Client) getPermittedDebt() time.Duration {

@@ -1,6 +1,10 @@
 package eventloop
 
-import "time"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/tcpstate"
+)
 
 // GetRequestAge implements stream.RequestAgeReporter.
 func (c *conn) GetRequestAge() time.Duration {
@@ -22,4 +26,10 @@ func (c *conn) HasPeerClosed() bool {
 // IsHandshakeAgeUnknown implements stream.IsHandshakeAgeUnknown.
 func (c *conn) IsHandshakeAgeUnknown() bool {
 	return !c.closed && c.ring == nil && isHandshakeAgeUnknown(c.descriptor)
+}
+
+// MayHidePeerClose implements stream.MayHidePeerClose.
+func (c *conn) MayHidePeerClose() bool {
+	const halfDefaultWindowBytes = 32 << 10
+	return !c.closed && c.ring == nil && tcpstate.CountUnreadBytes(c.descriptor) >= halfDefaultWindowBytes
 }

@@ -114,16 +114,14 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 
 func (h *handshake) begin() {
 	s := h.server
-	if err := h.admitWill(); err != nil {
-		h.disconnect(err)
-		return
-	}
 	h.changePhase(phaseRefused, phaseConnecting)
 	h.session.key = slices.Concat([]byte(SessionKeyPrefix), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
-	h.awaitAbandonedClose(func() { h.claimSession(wire.RecordVersion{}, nil) })
+	h.admitWill(maxWillWaitCount, func() {
+		h.awaitAbandonedClose(func() { h.claimSession(wire.RecordVersion{}, nil) })
+	})
 }
 
 // changePhase asserts that a handshake begins and ends only once.

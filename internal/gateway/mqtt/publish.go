@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"strconv"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,10 +19,6 @@ const (
 	maxPendingAckCount = 1024
 	// maxSpareAckCount bounds the pendingAcks that the server keeps for reuse.
 	maxSpareAckCount = 16 << 10
-	// minThrottleDelay lets a connection at its rate limit be read in batches.
-	minThrottleDelay = 10 * time.Millisecond
-	// memoryRetryDelay is the wait of a publish for which the gateway has no memory.
-	memoryRetryDelay = 50 * time.Millisecond
 )
 
 // inbox is the state of a client's publishes.
@@ -41,6 +36,8 @@ type inbox struct {
 	rememberedTopics []rememberedTopic
 	// repetitions is nil unless a repeated QoS 2 publish is unresolved.
 	repetitions *repetitionSet
+	// throttle is nil until a publish has waited for a rate limit or for memory.
+	throttle *throttle
 	// late is nil unless the connection is closed and its publishes wait out an outage.
 	late *latePublishes
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
@@ -54,7 +51,6 @@ type inbox struct {
 	// A publish that fails without a negative answer is repeated on the next connection, and no later one
 	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
 	isEnding, isAbandoning bool
-	isThrottled            bool
 	// hasOutcomeTimer is set while saveReceiptOutcomes is scheduled.
 	hasOutcomeTimer bool
 }
@@ -65,23 +61,6 @@ func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.co
 func (i *inbox) hasCapacity() bool {
 	isFull := i.acks.Len() >= maxPendingAckCount || i.own.isFull() || i.named.isFull()
 	return !isFull && !i.isEnding && (i.awaitedSaveCount == 0 || i.isSaveBatchOpen)
-}
-
-// throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
-// resumes it later. A refusal would lose the publish, which the client does not repeat.
-func (c *connection) throttlePublishes(packetBytes int) bool {
-	delay := c.GetPublishDelay()
-	if !c.CanBuffer(packetBytes) {
-		delay = max(delay, memoryRetryDelay)
-	}
-	if delay > 0 && !c.inbox.isThrottled {
-		c.inbox.isThrottled = true
-		c.server.schedule(max(delay, minThrottleDelay), func() {
-			c.inbox.isThrottled = false
-			c.ResumeProposals()
-		})
-	}
-	return c.inbox.isThrottled
 }
 
 // pendingAck is a PUBACK or a PUBREC.
@@ -103,7 +82,7 @@ type pendingAck struct {
 
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving && !c.hasBufferedDisconnect || !c.inbox.hasCapacity() || c.throttlePublishes(len(raw.Body)) {
+	if c.requests != nil || c.isMoving && !c.hasBufferedDisconnect || !c.inbox.hasCapacity() {
 		return false, nil
 	}
 	var request packet.Publish
@@ -119,6 +98,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if string(request.Topic) == tokenTopic {
 		c.refreshToken(&request)
 		return true, nil
+	}
+	if c.throttlePublishes(len(raw.Body)) {
+		return false, nil
 	}
 	if request.QoS == 1 && len(c.inbox.receipts) > 0 && c.repeatQoS1Refusal(&request) {
 		return true, nil

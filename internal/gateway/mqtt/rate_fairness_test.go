@@ -9,7 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestConnectionsAtTheTokensRateDoNotStarveAnother(t *testing.T) {
@@ -80,7 +80,38 @@ func TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill(t *testing.T) {
 			admittedCount++
 		}
 	}
-	knownbug.Expect(t, "YMQ-5", admittedCount < connectCount, "%d of %d connections were admitted", admittedCount, connectCount)
+	checkEqual(t, "admitted connections", admittedCount, connectCount)
 	c.run(time.Minute)
 	c.connect(1, "phone", withToken("driver"), withWill("status", 0))
+}
+
+func TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes(t *testing.T) {
+	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 50}}})
+	rider, service := n.open(), &memoryConn{node: n}
+	rider.deliver(t, encodePackets(makeConnect("rider", withToken("rider")), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "event"}}}))
+	service.handler = n.engine.AcceptClient(service)
+	service.deliver(t, (&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 3_600_000, Producer: 1, Token: "driver"}).Append(nil))
+	uploaders, backlog := make([]*memoryConn, 20), encodePackets(&packets.Publish{Topic: "backlog"})
+	for index := range uploaders {
+		uploaders[index] = n.open()
+		uploaders[index].deliver(t, encodePackets(makeConnect(fmt.Sprint(index), withToken("driver"))))
+	}
+	// The service publishes every 100 ms from the third second to the ninth.
+	for step := range uint64(900) {
+		for _, uploader := range uploaders {
+			for !uploader.isPaused {
+				uploader.handler.HandleData(backlog)
+			}
+		}
+		if step >= 300 && step%10 == 0 {
+			event := wire.Publish{Topic: []byte("event"), SentAtMillis: uint32(n.clock.Now.Milliseconds())}
+			event.Counter = step
+			service.handler.HandleData(event.Append(nil))
+		}
+		n.run(10 * time.Millisecond)
+	}
+	// An equal share of the 300 publishes is 14.
+	if deliveries, _ := rider.takeDeliveries(t); len(deliveries) < 7 || len(deliveries) > 28 {
+		t.Errorf("%d native publishes passed, expected 7 to 28", len(deliveries))
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -20,6 +21,9 @@ const (
 	slowCancellationDelay = 10 * time.Millisecond
 	// cancelledWillLifetime outlasts any copy of the command that creates the will.
 	cancelledWillLifetime = time.Minute
+	// A CONNECT waits for its will's rate for half of the default handshake timeout. The count bounds the timers of a flood.
+	maxWillWait      = 5 * time.Second
+	maxWillWaitCount = 3
 )
 
 // will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
@@ -68,17 +72,35 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
 
-// admitWill returns nil if the connection has no will, or its token permits the will and has the rate for it.
-func (h *handshake) admitWill() *packet.Error {
+// admitWill calls next if the connection has no will, or its token permits the will and has the rate for it. It waits up to
+// waitCount times for that rate, which a will gets before any waiting publish.
+func (h *handshake) admitWill(waitCount int, next func()) {
 	if h.willContent == nil {
-		return nil
+		next()
+		return
+	}
+	if delay := h.GetWillDelay(); delay > 0 && waitCount > 0 && h.getAge()+delay < maxWillWait {
+		h.server.schedule(delay, func() {
+			if h.IsClosed() || stream.HasPeerClosed(h.Conn) {
+				h.abort("admit the will", wire.StatusRetry)
+			} else {
+				h.admitWill(waitCount-1, next)
+			}
+		})
+		return
 	}
 	refusal := h.CheckWill(h.will.topic, len(h.willContent.Payload), len(h.willContent.Headers))
-	if refusal != nil && refusal.Status == wire.StatusRateLimit {
-		// The reason is transient, because stock clients stop at a refusing CONNACK.
-		return &packet.Error{Reason: packet.ReasonServerUnavailable, Detail: refusal.Detail}
+	if refusal == nil {
+		next()
+		return
 	}
-	return translateRefusal(refusal)
+	failure := translateRefusal(refusal)
+	if refusal.Status == wire.StatusRateLimit {
+		// The reason is transient, because stock clients stop at a refusing CONNACK.
+		failure.Reason = packet.ReasonServerUnavailable
+	}
+	h.disconnect(failure)
+	h.abort("admit the will", refusal.Status)
 }
 
 // checkWillPermission returns nil unless the connection has a will that its current token does not permit.

@@ -143,3 +143,29 @@ func TestDebtReachesEveryLaterGateway(t *testing.T) {
 		})
 	}
 }
+
+func TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish(t *testing.T) {
+	f := newFixture(t, 2)
+	first := f.connect(0, 0)[0]
+	for range 100 {
+		f.RunOn(f.Gateways[0].Process, func() {
+			for first.GetDelay() < time.Second {
+				first.ChargePublish(0, 1, 0)
+			}
+		})
+		f.RunFor(100 * time.Millisecond)
+	}
+	second := f.connect(2, 1)[1]
+	f.RunOn(f.Gateways[1].Process, func() {
+		second.ChargePublish(0, 1, 0)
+		second.RemoveConnection()
+	})
+	f.RunFor(6 * syncInterval)
+	var delays [2]time.Duration
+	for index, q := range []*Quota{first, second} {
+		f.RunOn(f.Gateways[index].Process, func() { delays[index] = q.GetDelay() })
+	}
+	if (delays[0] - delays[1]).Abs() > 2*syncInterval {
+		t.Errorf("the delays are %v, expected a difference of at most %s", delays, 2*syncInterval)
+	}
+}

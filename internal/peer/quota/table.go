@@ -63,6 +63,9 @@ func (b *bucket) charge(now time.Duration, count int, rate int64) {
 	}
 }
 
+// forgetRefilled precedes the usage of a joining gateway, which takeUnreported would otherwise report back to it.
+func (b *bucket) forgetRefilled(now time.Duration) { b.unreported = min(b.unreported, b.getDebt(now)) }
+
 // takeUnreported omits what has been refilled long ago, while no other gateway had the subject.
 func (b *bucket) takeUnreported(now time.Duration) time.Duration {
 	amount := min(b.unreported, max(b.fullAt-now+2*syncInterval, 0))
@@ -192,6 +195,10 @@ func (t *Table) handleUpdate(peer link.Session, body []byte) error {
 	q := t.bySubject[string(update.Subject)]
 	if q == nil || q.coordinator != peer {
 		return nil
+	}
+	if !q.isShared {
+		q.publishes.forgetRefilled(t.clock.Now)
+		q.bytes.forgetRefilled(t.clock.Now)
 	}
 	q.otherConnectionCount, q.isShared = int(update.ConnectionCount), update.GatewayCount > 0
 	q.publishes.takeRemote(t.clock.Now, update.PublishTime, !q.hasUpdate)
