@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
@@ -34,6 +35,8 @@ type checkpointWriter struct {
 	hasStartCursor bool
 	// cancel stops the periodic saves. Conn.mutex guards it.
 	cancel context.CancelFunc
+	// awaited is nil between attempts.
+	awaited atomic.Pointer[awaitedSave]
 
 	// lock serializes saves and guards the remaining fields.
 	lock        chan struct{}
@@ -44,10 +47,15 @@ type checkpointWriter struct {
 }
 
 // SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
-// that is replicated. Call it before a planned exit, also after Close, so that nothing is repeated.
+// that is replicated. Call it before a planned exit, so that nothing is repeated. After Close, it first waits for a running handler.
 // It writes the cursor of every shard, whereas a periodic save writes only those that have moved.
 // Both keep a further cursor that another instance has stored, unless the subscription has WithCursor.
 func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
+	if s.handler != nil && s.isClosed.Load() {
+		if err := s.conn.waitForCallbacks(ctx); err != nil {
+			return fmt.Errorf("save the checkpoint of %q: wait for the handler: %w", s.topic, err)
+		}
+	}
 	ctx = subscription.WithForwardSave(ctx)
 	if s.progress != nil && s.progress.checkpoint != nil && s.progress.checkpoint.interval > 0 {
 		// In an outage, attempts with one cursor would keep undoing the periodic saves of the available shards.
@@ -163,6 +171,7 @@ func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscr
 // the previous one for a confirmation, by a client that is still there.
 func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans, isRepetition bool) (err error) {
 	w := s.progress.checkpoint
+	defer w.startAwaitingAnswer()()
 	if w.unanswered != nil {
 		select {
 		case <-w.unanswered: //nolint:errcheck // The next save has all cursors, since w.saved is nil.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
@@ -41,6 +42,23 @@ func (c *Conn) dispatchAndUnlock() {
 	clear(*batch)
 	*batch = (*batch)[:0]
 	eventBatches.Put(batch)
+}
+
+// waitForCallbacks returns once the callbacks that are running or queued have returned.
+func (c *Conn) waitForCallbacks(ctx context.Context) error {
+	c.mutex.Lock()
+	request := c.finalFlush
+	if request == nil {
+		request = &flushRequest{done: make(chan struct{})}
+		c.queueEvent(&clientcore.Event{Context: request})
+	}
+	c.pollAndUnlock()
+	select {
+	case <-request.done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // maxCachedNameCount bounds a nameCache, which is emptied on overflow.

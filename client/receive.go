@@ -39,7 +39,7 @@ func (d *delivery) getSize() int {
 // run at a time.
 func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error] {
 	return func(yield func(Message, error) bool) {
-		if s.queue == nil {
+		if s.handler != nil {
 			yield(Message{}, errors.New("ReceiveMessages is not available on a subscription with a handler"))
 			return
 		}

@@ -17,10 +17,12 @@ import (
 type Subscription struct {
 	conn  *Conn
 	topic string
-	// Exactly one of handler and queue is set.
+	// A subscription with a handler has a queue only with a checkpoint (queued_calls.go).
 	handler  func(Message, error)
 	queue    *receiveQueue
 	isClosed atomic.Bool
+	// hasQueuedCalls is set while runQueuedCalls runs. Conn.dispatchMutex guards it.
+	hasQueuedCalls bool
 	// reportsClose passes the ErrClosed of Conn.Close to handler.
 	reportsClose bool
 	// openedUnixMicro is the time of the call of Subscribe.
@@ -56,7 +58,7 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	confirmed := make(chan error, 1)
 	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
 	s.openedUnixMicro = time.Now().UnixMicro()
-	if s.handler == nil {
+	if s.handler == nil || settings.checkpoint != "" {
 		s.queue = newReceiveQueue(topic, settings.receiveBufferBytes, &c.backlogs)
 	}
 	if settings.isFilter {
@@ -129,10 +131,11 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		return
 	}
 	item := delivery{message: Message{Topic: s.topic}}
+	isQueued := event.Kind != clientcore.EventSubscriptionEnded && s.selectQueue()
 	switch event.Kind {
 	case clientcore.EventMessage:
 		content := event.Content
-		if s.queue != nil {
+		if isQueued {
 			content = bytes.Clone(content)
 		}
 		if s.progress != nil {
@@ -158,23 +161,27 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		item.err = fmt.Errorf("subscription to %q ended: %w", s.topic, event.Err)
 		if s.queue != nil {
 			s.queue.end(item.err)
-			return
 		}
-		if errors.Is(event.Err, ErrClosed) && !s.reportsClose {
+		if s.handler == nil || errors.Is(event.Err, ErrClosed) && !s.reportsClose {
 			return
 		}
 	}
-	if s.queue == nil {
+	if !isQueued {
 		if item.unixMicro != 0 {
 			s.conn.backlogs.startHandler(s, item.unixMicro)
 		}
-		if !item.isSilent {
-			s.handler(item.message, item.err)
-		}
-		s.progress.advance(item.span, item.spans)
+		s.callHandler(&item)
 	} else if s.queue.push(&item) {
 		s.applyQueueState()
 	}
+}
+
+// callHandler runs under Conn.dispatchMutex.
+func (s *Subscription) callHandler(item *delivery) {
+	if !item.isSilent {
+		s.handler(item.message, item.err)
+	}
+	s.progress.advance(item.span, item.spans)
 }
 
 // applyQueueState passes on a change of the queue's state. Reading it under Conn.mutex orders concurrent updates.

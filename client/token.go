@@ -42,7 +42,7 @@ func (c *Conn) setToken(token string) error {
 	c.mutex.Lock()
 	defer c.pollAndUnlock()
 	// A gateway refuses the refresh, but would accept the next connection and not recognize its repeated publishes.
-	if subject, expected := decodeSubject(token), decodeSubject(c.core.GetToken()); subject != expected && subject != "" && expected != "" {
+	if subject, expected := decodeClaim[string](token, "sub"), decodeClaim[string](c.core.GetToken(), "sub"); subject != expected && subject != "" && expected != "" {
 		return fmt.Errorf("%w: the new token has the subject %q, expected %q", ErrForbidden, subject, expected)
 	}
 	c.core.SetToken(token)
@@ -61,16 +61,16 @@ func (c *Conn) reloadToken(ctx context.Context) {
 	}
 }
 
-// decodeSubject returns a JWT's unverified claim "sub", or "" if it has none.
-func decodeSubject(token string) string {
+// decodeClaim returns a JWT's unverified claim, or the zero value if it has none.
+func decodeClaim[Value any](token, name string) (value Value) {
 	_, rest, _ := strings.Cut(token, ".")
 	encoded, _, _ := strings.Cut(rest, ".")
 	var claims map[string]any
 	if payload, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(encoded, "=")); err != nil || json.Unmarshal(payload, &claims) != nil {
-		return ""
+		return value
 	}
-	subject, _ := claims["sub"].(string)
-	return subject
+	value, _ = claims[name].(Value)
+	return value
 }
 
 // tokenRefresher calls a TokenSource in the background, so that a dial waits for it only without a valid token.
@@ -81,6 +81,8 @@ type tokenRefresher struct {
 	cancel   context.CancelFunc
 	// requests holds a request for a refresh before its time.
 	requests chan struct{}
+	// advances is signaled when RefreshToken has made refreshAt earlier.
+	advances chan struct{}
 	// calls has an element for each call that has not returned.
 	calls chan struct{}
 
@@ -91,8 +93,9 @@ type tokenRefresher struct {
 	nextResult           *tokenResult
 	// calledAt is the start of the call that has returned the token, with a monotonic reading.
 	calledAt time.Time
-	// overriddenAt is the time of the last RefreshToken.
-	overriddenAt time.Time
+	// overriddenAt is the time of the last RefreshToken. hasOverrideExpiry means that it has set expiresAt.
+	overriddenAt      time.Time
+	hasOverrideExpiry bool
 }
 
 // tokenResult has err once done is closed.
@@ -104,7 +107,7 @@ type tokenResult struct {
 func newTokenRefresher(source TokenSource, setToken func(token string) error) *tokenRefresher {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &tokenRefresher{
-		source: source, setToken: setToken, ctx: ctx, cancel: cancel, requests: make(chan struct{}, 1),
+		source: source, setToken: setToken, ctx: ctx, cancel: cancel, requests: make(chan struct{}, 1), advances: make(chan struct{}, 1),
 		calls: make(chan struct{}, maxTokenCallCount), nextResult: &tokenResult{done: make(chan struct{})},
 	}
 }
@@ -154,9 +157,7 @@ func (t *tokenRefresher) run() {
 		} else {
 			timeout = min(2*timeout, maxTokenTimeout)
 		}
-		t.mutex.Lock()
-		refreshDelay := time.Until(t.refreshAt)
-		t.mutex.Unlock()
+		refreshDelay := t.computeRefreshDelay()
 		if refreshDelay > 0 {
 			retryDelay = minTokenRefreshDelay
 		}
@@ -165,13 +166,32 @@ func (t *tokenRefresher) run() {
 		case <-t.ctx.Done():
 			return
 		}
-		select {
-		case <-time.After(refreshDelay - retryDelay):
-		case <-t.requests:
-		case <-t.ctx.Done():
+		if !t.waitForRefresh(refreshDelay - retryDelay) {
 			return
 		}
 		retryDelay = min(2*retryDelay, maxTokenRetryDelay)
+	}
+}
+
+func (t *tokenRefresher) computeRefreshDelay() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Until(t.refreshAt)
+}
+
+// waitForRefresh returns false after stop.
+func (t *tokenRefresher) waitForRefresh(delay time.Duration) bool {
+	for {
+		select {
+		case <-time.After(delay):
+			return true
+		case <-t.requests:
+			return true
+		case <-t.advances:
+			delay = t.computeRefreshDelay()
+		case <-t.ctx.Done():
+			return false
+		}
 	}
 }
 
@@ -203,11 +223,29 @@ func (t *tokenRefresher) callSource(timeout time.Duration) (hasReturned bool) {
 func (t *tokenRefresher) overrideToken(token string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	err := t.setToken(token)
-	if err == nil {
-		t.overriddenAt = time.Now()
+	if err := t.setToken(token); err != nil {
+		return err
 	}
-	return err
+	const maxExpirySeconds = 1 << 40
+	now, expiresAt := time.Now(), time.Unix(int64(min(decodeClaim[float64](token, "exp"), maxExpirySeconds)), 0)
+	// If the token seems to have expired, this host's clock may be wrong.
+	t.overriddenAt, t.hasOverrideExpiry = now, now.Before(expiresAt)
+	if !t.hasOverrideExpiry {
+		return nil
+	}
+	t.expiresAt = expiresAt
+	if refreshAt := computeRefreshTime(now, expiresAt); refreshAt.Before(t.refreshAt) {
+		t.refreshAt = refreshAt
+		select {
+		case t.advances <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+func computeRefreshTime(now, expiresAt time.Time) time.Time {
+	return now.Add(expiresAt.Sub(now) / 3 * 2).Round(0)
 }
 
 func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time, err error) {
@@ -221,9 +259,11 @@ func (t *tokenRefresher) adoptToken(token string, calledAt, expiresAt time.Time,
 		// A later RefreshToken keeps its token, as if it had followed this result.
 		if !calledAt.Before(t.overriddenAt) {
 			err = t.setToken(token)
+		} else if t.hasOverrideExpiry {
+			expiresAt = t.expiresAt
 		}
 		if err == nil {
-			t.refreshAt, t.expiresAt = now.Add(expiresAt.Sub(now)/3*2).Round(0), expiresAt.Round(0)
+			t.refreshAt, t.expiresAt = computeRefreshTime(now, expiresAt), expiresAt.Round(0)
 			t.calledAt = calledAt
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -181,5 +182,38 @@ func TestTokenIsReloadedBeforeEachDial(t *testing.T) {
 		check(t, err)
 		defer conn.Close()
 		cluster.expectTokenAfterReconnect(t, conn, "first-reloaded-reloaded")
+	})
+}
+
+func makeExpiringToken(lifetime time.Duration) string {
+	return "header." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"exp":%d}`, time.Now().Add(lifetime).Unix())) + ".signature"
+}
+
+func TestReconnectWithARefreshedTokenDoesNotWaitForTheSource(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		conn := cluster.connect(t, withFaultySource(1000, func(context.Context) (string, time.Time, error) {
+			return "", time.Time{}, errors.New("the issuer is down")
+		}))
+		check(t, conn.RefreshToken(makeExpiringToken(time.Hour)))
+		time.Sleep(2 * tokenLifetime)
+		cluster.closeSessions()
+		_, err := conn.Publish(t.Context(), "trip", nil)
+		check(t, err)
+	})
+}
+
+func TestSourceReplacesARefreshedTokenBeforeItsExpiry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster("a:1")
+		conn := cluster.connect(t, withFaultySource(0, nil))
+		time.Sleep(5 * time.Second)
+		check(t, conn.RefreshToken(makeExpiringToken(9*time.Second)))
+		time.Sleep(7 * time.Second)
+		cluster.update(func() {
+			if len(cluster.tokens) != 3 || cluster.tokens[2] != "valid" {
+				t.Errorf("tokens = %q, expected the source's as the third and last", cluster.tokens)
+			}
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 )
 
 // maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.
@@ -93,7 +94,8 @@ func (q *lineQueue) takeResolved(batch []*pendingLine) []*pendingLine {
 func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
 	q := new(lineQueue)
 	q.hasOutcome.L, q.hasCapacity.L = &q.mutex, &q.mutex
-	defer context.AfterFunc(ctx, func() { q.end(fmt.Errorf("the input was not read to its end: %w", context.Cause(ctx))) })()
+	endEarly := func(cause error) { q.end(fmt.Errorf("the input was not read to its end: %w", cause)) }
+	defer context.AfterFunc(ctx, func() { endEarly(context.Cause(ctx)) })()
 	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
 	go func() {
 		q.end(readLines(input, client.MaxPayloadBytes, func(payload []byte, err error) bool {
@@ -106,6 +108,11 @@ func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter,
 			}
 			if err != nil {
 				line.resolve(client.Position{}, err)
+			}
+			// A publish gets a server's status at once only if that has ended the Conn.
+			if _, hasConnEnded := errors.AsType[*clientcore.StatusError](err); hasConnEnded {
+				endEarly(err)
+				return false
 			}
 			return true
 		}))

@@ -131,9 +131,14 @@ func (c *Client) ShedPublish(transitAge time.Duration, shouldRetry bool) *Refusa
 	return refusal
 }
 
+// HasWaitedForTurn reports whether AdmitPublish may have delayed a publish that was sent transitAge ago.
+func (c *Client) HasWaitedForTurn(transitAge time.Duration) bool {
+	return c.turnRequestedAt != 0 && c.gateway.Clock.Now-c.turnRequestedAt <= transitAge+minOverloadWait
+}
+
 func (c *Client) hasWaitedTooLong(transitAge time.Duration) bool {
 	sinceRequest := c.gateway.Clock.Now - c.turnRequestedAt
-	if c.turnRequestedAt == 0 || sinceRequest > transitAge+minOverloadWait {
+	if !c.HasWaitedForTurn(transitAge) {
 		return false
 	}
 	return transitAge >= maxOverloadWait || min(sinceRequest, transitAge) >= c.gateway.overload.getMaxWait()

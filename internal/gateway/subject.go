@@ -82,6 +82,11 @@ func (c *Client) addToQuota(maxConnectionCount int, done func()) {
 	})
 }
 
+// HasTokenRate reports whether the token limits the subject's publishes or bytes per second.
+func (c *Client) HasTokenRate() bool {
+	return c.quota != nil && (c.identity.Limits.PublishesPerSecond > 0 || c.identity.Limits.BytesPerSecond > 0)
+}
+
 // reportTokenRate makes it a problem of this node that the subject is above the rates of its token.
 func (c *Client) reportTokenRate() {
 	c.reportRefusal("token rate", "is above its token's limit of publishes or bytes per second")

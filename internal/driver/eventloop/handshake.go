@@ -154,7 +154,7 @@ func (h *handshake) endStep() {
 func (h *handshake) suspend() {
 	h.endStep()
 	s := &h.loop.handshakes
-	if !h.finished && !h.isLarge && h.socket.readBytes > largeHandshakeBytes {
+	if !h.finished && !h.isLarge && h.socket.readBytes-h.socket.exemptBytes > largeHandshakeBytes {
 		h.isLarge = true
 		s.largeCount++
 	}
@@ -218,6 +218,8 @@ type handshakeSocket struct {
 	// steps receives a value for each step, and is closed to abort the handshake.
 	steps     chan struct{}
 	readBytes int
+	// exemptBytes do not count toward largeHandshakeBytes.
+	exemptBytes int
 	// aborted is set once the descriptor may be closed, or belong to another connection.
 	aborted bool
 }
@@ -269,8 +271,9 @@ func (s *handshakeSocket) Write(data []byte) (int, error) {
 	return writtenBytes, nil
 }
 
-// negotiate runs the listener's handshakes on socket and records their outcome in c.
-func (s *Listener) negotiate(c *conn, socket io.ReadWriter) error {
+// negotiate runs the listener's handshakes on raw and records their outcome in c.
+func (s *Listener) negotiate(c *conn, raw *handshakeSocket) error {
+	var socket io.ReadWriter = raw
 	var buffered *bufio.Reader
 	if s.config.ProxyProtocol {
 		buffered = bufio.NewReader(socket)
@@ -296,7 +299,7 @@ func (s *Listener) negotiate(c *conn, socket io.ReadWriter) error {
 		socket = c.codec.tls
 	}
 	if s.config.WebSocket != nil {
-		if err := s.negotiateWebSocket(c, socket); err != nil {
+		if err := s.negotiateWebSocket(c, socket, raw); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,9 @@ func IsWebSocket(accepted stream.Conn) bool {
 // upgradePrefix is the start of every request that may upgrade.
 const upgradePrefix = http.MethodGet + " " + WebSocketPath
 
+// maxFirstRecordBytes covers a TLS record of 16 KiB and its overhead.
+const maxFirstRecordBytes = 17 << 10
+
 // readRequestPrefix reads until it has upgradePrefix, or a byte that differs from it.
 func readRequestPrefix(socket io.Reader) ([]byte, error) {
 	prefix := make([]byte, 0, len(upgradePrefix))
@@ -34,8 +37,13 @@ func readRequestPrefix(socket io.Reader) ([]byte, error) {
 
 // negotiateWebSocket upgrades a connection whose first request is a GET of WebSocketPath. Any other connection
 // stays a raw stream, whose handler gets the whole request.
-func (s *Listener) negotiateWebSocket(c *conn, socket io.ReadWriter) error {
+func (s *Listener) negotiateWebSocket(c *conn, socket io.ReadWriter, raw *handshakeSocket) error {
+	if c.codec.tls != nil && s.config.WebSocket.AcceptsHTTP && raw.readBytes <= largeHandshakeBytes {
+		// TLS yields the prefix only with its whole record, which can include the request's body.
+		raw.exemptBytes = maxFirstRecordBytes
+	}
 	prefix, err := readRequestPrefix(socket)
+	raw.exemptBytes = 0
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -185,5 +186,40 @@ func TestIsLoopbackHost(t *testing.T) {
 		if actual := IsLoopbackHost(address); actual != expected {
 			t.Errorf("IsLoopbackHost(%q) = %t, expected %t", address, actual, expected)
 		}
+	}
+}
+
+// truncatingConn withholds the last byte of each write above largeHandshakeBytes.
+type truncatingConn struct {
+	net.Conn
+	withheld string
+}
+
+func (c *truncatingConn) Write(data []byte) (int, error) {
+	if len(data) <= largeHandshakeBytes {
+		return c.Conn.Write(data)
+	}
+	c.withheld = string(data[len(data)-1:])
+	_, err := c.Conn.Write(data[:len(data)-1])
+	return len(data), err
+}
+
+func TestFirstRecordOfAnHTTPRequestIsNoLargeHandshake(t *testing.T) {
+	credentials, clientConfig := generateCredentials(t)
+	clientConfig.DynamicRecordSizingDisabled = true
+	loop := startLoop(t, Config{MaxClientConnections: connectionsPerLargeHandshake, HandshakeTimeout: time.Hour})
+	address := serveClients(t, loop, ListenerConfig{TLS: credentials.ClientTLS, WebSocket: &WebSocketConfig{AcceptsHTTP: true}}, acceptEcho)
+	request := "POST " + generateBytes(1, 16_000)
+	var clients []*tls.Conn
+	for range 6 {
+		client := tls.Client(&truncatingConn{Conn: dialTCP(t, address)}, clientConfig)
+		sendBytes(t, client, request)
+		clients = append(clients, client)
+	}
+	for _, client := range clients {
+		socket := client.NetConn().(*truncatingConn)
+		sendBytes(t, socket, socket.withheld)
+		_, err := io.ReadFull(client, make([]byte, len(request)))
+		requireNoError(t, err)
 	}
 }

@@ -45,6 +45,7 @@ type connection struct {
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
+	stall               stallDetector
 }
 
 // Accept starts to serve conn, a new connection of g.

@@ -18,10 +18,13 @@ var predecessorMissing = gateway.Refusal{Status: wire.StatusPredecessorMissing}
 
 // shedPublish returns nil unless a publish is rejected before the cluster spends work on it.
 func (c *connection) shedPublish(frame *wire.Publish, transitAge time.Duration) (refusal *gateway.Refusal) {
-	if c.rejected != nil && c.followsRejectedPublish(frame) {
+	switch {
+	case c.rejected != nil && c.followsRejectedPublish(frame):
 		// The shard would give the same answer, after it has replicated the publish.
 		refusal = &predecessorMissing
-	} else if frame.RetryAgeMillis == 0 {
+	case c.HasTokenRate() && c.checkStaleness(frame, transitAge):
+		refusal = &stalePublish
+	case frame.RetryAgeMillis == 0:
 		// A retry is exempt, since only its shard can tell whether the first copy had an effect.
 		// "Busy" shrinks the producer's window for the topic and loses nothing, but no window is below one publish.
 		refusal = c.ShedPublish(transitAge, frame.PreviousCounter != 0)
