@@ -1,11 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
+	"os"
 	"sync"
 	"time"
 )
@@ -13,8 +14,9 @@ import (
 const (
 	// maxBatchBytes bounds what a batchWriter queues during one write. Above it, Write waits.
 	maxBatchBytes = 256 << 10
-	// maxWriteBytes lets a slow reader show progress within a batch.
-	maxWriteBytes = 16 << 10
+	// maxWriteBytes lets a slow reader show progress within a batch. A Linux pipe takes that much completely or not at all,
+	// so an exit cuts only longer lines.
+	maxWriteBytes = 4 << 10
 )
 
 // batchWriter writes from its own goroutine: at once when it is idle, and otherwise, in one batch, all
@@ -63,7 +65,12 @@ func (w *batchWriter) writeQueued() {
 		batch := w.queued
 		w.queued, w.spare = w.spare[:0], batch
 		w.changed.Broadcast()
-		for part := range slices.Chunk(batch, maxWriteBytes) {
+		for len(batch) > 0 {
+			part := batch[:min(len(batch), maxWriteBytes)]
+			if index := bytes.LastIndexByte(part, '\n'); index >= 0 {
+				part = part[:index+1]
+			}
+			batch = batch[len(part):]
 			err := w.err
 			w.mutex.Unlock()
 			if err == nil {
@@ -87,16 +94,17 @@ func (w *batchWriter) Flush() error {
 	return w.err
 }
 
-// failOnStall fails the writer if its output accepts none of the queued bytes for timeout. It returns then, or when ctx ends.
+// failOnStall fails the writer if bytes are queued, and its output neither accepts nor passes on any for timeout. It returns then, or when ctx ends.
 func (w *batchWriter) failOnStall(ctx context.Context, timeout time.Duration) {
 	for {
 		queuedBytes, writtenBytes := w.getTotals()
+		unreadBytes := w.countPipeBytes()
 		select {
 		case <-time.After(timeout):
 		case <-ctx.Done():
 			return
 		}
-		if _, laterBytes := w.getTotals(); writtenBytes < queuedBytes && laterBytes == writtenBytes {
+		if _, laterBytes := w.getTotals(); writtenBytes < queuedBytes && laterBytes == writtenBytes && w.countPipeBytes() == unreadBytes {
 			break
 		}
 	}
@@ -104,6 +112,25 @@ func (w *batchWriter) failOnStall(ctx context.Context, timeout time.Duration) {
 	defer w.mutex.Unlock()
 	w.err = cmp.Or(w.err, fmt.Errorf("stdout was not read for %v after the signal; %d bytes were not written", timeout, w.queuedBytes-w.writtenBytes))
 	w.changed.Broadcast()
+}
+
+func (w *batchWriter) countPipeBytes() int64 {
+	if pipe := w.findPipe(); pipe != nil {
+		return countUnreadBytes(pipe)
+	}
+	return 0
+}
+
+// findPipe returns nil unless the output is a pipe.
+func (w *batchWriter) findPipe() *os.File {
+	file, isFile := w.output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return nil
+	}
+	return file
 }
 
 func (w *batchWriter) getTotals() (queuedBytes, writtenBytes int64) {

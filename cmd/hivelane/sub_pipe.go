@@ -38,14 +38,10 @@ type pipeBatch struct {
 
 // newPipeBacklog returns nil unless writer writes to a pipe.
 func newPipeBacklog(writer *batchWriter) *pipeBacklog {
-	file, isFile := writer.output.(*os.File)
-	if !isFile {
-		return nil
+	if pipe := writer.findPipe(); pipe != nil {
+		return &pipeBacklog{pipe: pipe, writer: writer}
 	}
-	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
-		return nil
-	}
-	return &pipeBacklog{pipe: file, writer: writer}
+	return nil
 }
 
 // addMessage follows the Write of message. It accepts a nil receiver.
