@@ -74,7 +74,8 @@ type groupConsumer struct {
 	// remainingCount is the message limit minus the acknowledged messages, of which takenCount are in a call.
 	remainingCount, takenCount int64
 	// err is the first error.
-	err error
+	err              error
+	isFlushScheduled bool
 }
 
 // groupWorker makes one call of the handler at a time.
@@ -125,6 +126,7 @@ func (w *groupWorker) waitForBatch(ctx context.Context) bool {
 		if !isStopping && c.core.TakeBatch(c.clock.getTime(), m.state, maxCount, &w.batch) {
 			w.takenCount += w.countMessages()
 			w.isRunning = true
+			w.scheduleFlush()
 			c.mutex.Unlock()
 			if m.settings.concurrency > 1 {
 				m.signalAvailability() // Another worker may find a batch too.
@@ -141,6 +143,21 @@ func (w *groupWorker) waitForBatch(ctx context.Context) bool {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// scheduleFlush keeps an acknowledgment from waiting for the end of a slow call. It runs under Conn.mutex.
+func (u *groupConsumer) scheduleFlush() {
+	if u.isFlushScheduled || !u.member.state.HasUnsentResult() {
+		return
+	}
+	u.isFlushScheduled = true
+	time.AfterFunc(clientcore.AcknowledgmentInterval, func() {
+		c := u.member.conn
+		c.mutex.Lock()
+		u.isFlushScheduled = false
+		c.core.FlushResults(u.member.state)
+		c.pollAndUnlock()
+	})
 }
 
 // countMessages does not count a gap notice.

@@ -23,8 +23,8 @@ type mockCluster struct {
 	dropsResults bool
 	refusal      wire.Status
 	// tokens lists those of the hellos and the refreshes.
-	tokens         []string
-	subscribeCount int
+	tokens                           []string
+	subscribeCount, groupResultCount int
 }
 
 type mockServer struct {
@@ -183,6 +183,12 @@ func (m *mockCluster) handleFrame(server *mockServer, session *mockSession, fram
 			session.send(&wire.Gap{ID: subscribe.ID, Reason: wire.GapExpired, Cursor: cursor})
 		}
 		session.cursors[subscribe.ID] = cursor.Sequence
+	case wire.TypeSubscribeFilter:
+		if wire.IsJoinGroup(body) {
+			m.handleJoinGroup(session, body)
+		}
+	case wire.TypeGroupResult:
+		m.groupResultCount++
 	case wire.TypeUnsubscribe:
 		var unsubscribe wire.Unsubscribe
 		mustDecode(&unsubscribe, body)

@@ -8,6 +8,9 @@ import (
 
 // countUnreadBytes returns 0 after an error.
 func countUnreadBytes(pipe *os.File) int64 {
-	byteCount, _ := unix.IoctlGetUint32(int(pipe.Fd()), unix.TIOCINQ)
+	var byteCount uint32
+	if raw, err := pipe.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetUint32(int(descriptor), unix.TIOCINQ) })
+	}
 	return int64(byteCount)
 }

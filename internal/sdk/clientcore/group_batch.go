@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// acknowledgmentInterval lets the calls of a fast handler share one acknowledgment.
-	acknowledgmentInterval = time.Millisecond
+	// AcknowledgmentInterval lets the calls of a fast handler share one acknowledgment.
+	AcknowledgmentInterval = time.Millisecond
 	// maxBodyChunkBytes limits the allocations that small deliveries share. A member that keeps up reuses one.
 	maxBodyChunkBytes = 1 << 20
 	// noticeKey is the orderKey of gap notices. Their shards have no message in flight meanwhile.
@@ -243,7 +243,7 @@ func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *Group
 		isRepetition = isRepetition || batch.Messages[index].Attempt > 1
 	}
 	// After a repetition, the next message may crash the process.
-	if isRepetition || now-j.unsentSince >= acknowledgmentInterval {
+	if isRepetition || now-j.unsentSince >= AcknowledgmentInterval {
 		c.FlushResults(s)
 	}
 	return len(c.egress.control) > 0
@@ -275,6 +275,9 @@ func (c *Core) addResult(s *Subscription, result wire.GroupResult, sequence uint
 	}
 	unsent.LastSequence = sequence
 }
+
+// HasUnsentResult reports whether FlushResults has work. A caller that starts another batch then calls it after AcknowledgmentInterval.
+func (s *Subscription) HasUnsentResult() bool { return s.group.join.unsent.Outcome != 0 }
 
 // FlushResults sends a member's waiting acknowledgment.
 func (c *Core) FlushResults(s *Subscription) {
