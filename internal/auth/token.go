@@ -117,6 +117,10 @@ func (v *jwtVerifier) checkClaims(content *claims) error {
 	if !time.Now().Before(content.ExpiresAt.Time) {
 		return jwt.ErrTokenExpired
 	}
+	// jwt.NumericDate wraps a value near or above 2^63 into the distant past.
+	if content.NotBefore != nil && content.NotBefore.Before(time.Time{}) {
+		return errors.New(`the token's "nbf" claim is out of range`)
+	}
 	// The holder of such a token could still replace the subject's MQTT connections and erase their sessions.
 	if content.Permissions.IsEmpty() {
 		return errors.New(`the token permits nothing: its "hivelane" claim has no publish, subscribe or filter pattern`)

@@ -64,6 +64,7 @@ func TestVerifyTokenChecksSignatureAndClaims(t *testing.T) {
 		{"just expired", signWithClaim("exp", time.Now().Unix()-1), "expired"},
 		{"no expiry", signWithClaim("exp", nil), "exp claim"},
 		{"not yet valid", signWithClaim("nbf", request.ExpiresAt.Unix()), "not valid yet"},
+		{"start beyond the range of a time", signWithClaim("nbf", 1e19), "out of range"},
 		{"other issuer", signWithClaim("iss", "other"), "issuer"},
 		{"other audience", signWithClaim("aud", "other"), "audience"},
 		{"no permissions claim", signWithClaim("hivelane", nil), "permits nothing"},

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"net"
 	"net/http"
+	"regexp"
 	"time"
 )
 
@@ -68,11 +69,16 @@ func readServerFailure(output *bytes.Buffer) *failure {
 	return newFailure(response.StatusCode, "the request's header is invalid or unsupported: %s", response.Status)
 }
 
+// foldedFramingField matches an indented line that net/http appends to the preceding value, and a proxy may take for a field.
+var foldedFramingField = regexp.MustCompile(`\n[ \t]+(content-length|transfer-encoding)[ \t]*:`)
+
 // checkFraming refuses a body whose end a proxy could find elsewhere (RFC 9112 section 6.1). net/http accepts
 // such a request and deletes the field that it ignores, so only the encoded header shows it.
 func checkFraming(encoded []byte, decoded *http.Request) *failure {
 	lowercase := bytes.ToLower(encoded)
 	switch {
+	case foldedFramingField.Match(lowercase):
+		return newFailure(http.StatusBadRequest, "the line of Content-Length or Transfer-Encoding must not start with whitespace")
 	case !bytes.Contains(lowercase, []byte("\ntransfer-encoding:")):
 	case !decoded.ProtoAtLeast(1, 1):
 		return newFailure(http.StatusBadRequest, "Transfer-Encoding needs HTTP/1.1")
