@@ -60,7 +60,7 @@ func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
 // GetMemberCloseReason returns the reason for the members of a connection that has ended without leaving its groups.
 func (c *Client) GetMemberCloseReason() group.CloseReason {
 	if c.isMoving {
-		return group.Left
+		return group.Moved
 	}
 	return group.Failed
 }

@@ -142,7 +142,10 @@ func (g *Gateway) moveClients() time.Duration {
 			m.interval = (degradedMovePeriod - pacingTrialDuration - pacingTickInterval) / time.Duration(len(m.remaining))
 			break
 		}
-		m.remaining[0].requestMove()
+		// A move would repeat a member's calls, and gain it only milliseconds.
+		if c := m.remaining[0]; !c.hasJoinedGroup || g.Health.GetStatus().Reason != health.ReasonPreempted {
+			c.requestMove()
+		}
 		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+m.interval
 	}
 	if len(m.remaining) == 0 {

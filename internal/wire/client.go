@@ -79,8 +79,10 @@ type Welcome struct {
 	ClusterID   uint64
 	ShardCount  uint32
 	NodeName    string
-	// IsIsolated means that other gateways may serve more shards. It is encoded only if set.
+	// IsIsolated means that other gateways may serve more shards.
 	IsIsolated bool
+	// AcceptsRunningCalls permits GroupRunningCalls. These two fields are encoded up to the last that is set.
+	AcceptsRunningCalls bool
 }
 
 // Append appends the frame.
@@ -88,7 +90,10 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeWelcome)
 	buffer = AppendUint64(append(AppendUint32(buffer, f.ClockMillis), byte(f.Roles)), f.ClusterID)
 	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
-	if f.IsIsolated {
+	if f.IsIsolated || f.AcceptsRunningCalls {
+		buffer = AppendBool(buffer, f.IsIsolated)
+	}
+	if f.AcceptsRunningCalls {
 		buffer = AppendBool(buffer, true)
 	}
 	return EndFrame(buffer, start)
@@ -100,6 +105,7 @@ func (f *Welcome) Decode(body []byte) error {
 	f.ClockMillis, f.Roles, f.ClusterID = r.ReadUint32(), Roles(r.ReadUint8()), r.ReadUint64()
 	f.ShardCount, f.NodeName = r.ReadUint32(), r.ReadString()
 	f.IsIsolated = r.HasMore() && r.ReadBool()
+	f.AcceptsRunningCalls = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 

@@ -22,6 +22,8 @@ const (
 	TypeGroupRecall
 	// TypeGroupLateAcknowledgment needs a GroupEvent with AcceptsLateAcknowledgments.
 	TypeGroupLateAcknowledgment
+	// TypeGroupRunningCalls needs a Welcome with AcceptsRunningCalls.
+	TypeGroupRunningCalls
 )
 
 // VersionGroupDelivery adds the topic to the names of dead letters, and lets members lend shards to each other.

@@ -27,7 +27,7 @@ var (
 		&TunnelOffer{}, &TunnelEnd{}, &DivertedChunk{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
-		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{},
+		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{}, &GroupRunningCalls{},
 		&UpdateFilterFeed{}, &ChargedFilterFeed{}, &FilterRefusal{}, &Scan{}, &OrderedScan{}, &ScanResult{}, &UnlinkedBrokers{}, &SlowBrokers{}, &ProxyRoute{}, &ProxiedPropose{},
 	}
 	structures = []codec{&PublishCommand{}, &RecordCommand{}, &RetainedList{}, &ConsumerName{}, &PurgeCommand{}}

@@ -315,6 +315,11 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)
 	case interrupted:
 		m.delayRunningCalls()
+	case Moved:
+		// An MQTT worker announces nothing.
+		if !m.request.LacksRecall {
+			m.resolveDeliveries(1, lastSequence, deliveryInterrupted, new(failureReport))
+		}
 	case Left:
 	}
 	m.resolveDeliveries(1, lastSequence, deliveryReturned, nil)

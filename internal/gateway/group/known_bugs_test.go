@@ -80,3 +80,20 @@ func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {
 	w.finishBatch(wire.GroupAcknowledged, running...)
 	w.expectBatch("other#1")
 }
+
+func TestMoveOfAnMQTTMemberWaitsForItsCall(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	moved := &worker{harness: h}
+	h.runOnGateway(func() {
+		moved.member, _ = h.gateway.Groups.Join(moved, group.JoinRequest{
+			Filter: "job/+", Name: "work", Client: 1, LacksRecall: true, Timeout: time.Minute, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	h.publish(0, "running")
+	moved.expectBatch("running#1")
+	other := h.startWorker()
+	moved.closeMember(group.Moved)
+	h.runFor(time.Second)
+	knownbug.Expect(t, "TRE-2b", len(other.received) > 0, "the other member got %v", other.received)
+	other.expectBatch("running#1")
+}

@@ -14,6 +14,8 @@ import (
 const (
 	lateRecordPrefix = "group/late/"
 	latePollInterval = 500 * time.Millisecond
+	// minInterruptionWait lets the announcement or the report of a worker that has just reconnected arrive.
+	minInterruptionWait = 200 * time.Millisecond
 	// minLateRecordLifetime outlasts the delay. A record also lasts as long as its messages, for a group without members.
 	minLateRecordLifetime = 2 * maxInterruptionDelay
 	// interruptionWriteTimeout is how long a report waits for the stopping gateway to store the call.
@@ -108,26 +110,37 @@ func (m *Member) checkInterruption(shard wire.ShardID, token wire.Position, dead
 	})
 }
 
-// waitForInterruptedCall calls done once the call is acknowledged, or else at deadline.
+// waitForInterruptedCall calls done once the call is acknowledged, or else from deadline on, once its worker no longer announces it.
 func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 	m, waiting := l.member, l.issueTicket()
+	pollAfter := func(delay time.Duration) {
+		m.tier.schedule(delay, func() {
+			if waiting.isValid() {
+				l.waitForInterruptedCall(deadline, done)
+			}
+		})
+	}
+	handleRunningRecord := func(stored result) {
+		if len(stored.value) > 0 && !stored.isRefused() {
+			pollAfter(latePollInterval)
+		} else {
+			done()
+		}
+	}
 	l.propose(buildRead(wire.RecordGet, m.makeLateKey()), func(stored result) {
 		if !waiting.isValid() {
 			return
 		}
 		digests, isAcknowledged := bytes.CutPrefix(stored.value, wire.AppendPosition(nil, l.failure.interrupted.token))
-		if remaining := deadline - m.tier.getTime(); !isAcknowledged && remaining > 0 {
-			m.tier.schedule(min(remaining, latePollInterval), func() {
-				if waiting.isValid() {
-					l.waitForInterruptedCall(deadline, done)
-				}
-			})
-			return
-		}
-		if isAcknowledged {
+		switch remaining := deadline - m.tier.getTime(); {
+		case isAcknowledged:
 			l.acceptLateRecord(digests)
+			done()
+		case remaining > 0:
+			pollAfter(min(remaining, latePollInterval))
+		default:
+			l.propose(buildRead(wire.RecordGet, makeRunningKey(m.group.id)), handleRunningRecord)
 		}
-		done()
 	})
 }
 

@@ -114,7 +114,7 @@ func (l *lease) startAfterDelay() {
 		}
 	}
 	if t := l.member.tier; l.failure != nil && !l.failure.interrupted.token.IsZero() {
-		l.waitForInterruptedCall(t.getTime()+l.computeRemainingDelay(), start)
+		l.waitForInterruptedCall(t.getTime()+max(l.computeRemainingDelay(), minInterruptionWait), start)
 	} else {
 		t.schedule(l.computeRemainingDelay(), start)
 	}

@@ -43,6 +43,8 @@ const (
 	Disconnected
 	// Failed counts a failed attempt for each.
 	Failed
+	// Moved counts no attempt. Its shards wait for the calls that the worker announces through its next gateway.
+	Moved
 	// interrupted counts no attempt, and delays the shards whose calls may still be running.
 	interrupted
 )

@@ -125,6 +125,8 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleGroupResult(body)
 	case wire.TypeGroupLateAcknowledgment:
 		return c.handleGroupLateAcknowledgment(body)
+	case wire.TypeGroupRunningCalls:
+		return c.handleGroupRunningCalls(body)
 	case wire.TypeGroupCredit:
 		return c.handleGroupCredit(body)
 	case wire.TypeLeaveGroup:
@@ -171,7 +173,8 @@ func (c *connection) sendWelcome() {
 	c.lastPongAt = g.Clock.Now
 	welcome := wire.Welcome{
 		ClockMillis: c.getClockMillis(), Roles: g.Self.Roles,
-		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name, IsIsolated: g.IsIsolated(),
+		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
+		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()

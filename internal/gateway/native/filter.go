@@ -10,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -30,7 +31,8 @@ type filterSet struct {
 	// cursorCount is the sum over byID.
 	cursorCount int
 	// memberBytes is what the members of consumer groups buffer.
-	memberBytes int
+	memberBytes  int
+	runningCalls group.RunningCallBudget
 }
 
 func (c *connection) getFilters() *filterSet {

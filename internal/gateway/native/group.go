@@ -109,6 +109,18 @@ func (c *connection) handleGroupLateAcknowledgment(body []byte) error {
 	return nil
 }
 
+func (c *connection) handleGroupRunningCalls(body []byte) error {
+	var frame wire.GroupRunningCalls
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	c.Yield()
+	if c.gateway.Groups != nil && c.CheckGroup(frame.Filter, frame.Name, 0, 0) == nil {
+		c.gateway.Groups.RecordRunningCalls(&c.getFilters().runningCalls, string(c.AppendPrincipal(nil)), &frame)
+	}
+	return nil
+}
+
 func (c *connection) handleGroupCredit(body []byte) error {
 	var frame wire.GroupCredit
 	if err := frame.Decode(body); err != nil {

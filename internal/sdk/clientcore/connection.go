@@ -61,6 +61,9 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
+	// acceptsRunningCalls is that field of the welcome.
+	acceptsRunningCalls bool
+
 	isPingDue          bool
 	needsBacklogReport bool
 	silentProbeCount   uint8
@@ -210,6 +213,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	if c.state != stateHandshaking || welcome.ShardCount == 0 || welcome.ShardCount > 1<<16 {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
+	c.acceptsRunningCalls = welcome.AcceptsRunningCalls
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
 	if keepalive := c.core.config.Keepalive; keepalive > DefaultKeepalive {

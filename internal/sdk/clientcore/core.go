@@ -134,6 +134,7 @@ type Core struct {
 	// checkpointSaves are the unanswered requests on the egress connection.
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32
+	runningCalls          []runningCalls
 
 	// now is the time of the current call, for the producer's callback.
 	now      time.Duration
@@ -179,7 +180,7 @@ func (c *Core) Poll(now time.Duration) (deadline time.Duration) {
 	for id, found := c.delayedIDs.TakeExpired(now); found; id, found = c.delayedIDs.TakeExpired(now) {
 		c.queueSubscribe(id)
 	}
-	deadline = c.dialMissingRoles(now)
+	deadline = min(c.dialMissingRoles(now), c.announceRunningCalls(now))
 	for _, connection := range c.connections {
 		deadline = min(deadline, connection.getDeadline())
 	}

@@ -37,6 +37,9 @@ type groupJoin struct {
 	runningKeys, failedKeys map[int32]bool
 	startedSequence         uint64
 	recallCount             int
+	// lastBatch was taken at lastStartedAt. It has its messages only while it runs.
+	lastBatch     *GroupBatch
+	lastStartedAt time.Duration
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
 	unsent         wire.GroupResult
 	unsentSince    time.Duration
@@ -138,6 +141,7 @@ func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch
 		return false
 	}
 	g.runningCount++
+	j.lastBatch, j.lastStartedAt = batch, now
 	j.startedSequence = max(j.startedSequence, batch.Messages[len(batch.Messages)-1].Sequence)
 	for index := 0; g.credit.Concurrency > 1 && index < len(batch.Messages); index++ {
 		j.runningKeys[getOrderKey(&batch.Messages[index])] = true

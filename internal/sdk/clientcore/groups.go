@@ -107,6 +107,7 @@ func (c *Core) resetMember(s *Subscription) {
 		c.endSubscription(s, nil)
 	default:
 		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
+		c.addRunningCalls(s)
 		g.join = newGroupJoin()
 		s.isPaused = g.runningCount > 0
 	}
