@@ -31,8 +31,6 @@ var errSaveNeedsRepetition error = &clientcore.StatusError{Status: wire.StatusRe
 type checkpointWriter struct {
 	name     string
 	interval time.Duration
-	// hasStartCursor means that WithCursor may have started the subscription before the stored cursors, which its saves then replace.
-	hasStartCursor bool
 	// cancel stops the periodic saves. Conn.mutex guards it.
 	cancel context.CancelFunc
 	// awaited is nil between attempts.
@@ -49,7 +47,7 @@ type checkpointWriter struct {
 // SaveCheckpoint stores what Cursor would return in the checkpoint of WithCheckpoint, and waits until
 // that is replicated. Call it before a planned exit, so that nothing is repeated. After Close, it first waits for a running handler.
 // It writes the cursor of every shard, whereas a periodic save writes only those that have moved.
-// Both keep a further cursor that another instance has stored, unless the subscription has WithCursor.
+// Both keep a further cursor that another instance has stored.
 func (s *Subscription) SaveCheckpoint(ctx context.Context) error {
 	if s.handler != nil && s.isClosed.Load() {
 		if err := s.conn.waitForCallbacks(ctx); err != nil {
@@ -183,7 +181,7 @@ func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans, isRe
 	if !isRepetition {
 		flags |= wire.NewSaveFlag
 	}
-	if subscription.IsForwardSave(ctx) && !w.hasStartCursor {
+	if subscription.IsForwardSave(ctx) {
 		flags |= wire.ForwardSaveFlag
 	}
 	w.unanswered, err = s.conn.writeCheckpoint(ctx, func(result chan error) error {

@@ -105,7 +105,6 @@ func newFilterProgress(pattern string, settings *subscribeSettings) (*filterProg
 	}
 	if settings.checkpoint != "" {
 		p.checkpoint = &checkpointWriter{name: settings.checkpoint, interval: settings.checkpointInterval, lock: make(chan struct{}, 1)}
-		p.checkpoint.hasStartCursor = len(settings.cursors) > 0
 	}
 	return p, nil
 }

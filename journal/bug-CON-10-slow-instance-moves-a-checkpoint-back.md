@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestOnlyAnExplicitCursorMovesACheckpointBack` in `client`
-- **Change:** Periodic saves, `SaveCheckpoint` and `sub` keep a further cursor that another instance has stored. `SaveCheckpointAt` and a subscription with `WithCursor` still replace it. It needs the new SDK and gateways.
+- **Change:** Periodic saves, `SaveCheckpoint` and `sub` keep a further cursor that another instance has stored. `SaveCheckpointAt` still replaces it. It needs the new SDK and gateways.
 
 It was found by an independent model tester: after the old instance's exit, a crash of its successors repeated 490 of 500 messages that they had saved 8 s earlier.
 
