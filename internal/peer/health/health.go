@@ -151,7 +151,7 @@ func (m *Monitor) findIsolation() Status {
 	case routes == nil:
 	case routes.IsIsolated():
 		return Status{Isolated, ReasonCutOff}
-	case m.config.Links.IsMissingBrokers() && routes.HasUnreachableShard():
+	case m.config.Links.IsMissingBrokers() && !m.config.Links.MayBeDialingMissingBrokers() && routes.HasUnreachableShard():
 		return Status{Isolated, ReasonMissingLeaders}
 	}
 	return Status{}

@@ -24,6 +24,8 @@ const (
 	maxDistance = 400 * time.Millisecond
 	// responseTimeout is the silence after which a report no longer counts a broker. It is below every link timeout.
 	responseTimeout = 250 * time.Millisecond
+	// returnedBrokerTimeout covers a dial that times out, maxDialBackoff and the next handshake.
+	returnedBrokerTimeout = failover.MaxPause
 )
 
 // ownAssessment is what the reports of the other machines said about this node at the last tick.
@@ -35,6 +37,9 @@ type ownAssessment struct {
 	lostBrokerContactAt time.Duration
 	// A broker on another machine heard more brokers than this node does, at some time after outnumberedAt.
 	outnumberedAt time.Duration
+	// dialingUntil is returnedBrokerTimeout after the last tick at which no report had more brokers than this node.
+	// The end of a broker's session clears it.
+	dialingUntil time.Duration
 }
 
 // IsOutlier reports whether most other machines find this node or its machine slow, and one of them an outlier.
@@ -42,6 +47,9 @@ func (m *Manager) IsOutlier() bool { return m.assessment.isOutlier }
 
 // IsMissingBrokers reports whether a node on another machine hears more brokers than this node has sessions with.
 func (m *Manager) IsMissingBrokers() bool { return m.assessment.isMissingBrokers }
+
+// MayBeDialingMissingBrokers reports whether IsMissingBrokers can only be due to brokers that have just returned.
+func (m *Manager) MayBeDialingMissingBrokers() bool { return m.clock.Now < m.assessment.dialingUntil }
 
 func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	report := wire.HealthReport{
@@ -96,6 +104,7 @@ func (p *Peer) hasReport() bool { return p.liveness.report.SlowRoundTripMillis !
 func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
+		m.assessment.dialingUntil = 0
 	}
 }
 
@@ -136,7 +145,7 @@ type hostOpinion struct {
 // collectReports fills each host's opinion, and compares the numbers of brokers.
 func (m *Manager) collectReports() {
 	own := &m.assessment
-	linkedCount, responsiveCount, maxReportedCount := 0, 0, 0
+	linkedCount, responsiveCount, maxReportedCount, maxCountOfAnyAge := 0, 0, 0, 0
 	if m.config.Self.Roles.Has(wire.RoleBroker) {
 		linkedCount, responsiveCount = 1, 1
 	}
@@ -162,12 +171,16 @@ func (m *Manager) collectReports() {
 		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
 		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 		opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
+		maxCountOfAnyAge = max(maxCountOfAnyAge, int(state.report.ResponsiveBrokerCount))
 		// An earlier report may still count a broker that has died.
 		if state.peerClockAt > own.lostBrokerContactAt+responseTimeout {
 			maxReportedCount = max(maxReportedCount, int(state.report.ResponsiveBrokerCount))
 		}
 	}
 	own.responsiveBrokerCount, own.isMissingBrokers = responsiveCount, maxReportedCount > linkedCount
+	if maxCountOfAnyAge > 0 && maxCountOfAnyAge <= linkedCount {
+		own.dialingUntil = m.clock.Now + returnedBrokerTimeout
+	}
 }
 
 // listVotingHosts yields the hosts that had a session recently. A slow network and a starved CPU also end sessions,

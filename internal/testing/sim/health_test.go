@@ -197,6 +197,28 @@ func TestUnavailableShardIsolatesNoNode(t *testing.T) {
 	})
 }
 
+// Each node dials the returning brokers at its own time, so some hear of them before they have a session.
+func TestReturnOfAnUnavailableShardIsolatesNoNode(t *testing.T) {
+	testScenario(t, func(config *Config) { config.BrokerCount, config.ShardCount = 7, 14 }, func(s *Simulation) {
+		s.startSteadyWorkload()
+		members, gateway := s.listMembers(), s.getGateway(0)
+		others := s.listNodesExcept(members...)
+		heal := s.blockTraffic(listAddresses(gateway), listAddresses(members...), false)
+		for _, n := range members {
+			n.process.Pause()
+		}
+		s.runFor(3 * time.Second)
+		for _, n := range members {
+			n.process.Resume()
+		}
+		s.world.Schedule(300*time.Millisecond, heal)
+		for range 600 {
+			s.runFor(5 * time.Millisecond)
+			s.expectHealth(health.Status{}, others...)
+		}
+	})
+}
+
 func TestPreemptedBrokerYieldsOnlyWhileTheOthersAreHealthy(t *testing.T) {
 	// The simulated catalog skips the report of a paused node, so the period must not divide that of the reports.
 	const pausedTime, runningTime = 10 * time.Millisecond, 93 * time.Millisecond
