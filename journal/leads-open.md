@@ -8,9 +8,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Beyond f | Evicted groups were not tried |
 | Upgrade | Before `finalize`, one will of 16,666 connections followed a pipelined DISCONNECT |
 | Upgrade | `WithRetained` skipped messages in a rolling upgrade; probably SDK-8, whose fix needs `finalize` |
-| MQTT | In 2 of 4,900 sessions, a wildcard that repeated its SUBSCRIBE and reconnected at once did not get one retained QoS 0 message again. In the recorded case it had received it live. The fix of RCD-4 may cause it |
-| MQTT | Under faults, one session had Session Present = 0 after its SUBACKs; it may have been unconfirmed |
-| Beyond f | 14 to 19 of 60 resuming MQTT connections were closed, and their wills published |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
 
@@ -23,3 +20,5 @@ Independent model testers named these, and had no time for them. None is confirm
 | A `group delete` that races a join fails, yet causes gap notices | It did in 6 of 46 races, and no message was missed. The manual says that a failed deletion can be partial |
 | WebSocket connections skip the wait of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | They need none: their age counts from the gateway's answer to the upgrade, which a client awaits. With SYN cookies and no timestamps, no late CONNECT won at any of four points of failure |
 | A will waits for its subject's rate | It follows a publish that its client sent before the close, and that one waited for 28 s. The manual says so |
+| Under faults, one session had Session Present = 0 after its SUBACKs | Not reproduced: two records of 8 minutes with random faults checked that rule for about 48,000 subscriptions. The manual permits it if the SUBSCRIBE preceded the CONNACK |
+| Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, as the manual says, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
