@@ -2,11 +2,11 @@
 
 - **State:** open
 - **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Known issue:** If a quota (at QoS 1) or a new token refuses an MQTT 5 publish that is repeated after a reconnect, its only answer is a failure code although the first copy was delivered. That code is 0x80; treat it as unknown.
+- **Known issue:** If a quota or a new token refuses the repetition of an MQTT 5 publish at QoS 1 without a `counter`, or one after an absence of 2 minutes, it gets the failure code 0x80 although the first copy may be delivered. Treat that code as unknown.
 
 Found by an independent model tester. The PUBACK was lost with the connection, a quota filled, and the repetition got 0x97 although the message was delivered.
 
-**Cause.** At QoS 1 a repetition is a new publish ([K13](bug-K13-repeated-publish-stored-twice.md)), and its refusal says nothing about the first copy. The same holds at any QoS if a new token forbids the topic.
+**Cause.** At QoS 1 a repetition is a new publish ([K13](bug-K13-repeated-publish-stored-twice.md)), and its refusal says nothing about the first copy. A shard also forgets a `counter` after 2 minutes.
 
 **Mitigation.** With the DUP flag, those answers have 0x80, which no refusal has, and a reason string that says so. It still breaks two promises: that an unknown outcome closes the connection (M4),
 and, for a library that takes every failure code for a refusal, that a refused publish is never delivered (G5).
@@ -15,6 +15,6 @@ The gateway cannot know whether a QoS 1 packet without a `counter` was stored be
 A close makes the client repeat that packet first on every connection, as in [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md). If retained messages fill its share, their removals
 then never pass, and if its token forbids the topic, nothing does. So each answer breaks a promise, and the failure code is the only one that neither loses a message nor stops the client.
 
-**Not tried.** With a `counter`, a fix is possible: before the refusal, an entry without a payload could return the stored position, or else fence that counter.
+**Fixed part.** With a `counter` or at QoS 2, the lookup of [PHO-12](bug-PHO-12-refused-counter-stored-later.md) gives the true outcome, also under a new token.
 
 **Scripts.** `refused_qos1_is_delivered.py` now gets 0x80. It still exits with 1, since it takes every failure code for a refusal.

@@ -15,6 +15,9 @@ const (
 	// A principal that holds at most 1/reserveShareDivisor of what is free up to the memory limit may still
 	// subscribe and write records, so that light clients can connect and resume while publishes are refused.
 	reserveShareDivisor = 16
+	// MQTT connections may exceed their principal's share while 1/connectionMarginDivisor of the pool is free, so that it can
+	// remove its retained messages. A will becomes a message without admission, so only the pool can bound that excess.
+	connectionMarginDivisor = 16
 	// The entries that a broker's leaders have appended and not applied may take 1/pendingDivisor of the
 	// memory limit. Each is also in the send queues and in the logs of the followers.
 	pendingDivisor          = 32
@@ -55,11 +58,12 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if isReserveLow && pool.IsHeavy(heldBytes) {
 		demand.ByteCount += demand.ExemptBytes
 	}
-	if refused := b.admitDemand(pool, demand, heldBytes, !isPublish || demand.IsTakeoverNotice); refused.status != wire.StatusAcknowledged {
+	mayUseReserve := !isPublish || demand.IsTakeoverNotice || demand.IsConnectionState
+	if refused := b.admitDemand(pool, demand, heldBytes, mayUseReserve); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
 	// In a broker that stays full, a command that adds no message, such as a deletion or a session, must not wait.
-	addsMessage := isPublish && demand.ByteCount > 0
+	addsMessage := isPublish && demand.ByteCount > 0 && !demand.IsConnectionState
 	mustWait := addsMessage && b.isReserveExhausted()
 	if isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes); !isLight {
 		pool.Used += unseenBytes
@@ -115,7 +119,8 @@ func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
 
 func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes int64, mayUseReserve bool) refusal {
 	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
-	if demand.ByteCount == 0 || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
+	isWithinMargin := demand.IsConnectionState && pool.Capacity-pool.Used > pool.Capacity/connectionMarginDivisor
+	if demand.ByteCount == 0 || isWithinMargin || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
 		return refusal{}
 	}
 	status, detail := wire.StatusMemoryLimit, b.memory.detail[:0]

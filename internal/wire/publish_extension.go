@@ -16,6 +16,7 @@ type PublishExtension struct {
 // connection has its own range of the counters of Producer. The zero value is no fence.
 //
 // The shard answers StatusTooOld if Producer has reached LastCounter on the topic. Otherwise it raises Producer to FirstCounter.
+// With LookupRetryAgeMillis, it raises Producer on all of the shard's topics instead, which takes only one record.
 type ConnectionFence struct {
 	Producer, FirstCounter, LastCounter uint64
 }

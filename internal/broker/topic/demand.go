@@ -28,6 +28,8 @@ type Demand struct {
 	ByteCount int64
 	// ExemptBytes is the growth of a record, or the size of a session, that ByteCount omits.
 	ExemptBytes int64
+	// IsConnectionState means that the command adds a small MQTT session, will or fence, without which a client cannot go on.
+	IsConnectionState bool
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
 	// IsTakeoverNotice means that a publish closes a replaced MQTT connection.
@@ -46,7 +48,7 @@ func (s *Shard) EstimateDemand(command []byte) Demand {
 	case kind == wire.CommandPublish && publish.Decode(command) == nil:
 		return Demand{
 			Principal: decodePublishPrincipal(&publish), ByteCount: s.estimatePublishBytes(&publish), IsRetry: publish.RetryAgeMillis > 0,
-			IsTakeoverNotice: bytes.HasPrefix(publish.Topic, []byte(wire.TakeoverTopicPrefix)),
+			IsTakeoverNotice: bytes.HasPrefix(publish.Topic, []byte(wire.TakeoverTopicPrefix)), IsConnectionState: publish.RetryAgeMillis == wire.LookupRetryAgeMillis,
 		}
 	case kind == wire.CommandRecord && record.Decode(command) == nil:
 		return s.estimateRecordDemand(&record)
@@ -63,6 +65,12 @@ func (s *Shard) EstimateTouchBytes(name []byte) int64 {
 }
 
 func (s *Shard) estimatePublishBytes(publish *wire.PublishCommand) int64 {
+	if key, isRaised := findShardFence(publish); isRaised && s.getLastCounter(key) == 0 {
+		return producerChargeBytes
+	}
+	if publish.RetryAgeMillis == wire.LookupRetryAgeMillis {
+		return 0
+	}
 	var target lookup
 	target.compute(publish)
 	if producer := s.producers.find(target.key, target.producerHash); producer != nil && publish.Counter <= producer.latest.lastCounter {
@@ -128,8 +136,10 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
 	}
-	isNewSession := isWrite && bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix)) && s.records.byKey[string(command.Key)] == nil
-	if isNewSession && demand.ByteCount < recordGrowthStepBytes && len(command.Owner) > 0 && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
+	isSession := bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix))
+	isNewAndSmall := isWrite && s.records.byKey[string(command.Key)] == nil && demand.ByteCount < recordGrowthStepBytes
+	demand.IsConnectionState = isNewAndSmall && len(command.Owner) > 0 && (isSession || len(command.WillTopic) > 0)
+	if demand.IsConnectionState && isSession && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
 		demand.ByteCount, demand.ExemptBytes = 0, demand.ByteCount
 	}
 	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))

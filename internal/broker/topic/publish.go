@@ -13,6 +13,11 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	if publish.Decode(command) != nil || !isValidPublish(&publish) {
 		return wire.StatusInvalid, wire.Position{}
 	}
+	if key, isRaised := findShardFence(&publish); isRaised {
+		if s.raiseFence(key, &publish); s.getLastCounter(key) < publish.Fence.FirstCounter {
+			return wire.StatusMemoryLimit, wire.Position{}
+		}
+	}
 	var target lookup
 	target.compute(&publish)
 	producer := s.producers.find(target.key, target.producerHash)
@@ -31,7 +36,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 			return wire.StatusAcknowledged, s.makeAcceptedPosition(creation, sequence)
 		}
 		return wire.StatusUnknown, wire.Position{}
-	case publish.Fence.LastCounter != 0 && s.getLastCounter(fenceKey) >= publish.Fence.LastCounter:
+	case isFenced(publish.Fence, fenceKey, s.getLastCounter):
 		return wire.StatusTooOld, wire.Position{}
 	}
 	if status := s.checkNewPublish(&publish, record, lastCounter); status != wire.StatusAcknowledged {
@@ -53,6 +58,16 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		s.raiseFence(fenceKey, &publish)
 	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
+}
+
+// findShardFence returns the key of the fence that covers all topics, and whether publish is a lookup that raises it.
+func findShardFence(publish *wire.PublishCommand) (key producerKey, isRaised bool) {
+	return producerKey{producer: publish.Fence.Producer}, publish.RetryAgeMillis == wire.LookupRetryAgeMillis && publish.Fence.FirstCounter != 0
+}
+
+// isFenced reports whether a later connection has raised the fence of the topic, which has topicKey, or that of the shard.
+func isFenced(fence wire.ConnectionFence, topicKey producerKey, getLastCounter func(producerKey) uint64) bool {
+	return fence.LastCounter != 0 && max(getLastCounter(topicKey), getLastCounter(producerKey{producer: fence.Producer})) >= fence.LastCounter
 }
 
 func isValidPublish(publish *wire.PublishCommand) bool {
@@ -97,7 +112,7 @@ func (s *Shard) getLastCounter(key producerKey) uint64 {
 	return 0
 }
 
-// raiseFence gives the producer of an accepted publish's fence a run without positions. It can move the other records.
+// raiseFence gives the producer of a publish's fence a run without positions. It can move the other records.
 func (s *Shard) raiseFence(key producerKey, publish *wire.PublishCommand) {
 	producer := s.producers.find(key, key.hash())
 	if producer == nil && !s.producers.isFull() {

@@ -42,13 +42,16 @@ func (u *UnprovenWrites) applyPublish(encoded []byte) {
 	if publish.Decode(encoded) != nil || !isValidPublish(&publish) {
 		return
 	}
+	if key, isRaised := findShardFence(&publish); isRaised {
+		u.lastCounters[key] = max(u.lastCounters[key], publish.Fence.FirstCounter)
+	}
 	var target lookup
 	target.compute(&publish)
 	s, fenceKey := u.shard, producerKey{publish.Fence.Producer, target.key.topicHash}
 	lastCounter, hasKey := u.getLastCounter(target.key), publish.Flags&wire.PublishFingerprint != 0
 	isRepetition := publish.Counter <= lastCounter || hasKey && lastCounter > 0
-	isFenced := publish.Fence.LastCounter != 0 && u.getLastCounter(fenceKey) >= publish.Fence.LastCounter
-	if _, record := s.topics.find(publish.Topic); isRepetition || isFenced || s.checkNewPublish(&publish, record, lastCounter) != wire.StatusAcknowledged {
+	isReplaced := isFenced(publish.Fence, fenceKey, u.getLastCounter)
+	if _, record := s.topics.find(publish.Topic); isRepetition || isReplaced || s.checkNewPublish(&publish, record, lastCounter) != wire.StatusAcknowledged {
 		return
 	}
 	u.lastCounters[target.key] = publish.Counter

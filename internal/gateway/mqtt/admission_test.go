@@ -40,20 +40,45 @@ func TestSubjectAboveItsShareConnectsToRemoveARetainedMessage(t *testing.T) {
 
 func TestSubjectWithManySessionsConnectsAboveItsShare(t *testing.T) {
 	t.Parallel()
-	_, answer := connectAboveShare(t, 10*testShardCount)
+	cleaner, answer := connectAboveShare(t, 10*testShardCount)
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	// Another subject fills the margin.
+	other := cleaner.connect(0, "filler", withToken("bob"))
+	other.fillUntilRefused(100_000, func() string { return fmt.Sprint("bob/", other.lastPacketID) })
+	_, answer = cleaner.tryConnect(1, "second", withToken("ann"))
 	if answer.ReasonCode != packets.ConnackQuotaExceeded {
 		checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
 	}
 	knownbug.Expect(t, "PHO-7b", answer.ReasonCode != 0, "the CONNACK has reason %#x", answer.ReasonCode)
+	cleaner.retain("ann/flag", "")
 }
 
 func TestSubjectAboveItsShareConnectsWithAWill(t *testing.T) {
 	t.Parallel()
-	_, answer := connectAboveShare(t, 1, withWill("ann/status", 0))
-	if answer.ReasonCode != packets.ConnackQuotaExceeded {
-		checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	cleaner, answer := connectAboveShare(t, 1, withWill("ann/status", 0))
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, 0)
+	cleaner.retain("ann/flag", "")
+	// A resume has to cancel the previous will.
+	options := []connectOption{withToken("ann"), withSession(60), withWill("ann/status", 30)}
+	cleaner.connect(0, "phone", options...).send(new(packets.Pingreq))
+	cleaner.run(time.Second)
+	_, answer = cleaner.tryConnect(1, "phone", options...)
+	checkEqual(t, "CONNACK reason of the resume", answer.ReasonCode, 0)
+}
+
+func TestWillsOfASubjectAboveItsShareDoNotFillTheBrokers(t *testing.T) {
+	t.Parallel()
+	c, answer := connectAboveShare(t, 1)
+	withPayload := func(request *packets.Connect) { request.WillMessage, request.WillRetain = make([]byte, 600), true }
+	// Those wills would take more than the free part of the pool.
+	for index := 0; answer.ReasonCode == 0; index++ {
+		checkEqual(t, "1,500 wills are admitted", index == 1500, false)
+		var device *client
+		device, answer = c.tryConnect(0, "device", withToken("ann"), withWill(fmt.Sprint("ann/status/", index), 0), withPayload)
+		device.process.Kill()
 	}
-	knownbug.Expect(t, "XMQ-6", answer.ReasonCode != 0, "the CONNACK has reason %#x", answer.ReasonCode)
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackQuotaExceeded)
+	c.connect(1, "bystander", withToken("eve")).publish("eve/map", string(make([]byte, 500_000)))
 }
 
 func TestWillFollowsThePublishesThatARateLimitDelays(t *testing.T) {

@@ -51,6 +51,8 @@ type inbox struct {
 	// A publish that fails without a negative answer is repeated on the next connection, and no later one
 	// may be stored first. isEnding stops new publishes, and isAbandoning also the attempts of accepted ones.
 	isEnding, isAbandoning bool
+	// awaitsLookup stops new publishes during the lookup of a forbidden one, which no rate limits.
+	awaitsLookup bool
 	// hasOutcomeTimer is set while saveReceiptOutcomes is scheduled.
 	hasOutcomeTimer bool
 }
@@ -60,7 +62,7 @@ func (i *inbox) hasUnresolved() bool { return i.own.countUnresolved()+i.named.co
 // hasCapacity reports whether another publish can be accepted now.
 func (i *inbox) hasCapacity() bool {
 	isFull := i.acks.Len() >= maxPendingAckCount || i.own.isFull() || i.named.isFull()
-	return !isFull && !i.isEnding && (i.awaitedSaveCount == 0 || i.isSaveBatchOpen)
+	return !isFull && !i.isEnding && !i.awaitsLookup && (i.awaitedSaveCount == 0 || i.isSaveBatchOpen)
 }
 
 // pendingAck is a PUBACK or a PUBREC.
@@ -127,12 +129,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	}
 	ack := c.server.takeAck(&request)
 	if refusal != nil {
-		// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
-		c.removeReceipt(c.findReceipt(request.PacketID))
-		if request.Duplicate && refusal.Reason == packet.ReasonNotAuthorized && c.version == packet.Version5 {
-			refusal = convertToUnknown(refusal) // An earlier token may have permitted it.
-		}
-		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
+		c.refusePublish(&request, ack, refusal, digest)
 	} else if !c.addPublish(target, &message, ack, digest) {
 		return false, nil
 	}
@@ -163,9 +160,7 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 	c.server.headers = message.Headers
 
 	if c.isNamedPublish(request) {
-		name, _ := request.Properties.FindUser(propertyProducerID)
-		counter, _ := request.Properties.FindUser(propertyCounter)
-		return c.prepareNamedPublish(name, counter, message)
+		return c.prepareNamedPublish(request, message)
 	}
 	if c.inbox.own == nil {
 		c.inbox.own = newPublisher(c, c.session.producer)
@@ -192,7 +187,9 @@ func (c *connection) isNamedPublish(request *packet.Publish) bool {
 	return hasName || c.inbox.producerName != ""
 }
 
-func (c *connection) prepareNamedPublish(name, counter []byte, message *producer.Request) (*publisher, *packet.Error) {
+func (c *connection) prepareNamedPublish(request *packet.Publish, message *producer.Request) (*publisher, *packet.Error) {
+	name, _ := request.Properties.FindUser(propertyProducerID)
+	counter, _ := request.Properties.FindUser(propertyCounter)
 	inbox := &c.inbox
 	if inbox.producerName == "" {
 		inbox.producerName = string(name)
@@ -293,17 +290,21 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 			"counter %d is below a stored one of the topic, and was not stored in the last %s", outcome.Request.Counter, wire.MaxRetryAge)
 		return
 	case outcome.Kind == producer.Unknown:
+		if outcome.Err != nil && (ack.isNamed || ack.qos == 2) {
+			// An attempt may still be on its way when the next connection repeats the publish.
+			c.session.fencedUntil = max(c.session.fencedUntil, c.server.clock.Now+attemptLifetime)
+		}
 		failure = packet.NewError(packet.ReasonUnspecified, "the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
 		if ack.isNamed && outcome.Status == wire.StatusUnknown && c.inbox.named.isFirstAttemptAnswered {
 			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
 	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
-		// A program's own retry of a counter has no DUP flag.
-		if ack.isDuplicate && (ack.qos == 1 || ack.isNamed) || ack.isNamed && c.server.clock.Now < c.session.fencedUntil {
-			failure = convertToUnknown(failure)
+		// The outcome of any other repetition at QoS 2 is never Refused.
+		if ack.qos == 1 || ack.isNamed {
+			failure = c.qualifyRefusal(ack, failure)
 		}
 		ack.isDue, ack.refusal = true, failure
-		c.saveRefusal(ack, &outcome.Request)
+		c.saveRefusal(ack, computeOutcomeDigest(ack, &outcome.Request))
 		return
 	}
 	c.sendDueAcks()

@@ -118,9 +118,11 @@ func (p *publisher) buildExtension(flags wire.PublishFlags) (extension wire.Publ
 	if p == c.inbox.named {
 		// The shard keeps the position of each of these, since only the client knows which it may repeat.
 		extension.RememberedSeconds = min(extension.RememberedSeconds, uint32(c.server.gateway.Cluster.Retention/time.Second))
-		extension.Fence = wire.ConnectionFence{
-			Producer: c.session.producer, FirstCounter: c.inbox.lastCounter &^ (countersPerConnection - 1), LastCounter: c.inbox.lastCounter | (countersPerConnection - 1),
-		}
+		extension.Fence = c.buildFence()
+	} else if extension.RememberedSeconds > 0 {
+		// Its own counter fences the earlier connections. It only has to obey the fence of a later one's lookup.
+		extension.Fence = c.buildFence()
+		extension.Fence.FirstCounter = 0
 	}
 	return extension
 }
@@ -146,6 +148,12 @@ func (p *publisher) handleTimer() {
 
 // HandleResult implements ingress.Sink.
 func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
+	if status == wire.StatusAcknowledged || !p.lookUpBeforeRefusal(tag, status, detail) {
+		p.applyResult(tag, status, position, detail)
+	}
+}
+
+func (p *publisher) applyResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
 	c := p.connection
 	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
 	if status == wire.StatusUnavailable && c.canAwaitLeader() {

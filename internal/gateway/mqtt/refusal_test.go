@@ -169,23 +169,25 @@ func TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor(t *testing.T)
 	checkEqual(t, "reason of the repetition", c.resume(1, "driver", withSession(600)).tryPublish(refused).ReasonCode, packets.PubackQuotaExceeded)
 }
 
-func TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	fare := packets.Publish{Topic: "trip", Payload: make([]byte, testTopicQuotaBytes/16), QoS: 1, PacketID: 1, Properties: makeUser("producer_id", "driver", "counter", "1")}
-	filler, driver := c.connect(1, "filler"), c.connect(0, "driver", withSession(600))
-	for range 15 {
-		filler.publish("trip", string(fare.Payload))
+func TestForbiddenPublishIsNotStoredAfterItsSuccessor(t *testing.T) {
+	for qos := byte(1); qos <= 2; qos++ {
+		c := newClusterWithTokens(t)
+		rider, phone := c.connect(1, "rider", withToken("ann")), c.connect(0, "phone", withToken(narrowToken), withSession(600))
+		rider.subscribe("ann/fares")
+		sendFare := func(isDuplicate bool) (reason byte) {
+			if phone.send(&packets.Publish{Topic: "ann/fares", Payload: []byte("fare"), QoS: qos, PacketID: 77, Duplicate: isDuplicate}); qos == 1 {
+				return expect[*packets.Puback](phone).ReasonCode
+			}
+			return expect[*packets.Pubrec](phone).ReasonCode
+		}
+		checkEqual(t, "first reason", sendFare(false), packets.PubackNotAuthorized)
+		phone.publish("$hivelane/token", "ann")
+		phone.publishAtQoS2("ann/fares", "successor")
+		c.gateways[0].Kill()
+		phone = c.resume(1, "phone", withToken("ann"), withSession(600))
+		checkEqual(t, "reason of the repetition", sendFare(true), packets.PubackNotAuthorized)
+		rider.expectPayloads("successor")
+		checkEqual(t, "reason of a new publish", sendFare(false), 0)
+		rider.expectPayloads("fare")
 	}
-	driver.subscribe("offers")
-	c.gateways[0].Pause()
-	driver.send(&fare)
-	driver = c.resume(1, "driver", withSession(600))
-	hasFailureCode := func(isDuplicate bool) bool {
-		fare.Duplicate = isDuplicate
-		reason := driver.tryPublish(fare).ReasonCode
-		checkEqual(t, "reason of the repetition", reason, packets.PubackUnspecifiedError)
-		return reason != 0
-	}
-	knownbug.Expect(t, "PHO-12", hasFailureCode(true), "a repetition gets a failure code while its first copy can be stored")
-	knownbug.Expect(t, "XMQ-7", hasFailureCode(false), "a retry gets a failure code while its first copy can be stored")
 }

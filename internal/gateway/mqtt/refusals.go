@@ -19,17 +19,20 @@ func computeQoS1Digest(topic, payload []byte) uint64 {
 	return computeDigest(&packet.Publish{Topic: topic, Payload: payload})
 }
 
+// computeOutcomeDigest returns the digest of a publish that a producer had.
+func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
+	if ack.receipt != nil {
+		return ack.receipt.digest
+	}
+	return computeQoS1Digest(request.Topic, request.Payload)
+}
+
 // saveRefusal precedes the later attempts.
-func (c *connection) saveRefusal(refused *pendingAck, request *producer.Request) {
+func (c *connection) saveRefusal(refused *pendingAck, digest uint64) {
 	if c.getStateLifetime() == 0 {
 		return
 	}
-	added := &receipt{packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, refusal: refused.refusal.Reason, isLocal: true}
-	if refused.receipt != nil {
-		added.digest = refused.receipt.digest
-	} else {
-		added.digest = computeQoS1Digest(request.Topic, request.Payload)
-	}
+	added := &receipt{packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, refusal: refused.refusal.Reason, isLocal: true}
 	inbox, refusalCount, hasSuccessor := &c.inbox, 0, false
 	inbox.receipts = append(inbox.receipts, added)
 	for _, next := range inbox.receipts {
@@ -75,10 +78,4 @@ func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
 		c.holdAttemptsUntilSaved()
 	}
 	return false
-}
-
-// convertToUnknown replaces the refusal of a repetition whose first copy may be stored. A close would make
-// the client repeat it, and hold back its later publishes, for as long as the cause lasts.
-func convertToUnknown(refusal *packet.Error) *packet.Error {
-	return packet.NewError(packet.ReasonUnspecified, "an earlier copy of the publish may be delivered, and this one is refused: %s", refusal.Detail)
 }

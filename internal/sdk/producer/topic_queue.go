@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const unlimitedWindow = math.MaxInt32
@@ -110,3 +112,12 @@ func insertInOrder(publishes *list[publish], link *listLink[publish]) {
 
 // HasUnresolved reports whether a publish to topic has no outcome yet.
 func (p *Producer) HasUnresolved(topic []byte) bool { return p.topics.find(xxhash.Sum64(topic)) != nil }
+
+// FindUnresolved describes the publish with counter. topic is valid until the next call to the Producer.
+func (p *Producer) FindUnresolved(counter uint64) (topic []byte, flags wire.PublishFlags, found bool) {
+	entry := p.byCounter.find(counter)
+	if entry == nil {
+		return nil, 0, false
+	}
+	return entry.data[:entry.topicBytes], entry.flags, true
+}

@@ -1,0 +1,107 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+)
+
+// fillUntilRefused publishes to the topics that getTopic returns until a quota refuses that.
+func (c *client) fillUntilRefused(payloadBytes int, getTopic func() string) {
+	for c.tryPublish(packets.Publish{Topic: getTopic(), Payload: make([]byte, payloadBytes)}).ReasonCode == 0 {
+		checkEqual(c.t, "the quota is exceeded", c.lastPacketID > 200, false)
+	}
+}
+
+func TestRefusalOfACounterFencesItsFirstCopy(t *testing.T) {
+	t.Parallel()
+	const retention, payloadBytes = 8 * time.Second, 500_000
+	for _, isTopicQuota := range []bool{true, false} {
+		for _, isDuplicate := range []bool{true, false} {
+			t.Run(fmt.Sprintf("isTopicQuota=%t,isDuplicate=%t", isTopicQuota, isDuplicate), func(t *testing.T) {
+				c := newClusterWithRetention(t, 1, gateway.Config{Verifier: limitingVerifier{}}, 3, retention, func(c *cluster) { c.brokerMemoryBytes = 32 << 20 })
+				options := []connectOption{withToken("ann"), withSession(600)}
+				fare := packets.Publish{Topic: "trip", Payload: make([]byte, payloadBytes), QoS: 1, PacketID: 1, Properties: makeUser("producer_id", "driver", "counter", "1")}
+				rider, filler, driver := c.connect(1, "rider", withToken("bob")), c.connect(1, "filler", withToken("ann")), c.connect(0, "driver", options...)
+				driver.subscribe("offers")
+				c.gateways[0].Pause()
+				driver.send(&fare)
+				driver = c.resume(1, "driver", options...)
+				filler.fillUntilRefused(payloadBytes/2, func() string {
+					return map[bool]string{true: "trip", false: fmt.Sprint(filler.lastPacketID)}[isTopicQuota]
+				})
+				// Another subject's message lowers the share.
+				rider.publish("map", string(fare.Payload))
+				rider.subscribe("trip")
+				fare.Duplicate = isDuplicate
+				checkEqual(t, "reason of the repetition", driver.tryPublish(fare).ReasonCode, packets.PubackQuotaExceeded)
+				c.run(retention * 3 / 2)
+				c.gateways[0].Resume()
+				c.run(5 * time.Second)
+				checkEqual(t, "deliveries of the refused publish", len(rider.received), 0)
+				fare.Duplicate, fare.Payload = false, []byte("again")
+				checkEqual(t, "reason of the counter's next use", driver.tryPublish(fare).ReasonCode, 0)
+				rider.expectPayloads("again")
+			})
+		}
+	}
+}
+
+func TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy(t *testing.T) {
+	for name, fare := range map[string]packets.Publish{
+		"counter":          {QoS: 1, Properties: makeUser("producer_id", "phone", "counter", "1")},
+		"counter at QoS 2": {QoS: 2, Properties: makeUser("producer_id", "phone", "counter", "1")},
+		"QoS 2":            {QoS: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reasonCounts := map[byte]int{}
+			// The first gateway pauses at each stage of the publish.
+			for delay := time.Duration(0); reasonCounts[0] == 0; delay += 100 * time.Microsecond {
+				c := newClusterWithTokens(t)
+				rider, phone := c.connect(1, "rider", withToken("ann")), c.connect(0, "phone", withToken("ann"), withSession(60))
+				rider.subscribe("ann/fares")
+				c.run(time.Second)
+				phone.publish("ann/trip", "confirms the session")
+				c.run(time.Second)
+				fare.Topic, fare.PacketID, fare.Duplicate = "ann/fares", 7, false
+				phone.send(&fare)
+				c.run(delay)
+				c.gateways[0].Pause()
+				phone, fare.Duplicate = c.resume(1, "phone", withToken(narrowToken), withSession(60)), true
+				var reason byte
+				if phone.send(&fare); fare.QoS == 1 {
+					reason = expect[*packets.Puback](phone).ReasonCode
+				} else {
+					reason = expect[*packets.Pubrec](phone).ReasonCode
+				}
+				c.gateways[0].Resume()
+				c.run(5 * time.Second)
+				checkEqual(t, fmt.Sprint("reason after a pause at ", delay), reason, []byte{packets.PubackNotAuthorized, 0}[len(rider.received)])
+				reasonCounts[reason]++
+				phone.publish("ann/trip", "later")
+			}
+			checkEqual(t, "a repetition was refused", reasonCounts[packets.PubackNotAuthorized] > 0, true)
+		})
+	}
+}
+
+func TestRefusalUnderAnotherClientIDFencesTheFirstCopy(t *testing.T) {
+	c := newClusterWithTokens(t)
+	rider, phone := c.connect(1, "rider", withToken("ann")), c.connect(0, "first", withToken("ann"))
+	rider.subscribe("ann/fares")
+	fare := packets.Publish{Topic: "ann/fares", QoS: 1, PacketID: 1, Properties: makeUser("producer_id", "phone", "counter", "1")}
+	c.gateways[0].Pause()
+	phone.send(&fare)
+	phone = c.connect(1, "second", withToken(narrowToken))
+	checkEqual(t, "reason of the retry", phone.tryPublish(fare).ReasonCode, packets.PubackNotAuthorized)
+	c.gateways[0].Resume()
+	c.run(5 * time.Second)
+	isDelivered := len(rider.received) > 0
+	checkEqual(t, "a further retry is acknowledged", phone.tryPublish(fare).ReasonCode == 0, isDelivered)
+	knownbug.Expect(t, "XMQ-7b", isDelivered, "the refused publish is delivered: %t", isDelivered)
+}
