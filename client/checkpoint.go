@@ -33,8 +33,8 @@ type checkpointWriter struct {
 	interval time.Duration
 	// cancel stops the periodic saves. Conn.mutex guards it.
 	cancel context.CancelFunc
-	// awaited is nil between attempts.
-	awaited atomic.Pointer[awaitedSave]
+	// lateSaveCount is 1 while an attempt has waited for over lateSaveDelay.
+	lateSaveCount atomic.Int32
 
 	// lock serializes saves and guards the remaining fields.
 	lock        chan struct{}

@@ -45,6 +45,8 @@ type Conn struct {
 	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
 	spareWaiter atomic.Pointer[outcomeWaiter]
+	// receivedBytes is the total of all sockets.
+	receivedBytes atomic.Int64
 
 	// dispatchMutex serializes callbacks and guards names. It is locked before mutex.
 	dispatchMutex sync.Mutex

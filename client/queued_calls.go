@@ -10,64 +10,50 @@ import (
 
 const (
 	lateSaveDelay = 100 * time.Millisecond
-	// A handler is behind once its queue has not been empty for minBacklogDuration.
-	minBacklogDuration = 20 * time.Millisecond
-	// maxLateSaveWait limits how long a handler that is behind leaves Conn.dispatchMutex to the reader, once for each save.
-	// The save may also be late because a shard is unavailable.
-	maxLateSaveWait = 250 * time.Millisecond
+	// The reader is draining a backlog if it receives minDrainedBytes in a call, and then in each readerTurn.
+	minDrainedBytes = 8 << 10
+	// readerTurn is the time for which the handler then leaves Conn.dispatchMutex to it.
+	readerTurn = time.Millisecond
 )
-
-// awaitedSave is an attempt of a save that has no answer yet.
-type awaitedSave struct {
-	// late is closed after lateSaveDelay, and ended when the wait for the answer ends.
-	late, ended chan struct{}
-}
-
-func (a *awaitedSave) isLate() bool {
-	if a == nil {
-		return false
-	}
-	select {
-	case <-a.late:
-		return true
-	default:
-		return false
-	}
-}
 
 // startAwaitingAnswer runs under checkpointWriter.lock, and so does finish.
 func (w *checkpointWriter) startAwaitingAnswer() (finish func()) {
-	save := &awaitedSave{late: make(chan struct{}), ended: make(chan struct{})}
-	timer := time.AfterFunc(lateSaveDelay, func() { close(save.late) })
-	w.awaited.Store(save)
+	timer := time.AfterFunc(lateSaveDelay, func() { w.lateSaveCount.Add(1) })
 	return func() {
-		timer.Stop()
-		w.awaited.Store(nil)
-		close(save.ended)
+		if !timer.Stop() {
+			w.lateSaveCount.Add(-1)
+		}
 	}
 }
+
+func (w *checkpointWriter) isSaveLate() bool { return w.lateSaveCount.Load() > 0 }
 
 // selectQueue reports whether the next item goes to the queue. It runs under Conn.dispatchMutex.
 func (s *Subscription) selectQueue() bool {
 	if s.handler == nil || s.queue == nil {
 		return s.handler == nil
 	}
-	if !s.hasQueuedCalls && s.progress.checkpoint.awaited.Load().isLate() {
+	if !s.hasQueuedCalls && s.progress.checkpoint.isSaveLate() {
 		s.hasQueuedCalls = true
 		s.conn.goroutines.Go(s.runQueuedCalls)
 	}
 	return s.hasQueuedCalls
 }
 
+// runQueuedCalls lets the reader drain a backlog for up to the duration of each call, since it would otherwise get one read per call.
 func (s *Subscription) runQueuedCalls() {
-	var previous *awaitedSave
-	for startedAt := time.Now(); s.runQueuedCall(); {
-		if save := s.progress.checkpoint.awaited.Load(); save != previous && save.isLate() && time.Since(startedAt) > minBacklogDuration {
-			previous = save
-			select {
-			case <-save.ended:
-			case <-time.After(maxLateSaveWait):
+	for checkedBytes := s.conn.receivedBytes.Load(); ; {
+		startedAt := time.Now()
+		if !s.runQueuedCall() {
+			return
+		}
+		for budget := time.Since(startedAt); ; budget -= readerTurn {
+			previousBytes := checkedBytes
+			checkedBytes = s.conn.receivedBytes.Load()
+			if budget < 2*readerTurn || checkedBytes-previousBytes < minDrainedBytes || !s.progress.checkpoint.isSaveLate() {
+				break
 			}
+			time.Sleep(readerTurn)
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (s *socket) readAll() {
 	var filledBytes, smallReadCount int
 	for {
 		readBytes, err := s.stream.Read(buffer[filledBytes:])
+		s.conn.receivedBytes.Add(int64(readBytes))
 		data := buffer[:filledBytes+readBytes]
 		rest := data[s.process(data):]
 		if err != nil {

@@ -98,13 +98,13 @@ func (w *batchWriter) Flush() error {
 func (w *batchWriter) failOnStall(ctx context.Context, timeout time.Duration) {
 	for {
 		queuedBytes, writtenBytes := w.getTotals()
-		unreadBytes := w.countPipeBytes()
+		unreadBytes := w.countKernelBytes()
 		select {
 		case <-time.After(timeout):
 		case <-ctx.Done():
 			return
 		}
-		if _, laterBytes := w.getTotals(); writtenBytes < queuedBytes && laterBytes == writtenBytes && w.countPipeBytes() == unreadBytes {
+		if _, laterBytes := w.getTotals(); writtenBytes < queuedBytes && laterBytes == writtenBytes && w.countKernelBytes() == unreadBytes {
 			break
 		}
 	}
@@ -114,9 +114,12 @@ func (w *batchWriter) failOnStall(ctx context.Context, timeout time.Duration) {
 	w.changed.Broadcast()
 }
 
-func (w *batchWriter) countPipeBytes() int64 {
+func (w *batchWriter) countKernelBytes() int64 {
 	if pipe := w.findPipe(); pipe != nil {
 		return countUnreadBytes(pipe)
+	}
+	if file, isFile := w.output.(*os.File); isFile {
+		return countUnsentBytes(file)
 	}
 	return 0
 }

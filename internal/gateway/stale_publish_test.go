@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,5 +38,19 @@ func TestPublishesFromAStallAreNotChargedToTheToken(t *testing.T) {
 		for range step.count {
 			c.expectResult(step.expected, "")
 		}
+	}
+}
+
+func TestSlowUploadIsNoStall(t *testing.T) {
+	f := newAuthenticatingFixture(t)
+	f.limits = auth.Limits{PublishesPerSecond: 100}
+	c := f.connect(newHello("ann #"))
+	c.send(f.newPublish(1, "a", 1))
+	for part := range slices.Chunk(f.newPublish(3, "a", 1).Append(f.newPublish(2, "a", 10_000).Append(nil)), 1000) {
+		f.RunFor(200 * time.Millisecond)
+		c.send(rawFrame(part))
+	}
+	for range 3 {
+		c.expectResult(wire.StatusAcknowledged, "")
 	}
 }

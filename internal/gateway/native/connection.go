@@ -59,6 +59,7 @@ func Accept(g *gateway.Gateway, conn stream.Conn) stream.Handler {
 // HandleData implements stream.Handler.
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.NoteData(c.subscriber.CountSubscriptions())
+	c.stall.recordInput(c.gateway.Clock.Now)
 	for requestCount := 0; c.CanRead() && consumedBytes < len(data); {
 		frameType, body, frameBytes, err := c.splitFrame(data[consumedBytes:])
 		switch {
