@@ -158,7 +158,7 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 			status, purgedBytes := wire.StatusAcknowledged, int64(0)
 			var recreation shardRecreation
 			if filter.HasWildcard(request.Filter) || wire.FindShard([]byte(request.Filter), shardCount) == id {
-				status, purgedBytes, recreation = n.purgeShard(ctx, id, request.Filter)
+				status, purgedBytes, recreation = n.purgeShard(ctx, id, request)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -213,15 +213,20 @@ type shardRecreation struct {
 	holderNames []string
 }
 
-func (n *node) purgeShard(ctx context.Context, id wire.ShardID, pattern string) (status wire.Status, purgedBytes int64, recreation shardRecreation) {
+func (n *node) purgeShard(ctx context.Context, id wire.ShardID, request admin.PurgeRequest) (status wire.Status, purgedBytes int64, recreation shardRecreation) {
 	type answer struct {
 		status     wire.Status
 		recreation shardRecreation
 		wire.PurgeResult
 	}
 	for firstSlot := uint32(0); ; {
-		answers, command := make(chan answer, 1), wire.PurgeCommand{FirstSlot: firstSlot, Filter: []byte(pattern)}
+		answers, command := make(chan answer, 1), wire.PurgeCommand{FirstSlot: firstSlot, Filter: []byte(request.Filter)}
 		err := n.callEngine(ctx, func(e *engine.Engine) {
+			// The process can have been paused since the request arrived.
+			if request.HasExpired(time.Now()) {
+				answers <- answer{status: wire.StatusRetry}
+				return
+			}
 			generation, holderNames := e.Broker.DescribeRecreation(id)
 			e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) {
 				answers <- answer{status, shardRecreation{generation, holderNames}, result}

@@ -28,6 +28,8 @@ type PurgeRequest struct {
 	Filter string `json:"filter"`
 	// DoneShards are left out.
 	DoneShards []wire.ShardID `json:"done_shards,omitempty"`
+	// deadline is zero for a request without a purgeTicket.
+	deadline time.Time
 }
 
 // Validate checks the filter.
@@ -70,7 +72,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 	archiveRequest := ArchivePurgeRequest{Filter: request.Filter}
 	var holderNames []string
 	for progressAt := time.Now(); ; {
-		answers, shardCount, err := callBrokers[PurgeProgress](ctx, s.Topology, PurgePath, request)
+		answers, shardCount, err := s.runPurgeRound(ctx, request)
 		for _, progress := range answers {
 			if len(progress.DoneShards) > 0 {
 				request.DoneShards, progressAt = append(request.DoneShards, progress.DoneShards...), time.Now()

@@ -31,7 +31,7 @@ type Storage struct {
 // AddPeerRoutes serves the other nodes.
 func (s *Storage) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+UsagePath, newRequestHandler(s.ReadUsage))
-	mux.Handle("POST "+PurgePath, newRequestHandler(s.Purge))
+	s.addPurgeRoutes(mux)
 	mux.Handle("POST "+archivePurgePath, newRequestHandler(s.PurgeArchives))
 }
 

@@ -279,16 +279,17 @@ func callGateways[Response any](ctx context.Context, topology *Topology, path st
 	}), nil
 }
 
+// mayLead leaves out a dead machine, which refuses no connection, and so would delay every call for as long as it is listed.
+func (t *Topology) mayLead(node control.NodeStatus) bool {
+	return node.HasRole(wire.RoleBroker) && (node.Reachable || !t.hasFailed(node.Address))
+}
+
 // callBrokers returns the responses of the brokers that answered.
 func callBrokers[Response any](ctx context.Context, topology *Topology, path string, request any) (responses []Response, shardCount int, err error) {
 	status, err := topology.getStatus(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
-	// A dead machine refuses no connection, so it would delay every call for as long as it is listed.
-	mayLead := func(node control.NodeStatus) bool {
-		return node.HasRole(wire.RoleBroker) && (node.Reachable || !topology.hasFailed(node.Address))
-	}
-	responses, _ = collectAnswers[Response](ctx, topology, status, mayLead, newNodeCall(path, request, storageCallTimeout))
+	responses, _ = collectAnswers[Response](ctx, topology, status, topology.mayLead, newNodeCall(path, request, storageCallTimeout))
 	return responses, status.ShardCount, nil
 }
