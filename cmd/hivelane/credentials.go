@@ -52,8 +52,11 @@ func changeCredentials(directory string, hosts []string, renew, rotateTokenKey b
 	expiry := time.Now().Add(auth.CertificateValidity).Format(time.DateOnly)
 	switch {
 	case renew:
-		return fmt.Sprintf("Renewed the certificates until %s. Copy %s to every node.\n", expiry, getPath(auth.NodeDirectory)),
-			auth.RenewCertificates(directory, hosts)
+		report := fmt.Sprintf("Renewed the certificates until %s. Copy %s to every node.\n", expiry, getPath(auth.NodeDirectory))
+		for _, path := range auth.ListForeignCertificates(directory) {
+			report += fmt.Sprintf("%s is from another CA, and was not renewed.\n", getPath(path))
+		}
+		return report, auth.RenewCertificates(directory, hosts)
 	case rotateTokenKey:
 		return fmt.Sprintf(`Rotated the token key, and renewed %s for 7 days.
 Copy %s to every node before you issue new tokens. Tokens of the previous key then stay valid.

@@ -91,16 +91,36 @@ func TestServerCertificateIsCheckedWithItsIntermediate(t *testing.T) {
 			credentials := loadSet(t, set, Config{})
 			intermediate := issueCertificate(t, "intermediate", issueCertificate(t, "root", nil, -9*day, 999*day), -9*day, test.intermediateEnd)
 			leaf := issueCertificate(t, "leaf", intermediate, test.leafStart, 300*day)
-			var chain []byte
-			for _, encoded := range leaf.Certificate {
-				chain = append(chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
-			}
-			requireNoError(t, set.writePrivateKey(NodeDirectory+"/"+serverKeyFile, leaf.PrivateKey.(*ecdsa.PrivateKey)))
-			requireNoError(t, set.writeFile(NodeDirectory+"/"+serverCertificateFile, chain))
+			installServerCertificate(t, set, leaf)
 			time.Sleep(reloadInterval)
 			if actual := credentials.ListCertificateExpiries()[2].ExpiresAt; !actual.Equal(expected) {
 				t.Errorf("%s: ExpiresAt = %v, expected %v", test.name, actual, expected)
 			}
 		})
 	}
+}
+
+func installServerCertificate(t *testing.T, set credentialSet, leaf *tls.Certificate) {
+	var chain []byte
+	for _, encoded := range leaf.Certificate {
+		chain = append(chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
+	}
+	requireNoError(t, set.writePrivateKey(NodeDirectory+"/"+serverKeyFile, leaf.PrivateKey.(*ecdsa.PrivateKey)))
+	requireNoError(t, set.writeFile(NodeDirectory+"/"+serverCertificateFile, chain))
+}
+
+func TestRenewalKeepsAServerCertificateOfAnotherCA(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, foreign := generateSet(t), issueCertificate(t, "foreign", nil, 0, 2*time.Hour)
+		installServerCertificate(t, set, foreign)
+		time.Sleep(time.Hour)
+		if RenewCertificates(string(set), []string{"added.example"}) == nil {
+			t.Error("a host was added to the certificate of another CA")
+		}
+		requireNoError(t, RenewCertificates(string(set), nil))
+		expiries := loadSet(t, set, Config{}).ListCertificateExpiries()
+		if !expiries[0].ExpiresAt.Equal(time.Now().Add(CertificateValidity)) || !expiries[2].ExpiresAt.Equal(foreign.Leaf.NotAfter) {
+			t.Errorf("expiries = %v, expected a new peer certificate and the same server certificate", expiries)
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -49,6 +50,9 @@ const (
 	caValidity          = 10 * 365 * 24 * time.Hour
 
 	publicKeyBlock = "PUBLIC KEY"
+
+	peerCACommonName   = "Hivelane peer CA"
+	serverCACommonName = "Hivelane server CA"
 )
 
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
@@ -65,13 +69,13 @@ func Generate(directory string, hosts []string) error {
 	}
 	set := credentialSet(directory)
 	// Two CAs, so that the certificate which faces clients can never pass for a node's.
-	if err := set.writeCA("Hivelane peer CA", NodeDirectory+"/"+peerCAFile, peerCAKeyPath); err != nil {
+	if err := set.writeCA(peerCACommonName, NodeDirectory+"/"+peerCAFile, peerCAKeyPath); err != nil {
 		return err
 	}
-	if err := set.writeCA("Hivelane server CA", ClientCAPath, clientCAKeyPath); err != nil {
+	if err := set.writeCA(serverCACommonName, ClientCAPath, clientCAKeyPath); err != nil {
 		return err
 	}
-	if err := set.writeNodeCertificates(server); err != nil {
+	if err := errors.Join(set.writePeerCertificate(), set.writeServerCertificate(server)); err != nil {
 		return err
 	}
 	if err := set.writeTokenKey(); err != nil {
@@ -96,19 +100,42 @@ func (s credentialSet) signClientToken() ([]byte, error) {
 	return []byte(token + "\n"), err
 }
 
-// RenewCertificates replaces the node certificates of a generated set, under the same CAs.
-// The server certificate keeps its hosts and gains addedHosts.
-func RenewCertificates(directory string, addedHosts []string) error {
+// ListForeignCertificates returns the paths of a set's node certificates that are from another PKI.
+func ListForeignCertificates(directory string) (paths []string) {
 	set := credentialSet(directory)
-	previous, err := set.readKeyPair(NodeDirectory+"/"+serverCertificateFile, NodeDirectory+"/"+serverKeyFile)
+	for _, names := range [][3]string{{peerCertificateFile, peerKeyFile, peerCACommonName}, {serverCertificateFile, serverKeyFile, serverCACommonName}} {
+		certificatePath, keyPath, issuerName := NodeDirectory+"/"+names[0], NodeDirectory+"/"+names[1], names[2]
+		if certificate, err := set.readKeyPair(certificatePath, keyPath); err == nil && certificate.Leaf.Issuer.CommonName != issuerName {
+			paths = append(paths, certificatePath)
+		}
+	}
+	return paths
+}
+
+// RenewCertificates replaces the node certificates of a generated set, under the same CAs, except those of
+// ListForeignCertificates. The server certificate keeps its hosts and gains addedHosts.
+func RenewCertificates(directory string, addedHosts []string) error {
+	const serverPath = NodeDirectory + "/" + serverCertificateFile
+	set, foreignPaths := credentialSet(directory), ListForeignCertificates(directory)
+	isPeerForeign := slices.Contains(foreignPaths, NodeDirectory+"/"+peerCertificateFile)
+	if slices.Contains(foreignPaths, serverPath) {
+		if len(addedHosts) > 0 || isPeerForeign {
+			return fmt.Errorf("%s is from another CA, so renew it or add hosts there; nothing was changed", set.getPath(serverPath))
+		}
+		return set.writePeerCertificate()
+	}
+	previous, err := set.readKeyPair(serverPath, NodeDirectory+"/"+serverKeyFile)
 	if err != nil {
 		return err
 	}
 	server := &x509.Certificate{DNSNames: previous.Leaf.DNSNames, IPAddresses: previous.Leaf.IPAddresses}
-	if err := addHosts(server, addedHosts); err != nil {
+	if err = addHosts(server, addedHosts); err == nil && !isPeerForeign {
+		err = set.writePeerCertificate()
+	}
+	if err != nil {
 		return err
 	}
-	return set.writeNodeCertificates(server)
+	return set.writeServerCertificate(server)
 }
 
 // RotateTokenKey replaces the signing key of a generated set. Nodes that receive the new key file
@@ -158,27 +185,25 @@ func (s credentialSet) writeCA(name, certificatePath, keyPath string) error {
 	})
 }
 
-func (s credentialSet) writeNodeCertificates(server *x509.Certificate) error {
-	peerCA, err := s.readKeyPair(NodeDirectory+"/"+peerCAFile, peerCAKeyPath)
-	if err != nil {
-		return err
-	}
-	clientCA, err := s.readKeyPair(ClientCAPath, clientCAKeyPath)
-	if err != nil {
-		return err
-	}
-	server.Subject.CommonName = "Hivelane server"
-	server.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-	peer := &x509.Certificate{
+func (s credentialSet) writePeerCertificate() error {
+	return s.writeNodeCertificate(peerCertificateFile, peerKeyFile, NodeDirectory+"/"+peerCAFile, peerCAKeyPath, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Hivelane node"}, DNSNames: []string{PeerName},
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	})
+}
+
+func (s credentialSet) writeServerCertificate(template *x509.Certificate) error {
+	template.Subject.CommonName, template.ExtKeyUsage = "Hivelane server", []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	return s.writeNodeCertificate(serverCertificateFile, serverKeyFile, ClientCAPath, clientCAKeyPath, template)
+}
+
+func (s credentialSet) writeNodeCertificate(certificateFile, keyFile, issuerPath, issuerKeyPath string, template *x509.Certificate) error {
+	issuer, err := s.readKeyPair(issuerPath, issuerKeyPath)
+	if err != nil {
+		return err
 	}
-	for _, template := range []*x509.Certificate{server, peer} {
-		template.KeyUsage, template.NotAfter = x509.KeyUsageDigitalSignature, time.Now().Add(CertificateValidity)
-	}
-	return errors.Join(
-		s.writeCertificate(NodeDirectory+"/"+peerCertificateFile, NodeDirectory+"/"+peerKeyFile, peerCA, peer),
-		s.writeCertificate(NodeDirectory+"/"+serverCertificateFile, NodeDirectory+"/"+serverKeyFile, clientCA, server))
+	template.KeyUsage, template.NotAfter = x509.KeyUsageDigitalSignature, time.Now().Add(CertificateValidity)
+	return s.writeCertificate(NodeDirectory+"/"+certificateFile, NodeDirectory+"/"+keyFile, issuer, template)
 }
 
 // writeCertificate certifies a new key with issuer, or with the key itself if issuer is nil.
