@@ -20,7 +20,14 @@ func (b *Broker) SetBannedSubjects(subjects []string) {
 // cancelBannedWills covers the wills that no gateway can cancel, because their connection or gateway has ended.
 func (s *shard) cancelBannedWills() {
 	bans := &s.broker.sweep.bans
-	if len(bans.subjects) == 0 || !bans.needsScan[s.id] || !s.group.IsLeader() {
+	if len(bans.subjects) == 0 {
+		return
+	}
+	if s.state.IsInheriting() {
+		bans.needsScan[s.id] = true // The wills have yet to arrive.
+		return
+	}
+	if !bans.needsScan[s.id] || !s.group.IsLeader() {
 		return
 	}
 	commands := s.state.BuildWillCancellations(bans.subjects, willCancellationsPerVisit)
