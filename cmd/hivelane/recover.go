@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog"
 )
+
+// recoverTimeout covers the rebuild of the catalog on slow disks.
+const recoverTimeout = 2 * adminTimeout
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -24,19 +28,26 @@ survived, then a gap notice. Make sure first that the processes have stopped; on
 can go on acknowledging publishes that the new shard will not have.
 
 A broker that restarts with its data directory needs no recovery. With --catalog, the command also
-rebuilds a catalog that has lost the majority of its voters; every unreachable broker must be named.`,
+rebuilds a catalog that has lost the majority of its voters; every unreachable broker must be named, if there is any.`,
 		Example: "  hivelane recover broker-1 broker-3 --dry-run\n  hivelane recover broker-1 broker-3 --yes",
-		Args:    cobra.MinimumNArgs(1),
 	}
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show what would be affected")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	rebuildsCatalog := command.Flags().Bool("catalog", false, "also rebuild the catalog, which has lost its majority")
+	command.Args = func(command *cobra.Command, names []string) error {
+		if *rebuildsCatalog {
+			return nil
+		}
+		return cobra.MinimumNArgs(1)(command, names)
+	}
 	command.RunE = func(command *cobra.Command, names []string) error {
 		var result catalog.RecoverResponse
 		send := func(dryRun bool) error {
 			request := catalog.RecoverRequest{Nodes: names, DryRun: dryRun, Catalog: *rebuildsCatalog}
-			return admin.call(command.Context(), http.MethodPost, catalog.RecoverPath, request, &result)
+			ctx, cancel := context.WithTimeout(command.Context(), recoverTimeout)
+			defer cancel()
+			return admin.call(ctx, http.MethodPost, catalog.RecoverPath, request, &result)
 		}
 		if !*isDryRun && !*isConfirmed {
 			if err := send(true); err != nil {
@@ -57,7 +68,9 @@ rebuilds a catalog that has lost the majority of its voters; every unreachable b
 			printLossImpact(command.OutOrStdout(), &result)
 		}
 		outcome := "Nothing was changed."
-		if result.Applied {
+		if result.Applied && len(names) == 0 {
+			outcome = "Rebuilt the catalog. Follow the repair with 'hivelane status --wait'."
+		} else if result.Applied {
 			outcome = "Declared lost. Follow the repair with 'hivelane status --wait'."
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), outcome)
@@ -67,7 +80,11 @@ rebuilds a catalog that has lost the majority of its voters; every unreachable b
 }
 
 func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
-	fmt.Fprintf(output, "Without the replicas of %s:\n", strings.Join(result.Nodes, ", "))
+	if len(result.Nodes) == 0 {
+		fmt.Fprintln(output, "With no broker declared lost:")
+	} else {
+		fmt.Fprintf(output, "Without the replicas of %s:\n", strings.Join(result.Nodes, ", "))
+	}
 	fmt.Fprintf(output, "  %d shards keep their majority and lose nothing\n", result.RepairedShardCount)
 	if result.IncompleteShardCount > 0 {
 		fmt.Fprintf(output, "  %d shards keep their majority, but no reachable replica has copied all stored messages, so they may lose acknowledged ones\n",

@@ -45,8 +45,7 @@ func (s *shard) updateOffer() {
 	withdrawal := s.offer
 	if leader := s.group.GetLeader().Node; leader != 0 && !s.group.IsLeader() {
 		s.offer.Route = wire.Route{Shard: s.id, Generation: s.generation, Term: s.group.GetTerm(), Leader: leader}
-		s.offer.Replicas, s.offer.ArchiveHolders = s.listReplicas()
-		s.offer.OutdatedGenerations = s.listOutdatedGenerations(s.offer.ArchiveHolders)
+		s.setSources(&s.offer.Route)
 	}
 	if s.offer.Term == previous.Term && s.offer.Leader == previous.Leader && s.offer.HasSameSources(&previous.Route) {
 		return

@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -20,8 +21,7 @@ func (s *shard) updateRoute() {
 		s.route = wire.Route{}
 		return
 	}
-	route.Replicas, route.ArchiveHolders = s.listReplicas()
-	route.OutdatedGenerations = s.listOutdatedGenerations(route.ArchiveHolders)
+	s.setSources(&route)
 
 	previous := &s.route
 	if route.Term == previous.Term && route.Leader == previous.Leader && slices.Equal(route.CommitPoints, previous.CommitPoints) && route.HasSameSources(previous) {
@@ -44,9 +44,23 @@ func (s *shard) sendRoute(gateway link.Session) {
 // adaptRoute clears what the gateway's version cannot decode.
 func adaptRoute(route wire.Route, gateway link.Session) wire.Route {
 	if gateway.GetVersion() < wire.VersionArchiveRoutes {
-		route.ArchiveHolders, route.OutdatedGenerations = nil, nil
+		route.ArchiveHolders, route.OutdatedGenerations, route.CatalogEpoch = nil, nil, 0
 	}
 	return route
+}
+
+// setSources sets the fields that wire.Route.HasSameSources compares.
+func (s *shard) setSources(route *wire.Route) {
+	route.Replicas, route.ArchiveHolders = s.listReplicas()
+	route.OutdatedGenerations, route.CatalogEpoch = s.listOutdatedGenerations(route.ArchiveHolders), s.broker.getAnnouncedEpoch()
+}
+
+// getAnnouncedEpoch returns wire.Route.CatalogEpoch. The previous release announces none, so its routes would be ignored.
+func (b *Broker) getAnnouncedEpoch() uint32 {
+	if b.links.GetFinalizedVersion() < wire.VersionArchiveRoutes {
+		return 0
+	}
+	return uint32(b.tableVersion >> assignment.EpochShift)
 }
 
 // listReplicas returns the brokers that may hold the shard's messages, sorted, and wire.Route.ArchiveHolders.

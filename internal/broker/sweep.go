@@ -66,8 +66,8 @@ func (s *shard) maintain() {
 		s.HandleGroupChange()
 		return
 	}
-	// The end of a survivor or of its messages is no change of the group.
-	if s.route.HasArchives() || s.offer.HasArchives() {
+	// The end of a survivor or of its messages is no change of the group, and neither is a rebuild of the catalog.
+	if s.route.HasArchives() || s.offer.HasArchives() || max(s.route.CatalogEpoch, s.offer.CatalogEpoch) != b.getAnnouncedEpoch() {
 		s.updateRoute()
 		s.updateOffer()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -92,6 +93,25 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 		current.sendSignal.Notify()
 	}
 	return response, nil
+}
+
+// gatewayMoveTimeout is how long a gateway can keep its session with a leader that hangs. It has no port for an announcement.
+const gatewayMoveTimeout = gatewayHeartbeatInterval + control.SilenceTimeout
+
+// waitForGatewaySessions keeps a new leader from confirming a ban that a running gateway cannot get yet.
+func (l *leader) waitForGatewaySessions() {
+	isPending := func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return slices.ContainsFunc(l.history.Gateways, func(gateway control.GatewayRecord) bool {
+			return gateway.DownSince.IsZero() && l.sessions[gateway.Info.ID] == nil
+		})
+	}
+	for time.Since(l.startedAt) < gatewayMoveTimeout && isPending() {
+		if !wakeup.Wait(l.ctx, minRetryDelay, nil) {
+			return
+		}
+	}
 }
 
 // checkBanVersion returns nil if this leader's list may replace a gateway's of the given version, which may be nil. A higher one

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -68,4 +69,27 @@ func TestBansReachEveryNodeAndSurviveRestartsWithoutALeader(t *testing.T) {
 			t.Errorf("the restarted gateway has the bans %q, expected ann and eve", subjects)
 		}
 	})
+}
+
+func TestNewLeaderWaitsForTheGatewaysBeforeItConfirmsABan(t *testing.T) {
+	c := startTestCluster(t, 3)
+	gateway := c.newNode("gateway", wire.RoleEgress)
+	network := newTestNetwork(gateway)
+	gateway.start().waitForVoters("broker-0", "broker-1", "broker-2")
+	leader, others := c.splitByLeadership()
+	for _, other := range others {
+		waitUntil(t, func() error {
+			if len(other.copyHistory().Gateways) == 0 {
+				return fmt.Errorf("%s has no record of the gateway", other.config.Self.Name)
+			}
+			return nil
+		})
+		network.breakDirection(gateway, other)
+	}
+	killedAt := time.Now()
+	leader.kill()
+	others[0].runQuery(query{Operation: operationBan, Subject: "eve"})
+	if elapsed := time.Since(killedAt); elapsed < gatewayMoveTimeout {
+		t.Errorf("the ban was confirmed after %s without the gateway, expected at least %s", elapsed, gatewayMoveTimeout)
+	}
 }

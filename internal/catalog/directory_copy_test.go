@@ -2,11 +2,13 @@ package catalog
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // copyDirectory returns a copy of the stopped broker's data directory.
@@ -107,4 +109,34 @@ func TestCopyWithoutAFingerprintIsFoundByItsTimes(t *testing.T) {
 	if isCopy := start() != directoryID; isCopy != hasBirthTime {
 		t.Errorf("isCopy = %t on a file system with hasBirthTime = %t", isCopy, hasBirthTime)
 	}
+}
+
+// keepsVoteAfterRestore reports whether a broker is the same voter after restoreBackup has undone a committed entry.
+func keepsVoteAfterRestore(t *testing.T, restoreBackup func(n *testNode, backup string)) bool {
+	c := startTestCluster(t, 3)
+	restored := c.brokers[1]
+	restored.waitForVoters("broker-0", "broker-1", "broker-2")
+	voterID, backup := restored.getIdentity().DirectoryID, filepath.Join(t.TempDir(), "backup")
+	// No write runs during the backup.
+	checkNoError(t, restored.dataDirectory.runWrite(func() error { return os.CopyFS(backup, os.DirFS(restored.config.DataDirectory)) }))
+	// Without the third voter, a commit needs the restored one's log.
+	c.brokers[2].kill()
+	restored.runQuery(query{Operation: operationRetention, RetentionRule: testRule})
+	restored.kill()
+	restoreBackup(restored, backup)
+	restored.start().waitForStatus(func(*control.Status) bool { return restored.hasEnteredCluster.Load() })
+	return restored.getIdentity().DirectoryID == voterID
+}
+
+func TestBackupThatIsRestoredOverItsDirectoryHasNoVote(t *testing.T) {
+	copyOverDirectory := func(n *testNode, backup string) {
+		checkNoError(t, exec.CommandContext(t.Context(), "cp", "-R", backup+"/.", n.config.DataDirectory).Run())
+	}
+	if keepsVoteAfterRestore(t, copyOverDirectory) {
+		t.Fatal("the broker is the same voter, although its log has lost a committed entry")
+	}
+}
+
+func TestExactlyRestoredDirectoryHasNoVote(t *testing.T) {
+	knownbug.Expect(t, "ADM-3b", keepsVoteAfterRestore(t, (*testNode).restoreSnapshot), "the broker is the same voter")
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -94,6 +95,13 @@ type reply[T any] struct {
 // callAll sends a request to all addresses in parallel and returns the replies in order of arrival.
 // It abandons the rest once a successful reply satisfies isEnough, which may be nil.
 func callAll[T any](ctx context.Context, a *Agent, addresses []string, message request, isEnough func(*reply[T]) bool) []reply[T] {
+	return callAllWithTimeouts(ctx, a, addresses, message, isEnough, nil)
+}
+
+// callAllWithTimeouts uses requestTimeout for the addresses that timeouts lacks.
+func callAllWithTimeouts[T any](
+	ctx context.Context, a *Agent, addresses []string, message request, isEnough func(*reply[T]) bool, timeouts map[string]time.Duration,
+) []reply[T] {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -102,7 +110,7 @@ func callAll[T any](ctx context.Context, a *Agent, addresses []string, message r
 	for _, address := range addresses {
 		calls.Go(func() {
 			result := reply[T]{address: address}
-			result.sender, result.err = a.call(ctx, requestTimeout, address, message, &result.body)
+			result.sender, result.err = a.call(ctx, max(requestTimeout, timeouts[address]), address, message, &result.body)
 			arrivals <- result
 		})
 	}

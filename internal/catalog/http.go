@@ -112,7 +112,7 @@ func getStatusCode(err error) int {
 	}
 }
 
-// decodeBody decodes the request into body, whose list of names must not be empty.
+// decodeBody decodes the request into body, whose list of names must not be empty, except for a rebuild of the catalog.
 func decodeBody(r *http.Request, body any, names *[]string) error {
 	decoder := json.NewDecoder(r.Body)
 	// A misspelled dry_run must not run the request.
@@ -121,7 +121,7 @@ func decodeBody(r *http.Request, body any, names *[]string) error {
 		return badRequestError{fmt.Errorf("decode the request body: %w", err)}
 	}
 	*names = removeDuplicates(*names)
-	if len(*names) == 0 {
+	if request, isRecovery := body.(*RecoverRequest); len(*names) == 0 && (!isRecovery || !request.Catalog) {
 		return badRequestError{errors.New(`the request's "nodes" names no node`)}
 	}
 	return nil
@@ -148,7 +148,7 @@ func (a *Agent) serveSafeToStop(r *http.Request) (any, error) {
 	}
 	var verdict control.StopVerdict
 	err := a.queryLeaderWithRetry(r.Context(), q, &verdict)
-	a.checkArchives(r.Context(), &verdict)
+	a.completeVerdict(r.Context(), &verdict)
 	if errors.Is(err, errNoLeader) {
 		return control.StopVerdict{Nodes: append([]string{}, q.Names...), Reasons: []string{errNoLeader.Error() + ", so a restarted broker could not rejoin"}}, nil
 	}

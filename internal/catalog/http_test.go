@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -69,5 +70,24 @@ func TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName(t *testing.T) {
 	status := observer.waitForStatus(func(status *control.Status) bool { return len(status.Nodes) == 4 })
 	if kept := status.Nodes[3]; kept.HasRole(wire.RoleBroker) || !kept.Reachable {
 		t.Errorf("the remaining node is %+v, expected the running gateway", kept)
+	}
+}
+
+func TestInterruptedRebuildIsRepeatedWithoutNames(t *testing.T) {
+	c := startTestCluster(t, 3)
+	for _, broker := range c.brokers {
+		checkNoError(t, broker.promiseEpoch(1))
+	}
+	waitUntil(t, func() error {
+		recorder := httptest.NewRecorder()
+		c.brokers[0].NewHandler().ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, RecoverPath, strings.NewReader(`{"catalog":true}`)))
+		if recorder.Code != http.StatusOK {
+			return errors.New(recorder.Body.String())
+		}
+		return nil
+	})
+	c.brokers[1].waitUntilSettled()
+	if count := c.brokers[1].countRecreatedShards(); count != 0 {
+		t.Errorf("%d shards were re-created, expected 0", count)
 	}
 }

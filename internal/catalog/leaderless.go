@@ -13,6 +13,12 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+const (
+	// promiseTimeout covers the durable writes of promiseEpoch on a slow disk. A rebuild's first voter then repeats them twice.
+	promiseTimeout = 3 * diskTimeout
+	rebuildTimeout = 3*promiseTimeout + queryTimeout
+)
+
 // inspection is a broker's answer to kindInspect.
 type inspection struct {
 	StartCount uint64 `json:"start_count"`
@@ -83,8 +89,8 @@ type clusterInspection struct {
 	policies policies
 }
 
-// inspectBrokers inspects every broker that this node or the most recent state knows of.
-func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsPolicies bool) (*clusterInspection, error) {
+// inspectBrokers inspects every broker that this node or the most recent state knows of. timeouts is that of callAllWithTimeouts.
+func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsPolicies bool, timeouts map[string]time.Duration) (*clusterInspection, error) {
 	result := &clusterInspection{state: a.getState()}
 	var asked []string
 	addresses := append(a.listPeerAddresses(), a.config.Self.Address)
@@ -96,7 +102,7 @@ func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsP
 		if result.state != nil && !result.isSummary {
 			message.StateVersion = result.state.Version
 		}
-		for _, answer := range callAll[inspection](ctx, a, removeDuplicates(addresses), message, nil) {
+		for _, answer := range callAllWithTimeouts[inspection](ctx, a, removeDuplicates(addresses), message, nil, timeouts) {
 			if err := result.addReply(answer); err != nil {
 				return nil, err
 			}
@@ -155,7 +161,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 			return status, nil
 		}
 	}
-	result, err := a.inspectBrokers(ctx, 0, q.Operation == operationRebuild)
+	result, err := a.inspectBrokers(ctx, 0, q.Operation == operationRebuild, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -255,8 +261,11 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 	if q.DryRun {
 		return answer, nil
 	}
-	knownPolicies := result.policies
-	if result, err = a.inspectBrokers(ctx, epoch, true); err == nil {
+	knownPolicies, timeouts := result.policies, map[string]time.Duration{}
+	for _, answer := range result.replies {
+		timeouts[answer.address] = promiseTimeout
+	}
+	if result, err = a.inspectBrokers(ctx, epoch, true, timeouts); err == nil {
 		result.policies.adoptNewer(knownPolicies)
 		state, err = result.planRebuild(epoch, q.Names)
 	}

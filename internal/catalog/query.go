@@ -195,7 +195,11 @@ func (a *Agent) queryWithoutLeader(ctx context.Context, q query, body any) error
 	}
 	address, err := a.findReachableBroker(ctx)
 	if err == nil {
-		_, err = a.call(ctx, queryTimeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
+		timeout := queryTimeout
+		if q.Operation == operationRebuild {
+			timeout = rebuildTimeout
+		}
+		_, err = a.call(ctx, timeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
 	}
 	return err
 }
@@ -242,6 +246,7 @@ func (l *leader) answerQuery(q query) (any, error) {
 		defer l.waitForSaves()
 		return nil, l.finalize()
 	case operationBan, operationUnban:
+		defer l.waitForGatewaySessions()
 		defer l.waitForSaves()
 		return l.changeBan(q)
 	case operationRetention:

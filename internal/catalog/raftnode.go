@@ -134,6 +134,8 @@ func (n *raftNode) start(output *slog.Logger) error {
 	if n.raft, err = raft.NewRaft(newRaftConfig(n.identity.DirectoryID, logger), n.fsm, logs, n.store, n.store, transport); err != nil {
 		return errors.Join(err, transport.Close())
 	}
+	transport.electionTimeout.store = n.store
+	transport.electionTimeout.raft.Store(n.raft)
 	transport.answerHeartbeats(n.raft.CurrentTerm)
 	if voters := n.listVoters(); len(voters) == 1 {
 		// A shorter heartbeat timeout expires the timer, so the only voter elects itself at once.

@@ -11,8 +11,9 @@ import (
 type serialTransport struct {
 	*raft.NetworkTransport
 	// done is closed when the node stops.
-	done <-chan struct{}
-	rpcs chan raft.RPC
+	done            <-chan struct{}
+	rpcs            chan raft.RPC
+	electionTimeout electionTimeout
 }
 
 // newSerialTransport returns a transport that forwards RPCs until ctx ends.

@@ -52,7 +52,9 @@ func parseRetentionRule(method string, r *http.Request) (rule wire.RetentionRule
 
 // changeRetention only lists the rules if rule is zero.
 func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, error) {
-	isChanged, err := l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) { return state.SetRetention(rule) })
+	isChanged, err := l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) {
+		return state.SetRetention(rule, time.Now().Unix())
+	})
 	if isChanged {
 		l.agent.logger.Info("retention rule changed", "filter", rule.Filter, "retention", rule.Retention)
 	}

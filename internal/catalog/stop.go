@@ -115,7 +115,7 @@ func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Contex
 	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
 	// The leader is asked last, because its reservation keeps the other hosts from stopping.
 	verdict := control.StopVerdict{Safe: true, Nodes: names}
-	if a.checkArchives(ctx, &verdict); verdict.Safe {
+	if a.completeVerdict(ctx, &verdict); verdict.Safe {
 		verdict = control.StopVerdict{}
 		if err := queryLeader(ctx, q, &verdict); err != nil {
 			return err
@@ -127,22 +127,28 @@ func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Contex
 	return nil
 }
 
-// checkArchives completes a verdict that may be from a leader of the previous release, which ignores archived messages.
-func (a *Agent) checkArchives(ctx context.Context, verdict *control.StopVerdict) {
+// completeVerdict completes a verdict that may be from a leader of the previous release, which ignores archived messages,
+// and broken links between followers.
+func (a *Agent) completeVerdict(ctx context.Context, verdict *control.StopVerdict) {
 	if !verdict.Safe || a.GetFinalizedVersion() >= assignment.VersionEarlierSurvivors {
 		return
 	}
-	if state := a.getState(); state == nil || !state.MayHaveArchives(time.Now().Unix()) {
+	isDown := func(broker control.Broker) bool { return broker.Down }
+	if state := a.getState(); state == nil || !state.MayHaveArchives(time.Now().Unix()) && !slices.ContainsFunc(state.Brokers, isDown) {
 		return
 	}
 	var view *control.View
-	result, err := a.inspectBrokers(ctx, 0, false)
+	result, err := a.inspectBrokers(ctx, 0, false, nil)
 	if err == nil {
 		view, err = result.buildView(result.state)
 	}
-	if err != nil {
-		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("list the surviving messages of re-created shards: %v", err))
-	} else {
+	isPartitioned := func(broker control.Broker) bool { return broker.Down && view.IsLive(broker.Info.ID) }
+	switch {
+	case err != nil:
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("inspect the brokers' links and surviving messages: %v", err))
+	case slices.ContainsFunc(result.state.Brokers, isPartitioned):
+		verdict.Reasons = append(verdict.Reasons, view.CheckStop(verdict.Nodes).Reasons...)
+	default:
 		verdict.Reasons = append(verdict.Reasons, view.ListArchiveReasons(verdict.Nodes)...)
 	}
 	verdict.Safe = len(verdict.Reasons) == 0

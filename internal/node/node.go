@@ -48,7 +48,8 @@ type node struct {
 	cluster       wire.Cluster
 	settingsError error
 	// engine is nil until the node has joined.
-	engine atomic.Pointer[engine.Engine]
+	engine    atomic.Pointer[engine.Engine]
+	rollbacks rollbackObserver
 
 	startedAt time.Time
 	// reportMutex orders the reports, and guards gaps.
@@ -124,6 +125,8 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case err := <-n.agent.Failed():
 		return err
+	case err := <-n.rollbacks:
+		return err
 	case <-ctx.Done():
 		if err := n.waitForSafeStop(lifetime); err != nil {
 			return err
@@ -197,6 +200,11 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		Clock: n.loop.GetClock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		TrunkCount: trunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
 	})
+	// A broker of that catalog exits anyway, and any other must keep its replicas.
+	if e.Broker == nil {
+		n.rollbacks = make(rollbackObserver, 1)
+		e.Routes.Observe(n.rollbacks)
+	}
 	n.engine.Store(e)
 	n.peerPort.ServeLinks(n.loop, e.AcceptPeer)
 	n.goroutines.Go(func() {

@@ -38,6 +38,8 @@ type Route struct {
 	// OutdatedGenerations are those that the ArchiveHolders of an earlier version have, in order. Such a broker serves an archive
 	// only to a cursor of its generation. The first is 0 while one of them has yet to name its generations.
 	OutdatedGenerations []Generation
+	// CatalogEpoch counts the rebuilds of the catalog whose table the sender follows. It is 0 until VersionArchiveRoutes is finalized.
+	CatalogEpoch uint32
 }
 
 // HasArchives reports whether the route has ArchiveHolders.
@@ -46,10 +48,10 @@ func (f *Route) HasArchives() bool { return len(f.ArchiveHolders) > 0 }
 // HasSameSources reports whether readers ask the same brokers for the same generations under both routes.
 func (f *Route) HasSameSources(other *Route) bool {
 	return slices.Equal(f.Replicas, other.Replicas) && slices.Equal(f.ArchiveHolders, other.ArchiveHolders) &&
-		slices.Equal(f.OutdatedGenerations, other.OutdatedGenerations)
+		slices.Equal(f.OutdatedGenerations, other.OutdatedGenerations) && f.CatalogEpoch == other.CatalogEpoch
 }
 
-// VersionArchiveRoutes adds Route.ArchiveHolders and Route.OutdatedGenerations.
+// VersionArchiveRoutes adds Route.ArchiveHolders and the fields after it.
 const VersionArchiveRoutes = 5
 
 // FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
@@ -67,8 +69,8 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
 	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
-	if f.HasArchives() || len(f.OutdatedGenerations) > 0 {
-		buffer = appendIDs(buffer, f.ArchiveHolders)
+	if f.HasArchives() || len(f.OutdatedGenerations) > 0 || f.CatalogEpoch != 0 {
+		buffer = AppendUint32(appendIDs(buffer, f.ArchiveHolders), f.CatalogEpoch)
 		for _, generation := range f.OutdatedGenerations {
 			buffer = AppendUint32(buffer, uint32(generation))
 		}
@@ -82,9 +84,9 @@ func (f *Route) Decode(body []byte) error {
 	f.Shard, f.Generation, f.Term = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64()
 	f.Version, f.Leader = r.ReadUint32(), NodeID(r.ReadUint64())
 	f.CommitPoints, f.Replicas = readIDs(&r, f.CommitPoints), readIDs(&r, f.Replicas)
-	f.ArchiveHolders, f.OutdatedGenerations = f.ArchiveHolders[:0], nil
+	f.ArchiveHolders, f.OutdatedGenerations, f.CatalogEpoch = f.ArchiveHolders[:0], nil, 0
 	if r.HasMore() {
-		f.ArchiveHolders = readIDs(&r, f.ArchiveHolders)
+		f.ArchiveHolders, f.CatalogEpoch = readIDs(&r, f.ArchiveHolders), r.ReadUint32()
 	}
 	for r.HasMore() {
 		f.OutdatedGenerations = append(f.OutdatedGenerations, Generation(r.ReadUint32()))

@@ -5,6 +5,8 @@ import "time"
 const (
 	// MaxRetentionRuleCount bounds the rules, each of which visits the messages of every shard once.
 	MaxRetentionRuleCount = 32
+	// MaxStoredRuleCount includes the unset rules whose expired messages are still in a shard's stream.
+	MaxStoredRuleCount = 8 * MaxRetentionRuleCount
 	// MinRuleRetention outlasts a failover, so that a subscriber that keeps up gets no gap.
 	MinRuleRetention = 5 * time.Second
 )

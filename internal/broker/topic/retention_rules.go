@@ -13,8 +13,6 @@ import (
 const (
 	// samplesPerRetention makes a message live for 100% to 110% of its rule's retention.
 	samplesPerRetention = 10
-	// maxStoredRuleCount includes the unset rules whose expired messages are still in the stream.
-	maxStoredRuleCount = 8 * wire.MaxRetentionRuleCount
 	// erasedMessageBytes estimates what remains of a message before wire.VersionCompleteErasure: its header and an extent's.
 	erasedMessageBytes = 14
 )
@@ -135,7 +133,7 @@ func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	set := &s.removals
 	rule := set.findRetentionRule(requested.Filter)
 	if rule == nil {
-		if set.countRules(wire.GapExpired) == maxStoredRuleCount {
+		if set.countRules(wire.GapExpired) == wire.MaxStoredRuleCount {
 			return false
 		}
 		rule = &removalRule{filter: requested.Filter, reason: wire.GapExpired}
@@ -245,7 +243,7 @@ func (s *Shard) readRetentionRule(r *wire.Reader) error {
 		rule.schedule.samples = append(rule.schedule.samples, sample)
 	}
 	set := &s.removals
-	isNew := set.countRules(wire.GapExpired) < maxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
+	isNew := set.countRules(wire.GapExpired) < wire.MaxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
 	if isTruncated(r) || !isInOrder || lastOffset > s.GetEndOffset() || !isNew || filter.Validate(rule.filter) != nil {
 		return newSnapshotError("retention rule %q with endOffset=%d is invalid, a duplicate or out of order",
 			rule.filter, rule.endOffset)

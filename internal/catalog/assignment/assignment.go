@@ -73,6 +73,10 @@ type Shard struct {
 	HasInherited bool `json:"has_inherited,omitempty"`
 }
 
+// EpochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
+// catalog exceeds every value that its predecessor can have issued.
+const EpochShift = 32
+
 // VersionEarlierSurvivors adds Shard.EarlierSurvivors and Shard.HasInherited.
 const VersionEarlierSurvivors = 5
 

@@ -83,8 +83,11 @@ type Controller struct {
 	// deferredShards need a new target but have no leader to adopt it, or await the first report or the exit of its broker.
 	deferredShards []wire.ShardID
 	// noRoomShards need a replica for which no broker has the memory. Views share the map, so it is never modified.
-	// The placement tries again at nextRoomRetryUptime.
-	noRoomShards        map[wire.ShardID]bool
+	noRoomShards map[wire.ShardID]bool
+	// misplacedShardCount counts the shards with a replica that is outside its zone for lack of memory.
+	misplacedShardCount int
+	// isLimitedByMemory makes the placement try again at nextRoomRetryUptime.
+	isLimitedByMemory   bool
 	nextRoomRetryUptime time.Duration
 	// isRebalancePending is set while a rebalance waits for its delay, which began at rebalancePendingSince.
 	isRebalancePending                bool
@@ -195,7 +198,7 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 		return c.planFirstPlacement(now, unixSeconds, state)
 	}
 	isRebalanceDue := c.isRebalancePending && c.canRebalance(now, state)
-	isRoomRetryDue := len(c.noRoomShards) > 0 && c.uptime >= c.nextRoomRetryUptime
+	isRoomRetryDue := c.isLimitedByMemory && c.uptime >= c.nextRoomRetryUptime
 	isPlacementDue := c.isPlacementStale || isRebalanceDue || isRoomRetryDue
 	if !c.hasNewEvidence && !isPlacementDue {
 		return nil

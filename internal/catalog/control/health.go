@@ -22,8 +22,9 @@ func (v *View) isInSync(id wire.ShardID, leader *assignment.ReplicaReport, membe
 	return replica != nil && replica.Term == leader.Term && slices.Contains(leader.InSync, member.ID)
 }
 
+// isComplete is false on a partitioned broker, which can be in sync with this leader and unable to elect another.
 func (v *View) isComplete(id wire.ShardID, leader *assignment.ReplicaReport, member wire.Member) bool {
-	return v.isInSync(id, leader, member) && v.hasAllMessages(id, member)
+	return v.isInSync(id, leader, member) && v.hasAllMessages(id, member) && !v.getBrokerOf(member).Down
 }
 
 func (v *View) measureShardHealth(id wire.ShardID) shardHealth {
@@ -73,7 +74,7 @@ func (v *View) findInconclusiveShard() bool {
 			continue
 		}
 		liveCount := countMatches(shard.Members, func(member wire.Member) bool { return v.nodes[member.Node].isLive })
-		fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
+		fullCount := countMatches(shard.Target, func(member wire.Member) bool { return v.hasAllMessages(id, member) && !v.getBrokerOf(member).Down })
 		if !health.isAvailable && isMajority(liveCount, len(shard.Target)) || fullCount == len(shard.Target) {
 			return true
 		}

@@ -111,3 +111,26 @@ func TestLinkThatOnlyOneEndReopensStaysBroken(t *testing.T) {
 		}
 	}
 }
+
+// Every member stays in sync, as it does if the third broker leads all shards.
+func TestBrokenLinkBetweenFollowersCountsAsOneFailure(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		c := newTestCluster(t, replicaCount, replicaCount)
+		c.editReport = func(reporter *testBroker, report *assignment.Report) {
+			if index := slices.Index(c.brokers[:2], reporter); index >= 0 {
+				report.UnlinkedBrokers = append(report.UnlinkedBrokers, c.brokers[1-index].Info.ID)
+			}
+		}
+		for _, duration := range []time.Duration{testStep, time.Minute} {
+			c.run(duration)
+			checkEqual(t, "one further broker is safe to stop", c.getView().CheckStop([]string{"broker-2"}).Safe, replicaCount == 5)
+			for _, name := range []string{"broker-0", "broker-1"} {
+				checkEqual(t, name+" is safe to stop", c.getView().CheckStop([]string{name}).Safe, true)
+			}
+		}
+		checkEqual(t, "under-replicated shards", c.getStatus().UnderReplicatedShardCount, testShardCount)
+		checkEqual(t, "the view is inconclusive", c.getView().IsInconclusive(), false)
+		c.editReport = nil
+		c.settle()
+	}
+}

@@ -204,3 +204,26 @@ func TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated(t *testing
 	knownbug.Expect(t, "K26b", shardCount > 0, "%d shards are under-replicated", shardCount)
 	c.expectNoRoom(shardCount)
 }
+
+func TestReplicasReturnToTheirZoneOnceItHasRoom(t *testing.T) {
+	c := newMemoryCluster(t, 6, 6, 3, 0)
+	for index, broker := range c.brokers {
+		c.kill(broker)
+		broker.Info.Zone = fmt.Sprint("zone-", index%3)
+		c.start(broker)
+		c.settle()
+	}
+	c.fillTo(43)
+	c.kill(c.brokers[0])
+	for _, hasRoom := range []bool{false, true} {
+		c.run(time.Minute)
+		for _, zone := range [][]string{{"broker-1", "broker-4"}, {"broker-2", "broker-5"}} {
+			checkEqual(t, "a zone is safe to stop", c.getView().CheckStop(zone).Safe, hasRoom)
+		}
+		checkEqual(t, "a problem names the zones", strings.Contains(strings.Join(c.getStatus().Problems, ";"), "in one zone"), !hasRoom)
+		version := c.state.Version
+		c.run(time.Minute)
+		checkEqual(t, "version while nothing changes", c.state.Version, version)
+		c.fillTo(10)
+	}
+}

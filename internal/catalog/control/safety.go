@@ -117,11 +117,27 @@ func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport,
 	isMemberStopped := func(member wire.Member) bool { return isStopped(v.getBrokerOf(member)) }
 	// The leader may adopt the target at any moment, so the target needs a majority too.
 	remainingTargetCount := countMatches(shard.Target, func(member wire.Member) bool { return v.nodes[member.Node].isLive && !isMemberStopped(member) })
-	remains := func(member wire.Member) bool { return !isMemberStopped(member) && v.isInSync(id, leader, member) }
-	if leader == nil || !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)) {
+	if leader == nil {
+		return true, false
+	}
+	// Two followers can be in sync without a link between them, but only one of them counts in an election.
+	var remaining []wire.Member
+	for _, member := range shard.Members {
+		isUnlinked := func(other wire.Member) bool { return v.isLinkBroken(member.Node, other.Node) }
+		if !isMemberStopped(member) && v.isInSync(id, leader, member) && !slices.ContainsFunc(remaining, isUnlinked) {
+			remaining = append(remaining, member)
+		}
+	}
+	remains := func(member wire.Member) bool { return slices.Contains(remaining, member) }
+	if !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)) {
 		return true, false
 	}
 	return false, !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasAllMessages(id, member) })
+}
+
+// isLinkBroken takes two live brokers.
+func (v *View) isLinkBroken(first, second wire.NodeID) bool {
+	return slices.Contains(v.nodes[first].report.UnlinkedBrokers, second) || slices.Contains(v.nodes[second].report.UnlinkedBrokers, first)
 }
 
 // LossImpact describes the shards that have members on incarnations which are gone or declared lost.

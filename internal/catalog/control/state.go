@@ -24,10 +24,6 @@ const (
 	MaxReplicaCount = 7
 )
 
-// epochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
-// catalog exceeds every value that its predecessor can have issued.
-const epochShift = 32
-
 // State is the catalog's content.
 type State struct {
 	// Version increases by one with each Change.
@@ -50,6 +46,8 @@ type State struct {
 	Shards          []assignment.Shard
 	Bans            BanList
 	RetentionPolicy wire.RetentionPolicy
+	// UnsetRules is oldest first.
+	UnsetRules []UnsetRule `json:",omitempty"`
 }
 
 // Incarnation identifies one process start of a broker.
@@ -102,6 +100,8 @@ type Change struct {
 	BannedSubject, UnbannedSubject string
 	// RetentionRule is set, or unset if its Retention is 0, unless its Filter is empty.
 	RetentionRule wire.RetentionRule
+	// RuleUnixSeconds is the time of the change of RetentionRule.
+	RuleUnixSeconds int64
 	// HasLoss advances State.LossVersion.
 	HasLoss      bool
 	NextMemberID wire.MemberID
@@ -120,7 +120,7 @@ func NewState(cluster wire.Cluster, founderCount int) *State {
 }
 
 // GetEpoch returns the number of the catalog lifetime that issued version. It starts at 0.
-func GetEpoch(version uint64) uint64 { return version >> epochShift }
+func GetEpoch(version uint64) uint64 { return version >> assignment.EpochShift }
 
 func (s *State) newChange() *Change {
 	return &Change{Version: s.Version + 1, NextMemberID: s.NextMemberID}
@@ -249,7 +249,7 @@ func (s *State) Rebuild(epoch uint64, lostNames []string) (*State, error) {
 		return nil, fmt.Errorf("catalog epoch %d does not exceed the state's epoch %d", epoch, GetEpoch(s.Version))
 	}
 	base := *s
-	base.Version = epoch << epochShift
+	base.Version = epoch << assignment.EpochShift
 	base.DirectoryVersion, base.Bans.Version, base.RetentionPolicy.Version = base.Version, base.Version, base.Version
 	base.NextMemberID = wire.MemberID(base.Version)
 	change := base.newChange()

@@ -303,6 +303,10 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 				"and a missing replica counts as a failure; add brokers or memory, or see `hivelane usage`",
 			status.NoRoomShardCount, assignment.PlacementPercent)
 	}
+	if count := v.misplacedShardCount; count > 0 {
+		status.Add(problem.New(problem.NoRoom, "%d shards have too many replicas in one zone, since another zone has no room below %d%% "+
+			"of its --memory-limit; add brokers or memory there", count, assignment.PlacementPercent).WithMagnitude("zones", count))
+	}
 	if count := status.UnderReplicatedShardCount - status.UnavailableShardCount; count > 0 {
 		addProblem(problem.ShardsUnderReplicated, count,
 			"%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",

@@ -18,7 +18,7 @@ const (
 	// half of all shards, and doing that at once delays every broker's deliveries (journal/repair-latency.md).
 	maxBatchShardCount = 64
 	batchInterval      = 100 * time.Millisecond
-	// roomRetryInterval spaces the placements while a shard lacks the memory for a replica.
+	// roomRetryInterval spaces the placements while a broker lacks the memory for a replica.
 	roomRetryInterval = 5 * time.Second
 )
 
@@ -113,6 +113,7 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	memory.restoreReplicas(state, input.Previous)
 	input.Memory, input.Rebalance = memory.buildPlacementMemory(), true
 	groups := computePlacement(input)
+	c.misplacedShardCount = placement.CountGroupsAboveZoneLimit(input, groups)
 	isRebalancePending := false
 	if !c.canRebalance(now, state) {
 		balancedGroups := groups
@@ -126,6 +127,7 @@ func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wir
 	c.isRebalancePending, c.pendingShards, c.deferredShards = isRebalancePending, nil, nil
 	c.groups = make([][]slot, len(groups))
 	c.noRoomShards, c.nextRoomRetryUptime = state.findShardsWithoutRoom(groups), c.uptime+roomRetryInterval
+	c.isLimitedByMemory = input.Memory.HasRefused || len(c.noRoomShards) > 0
 
 	var reorderedShards []wire.ShardID
 	for id := range state.iterateShardIDs() {

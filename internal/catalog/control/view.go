@@ -16,11 +16,12 @@ type View struct {
 	state *State
 	nodes map[wire.NodeID]nodeView
 	// voters and leader are the catalog's; voters is empty if the caller manages no Raft group.
-	voters            []uint64
-	leader            uint64
-	hasPendingTargets bool
-	noRoomShards      map[wire.ShardID]bool
-	unixSeconds       int64
+	voters              []uint64
+	leader              uint64
+	hasPendingTargets   bool
+	noRoomShards        map[wire.ShardID]bool
+	misplacedShardCount int
+	unixSeconds         int64
 	// earlier is set by Include.
 	earlier *View
 	// These results are computed once, because hundreds of starting brokers ask for them.
@@ -46,13 +47,14 @@ type nodeView struct {
 // whatever they reported earlier.
 func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wire.NodeID) *View {
 	view := &View{
-		state:             state,
-		nodes:             make(map[wire.NodeID]nodeView, len(state.Brokers)+len(state.Predecessors)),
-		voters:            c.voters,
-		leader:            c.leader,
-		hasPendingTargets: c.hasPendingTargets(state),
-		noRoomShards:      c.noRoomShards,
-		unixSeconds:       c.unixSeconds,
+		state:               state,
+		nodes:               make(map[wire.NodeID]nodeView, len(state.Brokers)+len(state.Predecessors)),
+		voters:              c.voters,
+		leader:              c.leader,
+		hasPendingTargets:   c.hasPendingTargets(state),
+		noRoomShards:        c.noRoomShards,
+		misplacedShardCount: c.misplacedShardCount,
+		unixSeconds:         c.unixSeconds,
 	}
 	view.isInconclusive, view.checkClusterReady = sync.OnceValue(view.findInconclusiveShard), sync.OnceValue(view.checkFailureTolerance)
 	for index, broker := range state.Brokers {

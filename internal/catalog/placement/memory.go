@@ -11,6 +11,9 @@ type Memory struct {
 	FreeBytes []int64
 	// Holders lists, for each shard, the brokers whose FreeBytes already allow for a replica of it.
 	Holders [][]int
+
+	// HasRefused is a result: Compute sets it if a broker lacked the room for a replica, so that more room could change the placement.
+	HasRefused bool
 }
 
 // getRequiredBytes returns how much of the broker's free memory a replica of shard takes.
@@ -23,5 +26,9 @@ func (p *planner) getRequiredBytes(shard, broker int) int64 {
 
 func (p *planner) hasRoom(shard, broker int) bool {
 	requiredBytes := p.getRequiredBytes(shard, broker)
-	return requiredBytes == 0 || p.addedBytes[broker]+requiredBytes <= p.Memory.FreeBytes[broker]
+	if requiredBytes == 0 || p.addedBytes[broker]+requiredBytes <= p.Memory.FreeBytes[broker] {
+		return true
+	}
+	p.Memory.HasRefused = true
+	return false
 }

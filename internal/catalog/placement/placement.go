@@ -73,6 +73,24 @@ func Compute(input Input) (Placement, error) {
 	return p.groups, nil
 }
 
+// CountGroupsAboveZoneLimit returns the number of groups with more included brokers in one zone than the zones' machines make necessary.
+func CountGroupsAboveZoneLimit(input Input, groups Placement) (groupCount int) {
+	p := newPlanner(input)
+	for _, group := range groups {
+		countsByZone, maxCount := map[int]int{}, 0
+		for _, broker := range group {
+			if zone := p.zones[broker]; !p.Brokers[broker].Excluded {
+				countsByZone[zone]++
+				maxCount = max(maxCount, countsByZone[zone])
+			}
+		}
+		if maxCount > p.zoneLimit {
+			groupCount++
+		}
+	}
+	return groupCount
+}
+
 // planner holds a placement under construction and the counters derived from it.
 type planner struct {
 	Input

@@ -24,6 +24,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
 	"github.com/hashicorp/raft"
@@ -44,6 +46,8 @@ type Store struct {
 	writeMutex sync.Mutex
 	// attachment is nil before the first Attach. Until then, writes change only the memory.
 	attachment *attachment
+	// writeDuration is that of the latest write, in nanoseconds.
+	writeDuration atomic.Int64
 
 	// mutex guards the fields below and is never held during I/O.
 	mutex    sync.Mutex
@@ -55,6 +59,7 @@ type Store struct {
 type attachment struct {
 	disk          *Disk
 	file          *boltFile
+	markerPath    string
 	handleFailure func(error)
 	// err is the reason why the period has ended, or nil.
 	err error
@@ -74,7 +79,7 @@ func Load(disk *Disk, directory string, checkCommand func([]byte) error) (*Store
 			return err
 		}
 		s.snapshot, err = readSnapshot(directory)
-		return err
+		return errors.Join(err, checkMarkers(directory))
 	})
 	if err != nil {
 		return nil, err
@@ -144,6 +149,7 @@ func (s *Store) Attach(disk *Disk, directory string, handleFailure func(error)) 
 	// Bolt inserts into a sorted slice, which takes quadratic time in any other order.
 	slices.SortFunc(changes, func(a, b change) int { return strings.Compare(a.key, b.key) })
 	file, latest := &boltFile{path: filepath.Join(directory, FileName)}, s.snapshot
+	next := &attachment{disk: disk, file: file, handleFailure: handleFailure}
 	err := disk.Run(func() error {
 		if err := os.MkdirAll(directory, 0o700); err != nil {
 			return err
@@ -153,9 +159,9 @@ func (s *Store) Attach(disk *Disk, directory string, handleFailure func(error)) 
 				return err
 			}
 		}
-		return errors.Join(file.create(changes), SyncPath(filepath.Dir(directory)))
+		return errors.Join(file.create(changes), next.createMarker(directory), SyncPath(filepath.Dir(directory)))
 	})
-	s.attachment = &attachment{disk: disk, file: file, handleFailure: handleFailure, err: err}
+	s.attachment, next.err = next, err
 	if err != nil {
 		file.close()
 	}
@@ -175,6 +181,9 @@ func (s *Store) Detach() {
 // Probe writes a transaction without changes, which finds a failed disk or a damaged file before a vote does.
 func (s *Store) Probe() error { return s.write(nil, nil) }
 
+// GetWriteDuration returns how long the latest write to the disk took.
+func (s *Store) GetWriteDuration() time.Duration { return time.Duration(s.writeDuration.Load()) }
+
 // writeOrExit is write for the goroutines of the Raft library; see the package comment.
 func (s *Store) writeOrExit(latest *snapshot, changes ...change) {
 	if s.write(latest, changes) != nil {
@@ -190,9 +199,11 @@ func (s *Store) write(latest *snapshot, changes []change) error {
 		return nil
 	}
 	if s.attachment != nil {
+		startedAt := time.Now()
 		if err := s.attachment.write(latest, changes); err != nil {
 			return err
 		}
+		s.writeDuration.Store(int64(time.Since(startedAt)))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -219,7 +230,10 @@ func (a *attachment) write(latest *snapshot, changes []change) error {
 				return err
 			}
 		}
-		return a.file.write(changes)
+		if err := a.file.write(changes); err != nil || len(changes) == 0 {
+			return err
+		}
+		return a.renameMarker()
 	})
 	if a.err != nil {
 		a.file.close()

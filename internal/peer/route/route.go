@@ -25,6 +25,8 @@ type Change struct {
 	IsNewTerm bool
 	// IsSessionEnd is set if the interruption is the end of a session, which loses the frames in transit.
 	IsSessionEnd bool
+	// IsRollback is set if the previous route was of a later generation, from a catalog that a rebuild has replaced.
+	IsRollback bool
 }
 
 // Observer is told after a shard's route, or the session with one of its nodes, has changed.
@@ -158,7 +160,11 @@ func (t *Table) adoptRoute() Change {
 }
 
 func compareTerms(a, b *wire.Route) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Term, b.Term))
+	if a.Generation == b.Generation {
+		return cmp.Compare(a.Term, b.Term)
+	}
+	// The old voters of a rebuilt catalog can issue later generations until they reach the others.
+	return cmp.Or(cmp.Compare(a.CatalogEpoch, b.CatalogEpoch), cmp.Compare(a.Generation, b.Generation))
 }
 
 func (t *Table) supersedes(next *wire.Route, sender wire.NodeID) bool {
@@ -198,7 +204,7 @@ func describeChange(next, previous *wire.Route) Change {
 	hasLostCommitPoint := slices.ContainsFunc(previous.CommitPoints, func(id wire.NodeID) bool {
 		return id != next.Leader && !slices.Contains(next.CommitPoints, id)
 	})
-	return Change{Shard: next.Shard, IsInterruption: isNewTerm || hasLostCommitPoint, IsNewTerm: isNewTerm}
+	return Change{Shard: next.Shard, IsInterruption: isNewTerm || hasLostCommitPoint, IsNewTerm: isNewTerm, IsRollback: next.Generation < previous.Generation}
 }
 
 // HandlePeerUp implements link.Observer.

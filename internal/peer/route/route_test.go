@@ -130,3 +130,23 @@ func TestBrokerOutsideTheDirectoryReceivesUnlinkedBrokers(t *testing.T) {
 		t.Errorf("broker 3 has the list %v, expected %v", lists[2].Nodes, expected)
 	}
 }
+
+func TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne(t *testing.T) {
+	current := &wire.Route{Generation: 5, Term: 1, Version: 1, Leader: 1, CatalogEpoch: 1}
+	abandoned := &wire.Route{Generation: 6, Term: 1, Version: 1, Leader: 2}
+	for _, announcements := range [][]*wire.Route{{current, abandoned}, {abandoned, current}} {
+		cluster := routetest.NewCluster(t, 3, 1)
+		routes := cluster.AddGateway().Routes
+		var changes changeLog
+		routes.Observe(&changes)
+		for _, announced := range announcements {
+			cluster.SendFrames(cluster.Brokers[announced.Leader-1], announced)
+		}
+		if actual, expected := changes[len(changes)-1].IsRollback, announcements[0] == abandoned; actual != expected {
+			t.Errorf("IsRollback = %t, expected %t", actual, expected)
+		}
+		if generation := routes.GetRoute(0).Generation; generation != current.Generation {
+			t.Errorf("generation = %d, expected %d", generation, current.Generation)
+		}
+	}
+}

@@ -143,7 +143,7 @@ func TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired(t *testing.T)
 }
 
 func (s *Simulation) setLocationRule() {
-	change, err := s.catalog.state.SetRetention(wire.RetentionRule{Filter: "city/+/location", Retention: wire.MinRuleRetention})
+	change, err := s.catalog.state.SetRetention(wire.RetentionRule{Filter: "city/+/location", Retention: wire.MinRuleRetention}, 0)
 	if err != nil {
 		s.abortf("set the retention rule: %v", err)
 	}
