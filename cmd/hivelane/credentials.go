@@ -53,8 +53,9 @@ func changeCredentials(directory string, hosts []string, renew, rotateTokenKey b
 	switch {
 	case renew:
 		report := fmt.Sprintf("Renewed the certificates until %s. Copy %s to every node.\n", expiry, getPath(auth.NodeDirectory))
-		for _, path := range auth.ListForeignCertificates(directory) {
-			report += fmt.Sprintf("%s is from another CA, and was not renewed.\n", getPath(path))
+		// With two, the renewal fails.
+		if paths := auth.ListForeignCertificates(directory); len(paths) == 1 {
+			report += fmt.Sprintf("%s is from another CA, and was not renewed.\n", getPath(paths[0]))
 		}
 		return report, auth.RenewCertificates(directory, hosts)
 	case rotateTokenKey:
