@@ -52,7 +52,7 @@ type connection struct {
 	awaitsDisconnect, hasBufferedDisconnect bool
 	// hasUnreadPacket is set while a packet waits. isSkippingPackets is set by DelayClose, and hasSkippedData by input since the last check.
 	hasUnreadPacket, isSkippingPackets, hasSkippedData bool
-	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts.
+	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts, and in a drain none at QoS 1.
 	isCompletingDeliveries bool
 	// isClosing is set from HandleClose until the release of the session begins.
 	isClosing bool

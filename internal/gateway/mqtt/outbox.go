@@ -239,7 +239,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
-	if message.QoS == 2 && (c.isCompletingDeliveries || c.awaitConfirmation()) || !c.releasePassedReservations(next) {
+	if c.isStoppingDeliveries(message.QoS) || message.QoS == 2 && c.awaitConfirmation() || !c.releasePassedReservations(next) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)

@@ -26,7 +26,7 @@ const (
 // libmosquitto counts each repetition against that maximum too, and exits when it is exceeded.
 const exactlyOnceWindowDivisor = 4
 
-// completionTimeout limits a drain's wait for QoS 2 deliveries. It is half of the time that a moving client has.
+// completionTimeout limits a drain's wait for deliveries in flight. It is half of the time that a moving client has.
 const completionTimeout = time.Second
 
 // exactlyOnceQueue is the state of a connection's QoS 2 deliveries.
@@ -210,25 +210,32 @@ func (c *connection) sendPubrels(packetID uint16, repetitionCount uint8) {
 }
 
 // closeAfterExactlyOnceDeliveries lets a drain complete the QoS 2 deliveries first. libmosquitto 2.0 discards a
-// message whose PUBCOMP it cannot write. Any other move is due to a fault of this gateway, and does not wait.
+// message whose PUBCOMP it cannot write. With TLS it exits at a failed PUBACK too, so the drain also waits for those.
+// Any other move is due to a fault of this gateway, and does not wait.
 func (c *connection) closeAfterExactlyOnceDeliveries() {
 	c.isCompletingDeliveries = true
-	if c.server.gateway.Health.GetStatus().State != health.Draining || !c.outbox.hasExactlyOnceDeliveries() {
+	if c.server.gateway.Health.GetStatus().State != health.Draining || !c.outbox.awaitsAnswers() {
 		c.closeAfterAnswers()
 		return
 	}
 	c.server.schedule(completionTimeout, c.closeAfterAnswers)
 }
 
+// isStoppingDeliveries reports whether a move starts no further delivery at qos.
+func (c *connection) isStoppingDeliveries(qos uint8) bool {
+	return c.isCompletingDeliveries && (qos == 2 || qos == 1 && c.server.gateway.Health.GetStatus().State == health.Draining)
+}
+
 func (c *connection) closeIfDeliveriesAreComplete() {
-	if c.isCompletingDeliveries && !c.outbox.hasExactlyOnceDeliveries() {
+	if c.isCompletingDeliveries && !c.outbox.awaitsAnswers() {
 		c.closeAfterAnswers()
 	}
 }
 
-func (o *outbox) hasExactlyOnceDeliveries() bool {
+// awaitsAnswers excludes the deliveries of shared subscriptions, whose handover has had its own wait.
+func (o *outbox) awaitsAnswers() bool {
 	for _, sent := range o.inFlight {
-		if sent.stage != stageAwaitsPuback {
+		if sent.stage != stageAwaitsPuback || sent.subscription != nil && sent.kind != kindShared {
 			return true
 		}
 	}

@@ -120,6 +120,31 @@ func TestDrainWaitsForThePubcompOfADelivery(t *testing.T) {
 	checkEqual(t, "next payload", string(expect[*packets.Publish](c.resume(1, "rider", withSession(300))).Payload), "later")
 }
 
+// A PUBACK after the close would get a reset, at which libmosquitto exits if it uses TLS.
+func TestDrainWaitsForThePubackOfADelivery(t *testing.T) {
+	for _, sendsPuback := range []bool{true, false} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+		rider.subscribe("trip/42")
+		driver.publish("trip/42", "started")
+		packetID := expect[*packets.Publish](rider).PacketID
+		c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+		driver.publish("trip/42", "later")
+		rider.expectPayloads()
+		checkEqual(t, "closed before the PUBACK", rider.isClosed, false)
+		expected := []string{"started", "later"}
+		if sendsPuback {
+			rider.send(&packets.Puback{PacketID: packetID})
+			c.run(100 * time.Millisecond)
+			expected = expected[1:]
+		} else {
+			c.run(time.Second)
+		}
+		checkEqual(t, "closed", rider.isClosed, true)
+		c.resume(1, "rider", withSession(300)).expectPayloads(expected...)
+	}
+}
+
 func TestDrainAnswersAPubrelThatItHasRead(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	driver := c.connect(0, "driver", withSession(300))

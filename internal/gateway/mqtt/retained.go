@@ -61,7 +61,7 @@ func (c *connection) addRetainedScan(target *subscription) {
 // awaitsRetainedScan reports whether a delivery in the backlog may follow a topic's retained message that is being read, or awaits its SUBACK.
 func (b *backlog) awaitsRetainedScan(queued *delivery) bool {
 	source := queued.subscription
-	if !source.hasRetainedScan && !source.lacksRetained || source.feed != nil || !queued.canBeWithheld() {
+	if !source.hasRetainedScan && !source.lacksRetained || source.feed != nil || source.isRemoved || !queued.canBeWithheld() {
 		return false
 	}
 	return queued.kind == kindLive && b.acceptsWithheld() || b.withheld[withheldKey{source: source}] != nil

@@ -51,6 +51,8 @@ type sharedMember struct {
 	*group.Member
 	subscription *subscription
 	connection   *connection
+	// patternCheck is set while the SUBACK waits for it.
+	patternCheck *patternCheck
 	// bufferedBytes is the member's part of subscriptionSet.memberBytes.
 	bufferedBytes int32
 	// message is set while it is being delivered. isOversize means that it exceeds the client's packet size.
@@ -89,7 +91,9 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 
 // ConfirmJoin implements group.Sink.
 func (m *sharedMember) ConfirmJoin() {
-	if s := m.subscription; s.handleConfirmation != nil {
+	if m.patternCheck != nil {
+		m.patternCheck.isJoined = true
+	} else if s := m.subscription; s.handleConfirmation != nil {
 		m.connection.server.schedule(0, s.handleConfirmation)
 		s.handleConfirmation = nil
 	}
@@ -211,7 +215,10 @@ func (m *sharedMember) setBufferedBytes(byteCount int) {
 }
 
 // leave follows an UNSUBSCRIBE. The client still acknowledges what it has received, so nothing is repeated.
-func (m *sharedMember) leave() { m.Drain(func() { m.setBufferedBytes(0) }) }
+func (m *sharedMember) leave() {
+	m.stopPatternCheck()
+	m.Drain(func() { m.setBufferedBytes(0) })
+}
 
 func (c *connection) selectMemberCloseReason() group.CloseReason {
 	if c.hasDisconnectedNormally {

@@ -316,6 +316,9 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 		if refusal != nil {
 			return nil, refusal
 		}
+		if created.member != nil {
+			created.member.startPatternCheck()
+		}
 		created.handleConfirmation = q.countConfirmation
 		q.pendingCount++
 	}

@@ -256,6 +256,7 @@ func (c *connection) stopSubscriptions() {
 			stopped.feed.Close()
 		}
 		if stopped != nil && stopped.member != nil {
+			stopped.member.stopPatternCheck()
 			stopped.member.Close(c.selectMemberCloseReason(), nil)
 		}
 	}

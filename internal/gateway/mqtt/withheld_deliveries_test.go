@@ -120,3 +120,27 @@ func TestQueuedQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage(t 
 	c.run(time.Second)
 	checkEqual(t, "deliveries", fmt.Sprint(*delivered), "[b 1 2]")
 }
+
+func TestSubscriptionThatIsRemovedInItsBatchWithholdsNothing(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk/+")
+	monitor.subscribe("alarm")
+	sensor.retain("alarm", "1")
+	monitor.expectPayloads("1")
+	sensor.publish("bulk/1", "a", "b")
+	first := expect[*packets.Publish](monitor)
+	const payloadBytes = 200 << 10
+	sensor.publish("alarm", string(make([]byte, payloadBytes)))
+	c.run(time.Second)
+	monitor.unsent = encodePackets(
+		&packets.Subscribe{PacketID: 8, Subscriptions: []packets.SubOptions{{Topic: "alarm", QoS: 1}}}, &packets.Unsubscribe{PacketID: 9, Topics: []string{"alarm"}})
+	monitor.process.Call(monitor.flush)
+	expect[*packets.Suback](monitor)
+	expect[*packets.Unsuback](monitor)
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	monitor.expectPayloads("b")
+	if byteCount := c.gateways[0].engine.Gateway.GetStatistics().MemoryBytes; byteCount >= payloadBytes {
+		t.Errorf("MemoryBytes = %d, expected less than the removed subscription's message of %d bytes", byteCount, payloadBytes)
+	}
+}

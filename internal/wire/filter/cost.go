@@ -23,9 +23,14 @@ type ownedShape[Owner comparable] struct {
 	shape string
 }
 
+// HasCost reports whether filter counts toward MaxCostLevelCount.
+func HasCost(filter string) bool {
+	return strings.Count(filter, "/") >= MaxFreeLevelCount && strings.Contains(filter, "+")
+}
+
 // computeShape returns "" for a filter that is free.
 func computeShape(filter string) string {
-	if strings.Count(filter, "/") < MaxFreeLevelCount || !strings.Contains(filter, "+") {
+	if !HasCost(filter) {
 		return ""
 	}
 	var shape []byte
