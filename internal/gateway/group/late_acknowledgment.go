@@ -120,8 +120,8 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 			}
 		})
 	}
-	handleRunningRecord := func(stored result) {
-		if len(stored.value) > 0 && !stored.isRefused() {
+	handleRunningRecord := func(client uint64) {
+		if client != 0 {
 			pollAfter(latePollInterval)
 		} else {
 			done()
@@ -139,7 +139,7 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 		case remaining > 0:
 			pollAfter(min(remaining, latePollInterval))
 		default:
-			l.propose(buildRead(wire.RecordGet, makeRunningKey(m.group.id)), handleRunningRecord)
+			l.readRunningRecord(handleRunningRecord)
 		}
 	})
 }

@@ -113,9 +113,16 @@ func (l *lease) startAfterDelay() {
 			l.activate()
 		}
 	}
-	if t := l.member.tier; l.failure != nil && !l.failure.interrupted.token.IsZero() {
+	var interruptedToken wire.Position
+	if l.failure != nil {
+		interruptedToken = l.failure.interrupted.token
+	}
+	switch t := l.member.tier; {
+	case !interruptedToken.IsZero() && interruptedToken != takeoverToken:
 		l.waitForInterruptedCall(t.getTime()+max(l.computeRemainingDelay(), minInterruptionWait), start)
-	} else {
+	case l.isTakeover || interruptedToken == takeoverToken:
+		l.waitForPreviousWorker(waiting, func() { t.schedule(l.computeRemainingDelay(), start) })
+	default:
 		t.schedule(l.computeRemainingDelay(), start)
 	}
 }
@@ -126,7 +133,7 @@ func (l *lease) activate() {
 		return
 	}
 	l.setState(leaseActive)
-	l.isCursorHeld = false
+	l.isCursorHeld, l.isTakeover, l.runningClient = false, false, 0
 	l.receivedEnd = l.cursor
 	// After a failure, the worker returns the shard's deliveries until it gets the recall.
 	l.member.sendRecalls()

@@ -27,9 +27,13 @@ type leaseStorage struct {
 	takeoverAt time.Duration
 	// heldSince is the start of the time that heldDuration does not include yet.
 	heldSince time.Duration
-	pollCount uint8
+	// runningClient is the latest result of waitForPreviousWorker, until leaseActive.
+	runningClient uint64
+	pollCount     uint8
 	// isCommitDue means that the lease has changed since the start of its last write.
 	isWriting, isCommitDue bool
+	// isTakeover means that the previous holder has not released the lease. It lasts until leaseActive.
+	isTakeover bool
 }
 
 func (l *lease) propose(command []byte, done func(answer result)) {
@@ -81,6 +85,7 @@ func (l *lease) acquireIfFree(stored result) {
 		m.tier.schedule(l.computePollDelay(), l.readRecord)
 		return
 	}
+	l.isTakeover = l.isTakeover || l.holder != 0 && !l.isOffered
 	l.holder, l.revision = m.id, convertToRevision(m.group.version)
 	l.isOffered = false
 	l.heldSince = m.tier.getTime()
@@ -228,6 +233,9 @@ func (l *lease) release() {
 	}
 	if !l.isOffered {
 		l.holder = 0
+	}
+	if l.hasAnnouncedCall() {
+		l.ensureFailure(l.cursor).interrupted.token = takeoverToken
 	}
 	l.commit(func() {
 		if l.isOffered {

@@ -255,7 +255,7 @@ func (m *Member) applyMembership() {
 	record := &m.group.record
 	if !record.hasMember(m.id) {
 		if m.isAdmitted {
-			m.fail(Left, wire.StatusRetry, fmt.Sprintf(
+			m.fail(Moved, wire.StatusRetry, fmt.Sprintf(
 				"group %q has removed the member, because its gateway was silent or the worker joined again", m.request.Name))
 		}
 		return

@@ -43,7 +43,7 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	}
 	sink := &memberSink{filterSink: filterSink{connection: c, id: request.ID, pattern: request.Filter, cursorCount: cursorCount}, name: request.Name}
 	sink.member, refusal = c.JoinGroup(sink, group.JoinRequest{
-		Filter: request.Filter, Name: request.Name, Client: xxhash.Sum64(wire.AppendUint16(wire.AppendUint64(nil, c.producer), request.Slot)),
+		Filter: request.Filter, Name: request.Name, Client: c.computeWorkerID(request.Slot),
 		Timeout: time.Duration(request.TimeoutMillis) * time.Millisecond, MaxAttemptCount: request.MaxAttemptCount,
 		NeedsNoticePerShard: !request.AcceptsShardLists,
 	})
@@ -54,6 +54,11 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	sink.group, filters.byID[request.ID] = sink, &sink.filterSink
 	sink.addUsage(1)
 	return nil
+}
+
+// computeWorkerID returns group.JoinRequest.Client.
+func (c *connection) computeWorkerID(slot uint16) uint64 {
+	return xxhash.Sum64(wire.AppendUint16(wire.AppendUint64(nil, c.producer), slot))
 }
 
 // findMember returns nil for the ID of a member that has ended, whose frames may still arrive.
@@ -116,7 +121,7 @@ func (c *connection) handleGroupRunningCalls(body []byte) error {
 	}
 	c.Yield()
 	if c.gateway.Groups != nil && c.CheckGroup(frame.Filter, frame.Name, 0, 0) == nil {
-		c.gateway.Groups.RecordRunningCalls(&c.getFilters().runningCalls, string(c.AppendPrincipal(nil)), &frame)
+		c.gateway.Groups.RecordRunningCalls(&c.getFilters().runningCalls, string(c.AppendPrincipal(nil)), c.computeWorkerID(frame.Slot), &frame)
 	}
 	return nil
 }

@@ -54,7 +54,9 @@ func (c *Core) announceRunningCalls(now time.Duration) (deadline time.Duration) 
 		calls := &c.runningCalls[index]
 		if request := &calls.member.group.request; now >= calls.renewAt {
 			duration := min(max(now-calls.joinEndedAt, minAnnouncementDuration), wire.MaxRunningCallsDuration)
-			frame := wire.GroupRunningCalls{DurationMillis: uint32(duration.Milliseconds()), Filter: request.Filter, Name: request.Name, Shards: calls.shards}
+			frame := wire.GroupRunningCalls{
+				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name, Shards: calls.shards,
+			}
 			c.egress.control, calls.renewAt = frame.Append(c.egress.control), now+duration/renewalsPerAnnouncement
 		}
 		deadline = min(deadline, calls.renewAt)

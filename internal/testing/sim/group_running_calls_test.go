@@ -89,3 +89,39 @@ func TestMoveFromASlowGatewayRepeatsNoRunningCall(t *testing.T) {
 		g.expect(11*time.Second, 0)
 	})
 }
+
+func TestRunningCallKeepsItsShardThroughAFault(t *testing.T) {
+	const callDuration = 40 * time.Second
+	pauseBrokers := func(duration time.Duration) func(*groupService, *node) {
+		return func(g *groupService, _ *node) {
+			for _, broker := range g.sim.listMembers()[:2] {
+				broker.process.Pause()
+				g.sim.world.Schedule(duration, broker.process.Resume)
+			}
+		}
+	}
+	for name, startFault := range map[string]func(g *groupService, gateway *node){
+		"dead gateway": func(g *groupService, gateway *node) {
+			gateway.crash(false)
+			// The holder that waits is replaced.
+			g.sim.runFor(10 * time.Second)
+			g.workers[1].stop()
+			g.startWorker()
+		},
+		"short outage": pauseBrokers(5 * time.Second),
+		"long outage":  pauseBrokers(20 * time.Second),
+	} {
+		t.Run(name, func(t *testing.T) {
+			testLongCall(t, callDuration, func(g *groupService, slow *groupWorker, gateway *node) {
+				startFault(g, gateway)
+				if g.sim.runUntil(callDuration, func() bool { return slow.runningCount == 0 }); g.repetitionCount > 0 {
+					g.sim.abortf("the message was repeated %d times during its call, expected never", g.repetitionCount)
+				}
+				g.publish("job/1")
+				if !g.sim.runUntil(failover.MaxPause, func() bool { return len(g.startedAt)+g.repetitionCount > 1 }) {
+					g.sim.abortf("the shard has not continued %s after the call", failover.MaxPause)
+				}
+			})
+		})
+	}
+}
