@@ -21,7 +21,7 @@ var errKeyRemoved = errors.New("the key that signed the token was removed")
 // done is not called if the connection closes first. If the token's key is unavailable or its connections are
 // used up, Authenticate closes the connection with a transient status.
 func (c *Client) Authenticate(token string, done func(err error)) {
-	c.verifyToken(token, func(err error) {
+	c.verifyToken(token, auth.KeyFetchWaitTimeout, func(err error) {
 		if errors.Is(err, auth.ErrKeysUnavailable) {
 			c.Disconnect(wire.StatusBusy, err.Error())
 		} else {
@@ -30,19 +30,19 @@ func (c *Client) Authenticate(token string, done func(err error)) {
 	})
 }
 
-// verifyToken is Authenticate, except that done gets transient errors too.
-func (c *Client) verifyToken(token string, done func(err error)) {
+// verifyToken is Authenticate, except that done gets transient errors too. It polls for a pending key for keyTimeout.
+func (c *Client) verifyToken(token string, keyTimeout time.Duration, done func(err error)) {
 	if c.gateway.config.Verifier == nil {
 		done(nil)
 		return
 	}
 	c.pauseReads(pausedForToken)
 	c.scheduleCheck()
-	c.offloadVerification(token, c.gateway.Clock.Now, done)
+	c.offloadVerification(token, c.gateway.Clock.Now, keyTimeout, done)
 }
 
 // offloadVerification polls for a pending key, since the verifier lets only a few tokens wait for its fetch.
-func (c *Client) offloadVerification(token string, startedAt time.Duration, done func(err error)) {
+func (c *Client) offloadVerification(token string, startedAt, keyTimeout time.Duration, done func(err error)) {
 	g := c.gateway
 	var identity *auth.Identity
 	var err error
@@ -51,8 +51,8 @@ func (c *Client) offloadVerification(token string, startedAt time.Duration, done
 			return
 		}
 		retryAt := g.Clock.Now + max(minKeyPollDelay, (g.Clock.Now-startedAt)/4)
-		if errors.Is(err, auth.ErrKeyFetchPending) && retryAt < startedAt+auth.KeyFetchWaitTimeout {
-			g.tokenRetries.Add(retryAt, func() { c.offloadVerification(token, startedAt, done) })
+		if errors.Is(err, auth.ErrKeyFetchPending) && retryAt < startedAt+keyTimeout {
+			g.tokenRetries.Add(retryAt, func() { c.offloadVerification(token, startedAt, keyTimeout, done) })
 			return
 		}
 		if err == nil {

@@ -43,7 +43,7 @@ func newRotatingFixture(t *testing.T, newKeyErr error, delay time.Duration) *fix
 }
 
 func TestRequestsAfterARefreshWaitForTheFetchOfItsKey(t *testing.T) {
-	f := newRotatingFixture(t, auth.ErrKeyFetchPending, 3*time.Second)
+	f := newRotatingFixture(t, auth.ErrKeyFetchPending, 500*time.Millisecond)
 	c := f.connect(newHello("ann a"))
 	c.send(&wire.RefreshToken{Token: "new ann b"}, &wire.Subscribe{ID: 1, Topic: []byte("b")})
 	f.RunFor(4 * time.Second)
@@ -87,4 +87,18 @@ func TestSubscribeIsNotRefusedFinallyWhileARefreshIsPending(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	c.send(&wire.Subscribe{ID: 2, Topic: []byte("a")})
 	c.expectSubscribeFailure(wire.StatusForbidden, "")
+}
+
+func TestSlowFetchDelaysOnlyWhatNeedsTheNewToken(t *testing.T) {
+	f := newRotatingFixture(t, auth.ErrKeyFetchPending, 3*time.Second)
+	connecting, c := f.dial(), f.connect(newHello("ann a"))
+	connecting.send(newHello("new bob b"))
+	c.send(&wire.RefreshToken{Token: "new ann #"}, f.newPublish(1, "a", 1))
+	c.expectResult(wire.StatusAcknowledged, "")
+	c.send(f.newPublish(2, "b", 1))
+	c.expectResult(wire.StatusBusy, "not available yet")
+	f.RunFor(4 * time.Second)
+	c.send(f.newPublish(2, "b", 1))
+	c.expectResult(wire.StatusAcknowledged, "")
+	connecting.expectFrame(wire.TypeWelcome, new(wire.Welcome))
 }

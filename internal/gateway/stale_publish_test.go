@@ -54,3 +54,16 @@ func TestSlowUploadIsNoStall(t *testing.T) {
 		c.expectResult(wire.StatusAcknowledged, "")
 	}
 }
+
+func TestStepOfTheClientsClockEstimateIsNoStall(t *testing.T) {
+	f := newAuthenticatingFixture(t)
+	f.limits = auth.Limits{PublishesPerSecond: 100}
+	c := f.connect(newHello("ann #"))
+	for index := range uint32(10) {
+		frame := f.newPublish(uint64(index+1), "a", 1)
+		frame.SentAtMillis -= index / 8 * 2000
+		c.send(frame)
+		c.expectResult(wire.StatusAcknowledged, "")
+		f.RunFor(500 * time.Millisecond)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // refreshRetryInterval separates the attempts of a refresh whose key is unavailable.
@@ -14,7 +15,7 @@ const refreshRetryInterval = time.Second
 // with its current token, and the refresh applies once the key has arrived, unless a later one has replaced it.
 func (c *Client) RefreshToken(token string, done func(err error)) {
 	g := c.gateway
-	c.verifyToken(token, func(err error) {
+	c.verifyToken(token, refreshRetryInterval, func(err error) {
 		pending := g.pendingRefreshes[c]
 		switch {
 		case !errors.Is(err, auth.ErrKeysUnavailable):
@@ -38,10 +39,12 @@ type pendingRefresh struct {
 	done  func(err error)
 }
 
-// HasPendingRefresh reports whether a RefreshToken waits for its key.
-func (c *Client) HasPendingRefresh() bool {
-	pending := c.gateway.pendingRefreshes[c]
-	return pending != nil && pending.done != nil
+// DeferRefusal makes wire.StatusForbidden transient while a RefreshToken waits for its key.
+func (c *Client) DeferRefusal(status wire.Status, detail string) (wire.Status, string) {
+	if pending := c.gateway.pendingRefreshes[c]; status == wire.StatusForbidden && pending != nil && pending.done != nil {
+		return wire.StatusBusy, detail + ", and the key of its next token is not available yet"
+	}
+	return status, detail
 }
 
 func (c *Client) scheduleRefreshRetry() {

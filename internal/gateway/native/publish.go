@@ -27,14 +27,14 @@ func (c *connection) handlePublish(body []byte) error {
 		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload), len(frame.Headers))
 	}
 	if refusal != nil {
-		status := refusal.Status
+		status, detail := c.DeferRefusal(refusal.Status, refusal.Detail)
 		if status == wire.StatusRateLimit && frame.RetryAgeMillis != 0 {
 			// The first copy may be in a log, so a refusal would make the outcome unknown.
 			status = wire.StatusBusy
 		}
 		c.countAttempt(&frame)
 		c.CountRefusedPublish(status)
-		c.sendResult(makeTag(&frame), status, wire.Position{}, []byte(refusal.Detail))
+		c.sendResult(makeTag(&frame), status, wire.Position{}, []byte(detail))
 		return nil
 	}
 	publish := &ingress.Publish{

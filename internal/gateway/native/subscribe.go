@@ -110,9 +110,7 @@ func (c *connection) FailSubscription(subscription *egress.Subscription, status 
 }
 
 func (c *connection) sendSubscribeFailure(id uint32, status wire.Status, detail string) {
-	if status == wire.StatusForbidden && c.HasPendingRefresh() {
-		status, detail = wire.StatusBusy, detail+", and the key of its next token is not available yet"
-	}
+	status, detail = c.DeferRefusal(status, detail)
 	failure := wire.SubscribeFailure{ID: id, Status: status, Detail: detail}
 	c.Conn.Commit(failure.Append(c.Conn.Buffer(len(detail))), stream.Normal)
 }

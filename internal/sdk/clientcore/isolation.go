@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/timer"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // An isolated gateway admits a client that has found no other, and says so in its welcome and pongs. The client keeps
@@ -53,7 +54,10 @@ func (c *Connection) getIsolationPingDeadline() (deadline time.Duration, found b
 	return deadline, c.isIsolated() && c.lastPingAt < deadline
 }
 
-// hasCurrentBatch reports whether a move would give the messages of a running call to another member.
-func (c *Core) hasCurrentBatch() bool {
+// wouldInterruptCall reports whether a move to a server with roles would give the messages of a running call to another member.
+func (c *Core) wouldInterruptCall(roles wire.Roles) bool {
+	if c.egress == nil || c.egress.isUsable() || !c.egress.server.roles.Has(roles) {
+		return false
+	}
 	return slices.ContainsFunc(c.subscriptions.list(), func(s *Subscription) bool { return s.group != nil && s.isSent && s.group.runningCount > 0 })
 }

@@ -30,3 +30,24 @@ func TestClientStaysAndDialsRarelyWhileAllGatewaysAreIsolated(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningCallDoesNotKeepAnIsolatedIngress(t *testing.T) {
+	core := New(Config{Servers: []string{"a", "b", "c"}, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+	core.neededRoles = wire.RoleIngress
+	member, _ := core.JoinGroup(wire.JoinGroup{Filter: "#", Name: "g"}, nil)
+	acceptDial := func(now time.Duration, roles wire.Roles, isIsolated bool) *Connection {
+		core.Poll(now)
+		connection := core.connections[len(core.connections)-1]
+		connection.HandleOpen()
+		connection.HandleData(now, (&wire.Welcome{Roles: roles, ShardCount: 4, IsIsolated: isIsolated}).Append(nil))
+		connection.AppendOutput(now, nil)
+		return connection
+	}
+	egress := acceptDial(0, wire.RoleEgress, false)
+	egress.HandleData(0, (&wire.GroupMessage{ID: member.id, Sequence: 1, Content: new(wire.Content).Append(nil)}).Append(nil))
+	isRunning := core.TakeBatch(0, member, 1, new(GroupBatch))
+	acceptDial(0, wire.RoleIngress, true).HandleData(time.Second, (&wire.Pong{IsIsolated: true}).Append(nil))
+	if healthy := acceptDial(time.Second, wire.RoleIngress, false); !isRunning || core.ingress != healthy || core.egress != egress {
+		t.Errorf("isRunning=%t, hasIngressMoved=%t, hasEgressMoved=%t; expected true, true, false", isRunning, core.ingress == healthy, core.egress != egress)
+	}
+}

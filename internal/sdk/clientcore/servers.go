@@ -159,7 +159,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 		return &StatusError{Status: wire.StatusWrongRole}
 	}
 	selected.isRefusing = false
-	if !welcome.Roles.Has(c.findUnansweredRoles()) && (welcome.IsIsolated || c.hasCurrentBatch()) {
+	if !welcome.Roles.Has(c.findUnansweredRoles()) && (welcome.IsIsolated || c.wouldInterruptCall(welcome.Roles)) {
 		connection.release()
 		return nil
 	}
