@@ -9,3 +9,5 @@ It was found by an independent model tester: the file had a valid token at SIGCO
 **Cause.** The reconnect preceded the two periodic reads that a new token needs, and a connection ends once every server has refused its token.
 
 **Fix.** Each dial makes those reads itself. A token source was rejected, since `sub` would then never exit for a refused token.
+
+The test was seen to fail with the reload before the dial removed and its API kept: the reconnect had the first token.
