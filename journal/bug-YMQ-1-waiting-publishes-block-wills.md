@@ -12,4 +12,4 @@ Found by an independent model tester. At one publish per second, only 1 to 3 of 
 
 **Scripts.** `rate_debt_blocks_will.py` and its control hold.
 
-The fix of [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md), which also holds across gateways, has replaced it.
+The fix of [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) covers a backlog on another gateway.

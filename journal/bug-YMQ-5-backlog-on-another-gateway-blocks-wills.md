@@ -9,6 +9,6 @@ The rest of [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md), found by an ind
 **Cause.** At one publish per second, the debt is within a will's limit only for a moment before each publish. Also, a gateway's first report was its whole debt, which could
 include what the joining gateway had just reported. That gateway then stayed one publish behind for as long as the backlog lasted.
 
-**Fix.** The CONNECT waits for that moment, which replaces the further debt of YMQ-1. The first report is bounded before the other gateway's usage is taken.
+**Fix.** The CONNECT waits for that moment. The first report is bounded before the other gateway's usage is taken.
 
 **Scripts.** `rate_debt_blocks_will.py` has 15 of 15 with the backlog on the same gateway, on the other one, and on both.

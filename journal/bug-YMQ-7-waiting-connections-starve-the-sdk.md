@@ -1,13 +1,11 @@
-# YMQ-7: a subject's throttled MQTT connections starved its SDK publishes
+# YMQ-7: a subject's throttled MQTT connections starve its SDK publishes
 
-- **State:** fixed
+- **State:** open
 - **Test:** `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` in `internal/gateway/mqtt`
-- **Change:** An SDK or HTTP connection gets a share of its subject's rate while MQTT connections wait for it.
+- **Known issue:** While a subject's MQTT connections wait for its token's rate, nearly all of its SDK and HTTP publishes are refused for that rate. Give services their own subjects.
 
-Named as a lead by an independent model tester: 0 and 2 of 60 SDK publishes were acknowledged, as on 8b2de0e.
+Named as a lead by an independent model tester: 0 and 2 of 60 SDK publishes were acknowledged, as on 8b2de0e. The refusals are true, since the subject is above its rate.
 
-**Cause.** A waiting connection may add a debt that grows with its wait. A refused one could add none, so it never had a turn.
+**Cause.** A waiting connection takes each free token at once, and may add a debt that grows with its wait. A refused one can add none.
 
-**Fix.** Its wait counts from its first refusal.
-
-**Scripts.** `rate_debt_refuses_sdk.py` now has 10 and 13 of 60 beside 20 MQTT connections, and `rate_bound_check.py` holds.
+**Tried and undone.** The same lead for a refused connection let 10 and 13 of 60 pass. But SDK connections then starved new connections in the same way, without any MQTT ([ZGR-2](bug-ZGR-2-refused-connections-starve-new-ones.md)).

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/problem"
@@ -18,6 +19,8 @@ type account struct {
 	connectionCount int
 	// recentCost orders the principals in the fairQueue.
 	recentCost decayingCost
+	// Until leadEndsAt, the subject's debt may include what getPermittedDebt has allowed.
+	leadEndsAt time.Duration
 }
 
 // holdings are the amounts that a connection or a principal has taken from each pool of the memoryBudget.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"container/heap"
 	"crypto/sha256"
 	"encoding/binary"
@@ -19,6 +18,8 @@ const (
 	maxNameBytes = 128
 	// maxWillDebt lets a client with a will connect while its subject's other connections publish at the token's rate.
 	maxWillDebt = time.Second
+	// leadLifetime is the time in which a subject repays the lead of a waiting publish, that publish, and the wills behind it.
+	leadLifetime = 4 * maxWillDebt
 )
 
 // Protocol is the protocol-specific side of a Client.
@@ -68,7 +69,7 @@ type Client struct {
 	publisher []byte
 	// publishTokensFullAt is the time at which the rate limit's token bucket is full again.
 	publishTokensFullAt time.Duration
-	// throttledAt is 0, or the time since which the rates of the token have delayed or refused the publishes.
+	// throttledAt is 0, or the time since which the next publish waits for the rates of the token.
 	throttledAt time.Duration
 	// lastReceivedAt is a running time, because a pause of this node is no silence of the client.
 	lastReceivedAt time.Duration
@@ -218,13 +219,23 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refu
 
 // CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
 func (c *Client) CheckAttempt(topic []byte, payloadBytes, headerBytes int) *Refusal {
+	if c.throttledAt != 0 {
+		c.account.leadEndsAt = c.gateway.Clock.Now + leadLifetime
+	}
 	return c.chargePublish(topic, payloadBytes, headerBytes, c.getPermittedDebt())
 }
 
 // CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later
 // without a gateway.
 func (c *Client) CheckWill(topic []byte, payloadBytes, headerBytes int) *Refusal {
-	return c.chargePublish(topic, payloadBytes, headerBytes, maxWillDebt)
+	return c.chargePublish(topic, payloadBytes, headerBytes, c.getPermittedWillDebt())
+}
+
+func (c *Client) getPermittedWillDebt() time.Duration {
+	if c.gateway.Clock.Now < c.account.leadEndsAt {
+		return 2 * maxWillDebt
+	}
+	return maxWillDebt
 }
 
 // chargePublish refuses a subject whose next publish is due later than in maxDebt.
@@ -242,8 +253,6 @@ func (c *Client) chargePublish(topic []byte, payloadBytes, headerBytes int, maxD
 		return g.refuse(wire.StatusForbidden, "the token of subject %q does not permit publishing to topic %.256q", c.identity.Subject, string(topic))
 	case c.quota == nil:
 	case c.quota.GetDelay() > maxDebt:
-		// A refused connection takes turns with those that wait, which would otherwise use the whole rate.
-		c.throttledAt = cmp.Or(c.throttledAt, g.Clock.Now)
 		return c.refuseTokenRate()
 	default:
 		c.quota.ChargePublish(payloadBytes+max(headerBytes-freeHeaderBytes, 0), c.identity.Limits.PublishesPerSecond, c.identity.Limits.BytesPerSecond)

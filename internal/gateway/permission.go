@@ -34,7 +34,7 @@ func (c *Client) GetWillDelay() time.Duration {
 	if c.quota == nil {
 		return 0
 	}
-	return max(c.quota.GetDelay()-maxWillDebt, 0)
+	return max(c.quota.GetDelay()-c.getPermittedWillDebt(), 0)
 }
 
 // getPermittedDebt returns how long before its subject's next publish is due the connection may publish. That grows with

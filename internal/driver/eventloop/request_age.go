@@ -1,10 +1,6 @@
 package eventloop
 
-import (
-	"time"
-
-	"github.com/hivelane/hivelane/internal/driver/tcpstate"
-)
+import "time"
 
 // GetRequestAge implements stream.RequestAgeReporter.
 func (c *conn) GetRequestAge() time.Duration {
@@ -26,10 +22,4 @@ func (c *conn) HasPeerClosed() bool {
 // IsHandshakeAgeUnknown implements stream.IsHandshakeAgeUnknown.
 func (c *conn) IsHandshakeAgeUnknown() bool {
 	return !c.closed && c.ring == nil && isHandshakeAgeUnknown(c.descriptor)
-}
-
-// MayHidePeerClose implements stream.MayHidePeerClose.
-func (c *conn) MayHidePeerClose() bool {
-	const halfDefaultWindowBytes = 32 << 10
-	return !c.closed && c.ring == nil && tcpstate.CountUnreadBytes(c.descriptor) >= halfDefaultWindowBytes
 }

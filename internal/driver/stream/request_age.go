@@ -32,9 +32,3 @@ func IsHandshakeAgeUnknown(conn Conn) bool {
 	reporter, canReport := conn.(interface{ IsHandshakeAgeUnknown() bool })
 	return canReport && reporter.IsHandshakeAgeUnknown()
 }
-
-// MayHidePeerClose reports whether so many bytes are unread that flow control may keep the end of the stream from arriving.
-func MayHidePeerClose(conn Conn) bool {
-	reporter, canReport := conn.(interface{ MayHidePeerClose() bool })
-	return canReport && reporter.MayHidePeerClose()
-}

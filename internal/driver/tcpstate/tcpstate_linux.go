@@ -14,8 +14,8 @@ func Describe(descriptor, queuedBytes int) string {
 	if err != nil {
 		return os.NewSyscallError("getsockopt", err).Error()
 	}
-	unreadBytes := CountUnreadBytes(descriptor)
-	sendQueueBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ) // It fails only for a listener.
+	unreadBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCINQ) // These fail only for a listener.
+	sendQueueBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
 	writtenBytes := info.Bytes_acked + uint64(sendQueueBytes)
 	return fmt.Sprintf("committed_bytes=%d written_bytes=%d read_bytes=%d inq=%d outq=%d notsent=%d unacked=%d "+
 		"last_data_sent_ms=%d last_data_recv_ms=%d last_ack_recv_ms=%d snd_wnd=%d rcv_wnd=%d cwnd=%d mss=%d pacing_rate=%d "+
@@ -24,10 +24,4 @@ func Describe(descriptor, queuedBytes int) string {
 		info.Notsent_bytes, info.Unacked, info.Last_data_sent, info.Last_data_recv, info.Last_ack_recv,
 		info.Snd_wnd, info.Rcv_wnd, info.Snd_cwnd, info.Snd_mss, info.Pacing_rate,
 		info.Rtt, info.Rto, info.Backoff, info.Probes, info.Total_retrans, info.Rcv_ooopack, info.State, info.Ca_state)
-}
-
-// CountUnreadBytes returns the size of a socket's receive queue.
-func CountUnreadBytes(descriptor int) int {
-	byteCount, _ := unix.IoctlGetUint32(descriptor, unix.SIOCINQ) // It fails only for a listener.
-	return int(byteCount)
 }

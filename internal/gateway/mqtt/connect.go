@@ -119,7 +119,7 @@ func (h *handshake) begin() {
 	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
-	h.admitWill(maxWillWaitCount, func() {
+	h.admitWill(0, func() {
 		h.awaitAbandonedClose(func() { h.claimSession(wire.RecordVersion{}, nil) })
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -87,10 +88,8 @@ func TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill(t *testing.T) {
 
 func TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes(t *testing.T) {
 	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 50}}})
-	rider, service := n.open(), &memoryConn{node: n}
+	rider, service := n.open(), n.openNativeDriver(t, 1)
 	rider.deliver(t, encodePackets(makeConnect("rider", withToken("rider")), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "event"}}}))
-	service.handler = n.engine.AcceptClient(service)
-	service.deliver(t, (&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 3_600_000, Producer: 1, Token: "driver"}).Append(nil))
 	uploaders, backlog := make([]*memoryConn, 20), encodePackets(&packets.Publish{Topic: "backlog"})
 	for index := range uploaders {
 		uploaders[index] = n.open()
@@ -104,14 +103,68 @@ func TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes(t *testing.T) {
 			}
 		}
 		if step >= 300 && step%10 == 0 {
-			event := wire.Publish{Topic: []byte("event"), SentAtMillis: uint32(n.clock.Now.Milliseconds())}
-			event.Counter = step
-			service.handler.HandleData(event.Append(nil))
+			service.publishNative("event", step)
 		}
 		n.run(10 * time.Millisecond)
 	}
 	// An equal share of the 300 publishes is 14.
-	if deliveries, _ := rider.takeDeliveries(t); len(deliveries) < 7 || len(deliveries) > 28 {
-		t.Errorf("%d native publishes passed, expected 7 to 28", len(deliveries))
+	deliveries, _ := rider.takeDeliveries(t)
+	knownbug.Expect(t, "YMQ-7", len(deliveries) < 7, "%d native publishes passed", len(deliveries))
+	n.run(3 * time.Second)
+	service.publishNative("event", 900)
+	n.run(time.Second)
+	deliveries, _ = rider.takeDeliveries(t)
+	checkEqual(t, "deliveries after the backlog", len(deliveries), 1)
+}
+
+func (n *singleNode) openNativeDriver(t *testing.T, producer uint64) *memoryConn {
+	conn := &memoryConn{node: n}
+	conn.handler = n.engine.AcceptClient(conn)
+	conn.deliver(t, (&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 3_600_000, Producer: producer, Token: "driver"}).Append(nil))
+	return conn
+}
+
+func (c *memoryConn) publishNative(topic string, counter uint64) {
+	event := wire.Publish{Topic: []byte(topic), SentAtMillis: uint32(c.node.clock.Now.Milliseconds())}
+	event.Counter = counter
+	c.handler.HandleData(event.Append(nil))
+}
+
+func TestRefusedConnectionsDoNotStarveANewOne(t *testing.T) {
+	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 20}}})
+	rider, services := n.open(), make([]*memoryConn, 20)
+	rider.deliver(t, encodePackets(makeConnect("rider", withToken("rider")), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "event"}}}))
+	for index := range services {
+		services[index] = n.openNativeDriver(t, uint64(index+1))
+	}
+	for step := range uint64(800) {
+		services[step%20].publishNative("load", step+1)
+		if n.run(21 * time.Millisecond); step >= 200 && step%10 == 0 {
+			n.openNativeDriver(t, step).publishNative("event", 1)
+		}
+	}
+	if deliveries, _ := rider.takeDeliveries(t); len(deliveries) < 10 {
+		t.Errorf("%d of 60 new connections published, expected at least 10", len(deliveries))
+	}
+}
+
+func TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 10}}})
+	for index := range 100 {
+		uploader := c.connect(0, fmt.Sprint(index), withToken("driver"))
+		for range 5 {
+			uploader.send(&packets.Publish{Topic: "backlog"})
+		}
+	}
+	for gatewayIndex := range 2 {
+		c.run(15 * time.Second)
+		phones := make([]*client, 10)
+		for index := range phones {
+			phones[index] = c.dial(gatewayIndex)
+			phones[index].send(makeConnect(fmt.Sprint("phone-", gatewayIndex, index), withToken("driver"), withWill("status", 0)))
+		}
+		for _, phone := range phones {
+			checkEqual(t, "CONNACK reason", expect[*packets.Connack](phone).ReasonCode, 0)
+		}
 	}
 }

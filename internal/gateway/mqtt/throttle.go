@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -14,20 +15,19 @@ const (
 	memoryRetryDelay = 50 * time.Millisecond
 	// A connection whose publishes have not waited for backlogEndDelay has no backlog.
 	backlogEndDelay = 500 * time.Millisecond
-	// maxBacklogPingInterval is half of the time for which Paho Go awaits a PINGRESP.
-	maxBacklogPingInterval = 5 * time.Second
+	// maxPingSearchInterval is half of the time for which Paho Go awaits a PINGRESP.
+	maxPingSearchInterval = 5 * time.Second
+	// maxReadAheadBytes limits the backlog in which a PINGREQ is found.
+	maxReadAheadBytes = maxBufferedBytes
 )
 
 // throttle is the state of a connection whose reads are slowed.
 type throttle struct {
-	// resumedAt is the end of the latest wait, and nextPingAt the time of the next answerUnreadPing.
-	resumedAt, nextPingAt time.Duration
-	// silentSince is the time of the latest PINGRESP, or the start of the backlog.
-	silentSince time.Duration
-	// writtenBytes and mayHideClose are outbox.writtenBytes and stream.MayHidePeerClose one interval before nextPingAt.
-	writtenBytes uint64
-	mayHideClose bool
-	isWaiting    bool
+	// resumedAt is the end of the latest wait, and nextSearchAt the time of the next answerWaitingPings.
+	resumedAt, nextSearchAt time.Duration
+	// answeredPingCount is the number of unconsumed PINGREQs that have their answer.
+	answeredPingCount int
+	isWaiting         bool
 }
 
 // throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
@@ -44,36 +44,51 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 		c.inbox.throttle = &throttle{resumedAt: -backlogEndDelay}
 	}
 	s, state := c.server, c.inbox.throttle
+	// MQTT.js awaits a PINGRESP for half of its keepalive, which is a third of the idle timeout.
+	interval := min(cmp.Or(c.GetIdleTimeout()/4, maxPingSearchInterval), maxPingSearchInterval)
+	if s.clock.Now-state.resumedAt >= backlogEndDelay {
+		state.nextSearchAt = s.clock.Now + interval
+	}
 	state.isWaiting = true
-	s.schedule(max(min(delay, c.answerUnreadPing()), minThrottleDelay), func() {
+	s.schedule(max(min(delay, state.nextSearchAt-s.clock.Now), minThrottleDelay), func() {
+		if s.clock.Now >= state.nextSearchAt && !c.IsClosed() {
+			state.nextSearchAt = s.clock.Now + interval
+			c.answerWaitingPings()
+		}
 		state.isWaiting, state.resumedAt = false, s.clock.Now
 		c.ResumeProposals()
 	})
 	return true
 }
 
-// answerUnreadPing answers a PINGREQ that may wait behind the backlog. Its client would otherwise reconnect, and the
-// takeover would drop that backlog. It returns the time until its next call is due.
-func (c *connection) answerUnreadPing() time.Duration {
-	// MQTT.js awaits a PINGRESP for half of its keepalive, which is a third of the idle timeout.
-	state, now, interval := c.inbox.throttle, c.server.clock.Now, min(c.GetIdleTimeout()/4, maxBacklogPingInterval)
-	isNewBacklog := now-state.resumedAt >= backlogEndDelay
-	switch {
-	case interval == 0:
-		return stream.Never
-	case !isNewBacklog && now < state.nextPingAt:
-		return state.nextPingAt - now
+// answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
+// would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
+func (c *connection) answerWaitingPings() {
+	state, maxBytes, pingCount := c.inbox.throttle, 0, 0
+	if c.GetIdleTimeout() > 0 && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
+		maxBytes = maxReadAheadBytes
 	}
-	// A closed socket answers a write with a reset, and discards its unsent publishes. So if the close may be hidden, the
-	// PINGRESP waits for three quarters of the keepalive. One sample could be from the round trip after a read.
-	mayHideClose := stream.MayHidePeerClose(c.Conn)
-	mayCauseReset := (mayHideClose || state.mayHideClose) && c.outbox.writtenBytes == state.writtenBytes
-	if isNewBacklog {
-		state.silentSince = now
-	} else if !stream.HasPeerClosed(c.Conn) && (!mayCauseReset || now+interval/2-state.silentSince > c.GetIdleTimeout()/2) {
-		state.silentSince = now
+	for data := stream.ReadAhead(c.Conn, maxBytes); len(data) > 0; {
+		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
+		if packetBytes == 0 {
+			break
+		}
+		if data = data[packetBytes:]; request.Type == packet.TypePingreq {
+			pingCount++
+		}
+	}
+	// A client has one PINGREQ at a time, so one answer per search suffices, and bounds the output.
+	if pingCount > state.answeredPingCount {
+		state.answeredPingCount++
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
-	state.nextPingAt, state.writtenBytes, state.mayHideClose = now+interval, c.outbox.writtenBytes, mayHideClose
-	return interval
+}
+
+// handlePing answers a PINGREQ unless answerWaitingPings has.
+func (c *connection) handlePing() {
+	if state := c.inbox.throttle; state != nil && state.answeredPingCount > 0 {
+		state.answeredPingCount--
+		return
+	}
+	c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 }

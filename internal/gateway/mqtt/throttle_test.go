@@ -12,60 +12,57 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
-// backloggedConn reports the state of a socket with unread bytes.
+// backloggedConn offers its input as a driver does.
 type backloggedConn struct {
 	*memoryConn
-	hasPeerClosed, mayHidePeerClose bool
+	input []byte
 }
 
-func (*backloggedConn) GetRequestAge() time.Duration { return 0 }
-func (c *backloggedConn) HasPeerClosed() bool        { return c.hasPeerClosed }
-func (c *backloggedConn) MayHidePeerClose() bool     { return c.mayHidePeerClose }
+func (c *backloggedConn) ReadAhead(maxBytes int) []byte { return c.input[:min(len(c.input), maxBytes)] }
 
-const (
-	backlogKeepAlive = 20 * time.Second
-	backlogDuration  = time.Minute
-)
-
-// measureLongestSilence returns the longest time without a PINGRESP in a backlog of publishes at QoS 0.
-func measureLongestSilence(t *testing.T, conn backloggedConn, payloadBytes int) (longest time.Duration) {
-	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{BytesPerSecond: 100}}})
-	conn.memoryConn = &memoryConn{node: n}
-	conn.handler = n.engine.MQTT.Accept(&conn)
-	request := makeConnect("phone", withToken("driver"))
-	request.KeepAlive = uint16(backlogKeepAlive / time.Second)
-	conn.deliver(t, encodePackets(request))
-	publish, startedAt := encodePackets(&packets.Publish{Topic: "trip", Payload: make([]byte, payloadBytes)}), n.clock.Now
-	for silentSince := startedAt; n.clock.Now < startedAt+backlogDuration; {
-		for conn.written = nil; !conn.isPaused; {
-			conn.handler.HandleData(publish)
-		}
-		if len(conn.written) > 0 {
-			checkEqual(t, "the answer is a PINGRESP", bytes.Equal(conn.written, encodePackets(new(packets.Pingresp))), true)
-			silentSince = n.clock.Now
-		}
-		n.run(50 * time.Millisecond)
-		longest = max(longest, n.clock.Now-silentSince)
-	}
-	checkEqual(t, "the connection is closed", conn.isClosed, false)
-	return longest
-}
-
-func TestThrottledConnectionGetsPingResponses(t *testing.T) {
-	for _, payloadBytes := range []int{10, 4000} {
-		for mayHidePeerClose, timeout := range map[bool]time.Duration{false: backlogKeepAlive / 2, true: backlogKeepAlive} {
-			if silence := measureLongestSilence(t, backloggedConn{mayHidePeerClose: mayHidePeerClose}, payloadBytes); silence >= timeout {
-				t.Errorf("silence = %s with payloadBytes=%d and mayHidePeerClose=%t, expected less than %s", silence, payloadBytes, mayHidePeerClose, timeout)
-			}
+func (c *backloggedConn) run(duration time.Duration) {
+	for deadline := c.node.clock.Now + duration; c.node.clock.Now < deadline; c.node.run(50 * time.Millisecond) {
+		if !c.isPaused && len(c.input) > 0 {
+			c.input = c.input[c.handler.HandleData(c.input):]
 		}
 	}
 }
 
-func TestClosedConnectionWithABacklogIsNotReset(t *testing.T) {
-	checkEqual(t, "a visible close gets a PINGRESP", measureLongestSilence(t, backloggedConn{hasPeerClosed: true}, 10) < backlogDuration, false)
-	silence := measureLongestSilence(t, backloggedConn{mayHidePeerClose: true}, 10)
-	checkEqual(t, "a hidden close gets an early PINGRESP", silence < backlogKeepAlive*3/4, false)
-	knownbug.Expect(t, "PER-2b", silence < backlogDuration, "a hidden close gets a PINGRESP after %s", silence)
+// newBackloggedConn has a keepalive of 10 s, and publishes at QoS 0 that take a minute at its rate.
+func newBackloggedConn(t *testing.T, publishCount, payloadBytes int) *backloggedConn {
+	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{BytesPerSecond: int64(publishCount * payloadBytes / 60)}}})
+	conn := &backloggedConn{memoryConn: &memoryConn{node: n}}
+	conn.handler = n.engine.MQTT.Accept(conn)
+	conn.deliver(t, encodePackets(makeConnect("phone", withToken("driver"), func(request *packets.Connect) { request.KeepAlive = 10 })))
+	conn.written, conn.input = nil, bytes.Repeat(encodePackets(&packets.Publish{Topic: "trip", Payload: make([]byte, payloadBytes)}), publishCount)
+	return conn
+}
+
+func TestThrottledConnectionGetsOneResponsePerPing(t *testing.T) {
+	for _, publishCount := range []int{2, 600} {
+		conn, response := newBackloggedConn(t, publishCount, 300), string(encodePackets(new(packets.Pingresp)))
+		conn.run(15 * time.Second)
+		checkEqual(t, "output without a PINGREQ", string(conn.written), "")
+		for range 2 {
+			conn.written, conn.input = nil, append(conn.input, encodePackets(new(packets.Pingreq))...)
+			conn.run(4 * time.Second)
+			checkEqual(t, "output after a PINGREQ", string(conn.written), response)
+		}
+		for len(conn.input) > 0 {
+			conn.run(time.Second)
+		}
+		conn.deliver(t, encodePackets(new(packets.Pingreq)))
+		checkEqual(t, "output after the backlog and a further PINGREQ", string(conn.written), response+response)
+	}
+}
+
+func TestPingBehindALargeBacklogIsAnswered(t *testing.T) {
+	conn := newBackloggedConn(t, 300, 10_000)
+	conn.input = append(conn.input, encodePackets(new(packets.Pingreq))...)
+	conn.run(10 * time.Second)
+	knownbug.Expect(t, "PER-2b", len(conn.written) == 0, "the output after one keepalive has %d bytes", len(conn.written))
+	conn.run(time.Minute)
+	checkEqual(t, "output after the backlog", string(conn.written), string(encodePackets(new(packets.Pingresp))))
 }
 
 func TestTokenRefreshDoesNotWaitForTheRate(t *testing.T) {

@@ -21,9 +21,8 @@ const (
 	slowCancellationDelay = 10 * time.Millisecond
 	// cancelledWillLifetime outlasts any copy of the command that creates the will.
 	cancelledWillLifetime = time.Minute
-	// A CONNECT waits for its will's rate for half of the default handshake timeout. The count bounds the timers of a flood.
-	maxWillWait      = 5 * time.Second
-	maxWillWaitCount = 3
+	// A CONNECT waits for its will's rate for half of the default handshake timeout.
+	maxWillWait = 5 * time.Second
 )
 
 // will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
@@ -72,19 +71,19 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
 
-// admitWill calls next if the connection has no will, or its token permits the will and has the rate for it. It waits up to
-// waitCount times for that rate, which a will gets before any waiting publish.
-func (h *handshake) admitWill(waitCount int, next func()) {
+// admitWill calls next if the connection has no will, or its token permits the will and has the rate for it. A will
+// gets that rate before any waiting publish. minDelay is the backoff, which bounds the timers of a flood.
+func (h *handshake) admitWill(minDelay time.Duration, next func()) {
 	if h.willContent == nil {
 		next()
 		return
 	}
-	if delay := h.GetWillDelay(); delay > 0 && waitCount > 0 && h.getAge()+delay < maxWillWait {
-		h.server.schedule(delay, func() {
+	if delay := h.GetWillDelay(); delay > 0 && h.getAge()+delay < maxWillWait {
+		h.server.schedule(max(delay, minDelay), func() {
 			if h.IsClosed() || stream.HasPeerClosed(h.Conn) {
 				h.abort("admit the will", wire.StatusRetry)
 			} else {
-				h.admitWill(waitCount-1, next)
+				h.admitWill(min(2*minDelay+time.Millisecond, maxRetryDelay), next)
 			}
 		})
 		return
