@@ -93,6 +93,7 @@ type Client struct {
 	// claimedSubject is that of the token, even if the token was refused.
 	claimedSubject    string
 	subscriptionCount int32
+	handshakeBytes    int32
 	rates             rateMeter
 	// idleTimeout and heartbeatInterval are 0 if they do not apply.
 	idleTimeout, heartbeatInterval time.Duration
@@ -106,6 +107,7 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 	now := g.Clock.Now
 	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: g.Clock.GetRunningTime(), closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
 	c.checkAt, c.connectedAt, c.account = roundDeadline(c.closeAt), now, &account{connectionCount: 1}
+	c.handshakeBytes = int32(stream.CountHandshakeBytes(conn))
 	c.UpdateUsage()
 	heap.Push(&g.clients, c)
 	g.statistics.AcceptedCount++

@@ -140,7 +140,7 @@ func (c *Client) UpdateUsage() {
 	var subscriptionCount int32
 	if !c.isClosed {
 		subscriptionCount = int32(usage.SubscriptionCount)
-		growth.stateBytes += c.gateway.config.getConnectionBytes() + c.identity.GetMemoryBytes() + usage.countStateBytes()
+		growth.stateBytes += c.gateway.config.getConnectionBytes() + int64(c.handshakeBytes) + c.identity.GetMemoryBytes() + usage.countStateBytes()
 		growth.cursorCount += int64(usage.CursorCount)
 	}
 	if growth != (holdings{}) {

@@ -26,9 +26,11 @@ const (
 // codec translates between a connection's plain stream and the TLS records or WebSocket frames on
 // its socket. It runs on the loop, after the handshake.
 type codec struct {
-	tls       *tls.Conn // Nil without TLS.
-	records   recordConn
-	websocket *websocketDecoder // Nil without WebSocket.
+	// handshakeBytes estimates the buffers that crypto/tls keeps after a large handshake.
+	handshakeBytes int
+	tls            *tls.Conn // Nil without TLS.
+	records        recordConn
+	websocket      *websocketDecoder // Nil without WebSocket.
 	// encoded holds whole records or frames that wait for the socket.
 	encoded sendQueue
 	// inputErr is set once the other end has ended its stream or violated the protocol.

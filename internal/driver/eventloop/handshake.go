@@ -297,6 +297,9 @@ func (s *Listener) negotiate(c *conn, raw *handshakeSocket) error {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}
 		socket = c.codec.tls
+		if raw.readBytes > largeHandshakeBytes {
+			c.codec.handshakeBytes = 2 * raw.readBytes // One buffer has the records, and one the messages.
+		}
 	}
 	if s.config.WebSocket != nil {
 		if err := s.negotiateWebSocket(c, socket, raw); err != nil {
@@ -307,4 +310,12 @@ func (s *Listener) negotiate(c *conn, raw *handshakeSocket) error {
 		c.codec.records.input, _ = buffered.Peek(buffered.Buffered())
 	}
 	return nil
+}
+
+// CountHandshakeBytes implements stream.CountHandshakeBytes.
+func (c *conn) CountHandshakeBytes() int {
+	if c.codec == nil {
+		return 0
+	}
+	return c.codec.handshakeBytes
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxIdleCount limits the idle connections of one port to a part of the reserved descriptors.
+	// maxIdleCount limits the idle connections of one port.
 	maxIdleCount = 256
 	// minIdleTime is the time for a handshake and a first request while the port is full. It also limits
 	// the accepts to 2,560 per second, if the closed clients reconnect at once.
@@ -52,10 +52,19 @@ func (s *IdleSet) admit(conn net.Conn) {
 	s.add(conn)
 }
 
+// computeIdleLimit leaves half of the reserved descriptors to links and files, also under a low file limit.
+func computeIdleLimit() int {
+	_, reserved, err := divideFileLimit(0)
+	if err != nil {
+		return maxIdleCount
+	}
+	return min(max(reserved/4, 1), maxIdleCount)
+}
+
 func (s *IdleSet) findOldest() (oldest idleConn, isFull bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.order.Len() < maxIdleCount {
+	if s.order.Len() < computeIdleLimit() {
 		return idleConn{}, false
 	}
 	return s.order.Front().Value.(idleConn), true

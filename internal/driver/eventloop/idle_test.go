@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -40,4 +41,21 @@ func TestSilentConnectionsDoNotFillAnHTTPPort(t *testing.T) {
 	client := dialTCP(t, address)
 	sendBytes(t, client, "GET / HTTP/1.0\r\n\r\n")
 	expectBytes(t, client, "HTTP/1.0 404")
+}
+
+func TestSilentConnectionsFitALowFileLimit(t *testing.T) {
+	const fileLimit = 1024
+	var original syscall.Rlimit
+	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: fileLimit, Max: original.Max}))
+	defer func() { requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
+	var idle IdleSet
+	for range maxIdleCount {
+		conn, _ := net.Pipe()
+		idle.admit(conn)
+	}
+	// Both ports together may take half of the reserved quarter.
+	if count := idle.order.Len(); count != fileLimit/16 {
+		t.Errorf("%d connections are idle, expected %d", count, fileLimit/16)
+	}
 }

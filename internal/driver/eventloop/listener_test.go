@@ -223,3 +223,23 @@ func TestFirstRecordOfAnHTTPRequestIsNoLargeHandshake(t *testing.T) {
 		requireNoError(t, err)
 	}
 }
+
+func TestLargeHandshakeIsCharged(t *testing.T) {
+	credentials, clientTLS := generateCredentials(t)
+	loop := startLoop(t, Config{})
+	for _, protocolCount := range []int{0, 200} {
+		stack := protocolStack{ListenerConfig{TLS: credentials.ClientTLS}, clientTLS.Clone()}
+		for range protocolCount {
+			stack.clientTLS.NextProtos = append(stack.clientTLS.NextProtos, generateBytes(1, 250))
+		}
+		byteCount := -1
+		stack.connect(t, loop, func(accepted stream.Conn) stream.Handler {
+			byteCount = stream.CountHandshakeBytes(accepted)
+			return &testHandler{}
+		})
+		waitUntil(t, loop, func() bool { return byteCount >= 0 })
+		if byteCount < 500*protocolCount || byteCount > 600*protocolCount {
+			t.Errorf("%d bytes are charged for %d protocol names, expected 500 to 600 each", byteCount, protocolCount)
+		}
+	}
+}

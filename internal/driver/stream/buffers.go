@@ -18,3 +18,11 @@ type PayloadSharer interface {
 	// CommitShared queues header and then payload, as Commit does. It retains neither slice.
 	CommitShared(header, payload []byte, urgency Urgency)
 }
+
+// CountHandshakeBytes returns the memory that conn keeps until its close because its handshake was unusually large.
+func CountHandshakeBytes(conn Conn) int {
+	if reporter, canReport := conn.(interface{ CountHandshakeBytes() int }); canReport {
+		return reporter.CountHandshakeBytes()
+	}
+	return 0
+}

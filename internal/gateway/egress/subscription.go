@@ -72,10 +72,14 @@ func (s *Subscriber) add(subscription *Subscription) {
 	if s.byID != nil {
 		s.byID[subscription.id] = subscription
 	} else if len(s.subscriptions) > maxUnindexedSubscriptions {
-		s.byID = make(map[uint32]*Subscription)
-		for _, existing := range s.subscriptions {
-			s.byID[existing.id] = existing
-		}
+		s.buildIndex()
+	}
+}
+
+func (s *Subscriber) buildIndex() {
+	s.byID = make(map[uint32]*Subscription)
+	for _, existing := range s.subscriptions {
+		s.byID[existing.id] = existing
 	}
 }
 
@@ -83,6 +87,12 @@ func (s *Subscriber) remove(subscription *Subscription) {
 	s.subscriptions[len(s.subscriptions)-1].subscriberIndex = subscription.subscriberIndex
 	s.subscriptions = removeBySwap(s.subscriptions, subscription.subscriberIndex)
 	delete(s.byID, subscription.id)
+	// Only the remaining subscriptions are charged for the tables, which would never shrink.
+	const sparseDivisor = 16
+	if len(s.subscriptions) < cap(s.subscriptions)/sparseDivisor && !s.isRemoved {
+		s.subscriptions = append([]*Subscription(nil), s.subscriptions...)
+		s.buildIndex()
+	}
 }
 
 // removeBySwap moves the last value to index. A scan from the end to the start misses no value.

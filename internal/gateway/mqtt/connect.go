@@ -102,7 +102,7 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	}
 	h.memberLimits = limits
 	if name, found := properties.FindUser(propertyProducerID); found {
-		h.inbox.producerName = string(name)
+		h.inbox.producerHash = hashProducerName(name)
 	}
 	if !request.HasWill {
 		return nil

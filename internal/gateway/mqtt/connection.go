@@ -144,7 +144,7 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 		if len(request.Body) > 0 {
 			return true, packet.NewError(packet.ReasonMalformed, "PINGREQ has a body of %d bytes, expected none", len(request.Body))
 		}
-		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
+		c.handlePing()
 		return true, nil
 	case packet.TypeDisconnect:
 		return c.handleDisconnect(request.Body)

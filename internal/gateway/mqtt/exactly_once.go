@@ -99,6 +99,14 @@ func (c *connection) hasReceiptCapacity(packetID uint16) bool {
 	return len(inbox.receipts) < maxReceiptCount || c.findReceipt(packetID) != nil
 }
 
+// lacksReceiptMemory reports whether another receipt would grow a large table beyond the principal's share of the gateway.
+// A wait instead would leave the PUBRELs unread.
+func (c *connection) lacksReceiptMemory() bool {
+	const maxSmallCount = 128
+	receipts := c.inbox.receipts
+	return len(receipts) >= max(cap(receipts), maxSmallCount) && !c.HasStateCapacity()
+}
+
 func (c *connection) findReceipt(packetID uint16) *receipt {
 	for _, candidate := range c.inbox.receipts {
 		if candidate.packetID == packetID {
@@ -220,7 +228,7 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 
 func (c *connection) holdAttemptsUntilSaved() {
 	c.inbox.awaitedSaveCount++
-	c.requireSavedSession(func() {
+	c.requireSavedSessionUntil(c.server.clock.Now+producer.DefaultTimeout, func() {
 		c.inbox.awaitedSaveCount--
 		c.sendAttempts()
 	})

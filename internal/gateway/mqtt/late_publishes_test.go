@@ -112,3 +112,25 @@ func TestLatePublishesDoNotFillTheGateway(t *testing.T) {
 		c.run(time.Second)
 	}
 }
+
+func TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession(t *testing.T) {
+	t.Parallel()
+	for outage, expectedCount := range map[time.Duration]int{12 * time.Second: 1, 42 * time.Second: 0} {
+		c := newWillCluster(t)
+		driver := c.connect(0, c.clientID, withSession(600))
+		driver.subscribe("offers")
+		c.interruptSessionShard(outage)
+		c.run(time.Second)
+		fare := &packets.Publish{Topic: c.topic, Payload: []byte("fare"), QoS: 2, PacketID: 7}
+		driver.send(fare)
+		driver.send(new(packets.Disconnect))
+		c.run(40 * time.Second)
+		checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+		checkEqual(t, "deliveries", len(c.dispatch.received), expectedCount)
+		c.run(5 * time.Second)
+		driver, fare.Duplicate = c.resume(1, c.clientID, withSession(600)), true
+		driver.send(fare)
+		checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+		c.dispatch.expectPayloads("fare")
+	}
+}

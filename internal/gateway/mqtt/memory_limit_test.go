@@ -3,6 +3,7 @@ package mqtt_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -37,4 +38,50 @@ func TestSubscribeAtAFullGatewayClosesOnlyALightClient(t *testing.T) {
 		}
 	}
 	t.Fatal("every client got a failure code, expected a close for those that hold little")
+}
+
+// largeHandshakeConn keeps the buffers of a large TLS handshake.
+type largeHandshakeConn struct{ *memoryConn }
+
+func (largeHandshakeConn) CountHandshakeBytes() int { return 100_000 }
+
+func TestStateOfAnIdleConnectionIsCharged(t *testing.T) {
+	const entryCount, minBytes = 1000, 50_000
+	subscribe, unsubscribe := &packets.Subscribe{PacketID: 1}, &packets.Unsubscribe{PacketID: 2}
+	var publishes []byte
+	for index := range uint16(entryCount) {
+		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: fmt.Sprint(index)})
+		unsubscribe.Topics = append(unsubscribe.Topics, fmt.Sprint(index))
+		publishes = append(publishes, encodePackets(&packets.Publish{Topic: "fares", QoS: 2, PacketID: index + 1})...)
+	}
+	for name, requests := range map[string][]byte{"handshake": nil, "removed subscriptions": encodePackets(subscribe, unsubscribe), "receipts": publishes} {
+		n := newSingleNode(gateway.Config{})
+		conn := n.open()
+		if requests == nil {
+			conn = &memoryConn{node: n}
+			conn.handler = n.engine.MQTT.Accept(largeHandshakeConn{conn})
+		}
+		conn.deliver(t, append(encodePackets(makeConnect("phone")), requests...))
+		n.run(time.Second)
+		if chargedBytes := n.engine.Gateway.GetMemoryBytes(); chargedBytes < minBytes {
+			t.Errorf("%s: %d bytes are charged, expected at least %d", name, chargedBytes, minBytes)
+		}
+	}
+}
+
+func TestUnreleasedPublishesCloseAConnectionOfAFullGateway(t *testing.T) {
+	n := newSingleNode(gateway.Config{MemoryLimitBytes: 1})
+	conns := []*memoryConn{n.open(), n.open()}
+	for index, conn := range conns {
+		conn.deliver(t, encodePackets(makeConnect(fmt.Sprint(index))))
+	}
+	for range 160 {
+		n.engine.MQTT.Accept(largeHandshakeConn{&memoryConn{node: n}})
+	}
+	for packetID := range uint16(300) {
+		publish := &packets.Publish{Topic: "fares", QoS: 2, PacketID: packetID + 1}
+		conns[0].deliver(t, encodePackets(publish))
+		conns[1].deliver(t, encodePackets(publish, &packets.Pubrel{PacketID: publish.PacketID}))
+	}
+	checkEqual(t, "closed connections", [2]bool{conns[0].isClosed, conns[1].isClosed}, [2]bool{true, false})
 }

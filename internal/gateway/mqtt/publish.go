@@ -24,8 +24,9 @@ const (
 // inbox is the state of a client's publishes.
 type inbox struct {
 	// own publishes with the session's producer, and named with the client's producer_id.
-	own, named   *publisher
-	producerName string
+	own, named *publisher
+	// producerHash is the hashProducerName of that producer_id.
+	producerHash uint64
 	lastCounter  uint64
 	// acks has one entry per unanswered publish, because MQTT requires the answers in order.
 	acks fifo.Queue[*pendingAck]
@@ -115,6 +116,8 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 			return false, nil
 		case c.answerRepetition(request.PacketID):
 			return true, nil
+		case c.lacksReceiptMemory():
+			return true, packet.NewError(packet.ReasonServerUnavailable, "the gateway has no memory for more QoS 2 publishes that await their PUBREL")
 		case !c.hasReceiptCapacity(request.PacketID):
 			return true, packet.NewError(packet.ReasonReceiveMaximum, "%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
 		}
@@ -184,24 +187,30 @@ func (c *connection) isNamedPublish(request *packet.Publish) bool {
 		return false
 	}
 	_, hasName := request.Properties.FindUser(propertyProducerID)
-	return hasName || c.inbox.producerName != ""
+	return hasName || c.inbox.producerHash != 0
+}
+
+// hashProducerName returns 0 for an empty name.
+func hashProducerName(name []byte) uint64 {
+	if len(name) == 0 {
+		return 0
+	}
+	return xxhash.Sum64(name)
 }
 
 func (c *connection) prepareNamedPublish(request *packet.Publish, message *producer.Request) (*publisher, *packet.Error) {
 	name, _ := request.Properties.FindUser(propertyProducerID)
 	counter, _ := request.Properties.FindUser(propertyCounter)
 	inbox := &c.inbox
-	if inbox.producerName == "" {
-		inbox.producerName = string(name)
-	}
+	inbox.producerHash = cmp.Or(inbox.producerHash, hashProducerName(name))
 	var err error
 	switch message.Counter, err = strconv.ParseUint(string(counter), 10, 64); {
 	case err != nil || message.Counter == 0:
 		return nil, packet.NewError(packet.ReasonImplementationError, "counter is %.32q, expected a positive decimal integer", string(counter))
-	case inbox.producerName == "" || len(name) > 0 && string(name) != inbox.producerName:
+	case inbox.producerHash == 0 || len(name) > 0 && hashProducerName(name) != inbox.producerHash:
 		return nil, packet.NewError(packet.ReasonImplementationError, "producer_id is %.64q, expected one non-empty value per connection", string(name))
 	case inbox.named == nil:
-		inbox.named = newPublisher(c, c.BindProducer(xxhash.Sum64String(inbox.producerName)))
+		inbox.named = newPublisher(c, c.BindProducer(inbox.producerHash))
 	}
 	return inbox.named, nil
 }

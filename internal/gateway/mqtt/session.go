@@ -152,7 +152,10 @@ func (c *connection) saveSessionLazily() {
 
 // requireSavedSession calls next once the record has the current state, if that outlives the connection.
 // If it cannot be saved, the connection closes instead. The calls of next keep their order.
-func (c *connection) requireSavedSession(next func()) {
+func (c *connection) requireSavedSession(next func()) { c.requireSavedSessionUntil(0, next) }
+
+// requireSavedSessionUntil is requireSavedSession, except that it repeats the save of late publishes until deadline.
+func (c *connection) requireSavedSessionUntil(deadline time.Duration, next func()) {
 	if c.getStateLifetime() == 0 {
 		next()
 		return
@@ -160,6 +163,10 @@ func (c *connection) requireSavedSession(next func()) {
 	c.saveSession(func(isSaved bool) {
 		if isSaved {
 			next()
+			return
+		}
+		if c.server.clock.Now < deadline && c.IsClosed() && c.session.isOwned && c.session.hasMetOutage && c.canAwaitLeader() {
+			c.server.schedule(maxRetryDelay, func() { c.requireSavedSessionUntil(deadline, next) })
 			return
 		}
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be saved"))
