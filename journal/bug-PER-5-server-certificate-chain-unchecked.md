@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestServerCertificateIsCheckedWithItsIntermediate` in `internal/auth`
-- **Change:** The warnings before a certificate's expiry cover the intermediates of `server-cert.pem`. A file whose leaf's issuer has expired is refused, also at the start, and a replacement applies only once it is valid.
+- **Change:** The warnings before a certificate's expiry cover the intermediates of `server-cert.pem`. A valid certificate is replaced only by one that is valid too, as is its issuer.
 
 Found by an independent model tester. An intermediate expired without a warning, and a replacement that no client accepts was loaded. Every new client then failed.
 

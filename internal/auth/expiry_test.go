@@ -124,3 +124,24 @@ func TestRenewalKeepsAServerCertificateOfAnotherCA(t *testing.T) {
 		}
 	})
 }
+
+func TestServerCertificateWithAnUnneededIssuerIsLoaded(t *testing.T) {
+	const day = 24 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		set, root := generateSet(t), issueCertificate(t, "old root", nil, -9*day, 999*day)
+		crossSigned := issueCertificate(t, "root", root, -9*day, -day)
+		installServerCertificate(t, set, issueCertificate(t, "leaf", crossSigned, -day, day))
+		credentials := loadSet(t, set, Config{})
+		withSuccessor := issueCertificate(t, "with the issuer's successor", issueCertificate(t, "issuer", root, -day, 9*day), -day, day)
+		withSuccessor.Certificate = append(withSuccessor.Certificate, issueCertificate(t, "issuer", root, day, 99*day).Certificate[0])
+		for _, replacement := range []*tls.Certificate{
+			issueCertificate(t, "renewed", crossSigned, -day, 2*day), issueCertificate(t, "plain", root, -day, day), withSuccessor,
+		} {
+			installServerCertificate(t, set, replacement)
+			time.Sleep(reloadInterval)
+			if actual := credentials.server.getValue().certificate.Leaf; !actual.Equal(replacement.Leaf) {
+				t.Errorf("the certificate is %q, expected %q", actual.Subject, replacement.Leaf.Subject)
+			}
+		}
+	})
+}

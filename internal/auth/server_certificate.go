@@ -16,37 +16,57 @@ type serverCredentials struct {
 
 // newServerCertificateParser refuses a replacement until it is valid. A starting node has no other certificate, so it accepts one.
 func newServerCertificateParser() func(contents [][]byte) (serverCredentials, error) {
-	isReplacement := false
+	var currentChain []*x509.Certificate
 	return func(contents [][]byte) (serverCredentials, error) {
 		certificate, err := tls.X509KeyPair(contents[0], contents[1])
 		if err != nil {
 			return serverCredentials{}, err
 		}
-		chain, now := listServerChain(&certificate), time.Now()
-		// A later one can be a cross-signed root, which the clients that trust that root ignore.
-		for _, needed := range chain[:min(len(chain), 2)] {
-			if now.After(needed.NotAfter) {
-				return serverCredentials{}, fmt.Errorf("the certificate expired at %s (subject %q)", needed.NotAfter.Format(time.RFC3339), needed.Subject)
-			}
-			if isReplacement && now.Before(needed.NotBefore) {
-				return serverCredentials{}, fmt.Errorf("the certificate is not valid until %s (subject %q)", needed.NotBefore.Format(time.RFC3339), needed.Subject)
+		now := time.Now()
+		chain := listServerChain(&certificate, now)
+		if now.After(certificate.Leaf.NotAfter) {
+			return serverCredentials{}, checkValidity(chain, now)
+		}
+		// An expired issuer can be a cross-signed copy of the clients' root. Only one that the current chain lacks is a fault.
+		for length := 1; length <= 2 && currentChain != nil; length++ {
+			err := checkValidity(chain[:min(len(chain), length)], now)
+			if err != nil && checkValidity(currentChain[:min(len(currentChain), length)], now) == nil {
+				return serverCredentials{}, err
 			}
 		}
-		isReplacement = true
+		currentChain = chain
 		return serverCredentials{certificate: &certificate, expiry: findExpiry("server", chain...)}, nil
 	}
 }
 
-// listServerChain returns the leaf and its intermediates in order. Of two issuers with one name, it takes the one that lasts longer.
+func checkValidity(chain []*x509.Certificate, now time.Time) error {
+	for _, certificate := range chain {
+		if now.After(certificate.NotAfter) {
+			return fmt.Errorf("the certificate expired at %s (subject %q)", certificate.NotAfter.Format(time.RFC3339), certificate.Subject)
+		}
+		if now.Before(certificate.NotBefore) {
+			return fmt.Errorf("the certificate is not valid until %s (subject %q)", certificate.NotBefore.Format(time.RFC3339), certificate.Subject)
+		}
+	}
+	return nil
+}
+
+// listServerChain returns the leaf and its intermediates in order. Of two issuers with one name, it takes the valid one that lasts longer.
 // It omits a root, since clients use their own copy.
-func listServerChain(certificate *tls.Certificate) []*x509.Certificate {
+func listServerChain(certificate *tls.Certificate, now time.Time) []*x509.Certificate {
 	var intermediates []*x509.Certificate
 	for _, encoded := range certificate.Certificate[1:] {
 		if parsed, err := x509.ParseCertificate(encoded); err == nil && !bytes.Equal(parsed.RawSubject, parsed.RawIssuer) {
 			intermediates = append(intermediates, parsed)
 		}
 	}
-	slices.SortFunc(intermediates, func(a, b *x509.Certificate) int { return b.NotAfter.Compare(a.NotAfter) })
+	getEnd := func(issuer *x509.Certificate) time.Time {
+		if now.Before(issuer.NotBefore) {
+			return time.Time{}
+		}
+		return issuer.NotAfter
+	}
+	slices.SortFunc(intermediates, func(a, b *x509.Certificate) int { return getEnd(b).Compare(getEnd(a)) })
 	chain := []*x509.Certificate{certificate.Leaf}
 	for {
 		index := slices.IndexFunc(intermediates, func(issuer *x509.Certificate) bool {
