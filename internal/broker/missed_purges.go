@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -40,11 +41,13 @@ func (b *Broker) handlePurgeList(peer link.Session, body []byte) error {
 		return err
 	}
 	if state := b.findState(list.Shard, list.Generation); state != nil && list.IsRequest {
-		if purges := state.ListPurges(); len(purges) > 0 {
-			peer.Send(&wire.PurgeList{Shard: list.Shard, Generation: list.Generation, Purges: purges})
-		}
+		sendPurges(list.Shard, state, peer)
 	}
-	if s := b.findShard(list.Shard, list.Generation); s != nil && !s.isLive() {
+	s := b.findShard(list.Shard, list.Generation)
+	if s != nil && list.IsRequest {
+		s.purgeRequesters = append(slices.DeleteFunc(s.purgeRequesters, func(other link.Session) bool { return other == peer || other.IsClosed() }), peer)
+	}
+	if s != nil && !s.isLive() {
 		for _, purge := range list.Purges {
 			if s.state.LacksPurge(purge) && !slices.Contains(s.missedPurges.rules, purge) {
 				s.missedPurges.rules = append(s.missedPurges.rules, purge)
@@ -52,6 +55,14 @@ func (b *Broker) handlePurgeList(peer link.Session, body []byte) error {
 		}
 	}
 	return nil
+}
+
+func sendPurges(id wire.ShardID, state *topic.Shard, peers ...link.Session) {
+	for _, peer := range peers {
+		if purges := state.ListPurges(); len(purges) > 0 && !peer.IsClosed() {
+			peer.Send(&wire.PurgeList{Shard: id, Generation: state.GetGeneration(), Purges: purges})
+		}
+	}
 }
 
 func (m *missedPurges) matchesTopic(name []byte) bool {

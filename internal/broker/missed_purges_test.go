@@ -78,3 +78,18 @@ func TestIsolatedReplicaServesNoPurgedMessage(t *testing.T) {
 	f.run(3 * time.Second)
 	f.checkPurgeOnBroker3()
 }
+
+func TestReplicaLearnsOfAPurgeThatFollowsItsRequest(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	f.publish("old", 10)
+	f.publish("kept", 10)
+	fenced := f.table.Shards[0]
+	fenced.Fenced = true
+	f.brokers[2].Call(func() { f.brokers[2].broker.applyRecord(0, &fenced) })
+	f.run(time.Second)
+	f.brokers[0].Call(func() {
+		f.brokers[0].broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte("old")}, func(wire.Status, wire.PurgeResult) {})
+	})
+	f.run(time.Second)
+	f.checkPurgeOnBroker3()
+}

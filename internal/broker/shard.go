@@ -7,6 +7,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/replica"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -52,6 +53,8 @@ type shard struct {
 	timeBound               logTimeBound
 	comparison              comparison
 	deadlineReset           deadlineReset
+	// purgeRequesters have asked for the purges, and get the later ones too.
+	purgeRequesters []link.Session
 	// lastUpgrade is the latest one that this replica has appended.
 	lastUpgrade proposedUpgrade
 	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
@@ -87,6 +90,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	case entry.Cookie == 0:
 	case kind == wire.CommandPurge:
 		s.completePurge(entry, status, position)
+		sendPurges(s.id, &s.state, s.purgeRequesters...)
 	case kind.IsTouch():
 		if entry.Origin == s.broker.self {
 			s.timeBound = logTimeBound{logTime: entry.LogTime, measuredAt: time.Duration(entry.Cookie)}
@@ -156,6 +160,7 @@ func (r snapshotReader) Install() error {
 	if r.prefix.history != nil {
 		s.endHistory = *r.prefix.history
 	}
+	sendPurges(s.id, &s.state, s.purgeRequesters...)
 	s.comparison = comparison{snapshotSource: s.group.GetLeader()}
 	s.group.SetTickAlignment(s.state.GetTickAlignment())
 	if s.state.HasHiddenDeadlines() {

@@ -50,7 +50,7 @@ func (f *ArchiveSummary) Decode(body []byte) error {
 }
 
 // PurgeList has the purges that the sender has applied in a shard's generation. With IsRequest, it asks for the receiver's instead.
-// A receiver without any does not answer.
+// The receiver sends them if it has any, and again after each further one.
 type PurgeList struct {
 	Shard      ShardID
 	Generation Generation

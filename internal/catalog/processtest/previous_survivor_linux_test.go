@@ -98,3 +98,39 @@ func TestSurvivorOfThePreviousReleaseRefusesItsOwnStop(t *testing.T) {
 	err := tryCommand(t, "safe-to-stop", survivor.Name, "--admin", survivor.AdminAddress)
 	knownbug.Expect(t, "COP-6c", err == nil, "the survivor's own check of its stop ends with %v", err)
 }
+
+func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
+	c := startPreviousBrokers(t)
+	expired := c.loseMajority(devclustertest.BuildBinary(t))
+	c.run(0, "5s", "retention", "set", formatTopic(0), "5s")
+	var positions []client.Position
+	for isExpired := false; !isExpired; isExpired = !slices.Contains(positions, expired) {
+		c.waitUntilSettled()
+		positions = c.readPositions(formatTopic(0), client.WithEarliest(), c.publishUntilAcknowledged(c.conn, formatTopic(0), "last"))
+	}
+	knownbug.Expect(t, "ZCO-3", slices.Contains(positions, c.published[0][0]), "the earliest message is at %s, and that at %s has expired", positions[0], expired)
+}
+
+func TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage(t *testing.T) {
+	previousBinary := devclustertest.BuildPreviousRelease(t)
+	c := startProcesses(t, devcluster.Options{Brokers: 5, Replicas: 5, Shards: 1, PeerProxy: true, ConfigureNode: func(node *devcluster.Node) {
+		if node.Name == "broker-1" {
+			node.Command[0] = previousBinary
+		}
+	}})
+	c.waitUntilSettled()
+	for _, other := range c.Nodes {
+		if other != c.brokers[1] {
+			c.BlockTraffic(other, c.brokers[1])
+			c.BlockTraffic(c.brokers[1], other)
+		}
+	}
+	for tryCommand(t, c.addAdminFlag([]string{"purge", formatTopic(0), "--yes"})...) != nil {
+		c.check(c.ctx.Err())
+	}
+	c.kill(c.brokers[2:]...)
+	c.Heal()
+	c.start(c.brokers[2:]...)
+	positions := c.readPositions(formatTopic(0), client.WithEarliest(), c.publishUntilAcknowledged(c.conn, formatTopic(0), "new"))
+	knownbug.Expect(t, "ZCO-2", slices.Contains(positions, c.published[0][0]), "the positions are %v", positions)
+}
