@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Known issue:** If a quota or a new token refuses the repetition of an MQTT 5 publish at QoS 1 without a `counter`, or one after an absence of 2 minutes, it gets the failure code 0x80 although the first copy may be delivered. Treat that code as unknown.
+- **Known issue:** If a quota or a new token refuses the repetition of an MQTT 5 publish at QoS 1 without a `counter`, or one whose first copy is over 2 minutes old, it gets the failure code 0x80 although the first copy may be delivered. Treat that code as unknown.
 
 Found by an independent model tester. The PUBACK was lost with the connection, a quota filled, and the repetition got 0x97 although the message was delivered.
 

@@ -71,11 +71,15 @@ func (s *lookupSink) HandleResult(tag ingress.Tag, status wire.Status, position 
 
 // refusePublish answers a publish that the gateway itself refuses. digest applies at QoS 2.
 func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, refusal *packet.Error, digest uint64) {
-	// A refusal frees the packet identifier, also that of a repeated QoS 2 publish.
+	if c.version < packet.Version5 {
+		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, true
+		return
+	}
+	// A failure code frees the packet identifier, also that of a repeated QoS 2 publish.
 	known := c.findReceipt(request.PacketID)
-	if refusal.Reason != packet.ReasonNotAuthorized || c.version < packet.Version5 {
+	if refusal.Reason != packet.ReasonNotAuthorized {
 		c.removeReceipt(known)
-		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, c.version < packet.Version5
+		ack.isDue, ack.refusal = true, refusal
 		return
 	}
 	// An earlier token may have permitted a copy, and a later one may permit a repetition.
@@ -123,13 +127,12 @@ func (c *connection) buildLookupOfRequest(request *packet.Publish, known *receip
 	return nil
 }
 
-// qualifyRefusal replaces the refusal of a repetition whose first copy no lookup can find. A close would make
+// qualifyRefusal replaces the refusal of a repetition whose first copy may be too old for a lookup. A close would make
 // the client repeat it, and hold back its later publishes, for as long as the cause lasts.
 func (c *connection) qualifyRefusal(ack *pendingAck, refusal *packet.Error) *packet.Error {
-	hasLookup := c.server.canLookUpCopies() && (ack.isNamed || ack.qos == 2)
 	// A program's own retry of a counter has no DUP flag.
 	mayBeRetry := ack.isNamed && c.server.clock.Now < c.session.fencedUntil
-	if ack.isDuplicate && (!hasLookup || !c.session.isRecent) || mayBeRetry && !hasLookup {
+	if ack.isDuplicate || mayBeRetry && !c.server.canLookUpCopies() {
 		return packet.NewError(packet.ReasonUnspecified, "an earlier copy of the publish may be delivered, and this one is refused: %s", refusal.Detail)
 	}
 	return refusal

@@ -39,7 +39,8 @@ func TestRefusalOfACounterFencesItsFirstCopy(t *testing.T) {
 				rider.publish("map", string(fare.Payload))
 				rider.subscribe("trip")
 				fare.Duplicate = isDuplicate
-				checkEqual(t, "reason of the repetition", driver.tryPublish(fare).ReasonCode, packets.PubackQuotaExceeded)
+				checkEqual(t, "reason of the repetition", driver.tryPublish(fare).ReasonCode,
+					map[bool]byte{false: packets.PubackQuotaExceeded, true: packets.PubackUnspecifiedError}[isDuplicate])
 				c.run(retention * 3 / 2)
 				c.gateways[0].Resume()
 				c.run(5 * time.Second)
@@ -81,11 +82,11 @@ func TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy(t *testing.T
 				}
 				c.gateways[0].Resume()
 				c.run(5 * time.Second)
-				checkEqual(t, fmt.Sprint("reason after a pause at ", delay), reason, []byte{packets.PubackNotAuthorized, 0}[len(rider.received)])
+				checkEqual(t, fmt.Sprint("reason after a pause at ", delay), reason, []byte{packets.PubackUnspecifiedError, 0}[len(rider.received)])
 				reasonCounts[reason]++
 				phone.publish("ann/trip", "later")
 			}
-			checkEqual(t, "a repetition was refused", reasonCounts[packets.PubackNotAuthorized] > 0, true)
+			checkEqual(t, "a repetition was refused", reasonCounts[packets.PubackUnspecifiedError] > 0, true)
 		})
 	}
 }
@@ -104,4 +105,34 @@ func TestRefusalUnderAnotherClientIDFencesTheFirstCopy(t *testing.T) {
 	isDelivered := len(rider.received) > 0
 	checkEqual(t, "a further retry is acknowledged", phone.tryPublish(fare).ReasonCode == 0, isDelivered)
 	knownbug.Expect(t, "XMQ-7b", isDelivered, "the refused publish is delivered: %t", isDelivered)
+}
+
+func TestRepetitionOfAForgottenCounterGetsNoDefiniteRefusal(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithTokens(t)
+	fare := packets.Publish{Topic: "ann/fares", Properties: makeUser("producer_id", "phone", "counter", "1")}
+	checkEqual(t, "first reason", c.connect(0, "phone", withToken("ann"), withSession(60)).tryPublish(fare).ReasonCode, 0)
+	c.run(7 * time.Minute)
+	phone, _ := c.tryConnect(1, "phone", withToken(narrowToken), withSession(60))
+	fare.Duplicate = true
+	checkEqual(t, "reason of the repetition", phone.tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
+}
+
+func TestForbiddenRepetitionInVersion311KeepsItsReceipt(t *testing.T) {
+	c := newClusterWithTokens(t)
+	rider := c.connect(1, "rider", withToken("ann"))
+	rider.subscribe("ann/fares")
+	publishFare := func(gatewayIndex int, token string, firstByte byte) {
+		phone := c.dial(gatewayIndex)
+		phone.isRaw = true
+		_, _ = fmt.Fprintf(phone, "\x10%c\x00\x04MQTT\x04\xc0\x00\x00\x00\x01p\x00\x01u\x00%c%s", 18+len(token), len(token), token)
+		c.run(time.Second)
+		_, _ = fmt.Fprintf(phone, "%c\x11\x00\x09ann/fares\x00\x07fare", firstByte)
+		c.run(50 * time.Millisecond)
+	}
+	publishFare(0, "ann", 0x34)
+	c.gateways[0].Kill()
+	publishFare(1, narrowToken, 0x3c)
+	publishFare(1, "ann", 0x3c)
+	rider.expectPayloads("fare")
 }

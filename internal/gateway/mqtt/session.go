@@ -64,8 +64,6 @@ type session struct {
 	isOwned, isWriting, isReleased bool
 	// isRecordLost means that isOwned has ended without a later connection, which would have settled the will.
 	isRecordLost bool
-	// isRecent means that the resumed session was saved within wire.MaxRetryAge, for which a shard remembers its publishes.
-	isRecent bool
 	// hasFinalExpiry means that a DISCONNECT has set expiry, and hasMetOutage that the last write had no answer.
 	hasFinalExpiry, hasMetOutage bool
 }

@@ -177,7 +177,6 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
 	isResumed := isContinued && stored.isResumable && h.checkPermissions(stored.subscriptions) == nil
 	h.isSessionPresent = isResumed && !stored.isUnconfirmed
-	h.session.isRecent = isResumed && h.server.clock.UnixMicro-stored.writtenAtUnixMicro < wire.MaxRetryAge.Microseconds()
 	notice := &h.session.confirmation
 	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
 	hasEnded := h.hasExpiryMark
