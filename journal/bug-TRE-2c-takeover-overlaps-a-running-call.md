@@ -10,4 +10,4 @@ An independent model tester saw calls overlap after a pause of two of three brok
 
 **Fix.** A lease that was not released waits while a call on its shard is announced ([K18d](bug-K18d-long-call-overlaps-its-repeat.md)), or until that worker has joined again. The call may then be repeated, as W1 permits.
 
-**Cost.** One more read per shard in a takeover. Such a shard waits for all of the worker's running calls, which can exceed the 3.5 s of W6; W1 takes precedence.
+**Cost.** One more read per shard in a takeover. Such a shard waits for its call, which can exceed the 3.5 s of W6; W1 takes precedence.

@@ -216,6 +216,7 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 		if outcome == wire.GroupAcknowledged {
 			g.late.addBatch(batch)
 		}
+		c.finishRunningCall(now, batch, outcome)
 		c.SetPaused(s, g.runningCount > 0)
 		return true
 	}

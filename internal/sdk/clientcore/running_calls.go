@@ -14,15 +14,19 @@ const (
 	// wire.MaxRunningCallsDuration, since the shard of a call that fails waits for its expiry.
 	minAnnouncementDuration = time.Second
 	renewalsPerAnnouncement = 3
+	// maxReportWait limits how long the shards of a successful call wait for the other calls, after which it is reported.
+	// It is then repeated, since their later messages could otherwise expire.
+	maxReportWait = 3 * time.Second
 )
 
 // runningCalls are those that were running when a member's join ended. The client announces them, so that other members
 // do not get their messages meanwhile.
 type runningCalls struct {
 	member *Subscription
-	shards wire.ShardList
-	// The last of the calls exceeds the member's timeout at deadline.
-	joinEndedAt, renewAt, deadline time.Duration
+	join   *groupJoin
+	// endTimes has the time until which each shard is announced, by its orderKey.
+	endTimes             map[int32]time.Duration
+	joinEndedAt, renewAt time.Duration
 }
 
 // addRunningCalls precedes the replacement of the member's join.
@@ -37,25 +41,49 @@ func (c *Core) addRunningCalls(s *Subscription) {
 	}
 	delete(keys, noticeKey)
 	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
-	calls := runningCalls{member: s, joinEndedAt: c.now, deadline: ended.lastStartedAt + timeout}
-	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		calls.shards = calls.shards.Add(wire.ShardID(key))
+	calls := runningCalls{member: s, join: ended, joinEndedAt: c.now, endTimes: make(map[int32]time.Duration)}
+	for key := range keys {
+		calls.endTimes[key] = ended.lastStartedAt + timeout
 	}
 	c.runningCalls = append(c.runningCalls, calls)
+}
+
+// finishRunningCall takes a batch of a join that has ended.
+func (c *Core) finishRunningCall(now time.Duration, batch *GroupBatch, outcome wire.GroupOutcome) {
+	index := slices.IndexFunc(c.runningCalls, func(calls runningCalls) bool { return calls.join == batch.join })
+	if index < 0 {
+		return
+	}
+	endTimes, endTime := c.runningCalls[index].endTimes, now
+	if outcome == wire.GroupAcknowledged {
+		endTime += maxReportWait
+	}
+	for _, message := range batch.Messages {
+		if key := getOrderKey(&message); endTimes[key] > endTime {
+			endTimes[key] = endTime
+		}
+	}
 }
 
 // announceRunningCalls returns the next deadline.
 func (c *Core) announceRunningCalls(now time.Duration) (deadline time.Duration) {
 	deadline = stream.Never
 	c.runningCalls = slices.DeleteFunc(c.runningCalls, func(calls runningCalls) bool {
-		return calls.member.id == 0 || !calls.member.isPaused || now >= calls.deadline
+		if hasEnded := calls.member.id == 0 || !calls.member.isPaused; hasEnded || now < calls.renewAt {
+			return hasEnded
+		}
+		maps.DeleteFunc(calls.endTimes, func(_ int32, endTime time.Duration) bool { return now >= endTime })
+		return len(calls.endTimes) == 0
 	})
 	for index := 0; index < len(c.runningCalls) && c.egress != nil && c.egress.acceptsRunningCalls; index++ {
 		calls := &c.runningCalls[index]
 		if request := &calls.member.group.request; now >= calls.renewAt {
 			duration := min(max(now-calls.joinEndedAt, minAnnouncementDuration), wire.MaxRunningCallsDuration)
 			frame := wire.GroupRunningCalls{
-				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name, Shards: calls.shards,
+				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name,
+			}
+			for _, key := range slices.Sorted(maps.Keys(calls.endTimes)) {
+				frame.Shards = frame.Shards.Add(wire.ShardID(key))
 			}
 			c.egress.control, calls.renewAt = frame.Append(c.egress.control), now+duration/renewalsPerAnnouncement
 		}
