@@ -13,6 +13,7 @@ From the project's earlier records. The cases were reproduced in the determinist
 | A shard is at its limit of filter pins | Fixed for up to 4,096 topics per shard, after `finalize`: the shard then keeps the record of every expired topic for the refused pin's lifetime, which answers for any filter (`overflow_pin.go`). |
 | The owner is at its limit of overlapping filters | Fixed in the same way. |
 | The broker has no memory for the pin | Fixed if it has some again within the window: the pin is repeated as in an outage. |
+| The gateway dies just after a wildcard's SUBACK | Fixed unless the pins take over 500 ms: the SUBACK waits that long for them (`TestWildcardIsPinnedIfItsGatewayDiesAtTheSuback`). |
 | The shard has more topics, or no attempt succeeds in time | Open. |
 | Another group's removed redelivery | It was fixed earlier: a scan names its group (`TestConsumerBehindTheWindowHasAGapExactlyIfItMissedAMessage`). |
 | A filter's notice comes early | No false notice: the reader has missed a match, and still gets every surviving message. |
@@ -26,8 +27,8 @@ So two histories, with and without a match, leave the same state. B8 requires th
 A higher limit only moves that point. The kept records are charged to their publishers, so it would let a subscriber get them refused (X14). Refusing a SUBSCRIBE without a pin would break X15,
 and delaying its SUBACK beyond 2 s M17.
 
-**Not tried.** A wildcard's SUBACK could wait those 2 s for its pins, which would narrow the case of a gateway that dies first.
-
 ## Cost
+
+With 1,024 shards on three cores, the SUBACK of a pinned session's new wildcard took 9 to 25 ms instead of 4 to 10, and that of 16 wildcards about 330 ms instead of 39.
 
 A resume writes its pins up to 10 s earlier. A gateway keeps up to 4,096 closed connections while their pins fail, and repeats those every 5 s, or every 30 s after 2 minutes. A shard at its limit of filter pins keeps up to 4,096 more topic records, which are charged to their publishers.

@@ -14,3 +14,4 @@ first SUBSCRIBE was thus a repetition. Like [RCD-2](bug-RCD-2-absent-session-kee
 [RCD-2d](bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) is what remains.
 
 **Scripts.** A raw client got `1, 2` and the retained 1 before the fix, and the retained 1 and then 2 after it, for a topic and for a wildcard.
+The checker had no case in 32,271 subscriptions to a topic.

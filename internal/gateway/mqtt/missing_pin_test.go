@@ -176,3 +176,20 @@ func TestSessionIsPinnedOnceAFullBrokerHasMemory(t *testing.T) {
 	c.run(time.Minute)
 	checkEqual(t, "the connection is closed", rider.isClosed, false)
 }
+
+func TestWildcardIsPinnedIfItsGatewayDiesAtTheSuback(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", withSession(pinnedSessionSeconds))
+	var filters []packets.SubOptions
+	for index := range 16 {
+		filters = append(filters, packets.SubOptions{Topic: fmt.Sprint("trip/", index, "/+"), QoS: 1})
+	}
+	rider.trySubscribe(nil, filters...)
+	c.gateways[0].Kill()
+	driver := c.connect(1, "driver")
+	for shard := range wire.ShardID(testShardCount) {
+		driver.publish(findTopic("other/", shard), "unrelated")
+	}
+	checkSessionContinues(c, "rider")
+}

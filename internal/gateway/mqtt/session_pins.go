@@ -3,6 +3,7 @@ package mqtt
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -93,6 +94,8 @@ type pinQueue struct {
 	nextCursorIndex int
 	pendingCount    int
 	hasRetryTimer   bool
+	// handleCompletion is set while a SUBACK waits for the queue.
+	handleCompletion func()
 	// hasTurn is set while the connection pins a filter, and isWaitingForTurn while it is in pinTurns.waiting.
 	hasTurn, isWaitingForTurn bool
 }
@@ -158,6 +161,27 @@ func (c *connection) pinSubscription(target *subscription) {
 	c.continuePins()
 }
 
+// pinTimeout bounds the wait of a SUBACK for its pins, which take turns with those of other connections.
+const pinTimeout = 500 * time.Millisecond
+
+// awaitFilterPins makes the batch wait for the pins of its new filters, which a gateway's death would otherwise omit.
+// A topic's lookup has written its pin.
+func (q *requestQueue) awaitFilterPins() {
+	hasNewFilter := false
+	for _, granted := range q.applied {
+		if granted.isNew && granted.target != nil && readsAllShards(granted.Text) {
+			hasNewFilter = true
+			q.pinSubscription(granted.target)
+		}
+	}
+	if !hasNewFilter || q.session.pins == nil {
+		return
+	}
+	q.pendingCount++
+	q.session.pins.handleCompletion = sync.OnceFunc(q.countConfirmation)
+	q.server.schedule(pinTimeout, q.session.pins.handleCompletion)
+}
+
 // getPinTarget returns the topic or filter that a subscription pins, and on how many shards.
 func (c *connection) getPinTarget(target *subscription) (pattern string, shardCount int) {
 	// The cursors of a shared subscription are those of its group.
@@ -211,6 +235,10 @@ func (c *connection) continuePins() {
 			queue.pendingCount--
 			c.continuePins()
 		})
+	}
+	if queue.pendingCount == 0 && queue.handleCompletion != nil {
+		s.schedule(0, queue.handleCompletion)
+		queue.handleCompletion = nil
 	}
 	if queue.pendingCount == 0 && !c.retryPins() {
 		c.session.pins = nil

@@ -231,6 +231,7 @@ func (q *requestQueue) applyBatch() {
 	if slices.ContainsFunc(q.applied, func(next *entry) bool { return next.isUnsubscribe }) {
 		q.detachRemovedDeliveries()
 	}
+	q.awaitFilterPins()
 	q.countConfirmation()
 }
 
