@@ -22,4 +22,4 @@ Independent model testers named these, and had no time for them. None is confirm
 | A will waits for its subject's rate | It follows a publish that its client sent before the close, and that one waited for 28 s. The manual says so |
 | Under faults, one session had Session Present = 0 after its SUBACKs | Not reproduced: two records of 8 minutes with random faults checked that rule for about 48,000 subscriptions. The manual permits it if the SUBSCRIBE preceded the CONNACK |
 | Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, as the manual says, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
-| A wildcard's retained QoS 0 message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused or delayed before its final save. That is [K16](bug-K16-repeated-deliveries.md) |
+| A wildcard's retained message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused, cut off or delayed before its final save. At QoS 0, that is [K16](bug-K16-repeated-deliveries.md) |
