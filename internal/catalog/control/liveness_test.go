@@ -134,3 +134,15 @@ func TestBrokenLinkBetweenFollowersCountsAsOneFailure(t *testing.T) {
 		c.settle()
 	}
 }
+
+func TestTwoBrokenLinksOfOneBrokerCountAsOneFailure(t *testing.T) {
+	c := newTestCluster(t, 5, 5)
+	c.editReport = func(reporter *testBroker, report *assignment.Report) {
+		if reporter == c.brokers[1] {
+			report.UnlinkedBrokers = append(report.UnlinkedBrokers, c.brokers[2].Info.ID, c.brokers[3].Info.ID)
+		}
+	}
+	c.step()
+	checkEqual(t, "one further broker is safe to stop", c.getView().CheckStop([]string{"broker-0"}).Safe, true)
+	checkEqual(t, "two are safe to stop", c.getView().CheckStop([]string{"broker-0", "broker-4"}).Safe, false)
+}

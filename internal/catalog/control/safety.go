@@ -121,18 +121,30 @@ func (v *View) checkShardStop(id wire.ShardID, leader *assignment.ReplicaReport,
 		return true, false
 	}
 	// Two followers can be in sync without a link between them, but only one of them counts in an election.
-	var remaining []wire.Member
-	for _, member := range shard.Members {
-		isUnlinked := func(other wire.Member) bool { return v.isLinkBroken(member.Node, other.Node) }
-		if !isMemberStopped(member) && v.isInSync(id, leader, member) && !slices.ContainsFunc(remaining, isUnlinked) {
-			remaining = append(remaining, member)
-		}
-	}
+	remaining := v.omitUnlinkedMembers(slices.DeleteFunc(slices.Clone(shard.Members), func(member wire.Member) bool {
+		return isMemberStopped(member) || !v.isInSync(id, leader, member)
+	}))
 	remains := func(member wire.Member) bool { return slices.Contains(remaining, member) }
 	if !hasQuorum(shard, leader, remains) || !isMajority(remainingTargetCount, len(shard.Target)) {
 		return true, false
 	}
 	return false, !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return remains(member) && v.hasAllMessages(id, member) })
+}
+
+// omitUnlinkedMembers deletes the member with the most broken links until all are linked. It modifies members.
+func (v *View) omitUnlinkedMembers(members []wire.Member) []wire.Member {
+	for {
+		worstIndex, maxCount := 0, 0
+		for index, member := range members {
+			if count := countMatches(members, func(other wire.Member) bool { return other != member && v.isLinkBroken(member.Node, other.Node) }); count > maxCount {
+				worstIndex, maxCount = index, count
+			}
+		}
+		if maxCount == 0 {
+			return members
+		}
+		members = slices.Delete(members, worstIndex, worstIndex+1)
+	}
 }
 
 // isLinkBroken takes two live brokers.
