@@ -5,6 +5,19 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 
 | ID | State | What happened | Tests |
 |---|---|---|---|
+| [ADM-1](bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
+| [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne` |
+| [ADM-2b](bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
+| [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
+| [ADM-3b](bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | An exact restore of a data directory keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
+| [ADM-4](bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
+| [ADM-5](bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
+| [ADM-6](bug-ADM-6-stop-beside-a-broken-link.md) | fixed | Beside one broken link, the only host that reached both others was safe to stop | `TestBrokenLinkBetweenFollowersCountsAsOneFailure` |
+| [ADM-7](bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
+| [ADM-8](bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
+| [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks takes several rounds | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-10](bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
 | [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
 | [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -43,7 +56,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [COP-4](bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
 | [COP-5](bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
 | [COP-6](bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease`, `TestSurvivorOfThePreviousReleaseIsNotSafeToStop`, `TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete` |
-| [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md) | open | A survivor of the previous release hides its messages from new readers, and can admit its own stop | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease` |
+| [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md) | fixed | A survivor of the previous release hid its messages from new readers | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease`, `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` |
+| [COP-6c](bug-COP-6c-previous-release-admits-its-own-stop.md) | open | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
 | [COP-7](bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
 | [COP-8](bug-COP-8-slow-link-and-broken-link.md) | fixed | A host with one slow link paused its clients when its other link broke | `TestHostWithASlowLinkLosesItsOtherLink` |
 | [CORE-1](bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
@@ -94,6 +108,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
 | [K9b](bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
 | [K9c](bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
+| [K9d](bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
 | [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
@@ -107,6 +122,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K18](bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
 | [K18b](bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
 | [K18c](bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
+| [K18d](bug-K18d-long-call-overlaps-its-repeat.md) | fixed | A call that outlasts its gateway by 30 s overlaps its repeat | `TestCallThatOutlastsItsGatewayByMinutesIsNotRepeated`, `TestInterruptedCallEndsWithItsWorkerOrTimeout` |
 | [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
 | [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
 | [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
@@ -115,6 +131,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K24](bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
 | [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
 | [K26](bug-K26-small-broker-falls-behind.md) | fixed | A small broker that was paused while the others filled up left its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
+| [K26b](bug-K26b-restart-with-less-memory.md) | open | A broker that restarts with too little memory leaves shards without redundancy | `TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated` |
 | [K27](bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
 | [K28](bug-K28-no-catch-up-under-a-cap.md) | fixed | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
@@ -154,6 +171,13 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
 | [K64](bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
 | [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
+| [KIT-1](bug-KIT-1-handler-backlog-stops-saves.md) | fixed | A handler's backlog stops the saves of its checkpoint | `TestSaveDoesNotWaitForTheBacklogOfAHandler` |
+| [KIT-2](bug-KIT-2-save-after-close-omits-the-running-call.md) | fixed | A save after `Close` omits the running call | `TestSaveAfterCloseCoversTheRunningCall` |
+| [KIT-3](bug-KIT-3-refreshed-token-keeps-the-previous-expiry.md) | fixed | A token of `RefreshToken` keeps the previous token's expiry | `TestReconnectWithARefreshedTokenDoesNotWaitForTheSource`, `TestSourceReplacesARefreshedTokenBeforeItsExpiry` |
+| [KIT-4](bug-KIT-4-pub-outlives-its-conn.md) | fixed | `pub` discards its input after its Conn has ended | `TestPubStopsReadingOnceItsConnHasEnded` |
+| [KIT-5](bug-KIT-5-signal-abandons-a-slow-reader.md) | fixed | After a signal, `sub` abandons a slow reader | `TestBatchWriterWaitsForASlowReaderAndCutsNoLine` |
+| [KIT-6](bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
+| [KIT-7](bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
@@ -202,18 +226,36 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PAU-7b](bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
 | [PAU-8](bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
 | [PAU-9](bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
+| [PER-1](bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
+| [PER-2](bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
+| [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
+| [PER-3](bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
+| [PER-4](bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
+| [PER-5](bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
+| [PER-6](bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
+| [PER-7](bug-PER-7-https-uploads-count-as-handshakes.md) | fixed | Slow HTTPS uploads count as large handshakes | `TestFirstRecordOfAnHTTPRequestIsNoLargeHandshake` |
+| [PER-8](bug-PER-8-stale-copies-use-the-rate.md) | fixed | Stale copies use up a token's rate | `TestPublishesFromAStallAreNotChargedToTheToken` |
+| [PER-9](bug-PER-9-ban-confirmed-before-the-gateways.md) | fixed | After the catalog's leader hung, a confirmed ban took 2 to 3 s to reach the gateways | `TestNewLeaderWaitsForTheGatewaysBeforeItConfirmsABan` |
+| [PER-10](bug-PER-10-idle-connections-use-the-reserve.md) | fixed | Idle connections used all reserved descriptors under a low file limit | `TestSilentConnectionsFitALowFileLimit` |
+| [PER-11](bug-PER-11-drain-stops-tls-subscribers.md) | fixed | A drain made busy libmosquitto subscribers with TLS exit | `TestDrainWaitsForThePubackOfADelivery` |
+| [PER-12](bug-PER-12-ban-misses-inherited-wills.md) | fixed | A ban during a loss beyond f did not cancel the inherited wills | `TestBanDuringAnOutageCancelsTheInheritedWills` |
+| [PER-13](bug-PER-13-renewal-overwrites-a-foreign-certificate.md) | fixed | `credentials --renew` overwrote a certificate and key from another CA | `TestRenewalKeepsAServerCertificateOfAnotherCA` |
+| [PER-14](bug-PER-14-refused-shared-filter-is-saved.md) | fixed | A shared filter above the limit of patterns closed every resume of its session | `TestSharedFilterAboveTheLimitOfPatternsIsNotSaved` |
+| [PER-15](bug-PER-15-folded-framing-field.md) | fixed | An indented Content-Length publishes an empty body | `TestRequestFraming` |
+| [PER-16](bug-PER-16-not-before-overflows.md) | fixed | A token with a huge `nbf` is valid at once | `TestVerifyTokenChecksSignatureAndClaims` |
 | [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
-| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | open | A repeated SUBSCRIBE can send a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages` |
+| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A repeated wildcard SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages`, `TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder`, `TestWithheldDeliveriesWaitOnlyForTheirOwnShard` |
 | [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
 | [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
 | [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
 | [PHO-6](bug-PHO-6-no-local-delivers-own-messages.md) | fixed | No Local delivered a client's own will and earlier publishes | `TestNoLocalOmitsTheClientsWill`, `TestNoLocalOmitsPublishesBeforeAResumeAfterAPosition` |
 | [PHO-7](bug-PHO-7-connect-refused-at-the-share.md) | fixed | A subject at its share could not connect to remove its retained messages | `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` |
-| [PHO-7b](bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject with many sessions cannot connect at its share | `TestSubjectWithManySessionsConnectsAboveItsShare` |
+| [PHO-7b](bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject at its share cannot always connect to nearly full brokers | `TestSubjectWithManySessionsConnectsAboveItsShare` |
 | [PHO-8](bug-PHO-8-retained-scan-follows-queued.md) | fixed | Behind a full backlog, a topic's retained message followed its successors | `TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog` |
 | [PHO-9](bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
+| [PHO-9b](bug-PHO-9b-forbidden-publish-follows-its-successor.md) | fixed | A forbidden publish was stored after its successor | `TestForbiddenPublishIsNotStoredAfterItsSuccessor` |
 | [PHO-11](bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
-| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | open | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
+| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
 | [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
@@ -224,8 +266,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [R6](bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
 | [RCD-1](bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
 | [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
-| [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | open | A repeated Session Present = 0 can duplicate a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated` |
-| [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md) | open | After a repeated Session Present = 0, the retained message comes twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` |
+| [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` |
+| [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` |
+| [RCD-2d](bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` |
+| [RCD-2e](bug-RCD-2e-qos2-before-a-late-confirmation.md) | open | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
 | [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
 | [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
@@ -242,6 +286,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [REC-10](bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
 | [REC-11](bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
 | [RES-1](bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
+| [RSM-1](bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
+| [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
 | [RST-1](bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
 | [RST-2](bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
 | [RST-3](bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
@@ -277,7 +323,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
 | [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
 | [SIM-1](bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
-| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | open | A follower of an idle shard stays one entry behind | `TestFollowerOfAnIdleShardAppliesTheLastEntry` |
+| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames`, `TestFollowerOfAnIdleShardAppliesTheLastEntry` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -304,6 +350,9 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SYS-12](bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
 | [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
+| [TRE-2](bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
+| [TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) | open | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall` |
+| [TRE-2c](bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
 | [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
 | [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
@@ -331,7 +380,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
 | [VPA-1](bug-VPA-1-isolated-gateways-reject-for-too-long.md) | fixed | Isolated gateways pause the shards that keep their majority | `TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority` |
 | [VPA-2](bug-VPA-2-isolated-gateways-never-admit.md) | fixed | Isolated gateways never admit a service that also lists silent ones | `TestIsolatedGatewayAdmitsAClientThatReturnsRarely` |
-| [VPA-2b](bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md) | open | An isolated gateway admits a client that has moved several times | `TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne` |
+| [VPA-2b](bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md) | fixed | An isolated gateway admits a client that has moved several times | `TestClientsLeaveAnIsolatedGatewayOnceAnotherReturns`, `TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne` |
 | [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
 | [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
@@ -362,18 +411,44 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [XGR-3](bug-XGR-3-stalled-queues-fill-a-gateway.md) | fixed | Members with a slow gap notice fill their gateway | `TestStalledQueuesShareAPartOfTheGatewaysMemory` |
 | [XGR-4](bug-XGR-4-exec-fails-under-a-low-file-limit.md) | fixed | `sub --exec` fails under a limit of 100 open files | `TestCommandRunsUnderALowLimitOfOpenFiles` |
 | [XGR-5](bug-XGR-5-early-watchdogs-starve-the-others.md) | fixed | A few handlers of a killed `sub` still overlap the next member | `TestWatchdogSearchesOnlyAfterTheOthersHaveSignaled` |
+| [XGR-5b](bug-XGR-5b-handover-races-with-the-kill.md) | fixed | The topics of a killed `sub` move before its handlers are killed | `TestConnectionOfAKilledMemberOutlastsItsHandler` |
 | [XMQ-1](bug-XMQ-1-absent-session-drops-qos2.md) | fixed | An unconfirmed session lost the QoS 2 messages of its dead connection | `TestQoS2DeliveryConfirmsANewSession` |
 | [XMQ-2](bug-XMQ-2-qos2-refresh-loops.md) | fixed | Paho repeated an expired QoS 2 token refresh on every connection | `TestQoS2TokenRefreshIsCompletedBeforeTheClose` |
 | [XMQ-3](bug-XMQ-3-acknowledged-retained-lacks-dup.md) | fixed | A retained message that was repeated behind a QoS 2 delivery lacked the DUP flag | `TestRetainedMessageRepeatedBehindAnUnreleasedOneHasDUP` |
+| [XMQ-4](bug-XMQ-4-final-save-of-a-moved-client.md) | fixed | A moved client's session was not saved after an outage | `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
 | [XMQ-5](bug-XMQ-5-resubscribe-drops-queued.md) | fixed | A repeated SUBSCRIBE dropped queued messages that had left the window | `TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow` |
-| [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) | open | A subject at its share cannot connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
-| [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | open | A program's retry of a counter was refused, and its first copy stored | `TestRefusedRepetitionWithACounterIsUnknownWhileItsFirstCopyWaits` |
-| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | open | An outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage` |
+| [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) | fixed | A subject at its share could not connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
+| [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | fixed | A program's retry of a counter was refused, and its first copy stored | `TestRefusalOfACounterFencesItsFirstCopy` |
+| [XMQ-7b](bug-XMQ-7b-retry-under-another-client-id.md) | open | A refusal under another client ID does not fence the first copy | `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` |
+| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
 | [YCO-1](bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
-| [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | open | With one broken link to a small host, the others store more than it can hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
-| [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | open | Before a re-creation, a lagging replica serves purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
+| [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
+| [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
+| [YCO-3b](bug-YCO-3b-isolated-replica-misses-a-purge.md) | open | A replica that reaches no member with a purge serves the purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
 | [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
-| [YMQ-2](bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway |  |
-| [YMQ-3](bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end |  |
-| [YMQ-4](bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills |  |
-| [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | open | A backlog on another gateway locks out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill` |
+| [YMQ-2](bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway | `TestLatePublishesDoNotFillTheGateway` |
+| [YMQ-3](bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end | `TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill` |
+| [YMQ-4](bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills | `TestWillsOfASubjectAboveItsShareDoNotFillTheBrokers` |
+| [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | fixed | A backlog on another gateway locked out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill`, `TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish` |
+| [YMQ-6](bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
+| [YMQ-7](bug-YMQ-7-waiting-connections-starve-the-sdk.md) | open | A subject's throttled MQTT connections starve its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
+| [ZCO-1](bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
+| [ZCO-2](bug-ZCO-2-previous-survivor-undoes-a-purge.md) | open | A lagging survivor of the previous release serves purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
+| [ZCO-3](bug-ZCO-3-previous-survivor-ignores-rules.md) | open | A survivor of the previous release serves messages that a retention rule has expired | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-4](bug-ZCO-4-cross-signed-issuer-stops-a-node.md) | fixed | A node did not start with an expired cross-signed copy of its issuer | `TestServerCertificateWithAnUnneededIssuerIsLoaded` |
+| [ZCO-5](bug-ZCO-5-stop-refused-beside-two-broken-links.md) | fixed | A stop was refused although a linked majority remained | `TestTwoBrokenLinksOfOneBrokerCountAsOneFailure` |
+| [ZGR-1](bug-ZGR-1-slow-upload-passes-for-a-stall.md) | fixed | A slow upload passes for a stall | `TestSlowUploadIsNoStall` |
+| [ZGR-2](bug-ZGR-2-refused-connections-starve-new-ones.md) | fixed | Refused SDK connections starved their subject's new connections | `TestRefusedConnectionsDoNotStarveANewOne` |
+| [ZGR-3](bug-ZGR-3-signal-abandons-a-socket-reader.md) | fixed | After a signal, `sub` abandons a slow reader of a socket | `TestBatchWriterWaitsForASlowReaderOfASocket` |
+| [ZGR-4](bug-ZGR-4-late-saves-idle-the-handler.md) | fixed | Late saves idle a handler | `TestLateSaveIdlesNoHandlerWhileNothingIsReceived` |
+| [ZGR-5](bug-ZGR-5-busy-member-keeps-an-isolated-ingress.md) | fixed | A busy member never leaves an isolated ingress node | `TestRunningCallDoesNotKeepAnIsolatedIngress` |
+| [ZGR-6](bug-ZGR-6-late-pong-passes-for-a-stall.md) | fixed | A pong that is read late passes for a stall | `TestStepOfTheClientsClockEstimateIsNoStall` |
+| [ZGR-7](bug-ZGR-7-slow-provider-pauses-refreshing-clients.md) | fixed | A slow identity provider pauses every connection that refreshes | `TestSlowFetchDelaysOnlyWhatNeedsTheNewToken` |
+| [ZGR-8](bug-ZGR-8-long-call-stops-finished-shards.md) | fixed | One long call stops the shards of its member's finished calls | `TestFinishedCallsDoNotWaitForALongOne` |
+| [ZMQ-1](bug-ZMQ-1-ping-resets-a-closed-publisher.md) | fixed | An unsolicited PINGRESP reset a closed publisher | `TestThrottledConnectionGetsOneResponsePerPing` |
+| [ZMQ-2](bug-ZMQ-2-unread-ping-resets-a-publisher.md) | fixed | An unread PINGRESP turned a normal close into a reset | `TestThrottledConnectionGetsOneResponsePerPing` |
+| [ZMQ-3](bug-ZMQ-3-burst-of-wills-refused.md) | fixed | Simultaneous CONNECTs with a will were closed beside a backlog | `TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog` |
+| [ZMQ-4](bug-ZMQ-4-removed-subscription-withholds-messages.md) | fixed | A removed subscription's queued messages stayed in memory | `TestSubscriptionThatIsRemovedInItsBatchWithholdsNothing` |
+| [ZMQ-5](bug-ZMQ-5-outage-drops-the-save-of-a-last-publish.md) | fixed | An outage dropped a persistent session's QoS 2 publish before a DISCONNECT | `TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession` |
+| [ZMQ-6](bug-ZMQ-6-forgotten-counter-is-refused.md) | fixed | A delivered publish got a definite refusal once its shard had forgotten the counter | `TestRepetitionOfAForgottenCounterGetsNoDefiniteRefusal` |
+| [ZMQ-7](bug-ZMQ-7-forbidden-repetition-drops-its-receipt.md) | fixed | A forbidden MQTT 3.1.1 repetition dropped its receipt | `TestForbiddenRepetitionInVersion311KeepsItsReceipt` |
