@@ -6,7 +6,6 @@ Independent model testers named these, and had no time for them. None is confirm
 |---|---|
 | Beyond f | In two runs with rapid losses, one HTTP idempotency key got two positions; probably no survivor had it ([K9](bug-K9-state-reverts-beyond-f.md)) |
 | Beyond f | Evicted groups were not tried |
-| Upgrade | Before `finalize`, one will of 16,666 connections followed a pipelined DISCONNECT |
 | Upgrade | `WithRetained` skipped messages in a rolling upgrade; probably SDK-8, whose fix needs `finalize` |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |

@@ -237,7 +237,9 @@ func (c *connection) HandleClose(error) {
 		}
 	}
 	statistics.ClosingCount++
-	if c.session.token != 0 && c.IsBanned() {
+	// A handshake may wait for its will's shard for longer than a takeover waits for the session's release.
+	isStoringWill := c.phase == phaseConnecting && c.session.isOwned && !c.will.replacesEarlier
+	if isStoringWill || c.session.token != 0 && c.IsBanned() {
 		c.discardWill()
 	}
 	c.isClosing = true

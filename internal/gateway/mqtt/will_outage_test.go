@@ -264,3 +264,18 @@ func TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose(t *testing.T) {
 		}
 	}
 }
+
+func TestTakeoverDuringAHandshakePublishesNoWill(t *testing.T) {
+	for gatewayIndex := range 2 {
+		c := newWillCluster(t)
+		c.interruptWillShard(400 * time.Millisecond)
+		driver := c.dial(0)
+		driver.send(makeConnect(c.clientID, withWill(c.topic, 0)))
+		driver.send(new(packets.Disconnect))
+		c.run(60 * time.Millisecond)
+		c.connect(gatewayIndex, c.clientID).publish(c.topic, "online")
+		c.run(20 * time.Second)
+		c.dispatch.expectPayloads("online")
+		checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+	}
+}
