@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -59,7 +61,10 @@ func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
 
 // GetMemberCloseReason returns the reason for the members of a connection that has ended without leaving its groups.
 func (c *Client) GetMemberCloseReason() group.CloseReason {
-	if c.isMoving {
+	// A client that has failed over during a pause of this node has not crashed.
+	const closeDetectionDelay = time.Second
+	clock := c.gateway.Clock
+	if c.isMoving || clock.FailoverPauseEndedAt != 0 && clock.Now-clock.FailoverPauseEndedAt < closeDetectionDelay {
 		return group.Moved
 	}
 	return group.Failed

@@ -5,6 +5,9 @@ import "time"
 // minPause is the shortest delay of a node that counts as a pause. Shorter ones are ordinary jitter.
 const minPause = 50 * time.Millisecond
 
+// minFailoverPause is the shortest pause in which a client may have moved to another node.
+const minFailoverPause = 600 * time.Millisecond
+
 // MinLongPause is the shortest pause after which the unread input may be too old to act on.
 const MinLongPause = 20 * time.Second
 
@@ -20,6 +23,8 @@ type Clock struct {
 	PreemptedTime time.Duration
 	// ResumedAt is the value of Now at the end of the latest pause.
 	ResumedAt time.Duration
+	// FailoverPauseEndedAt is the ResumedAt of the latest pause of at least minFailoverPause, or 0.
+	FailoverPauseEndedAt time.Duration
 	// LongPauseEndedAt is the ResumedAt of the latest pause of at least MinLongPause, or 0.
 	LongPauseEndedAt time.Duration
 	// ClientReads and SparseWrites measure the wait of ready sockets for the driver, in running time.
@@ -35,6 +40,9 @@ func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 	if delay := now - max(c.Now, deadline); delay > minPause {
 		c.PausedTime += delay
 		c.ResumedAt = now
+		if delay >= minFailoverPause {
+			c.FailoverPauseEndedAt = now
+		}
 		if delay >= MinLongPause {
 			c.LongPauseEndedAt = now
 		}

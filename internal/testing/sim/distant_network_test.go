@@ -124,9 +124,9 @@ func TestFilterResumesAfterAKillOnADistantNetwork(t *testing.T) {
 
 const delayedOfferedRate = 300
 
-// testGoodputUnderDelay passes the publishes per second that are acknowledged from 20 s after the start of delay. The
+// testGoodputUnderDelay passes the publishes per second that are acknowledged in the 20 s from startTime after the start of delay. The
 // network has no limit, so the delay should only raise the latency.
-func testGoodputUnderDelay(t *testing.T, delay, jitter time.Duration, check func(s *Simulation, rate int)) {
+func testGoodputUnderDelay(t *testing.T, delay, jitter, startTime time.Duration, check func(s *Simulation, rate int)) {
 	configure := func(config *Config) {
 		config.BrokerCount, config.CombinedCount, config.GatewayCount, config.ShardCount = 3, 3, 0, 12
 	}
@@ -137,7 +137,7 @@ func testGoodputUnderDelay(t *testing.T, delay, jitter time.Duration, check func
 		s.runFor(5 * time.Second)
 		defer s.delayAllHosts(delay)()
 		s.world.Conditions.Jitter += jitter
-		s.runFor(20 * time.Second)
+		s.runFor(startTime)
 		check(s, len(g.measureFor(seconds*time.Second).latencies)/seconds)
 	})
 }
@@ -149,7 +149,7 @@ func TestLongConstantDelayKeepsTheGoodput(t *testing.T) {
 		{550 * time.Millisecond, 50 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(test.delay, "+", test.jitter), func(t *testing.T) {
-			testGoodputUnderDelay(t, test.delay, test.jitter, func(s *Simulation, rate int) {
+			testGoodputUnderDelay(t, test.delay, test.jitter, 20*time.Second, func(s *Simulation, rate int) {
 				if rate < delayedOfferedRate*9/10 {
 					s.abortf("%d publishes/s were acknowledged, expected about %d", rate, delayedOfferedRate)
 				}
@@ -159,10 +159,20 @@ func TestLongConstantDelayKeepsTheGoodput(t *testing.T) {
 }
 
 func TestRoundTripAboveTheProducersWindowKeepsTheGoodput(t *testing.T) {
-	testGoodputUnderDelay(t, 900*time.Millisecond, 0, func(s *Simulation, rate int) {
+	testGoodputUnderDelay(t, 900*time.Millisecond, 0, 20*time.Second, func(s *Simulation, rate int) {
 		if minRate := delayedOfferedRate / 6; rate < minRate {
 			s.abortf("%d publishes/s were acknowledged, expected at least %d", rate, minRate)
 		}
 		knownbug.Expect(t, "WPA-1b", rate < delayedOfferedRate*9/10, "%d of %d publishes/s were acknowledged", rate, delayedOfferedRate)
+	})
+}
+
+// While TCP adapts to a new round trip of 1.1 s, it varies up to 2.5 s.
+func TestOnsetOfALongDelayKeepsTheGoodput(t *testing.T) {
+	testGoodputUnderDelay(t, 550*time.Millisecond, 700*time.Millisecond, 0, func(s *Simulation, rate int) {
+		if rate == 0 {
+			s.abortf("0 publishes/s were acknowledged, expected some")
+		}
+		knownbug.Expect(t, "WPA-1c", rate < delayedOfferedRate*9/10, "%d of %d publishes/s were acknowledged", rate, delayedOfferedRate)
 	})
 }

@@ -108,6 +108,10 @@ func TestRunningCallKeepsItsShardThroughAFault(t *testing.T) {
 			g.workers[1].stop()
 			g.startWorker()
 		},
+		"paused gateway": func(g *groupService, gateway *node) {
+			gateway.process.Pause()
+			g.sim.world.Schedule(2*time.Second, gateway.process.Resume)
+		},
 		"short outage": pauseBrokers(5 * time.Second),
 		"long outage":  pauseBrokers(20 * time.Second),
 	} {
