@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects(t *testing.T) {
@@ -51,4 +52,23 @@ func TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects(t *testin
 			})
 		}
 	}
+}
+
+func TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "driver")
+	driver.retain("trip/42", "1")
+	rider.subscribe("trip/+")
+	rider.closeSocket()
+	driver.publish("trip/42", "2")
+	driver.retain("trip/42", "3")
+	c.run(2 * testRetention)
+	rider = c.resume(0, "rider", withSession(600), withPositions)
+	const known = "trip/42 $hivelane/gap"
+	topics := expect[*packets.Publish](rider).Topic + " " + expect[*packets.Publish](rider).Topic
+	if topics != known {
+		checkEqual(t, "topics", topics, "$hivelane/gap trip/42")
+	}
+	knownbug.Expect(t, "ZRE-1", topics == known, "the topics of the deliveries are %s", topics)
 }

@@ -171,3 +171,22 @@ func TestQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage(t *testi
 		})
 	}
 }
+
+func TestPipelinedUnsubscribeAndSubscribeRepeatNoLiveMessage(t *testing.T) {
+	c, topic := newWillCluster(t), findTopic("trip/", 0)
+	rider, driver := c.connect(0, c.clientID), c.connect(1, findClientID(0, "driver"))
+	rider.subscribe(topic)
+	// The lookup of the second topic delays the batch.
+	c.interruptWillShard(200 * time.Millisecond)
+	messages := rider.recordMessages()
+	rider.unsent = encodePackets(&packets.Unsubscribe{PacketID: 8, Topics: []string{topic}},
+		&packets.Subscribe{PacketID: 9, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 1}, {Topic: c.topic, QoS: 1}}})
+	rider.process.Call(rider.flush)
+	c.run(50 * time.Millisecond)
+	driver.publish(topic, "1")
+	driver.retain(topic, "2")
+	c.run(time.Second)
+	driver.publish(topic, "3")
+	c.run(time.Second)
+	checkEqual(t, "deliveries", formatPayloads(messages[topic]), "1 2 2* 3")
+}

@@ -74,6 +74,8 @@ type requestQueue struct {
 	keptBytes int
 	// applied are the batch's entries that it has completed.
 	applied []*entry
+	// removedCursors has those of the topics that the batch has unsubscribed, which may have passed the heads of its lookups.
+	removedCursors map[string]sessionCursor
 }
 
 func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *packet.Error) {
@@ -151,7 +153,7 @@ func (e *entry) needsRetained() bool {
 }
 
 func (q *requestQueue) startBatch() {
-	q.batch, q.applied, q.retainedBytes = nil, nil, q.outbox.getBacklogBytes()
+	q.batch, q.applied, q.removedCursors, q.retainedBytes = nil, nil, nil, q.outbox.getBacklogBytes()
 	for filterCount := 0; len(q.waiting) > 0 && filterCount < maxBatchFilterCount; q.waiting = q.waiting[1:] {
 		q.batch, q.waitingEntryCount = append(q.batch, q.waiting[0]), q.waitingEntryCount-len(q.waiting[0].entries)
 		for _, next := range q.waiting[0].entries {
@@ -245,6 +247,12 @@ func (q *requestQueue) applyEntry(applied *entry) {
 	case applied.isSubscription():
 		applied.refuse(q.grantEntry(applied, existing))
 	case applied.isUnsubscribe && existing != nil:
+		if !readsAllShards(existing.filter) {
+			if q.removedCursors == nil {
+				q.removedCursors = make(map[string]sessionCursor)
+			}
+			q.removedCursors[existing.filter] = existing.cursors[0]
+		}
 		q.removeSubscription(existing)
 	case applied.isUnsubscribe:
 		applied.reason = packet.ReasonNoSubscriptionExisted
@@ -299,7 +307,12 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 		created.cursors = make([]sessionCursor, q.server.gateway.Cluster.ShardCount)
 		created.hasRetainedScan = granted.needsRetained()
 	default:
-		created.cursors, created.idBase = append(created.topicCursor[:0], sessionCursor(cmp.Or(granted.after, granted.head))), q.drawIDBase()
+		start := sessionCursor(granted.head)
+		if removed := q.removedCursors[granted.Text]; start.precedes(removed) {
+			// The lookup's retained message may have been replaced since, so it is read again.
+			start, granted.retained = removed, nil
+		}
+		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(sessionCursor(granted.after), start)), q.drawIDBase()
 	}
 	refusal := translateRefusal(q.CheckSubscriptionLimit(set.countSubscriptions()))
 	if refusal == nil {
