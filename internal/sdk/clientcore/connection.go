@@ -195,6 +195,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 	case wire.TypeCheckpointResult:
 		return c.core.handleCheckpointResult(body)
 	case wire.TypeGoAway:
+		c.recordGoAway()
 		return errGoAway
 	default:
 		// A server without the egress role refuses an early resume.

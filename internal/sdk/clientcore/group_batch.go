@@ -32,14 +32,14 @@ type groupJoin struct {
 	// waiting is in the order of arrival. The gateway bounds it to twice wire.MaxGroupBatchBytes.
 	waiting   fifo.Queue[waitingDelivery]
 	bodyChunk []byte
-	// runningKeys has the keys of the running batches of a concurrent member. failedKeys has those whose deliveries
+	// runningKeys has the running batches of a concurrent member by their keys. failedKeys has the keys whose deliveries
 	// are returned until the next recall, since they would overtake a failed one.
-	runningKeys, failedKeys map[int32]bool
-	startedSequence         uint64
-	recallCount             int
-	// lastBatch was taken at lastStartedAt. It has its messages only while it runs.
-	lastBatch     *GroupBatch
-	lastStartedAt time.Duration
+	runningKeys     map[int32]*GroupBatch
+	failedKeys      map[int32]bool
+	startedSequence uint64
+	recallCount     int
+	// lastBatch is the running batch of a serial member, if it has one.
+	lastBatch *GroupBatch
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
 	unsent         wire.GroupResult
 	unsentSince    time.Duration
@@ -141,10 +141,10 @@ func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch
 		return false
 	}
 	g.runningCount++
-	j.lastBatch, j.lastStartedAt = batch, now
+	j.lastBatch = batch
 	j.startedSequence = max(j.startedSequence, batch.Messages[len(batch.Messages)-1].Sequence)
 	for index := 0; g.credit.Concurrency > 1 && index < len(batch.Messages); index++ {
-		j.runningKeys[getOrderKey(&batch.Messages[index])] = true
+		j.runningKeys[getOrderKey(&batch.Messages[index])] = batch
 	}
 	return true
 }
@@ -154,7 +154,7 @@ func (j *groupJoin) fillBatch(batch *GroupBatch, maxCount int) {
 	for readCount < j.waiting.Len() && len(batch.Messages) < maxCount && batchBytes < wire.MaxGroupBatchBytes {
 		next := j.waiting.Get(readCount)
 		readCount++
-		if j.runningKeys[next.orderKey] || next.orderKey == noticeKey && len(batch.Messages) > 0 {
+		if j.runningKeys[next.orderKey] != nil || next.orderKey == noticeKey && len(batch.Messages) > 0 {
 			*j.waiting.GetPointer(skippedCount) = next
 			skippedCount++
 			continue

@@ -27,7 +27,7 @@ type groupState struct {
 }
 
 func newGroupJoin() *groupJoin {
-	return &groupJoin{runningKeys: make(map[int32]bool), failedKeys: make(map[int32]bool)}
+	return &groupJoin{runningKeys: make(map[int32]*GroupBatch), failedKeys: make(map[int32]bool)}
 }
 
 // JoinGroup opens a subscription as a member. It sets the request's ID, Slot and AcceptsShardLists.

@@ -8,7 +8,7 @@ type lateAcknowledgments struct {
 	// reports has one element per shard, at reportIndexByShard.
 	reports            []wire.GroupLateAcknowledgment
 	reportIndexByShard map[wire.ShardID]int
-	// wasEndedByGateway means that the last join ended with a failure frame, after which a lease may wait for reports.
+	// wasEndedByGateway means that the last join ended with a failure frame or a GoAway, after which a lease may wait for reports.
 	wasEndedByGateway bool
 }
 
@@ -32,4 +32,15 @@ func (a *lateAcknowledgments) addBatch(batch *GroupBatch) {
 // mustJoinBeforeLeave is false during a call, since the join would wait for it and a leave must not.
 func (g *groupState) mustJoinBeforeLeave() bool {
 	return g.late.wasEndedByGateway && len(g.late.reports) > 0 && g.runningCount == 0 && !g.leavesAfterJoin
+}
+
+func (c *Connection) recordGoAway() {
+	if c.core.egress != c {
+		return
+	}
+	for _, s := range c.core.subscriptions.list() {
+		if s.group != nil && s.group.runningCount > 0 {
+			s.group.late.wasEndedByGateway = true
+		}
+	}
 }

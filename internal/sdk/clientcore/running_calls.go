@@ -37,13 +37,13 @@ func (c *Core) addRunningCalls(s *Subscription) {
 	}
 	keys := maps.Clone(ended.runningKeys)
 	for index := 0; g.credit.Concurrency <= 1 && index < len(ended.lastBatch.Messages); index++ {
-		keys[getOrderKey(&ended.lastBatch.Messages[index])] = true
+		keys[getOrderKey(&ended.lastBatch.Messages[index])] = ended.lastBatch
 	}
 	delete(keys, noticeKey)
 	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
 	calls := runningCalls{member: s, join: ended, joinEndedAt: c.now, endTimes: make(map[int32]time.Duration)}
-	for key := range keys {
-		calls.endTimes[key] = ended.lastStartedAt + timeout
+	for key, batch := range keys {
+		calls.endTimes[key] = batch.startedAt + timeout
 	}
 	c.runningCalls = append(c.runningCalls, calls)
 }
@@ -78,7 +78,8 @@ func (c *Core) announceRunningCalls(now time.Duration) (deadline time.Duration) 
 	for index := 0; index < len(c.runningCalls) && c.egress != nil && c.egress.acceptsRunningCalls; index++ {
 		calls := &c.runningCalls[index]
 		if request := &calls.member.group.request; now >= calls.renewAt {
-			duration := min(max(now-calls.joinEndedAt, minAnnouncementDuration), wire.MaxRunningCallsDuration)
+			remaining := slices.Min(slices.Collect(maps.Values(calls.endTimes))) - now
+			duration := max(min(now-calls.joinEndedAt, remaining, wire.MaxRunningCallsDuration), minAnnouncementDuration)
 			frame := wire.GroupRunningCalls{
 				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name,
 			}

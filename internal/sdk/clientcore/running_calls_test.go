@@ -9,29 +9,54 @@ import (
 )
 
 func TestFinishedCallsDoNotWaitForALongOne(t *testing.T) {
-	core, connection := connectCore(func(Event) {})
-	connection.acceptsRunningCalls = true
-	member, _ := core.JoinGroup(wire.JoinGroup{Filter: "#", Name: "g", TimeoutMillis: 60_000}, nil)
-	var batches [3]GroupBatch
-	core.GrantCredit(member, 1, len(batches))
-	connection.AppendOutput(0, nil)
-	connection.HandleData(0, (&wire.GroupEvent{Type: wire.TypeGroupJoined, ID: member.id, AcceptsResults: true}).Append(nil))
-	for index := range batches {
-		message := wire.GroupMessage{ID: member.id, Sequence: uint64(index + 1), Shard: wire.ShardID(index), Content: new(wire.Content).Append(nil)}
-		connection.HandleData(0, message.Append(nil))
-		core.TakeBatch(0, member, 1, &batches[index])
-	}
+	connection, member, batches := startCalls(0, 0, 0)
+	core := connection.core
 	connection.HandleData(0, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
 	core.FinishBatch(0, member, &batches[1], wire.GroupAcknowledged, 0)
 	core.FinishBatch(0, member, &batches[2], wire.GroupFailed, 0)
-	expectShards := func(now time.Duration, shards wire.ShardList) {
-		t.Helper()
-		core.Poll(now)
-		expected := (&wire.GroupRunningCalls{DurationMillis: uint32(now.Milliseconds()), Filter: "#", Name: "g", Shards: shards}).Append(nil)
-		if output := connection.AppendOutput(now, nil); !bytes.Contains(output, expected) {
-			t.Errorf("the frames at %v are %x, expected %x among them", now, output, expected)
-		}
+	expectAnnouncement(t, connection, time.Second, time.Second, wire.ShardList(nil).Add(0).Add(1))
+	expectAnnouncement(t, connection, maxReportWait, maxReportWait, wire.ShardList(nil).Add(0))
+}
+
+// startCalls starts a call on another shard at each of startTimes, in a member with a timeout of a minute.
+func startCalls(startTimes ...time.Duration) (*Connection, *Subscription, []GroupBatch) {
+	core, connection := connectCore(func(Event) {})
+	connection.acceptsRunningCalls = true
+	member, _ := core.JoinGroup(wire.JoinGroup{Filter: "#", Name: "g", TimeoutMillis: 60_000}, nil)
+	batches := make([]GroupBatch, len(startTimes))
+	core.GrantCredit(member, 1, len(batches))
+	connection.AppendOutput(0, nil)
+	connection.HandleData(0, (&wire.GroupEvent{Type: wire.TypeGroupJoined, ID: member.id, AcceptsResults: true}).Append(nil))
+	for index, now := range startTimes {
+		message := wire.GroupMessage{ID: member.id, Sequence: uint64(index + 1), Shard: wire.ShardID(index), Content: new(wire.Content).Append(nil)}
+		connection.HandleData(now, message.Append(nil))
+		core.TakeBatch(now, member, 1, &batches[index])
 	}
-	expectShards(time.Second, wire.ShardList(nil).Add(0).Add(1))
-	expectShards(maxReportWait, wire.ShardList(nil).Add(0))
+	return connection, member, batches
+}
+
+func expectAnnouncement(t *testing.T, connection *Connection, now, duration time.Duration, shards wire.ShardList) {
+	t.Helper()
+	connection.HandleData(now, nil)
+	connection.core.Poll(now)
+	expected := (&wire.GroupRunningCalls{DurationMillis: uint32(duration.Milliseconds()), Filter: "#", Name: "g", Shards: shards}).Append(nil)
+	if output := connection.AppendOutput(now, nil); !bytes.Contains(output, expected) {
+		t.Errorf("the frames at %v are %x, expected %x among them", now, output, expected)
+	}
+}
+
+func TestAnnouncementOfACallEndsAtItsOwnTimeout(t *testing.T) {
+	connection, member, _ := startCalls(0, 50*time.Second)
+	connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+	expectAnnouncement(t, connection, 58*time.Second, 2*time.Second, wire.ShardList(nil).Add(0).Add(1))
+	expectAnnouncement(t, connection, time.Minute, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
+}
+
+func TestMemberThatLeavesAfterAMoveJoinsToReportItsCall(t *testing.T) {
+	connection, member, batches := startCalls(0)
+	connection.HandleData(0, wire.AppendEmptyFrame(nil, wire.TypeGoAway))
+	connection.core.FinishBatch(0, member, &batches[0], wire.GroupAcknowledged, 0)
+	if connection.core.LeaveGroup(member, false); !member.group.leavesAfterJoin {
+		t.Error("leavesAfterJoin=false, expected true")
+	}
 }
