@@ -8,6 +8,6 @@ Found by an independent model tester. After one large payload, the old token exp
 
 **Cause.** The wait preceded the test for those topics, which are not charged to the rate.
 
-**Fix.** It follows that test.
+**Fix.** It follows that test. [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) is what remains.
 
 **Scripts.** `refresh_waits_for_rate.py` holds.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Known issue:** If a quota or a new token refuses the repetition of an MQTT 5 publish at QoS 1 without a `counter`, or one whose first copy is over 2 minutes old, it gets the failure code 0x80 although the first copy may be delivered. Treat that code as unknown.
+- **Known issue:** A quota or a new token can refuse the repetition of a delivered MQTT 5 publish: at QoS 1 without a `counter`, after 2 minutes, after a loss beyond f, or before `finalize`. With the DUP flag it gets 0x80, which means unknown; a program's own retry can get 0x87 or 0x97.
 
 Found by an independent model tester. The PUBACK was lost with the connection, a quota filled, and the repetition got 0x97 although the message was delivered.
 

@@ -8,3 +8,5 @@ The rest of [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md), reproduced in th
 
 Only a session orders two connections. Without one, the shard cannot tell the paused gateway's copy from the program's next retry. A fence on the counter itself would refuse both, and so break programs that
 retry a refused counter.
+
+**Not tried.** Such a fence could admit only the refused session until the first copy is too old, and close the connections of the others.

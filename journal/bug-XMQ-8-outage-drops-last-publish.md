@@ -12,5 +12,6 @@ Found by an independent model tester. Devices sent a retained "offline" and a DI
 
 **Fix** (`late_publishes.go`). The retries have their own memory limit, whose last part is for small publishes. The session is released as soon as they meet the outage.
 Its record then stays for at least 65 s, so that the client's next connection inherits the producer and fences them. A connection whose will is due gets no such retries, since the will follows its publishes.
+[XMQ-8b](bug-XMQ-8b-long-outage-drops-last-publish.md) is what remains.
 
 **Scripts.** `outage_drops_publish_and_will.py` holds with outages of 5 and 20 s, and so do its control, `disconnected_publish_order.py`, and the scripts of YMQ-2 and YMQ-3.

@@ -76,16 +76,21 @@ func computeDigest(request *packet.Publish) uint64 {
 // matchReceipt leaves a receipt for the packet identifier of request only if request repeats its publish. An
 // application that has lost its state uses that identifier for another message. It returns false if request has to wait.
 func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
-	switch known := c.findReceipt(request.PacketID); {
+	known := c.findReceipt(request.PacketID)
+	switch {
 	case known == nil:
+		return true
 	case known.isRefused() && (!request.Duplicate || c.version < packet.Version5):
-		c.removeReceipt(known)
 	case (known.digest == digest || known.digest == 0) && (request.Duplicate || !known.isOrphaned):
 		known.isOrphaned, known.isInherited = false, false
+		return true
 	case known.isUnresolved:
 		return false
-	default:
-		c.removeReceipt(known)
+	}
+	c.removeReceipt(known)
+	// A saved refusal must not answer the repetition of request. Without a counter, its own receipt has that save.
+	if known.isRefused() && !known.isLocal && c.isNamedPublish(request) {
+		c.holdAttemptsUntilSaved()
 	}
 	return true
 }

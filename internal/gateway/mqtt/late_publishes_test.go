@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestPublishBeforeADisconnectOutlastsAnOutage(t *testing.T) {
@@ -133,4 +134,18 @@ func TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession(t *testing.T) 
 		checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
 		c.dispatch.expectPayloads("fare")
 	}
+}
+
+func TestPublishBeforeADisconnectOutlastsALongOutage(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptWillShard(40 * time.Second)
+	c.run(2 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
+	driver.send(new(packets.Disconnect))
+	c.run(45 * time.Second)
+	knownbug.Expect(t, "XMQ-8b", len(c.dispatch.received) == 0, "%d messages are delivered", len(c.dispatch.received))
+	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+	c.connect(1, c.clientID).publish(c.topic, "next")
+	c.dispatch.expectPayloads("next")
 }

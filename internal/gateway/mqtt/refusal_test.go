@@ -191,3 +191,17 @@ func TestForbiddenPublishIsNotStoredAfterItsSuccessor(t *testing.T) {
 		rider.expectPayloads("fare")
 	}
 }
+
+func TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry(t *testing.T) {
+	c := newClusterWithTokens(t)
+	fare := &packets.Publish{Topic: "ann/fares", QoS: 2, PacketID: 1, Properties: makeUser("producer_id", "phone", "counter", "1")}
+	sendFare := func(phone *client) (reason byte) {
+		phone.send(fare)
+		return expect[*packets.Pubrec](phone).ReasonCode
+	}
+	checkEqual(t, "first reason", sendFare(c.connect(0, "phone", withToken(narrowToken), withSession(600))), packets.PubrecNotAuthorized)
+	checkEqual(t, "reason of the retry", sendFare(c.resume(0, "phone", withToken("ann"), withSession(600))), 0)
+	c.gateways[0].Kill()
+	fare.Duplicate = true
+	checkEqual(t, "reason of its repetition", sendFare(c.resume(1, "phone", withToken("ann"), withSession(600))), 0)
+}

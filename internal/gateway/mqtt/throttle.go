@@ -19,6 +19,8 @@ const (
 	maxPingSearchInterval = 5 * time.Second
 	// maxReadAheadBytes limits the backlog in which a PINGREQ is found.
 	maxReadAheadBytes = maxBufferedBytes
+	// A read of minWindowBytes may have emptied a full TCP window.
+	minWindowBytes = 16 << 10
 )
 
 // throttle is the state of a connection whose reads are slowed.
@@ -27,7 +29,10 @@ type throttle struct {
 	resumedAt, nextSearchAt time.Duration
 	// answeredPingCount is the number of unconsumed PINGREQs that have their answer.
 	answeredPingCount int
-	isWaiting         bool
+	// searchedBytes is what remains of the backlog of the latest search, and searchDelay the time from there to the next.
+	searchedBytes int
+	searchDelay   time.Duration
+	isWaiting     bool
 }
 
 // throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
@@ -37,8 +42,14 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 	if !c.CanBuffer(packetBytes) {
 		delay = max(delay, memoryRetryDelay)
 	}
-	if isWaiting := c.inbox.throttle != nil && c.inbox.throttle.isWaiting; isWaiting || delay == 0 {
-		return isWaiting
+	switch state := c.inbox.throttle; {
+	case state != nil && state.isWaiting:
+		return true
+	case delay == 0:
+		if state != nil {
+			state.searchedBytes = max(state.searchedBytes-packetBytes, 0)
+		}
+		return false
 	}
 	if c.inbox.throttle == nil {
 		c.inbox.throttle = &throttle{resumedAt: -backlogEndDelay}
@@ -47,13 +58,17 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 	// MQTT.js awaits a PINGRESP for half of its keepalive, which is a third of the idle timeout.
 	interval := min(cmp.Or(c.GetIdleTimeout()/4, maxPingSearchInterval), maxPingSearchInterval)
 	if s.clock.Now-state.resumedAt >= backlogEndDelay {
-		state.nextSearchAt = s.clock.Now + interval
+		state.nextSearchAt, state.searchDelay, state.searchedBytes = s.clock.Now+interval, interval, 0
 	}
 	state.isWaiting = true
 	s.schedule(max(min(delay, state.nextSearchAt-s.clock.Now), minThrottleDelay), func() {
 		if s.clock.Now >= state.nextSearchAt && !c.IsClosed() {
-			state.nextSearchAt = s.clock.Now + interval
-			c.answerWaitingPings()
+			backlogBytes := c.answerWaitingPings()
+			if backlogBytes >= state.searchedBytes+minWindowBytes {
+				state.searchDelay = 0 // The next TCP window is one round trip away.
+			}
+			state.searchedBytes, state.searchDelay = backlogBytes, min(2*max(state.searchDelay, minThrottleDelay), interval)
+			state.nextSearchAt = s.clock.Now + state.searchDelay
 		}
 		state.isWaiting, state.resumedAt = false, s.clock.Now
 		c.ResumeProposals()
@@ -63,12 +78,13 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 
 // answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
 // would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
-func (c *connection) answerWaitingPings() {
+func (c *connection) answerWaitingPings() (backlogBytes int) {
 	state, maxBytes, pingCount := c.inbox.throttle, 0, 0
 	if c.GetIdleTimeout() > 0 && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
 		maxBytes = maxReadAheadBytes
 	}
-	for data := stream.ReadAhead(c.Conn, maxBytes); len(data) > 0; {
+	backlog := stream.ReadAhead(c.Conn, maxBytes)
+	for data := backlog; len(data) > 0; {
 		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
 		if packetBytes == 0 {
 			break
@@ -82,6 +98,7 @@ func (c *connection) answerWaitingPings() {
 		state.answeredPingCount++
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
+	return len(backlog)
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.

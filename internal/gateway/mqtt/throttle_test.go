@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,9 +17,15 @@ import (
 type backloggedConn struct {
 	*memoryConn
 	input []byte
+	// distantBytes at the end of input are behind the TCP window. One window arrives after each ReadAhead.
+	distantBytes int
 }
 
-func (c *backloggedConn) ReadAhead(maxBytes int) []byte { return c.input[:min(len(c.input), maxBytes)] }
+func (c *backloggedConn) ReadAhead(maxBytes int) []byte {
+	arrived := c.input[:min(max(len(c.input)-c.distantBytes, 0), maxBytes)]
+	c.distantBytes = max(c.distantBytes-64<<10, 0)
+	return arrived
+}
 
 func (c *backloggedConn) run(duration time.Duration) {
 	for deadline := c.node.clock.Now + duration; c.node.clock.Now < deadline; c.node.run(50 * time.Millisecond) {
@@ -56,6 +63,13 @@ func TestThrottledConnectionGetsOneResponsePerPing(t *testing.T) {
 	}
 }
 
+func TestPingBehindTheTCPWindowIsAnswered(t *testing.T) {
+	conn := newBackloggedConn(t, 900, 1000)
+	conn.input, conn.distantBytes = append(conn.input, encodePackets(new(packets.Pingreq))...), 750_000
+	conn.run(5 * time.Second)
+	checkEqual(t, "output after half a keepalive", string(conn.written), string(encodePackets(new(packets.Pingresp))))
+}
+
 func TestPingBehindALargeBacklogIsAnswered(t *testing.T) {
 	conn := newBackloggedConn(t, 300, 10_000)
 	conn.input = append(conn.input, encodePackets(new(packets.Pingreq))...)
@@ -74,4 +88,24 @@ func TestTokenRefreshDoesNotWaitForTheRate(t *testing.T) {
 	phone.send(&packets.Publish{Topic: "photo", QoS: 1, PacketID: 9})
 	c.run(time.Minute)
 	checkEqual(t, "answers to a publish above the rate", len(phone.received), 0)
+}
+
+func TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry(t *testing.T) {
+	verifier := &subjectVerifier{}
+	c := newCluster(t, 1, gateway.Config{Verifier: verifier, MaxPublishRate: 1})
+	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
+	isClosedAfter := func(publishCount int) bool {
+		phone := c.connect(0, fmt.Sprint(publishCount), withToken("ann 8"))
+		for range publishCount {
+			phone.send(&packets.Publish{Topic: "ann/trip"})
+		}
+		phone.send(&packets.Publish{Topic: "$hivelane/token", Payload: []byte("ann")})
+		if c.run(10 * time.Second); phone.isClosed {
+			phone.expectDisconnect(packets.DisconnectNotAuthorized)
+		}
+		return phone.isClosed
+	}
+	checkEqual(t, "closed after a short backlog", isClosedAfter(3), false)
+	isClosed := isClosedAfter(15)
+	knownbug.Expect(t, "PER-3b", isClosed, "the previous token has expired: %t", isClosed)
 }
