@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestPublishBeforeADisconnectOutlastsALongOutage` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT client sends a DISCONNECT without awaiting its PUBACK, an outage of 30 s drops that publish, and the will is still cancelled. Before `finalize`, or beyond a sixteenth of the gateway's buffers, 3 s suffice. Await the PUBACK.
+- **Known issue:** If an MQTT client sends a DISCONNECT without awaiting its PUBACK, an outage of 30 s drops that publish, and the will is still cancelled. Before `finalize`, behind a QoS 2 publish that awaits its save, or beyond a sixteenth of the gateway's buffers, 3 s suffice. Await the PUBACK.
 
 The rest of [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md), reproduced in the simulator.
 

@@ -108,8 +108,7 @@ func (c *connection) hasReceiptCapacity(packetID uint16) bool {
 // A wait instead would leave the PUBRELs unread.
 func (c *connection) lacksReceiptMemory() bool {
 	const maxSmallCount = 128
-	receipts := c.inbox.receipts
-	return len(receipts) >= max(cap(receipts), maxSmallCount) && !c.HasStateCapacity()
+	return len(c.inbox.receipts) >= maxSmallCount && !c.HasStateCapacity()
 }
 
 func (c *connection) findReceipt(packetID uint16) *receipt {
@@ -277,6 +276,11 @@ func (c *connection) handlePubrel(body []byte) (isHandled bool, err *packet.Erro
 	}
 	// A repeated PUBREL has no receipt, and succeeds too: MQTT.js takes Packet Identifier not found for a failed publish.
 	c.removeReceipt(c.findReceipt(answer.PacketID))
+	const maxIdleCapacity = 32
+	if len(c.inbox.receipts) == 0 && cap(c.inbox.receipts) > maxIdleCapacity {
+		c.inbox.receipts = nil
+	}
+	c.UpdateUsage()
 	c.inbox.pendingReleaseCount++
 	c.requireSavedSession(func() {
 		c.inbox.pendingReleaseCount--

@@ -149,3 +149,17 @@ func TestPublishBeforeADisconnectOutlastsALongOutage(t *testing.T) {
 	c.connect(1, c.clientID).publish(c.topic, "next")
 	c.dispatch.expectPayloads("next")
 }
+
+func TestQoS2PublishOutlastsAnOutageWithAnUnreadDisconnect(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withSession(600), withWill(c.topic, 0))
+	driver.subscribe("offers")
+	c.interruptSessionShard(8 * time.Second)
+	c.run(time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 2, PacketID: 7})
+	c.run(10 * time.Millisecond)
+	driver.send(&packets.Publish{Topic: "log"})
+	driver.send(new(packets.Disconnect))
+	c.run(20 * time.Second)
+	c.dispatch.expectPayloads("last")
+}

@@ -85,3 +85,18 @@ func TestUnreleasedPublishesCloseAConnectionOfAFullGateway(t *testing.T) {
 	}
 	checkEqual(t, "closed connections", [2]bool{conns[0].isClosed, conns[1].isClosed}, [2]bool{true, false})
 }
+
+func TestReleasedPublishesAreNoLongerCharged(t *testing.T) {
+	n := newSingleNode(gateway.Config{})
+	conn := n.open()
+	conn.deliver(t, encodePackets(makeConnect("phone")))
+	idleBytes := n.engine.Gateway.GetMemoryBytes()
+	var publishes, releases []byte
+	for packetID := range uint16(300) {
+		publishes = append(publishes, encodePackets(&packets.Publish{Topic: "fares", QoS: 2, PacketID: packetID + 1})...)
+		releases = append(releases, encodePackets(&packets.Pubrel{PacketID: packetID + 1})...)
+	}
+	conn.deliver(t, publishes)
+	conn.deliver(t, releases)
+	checkEqual(t, "charged bytes", n.engine.Gateway.GetMemoryBytes(), idleBytes)
+}

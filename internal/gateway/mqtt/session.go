@@ -158,17 +158,25 @@ func (c *connection) requireSavedSessionUntil(deadline time.Duration, next func(
 		next()
 		return
 	}
+	canRepeat := func() bool { return c.server.clock.Now < deadline && c.session.isOwned && c.session.hasMetOutage }
+	repeatOrAbandon := func() {
+		if canRepeat() && c.canAwaitLeader() {
+			c.server.schedule(maxRetryDelay, func() { c.requireSavedSessionUntil(deadline, next) })
+		} else {
+			c.abandonPublishes()
+		}
+	}
 	c.saveSession(func(isSaved bool) {
 		if isSaved {
 			next()
 			return
 		}
-		if c.server.clock.Now < deadline && c.IsClosed() && c.session.isOwned && c.session.hasMetOutage && c.canAwaitLeader() {
-			c.server.schedule(maxRetryDelay, func() { c.requireSavedSessionUntil(deadline, next) })
-			return
-		}
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be saved"))
-		c.abandonPublishes()
+		if c.isSkippingPackets && canRepeat() {
+			c.server.schedule(maxSkipDuration, repeatOrAbandon) // A DISCONNECT may still be found.
+		} else {
+			repeatOrAbandon()
+		}
 	})
 }
 

@@ -9,7 +9,7 @@ const (
 	pendingEntryBytes = 320
 	// freeIDBytes estimates what a removed subscription leaves in the tables of subscriptionSet, and receiptBytes one receipt.
 	freeIDBytes  = 80
-	receiptBytes = 72
+	receiptBytes = 64
 )
 
 // MeasureUsage implements gateway.Protocol. A closed connection keeps only its unresolved publishes.
@@ -18,7 +18,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	usage := gateway.Usage{
 		SubscriptionCount: set.countSubscriptions(), CursorCount: int(set.filterCount-set.memberCount)*shardCount + int(set.memberCount)*gateway.CountMemberCursors(shardCount),
 		// The names and cursors are kept once here, and once at egress or in a save.
-		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes + len(set.freeIDs)*freeIDBytes + cap(c.inbox.receipts)*receiptBytes,
+		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes + len(set.freeIDs)*freeIDBytes + len(c.inbox.receipts)*receiptBytes + cap(c.inbox.receipts)*8,
 		MessageBytes:      c.inbox.own.countBufferedBytes() + c.inbox.named.countBufferedBytes(),
 	}
 	if c.IsClosed() {
