@@ -73,6 +73,11 @@ func TestObservability(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2})
 	startTraffic(t, cluster)
 	broker, gateway := cluster.FindNode("broker-0"), cluster.FindNode("gateway-0")
+	// A gateway is ready without the catalog, whose list of nodes top also takes from a cache.
+	waitUntil(t, "top lists both gateways", func() bool {
+		_, output := runCommand(t, "top", "--json", "--admin", broker.AdminAddress)
+		return strings.Contains(output, `"name":"gateway-0"`) && strings.Contains(output, `"name":"gateway-1"`)
+	})
 
 	t.Run("top finds the load from any node", func(t *testing.T) {
 		_, output := runCommand(t, "top", "--json", "--admin", broker.AdminAddress)
