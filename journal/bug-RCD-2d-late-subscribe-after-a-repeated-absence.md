@@ -2,9 +2,9 @@
 
 - **State:** open
 - **Test:** `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` in `internal/gateway/mqtt`
-- **Known issue:** If a new session's connection breaks before its SUBACKs, and the next one waits over 1 s to subscribe after Session Present = 0, it already gets that subscription's messages. Its SUBSCRIBE then brings the retained message again, as any repeated one does.
+- **Known issue:** If a new session's connection breaks before its SUBACKs, and the next one waits over 1 s to subscribe after Session Present = 0, or only a later one with Session Present = 1 does, it already gets that subscription's messages. Its SUBSCRIBE then brings the retained message again, even with Retain Handling 1.
 
-The rest of [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md), found while fixing it and reproduced in the simulator.
+The rest of [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md), found while fixing it and reproduced in the simulator. An independent model tester's trace has the case with Session Present = 1.
 
 Until its SUBSCRIBE, such a client sends the same packets as one that has subscribed once and will not again. Both alternatives lose a message:
 

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestWithheldDeliveriesWaitOnlyForTheirOwnShard(t *testing.T) {
@@ -143,4 +144,30 @@ func TestSubscriptionThatIsRemovedInItsBatchWithholdsNothing(t *testing.T) {
 	if byteCount := c.gateways[0].engine.Gateway.GetStatistics().MemoryBytes; byteCount >= payloadBytes {
 		t.Errorf("MemoryBytes = %d, expected less than the removed subscription's message of %d bytes", byteCount, payloadBytes)
 	}
+}
+
+func TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	var filters []packets.SubOptions
+	for _, filter := range []string{"bulk/+/+", "bulk/a/+", "bulk/+/a", "bulk/#", "trip/+"} {
+		filters = append(filters, packets.SubOptions{Topic: filter, QoS: 1})
+	}
+	sensor.retain("trip/42", "1")
+	monitor.trySubscribe(nil, filters...)
+	first := expect[*packets.Publish](monitor)
+	sensor.publish("trip/42", "2", "3")
+	sensor.publish("bulk/a/a", string(make([]byte, 1<<20)))
+	c.run(time.Second)
+	monitor.trySubscribe(nil, filters...)
+	messages := monitor.recordMessages()
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	c.run(5 * time.Second)
+	const known = "2 3 1*"
+	payloads := formatPayloads(messages["trip/42"])
+	if payloads != known {
+		checkEqual(t, "deliveries", payloads, "1* 2 3")
+	}
+	knownbug.Expect(t, "PHO-2b", payloads == known, "the deliveries are %s", payloads)
 }
