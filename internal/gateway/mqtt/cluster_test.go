@@ -50,6 +50,8 @@ type cluster struct {
 	brokerMemoryBytes int64
 	brokers           []*node
 	gateways          []*node
+	// finalizedVersion is 0 for the current version.
+	finalizedVersion int
 	// clientCount gives each client its own address.
 	clientCount int
 }
@@ -98,7 +100,8 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 	started := engine.New(engine.Config{
 		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		Logger: slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes, MemoryLimitBytes: c.brokerMemoryBytes}, Gateway: c.config,
+		FinalizedVersion: c.finalizedVersion,
+		Logger:           slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes, MemoryLimitBytes: c.brokerMemoryBytes}, Gateway: c.config,
 	})
 	process.Machine, process.AcceptPeer = started, started.AcceptPeer
 	return &node{process, started}

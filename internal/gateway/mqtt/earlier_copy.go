@@ -90,7 +90,7 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 	refuse := func() {
 		c.removeReceipt(known)
 		ack.isDue, ack.refusal = true, c.qualifyRefusal(ack, refusal)
-		c.saveRefusal(ack, digest)
+		c.saveRefusal(ack, digest, true)
 	}
 	lookup := c.buildLookupOfRequest(request, known)
 	if lookup == nil {

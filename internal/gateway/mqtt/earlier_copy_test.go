@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // fillUntilRefused publishes to the topics that getTopic returns until a quota refuses that.
@@ -135,4 +136,43 @@ func TestForbiddenRepetitionInVersion311KeepsItsReceipt(t *testing.T) {
 	publishFare(1, narrowToken, 0x3c)
 	publishFare(1, "ann", 0x3c)
 	rider.expectPayloads("fare")
+}
+
+func TestRefusalFencesTheUnansweredCopyOfAReleasedConnection(t *testing.T) {
+	verifier := &narrowingVerifier{}
+	c := newClusterWithBrokers(t, 1, gateway.Config{Verifier: verifier}, 6)
+	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
+	// The session is on the first three brokers, and the topic on the others.
+	const keyPrefix = wire.SessionKeyPrefix + "\x03\x00ann"
+	clientID, topic := findTopic(keyPrefix, 0)[len(keyPrefix):], findTopic("ann/fares/", 3)
+	rider, phone := c.connect(1, "rider", withToken("ann")), c.connect(0, clientID, withToken("ann"), withSession(60))
+	rider.subscribe(topic)
+	for _, broker := range c.brokers[3:] {
+		c.world.Block(c.gateways[0].Address, broker.Address)
+	}
+	fare := packets.Publish{Topic: topic, QoS: 1, PacketID: 1, Properties: makeUser("producer_id", "phone", "counter", "1")}
+	phone.send(&fare)
+	c.run(5 * time.Millisecond)
+	// A takeover on the same gateway gives up that copy, and both connections release the session.
+	phone, _ = c.tryConnect(0, clientID, withToken("ann"), withSession(60))
+	phone.send(new(packets.Disconnect))
+	c.run(10 * time.Millisecond)
+	phone, _ = c.tryConnect(1, clientID, withToken(narrowToken), withSession(60))
+	checkEqual(t, "reason of the retry", phone.tryPublish(fare).ReasonCode, packets.PubackNotAuthorized)
+	for _, broker := range c.brokers[3:] {
+		c.world.Unblock(c.gateways[0].Address, broker.Address)
+	}
+	c.run(5 * time.Second)
+	rider.expectPayloads()
+}
+
+func TestRefusedRetryIsUnknownBeforeFinalization(t *testing.T) {
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
+	fare := packets.Publish{Topic: "trip", Payload: make([]byte, testTopicQuotaBytes/16), Properties: makeUser("producer_id", "driver", "counter", "1")}
+	c.connect(1, "filler").fillUntilRefused(len(fare.Payload), func() string { return "trip" })
+	driver := c.connect(0, "driver", withSession(600))
+	driver.subscribe("offers")
+	checkEqual(t, "reason without an earlier connection", driver.tryPublish(fare).ReasonCode, packets.PubackQuotaExceeded)
+	c.gateways[0].Pause()
+	checkEqual(t, "reason of the retry", c.resume(1, "driver", withSession(600)).tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
 }

@@ -313,7 +313,7 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 			failure = c.qualifyRefusal(ack, failure)
 		}
 		ack.isDue, ack.refusal = true, failure
-		c.saveRefusal(ack, computeOutcomeDigest(ack, &outcome.Request))
+		c.saveRefusal(ack, computeOutcomeDigest(ack, &outcome.Request), false)
 		return
 	}
 	c.sendDueAcks()

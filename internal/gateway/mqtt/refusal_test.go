@@ -199,9 +199,31 @@ func TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry(t *testing.T) {
 		phone.send(fare)
 		return expect[*packets.Pubrec](phone).ReasonCode
 	}
-	checkEqual(t, "first reason", sendFare(c.connect(0, "phone", withToken(narrowToken), withSession(600))), packets.PubrecNotAuthorized)
+	phone := c.connect(0, "phone", withToken(narrowToken), withSession(600))
+	checkEqual(t, "first reason", sendFare(phone), packets.PubrecNotAuthorized)
+	// A refresh saves that refusal.
+	phone.publish("$hivelane/token", narrowToken)
 	checkEqual(t, "reason of the retry", sendFare(c.resume(0, "phone", withToken("ann"), withSession(600))), 0)
 	c.gateways[0].Kill()
 	fare.Duplicate = true
 	checkEqual(t, "reason of its repetition", sendFare(c.resume(1, "phone", withToken("ann"), withSession(600))), 0)
+}
+
+func TestForbiddenPublishIsSavedOnlyAtARefresh(t *testing.T) {
+	c := newClusterWithTokens(t)
+	phone := c.connect(0, "phone", withToken(narrowToken), withSession(600))
+	phone.publish("ann/trip", "first")
+	c.run(100 * time.Millisecond)
+	countWrites := c.gateways[0].engine.Gateway.Ingress.CountAcknowledgments
+	writeCount, fare := countWrites(), &packets.Publish{Topic: "ann/fares", QoS: 2, PacketID: 77}
+	phone.send(fare)
+	checkEqual(t, "first reason", expect[*packets.Pubrec](phone).ReasonCode, packets.PubrecNotAuthorized)
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "writes after the refusal", countWrites(), writeCount)
+	phone.publish("$hivelane/token", "ann")
+	phone.publish("ann/fares", "successor")
+	c.gateways[0].Kill()
+	phone, fare.Duplicate = c.resume(1, "phone", withToken("ann"), withSession(600)), true
+	phone.send(fare)
+	checkEqual(t, "reason of the repetition", expect[*packets.Pubrec](phone).ReasonCode, packets.PubrecNotAuthorized)
 }

@@ -27,8 +27,8 @@ func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
 	return computeQoS1Digest(request.Topic, request.Payload)
 }
 
-// saveRefusal precedes the later attempts.
-func (c *connection) saveRefusal(refused *pendingAck, digest uint64) {
+// saveRefusal precedes the later attempts. The topic of a forbidden publish has no successor before a token refresh, which saves it.
+func (c *connection) saveRefusal(refused *pendingAck, digest uint64, isForbidden bool) {
 	if c.getStateLifetime() == 0 {
 		return
 	}
@@ -45,7 +45,7 @@ func (c *connection) saveRefusal(refused *pendingAck, digest uint64) {
 	if refusalCount > maxPendingAckCount {
 		c.removeReceipt(inbox.receipts[slices.IndexFunc(inbox.receipts, (*receipt).isRefused)])
 	}
-	if refused.qos == 2 || hasSuccessor {
+	if !isForbidden && (refused.qos == 2 || hasSuccessor) {
 		c.saveLocalRefusals()
 	}
 }

@@ -20,6 +20,7 @@ func (c *connection) refreshToken(request *packet.Publish) {
 			failure = &packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()}
 		} else {
 			failure = c.revokeForbiddenState()
+			c.saveLocalRefusals()
 		}
 		switch {
 		case ack == nil:
