@@ -6,4 +6,6 @@
 
 What remains of [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md). It was not run on real processes.
 
-**No detection is possible.** The directory equals that of a broker that crashed at the time of the backup, and such a broker must keep its vote (O13).
+**A volume snapshot cannot be detected.** The directory equals that of a broker that crashed at the time of the backup, and such a broker must keep its vote (O13).
+
+**Untried.** A restore of files gives the marker a new inode and birth time, which a crash does not. The marker could store both.

@@ -1,8 +1,8 @@
 # ADM-5: a broker that was cut off during a purge ran it later, and removed newer messages
 
 - **State:** fixed
-- **Test:** `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` in `internal/node/admin`
-- **Change:** A broker starts no part of a purge after the command has stopped waiting for it. That costs one more round trip, and needs that broker and the node that takes the command to be upgraded.
+- **Test:** `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` in `internal/node/admin`; `TestBrokerPurgesNothingForAnExpiredTicket` in `internal/node`
+- **Change:** A broker starts no part of a purge after the command's 10 s wait for it has ended. That costs one more round trip, and needs that broker and the node that takes the command to be upgraded.
 
 Found by an independent model tester. 8 of 24 acknowledged messages were removed 15 s after `purge` had succeeded.
 

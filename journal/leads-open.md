@@ -4,9 +4,13 @@ Independent model testers named these, and had no time for them. None is confirm
 
 | Area | Lead |
 |---|---|
-| Beyond f | In two runs with rapid losses, one HTTP idempotency key got two positions; probably no survivor had it ([K9](bug-K9-state-reverts-beyond-f.md)) |
-| Beyond f | Evicted groups were not tried |
-| Upgrade | `WithRetained` skipped messages in a rolling upgrade; probably SDK-8, whose fix needs `finalize` |
+| Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it. A ticket also stays valid for up to 10 s after its caller's death |
+| Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
+| Beyond f | Messages outlived a retention rule during an outage; by reading, log time stands still without a leader |
+| Operations | A drained host that restarts with more cores gets replicas on its new brokers |
+| Monitoring | With over 16 brokers and all voters paused, no node exports `hivelane_cluster_unavailable_shards` |
+| Monitoring | After a restore and `recover --catalog`, `status` counted 32 re-created shards of 16 |
+| Monitoring | The warning for a certificate of another CA recommends `credentials --renew`, which skips it |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
 
@@ -14,6 +18,9 @@ Independent model testers named these, and had no time for them. None is confirm
 
 | Lead | Result |
 |---|---|
+| Beyond f, an HTTP idempotency key got two positions | It is [K9](bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
+| Beyond f, an evicted group | In one run it got `no_checkpoint`, the surviving messages, `lost` and the new ones |
+| `WithRetained` skipped messages in a rolling upgrade | It is [SDK-8](bug-SDK-8-retained-successors.md), whose fix needs `finalize`. 498 subscriptions skipped only on topics that also had other messages, and 120 after `finalize` skipped none |
 | Acknowledgments without a position, and a stale latest message, in mixed clusters | The first end at `finalize` (HIST-5). The second showed only beside gateways of 8b2de0e, in four runs |
 | Brokers of 8b2de0e take all three ranks that call an unlinked machine | Not reproduced in 40 trials |
 | A `group delete` that races a join fails, yet causes gap notices | It did in 6 of 46 races, and no message was missed. The manual says that a failed deletion can be partial |
