@@ -97,3 +97,32 @@ func TestMoveOfAnMQTTMemberWaitsForItsCall(t *testing.T) {
 	knownbug.Expect(t, "TRE-2b", len(other.received) > 0, "the other member got %v", other.received)
 	other.expectBatch("running#1")
 }
+
+func TestCallsOfManyGroupsOnOneConnectionAreAnnounced(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	moved := h.startWorker()
+	h.publish(0, "running")
+	moved.expectBatch("running#1")
+	other := h.startWorker()
+	moved.closeMember(group.Moved)
+	calls, budget := wire.GroupRunningCalls{DurationMillis: 1000, Filter: "job/+"}, new(group.RunningCallBudget)
+	for shard := range wire.ShardID(shardCount) {
+		calls.Shards = calls.Shards.Add(shard)
+	}
+	announceCalls := func(names ...string) {
+		for range 12 {
+			h.runOnGateway(func() {
+				for _, calls.Name = range names {
+					h.gateway.Groups.RecordRunningCalls(budget, "service", 1, &calls)
+				}
+			})
+			h.runFor(300 * time.Millisecond)
+		}
+	}
+	announceCalls("work")
+	other.expectBatch("")
+	announceCalls("a", "b", "c", "d", "e", "work")
+	knownbug.Expect(t, "QGR-4", len(other.received) > 0, "the other member got %v", other.received)
+	h.runFor(2 * time.Second)
+	other.expectBatch("running#1")
+}
