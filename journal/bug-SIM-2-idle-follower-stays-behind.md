@@ -12,5 +12,6 @@ The leader had all progress reports, so it sent nothing more.
 **Fix.** If a follower may depend on a forwarded commit index, the leader of an idle shard sends it to each follower directly. A loss on that link ends its session, and the catch-up after it carries the index.
 With five replicas that is needed only after a change of the chains, since a chain's end commits its entries itself.
 
-A first version did so at every idle moment. That changed the random schedule of seed 3 of `TestCappedBrokerOnABusyMachine` into a case of [PAU-2](bug-PAU-2-several-starved-nodes.md).
+A first version did so at every idle moment. That changed the random schedule of seed 3 of `TestCappedBrokerOnABusyMachine` into a pause like that of [PAU-2](bug-PAU-2-several-starved-nodes.md).
 Of 750 seeds with five replicas, 14 failed with that version and 8 without any fix.
+With the final fix, 3 of the first 150 failed. All of those were pauses of 2 to 3.3 s; none was traced.
