@@ -77,18 +77,35 @@ func (c *Core) announceRunningCalls(now time.Duration) (deadline time.Duration) 
 	})
 	for index := 0; index < len(c.runningCalls) && c.egress != nil && c.egress.acceptsRunningCalls; index++ {
 		calls := &c.runningCalls[index]
-		if request := &calls.member.group.request; now >= calls.renewAt {
-			remaining := slices.Min(slices.Collect(maps.Values(calls.endTimes))) - now
-			duration := max(min(now-calls.joinEndedAt, remaining, wire.MaxRunningCallsDuration), minAnnouncementDuration)
-			frame := wire.GroupRunningCalls{
-				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name,
-			}
-			for _, key := range slices.Sorted(maps.Keys(calls.endTimes)) {
-				frame.Shards = frame.Shards.Add(wire.ShardID(key))
-			}
-			c.egress.control, calls.renewAt = frame.Append(c.egress.control), now+duration/renewalsPerAnnouncement
+		if now >= calls.renewAt {
+			c.egress.control = calls.appendAnnouncements(now, c.egress.control)
 		}
 		deadline = min(deadline, calls.renewAt)
 	}
 	return deadline
+}
+
+// appendAnnouncements sets renewAt. The shards that end soon have a shorter announcement of their own, since that of the
+// others must outlast a failover.
+func (calls *runningCalls) appendAnnouncements(now time.Duration, buffer []byte) []byte {
+	fullDuration := min(max(now-calls.joinEndedAt, minAnnouncementDuration), wire.MaxRunningCallsDuration)
+	var continuing, ending wire.ShardList
+	for _, key := range slices.Sorted(maps.Keys(calls.endTimes)) {
+		if calls.endTimes[key] < now+fullDuration {
+			ending = ending.Add(wire.ShardID(key))
+		} else {
+			continuing = continuing.Add(wire.ShardID(key))
+		}
+	}
+	appendFrame := func(duration time.Duration, shards wire.ShardList) {
+		if request := &calls.member.group.request; len(shards) > 0 {
+			frame := wire.GroupRunningCalls{
+				DurationMillis: uint32(duration.Milliseconds()), Slot: request.Slot, Filter: request.Filter, Name: request.Name, Shards: shards,
+			}
+			buffer, calls.renewAt = frame.Append(buffer), now+duration/renewalsPerAnnouncement
+		}
+	}
+	appendFrame(fullDuration, continuing)
+	appendFrame(minAnnouncementDuration, ending)
+	return buffer
 }

@@ -48,7 +48,7 @@ func expectAnnouncement(t *testing.T, connection *Connection, now, duration time
 func TestAnnouncementOfACallEndsAtItsOwnTimeout(t *testing.T) {
 	connection, member, _ := startCalls(0, 50*time.Second)
 	connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
-	expectAnnouncement(t, connection, 58*time.Second, 2*time.Second, wire.ShardList(nil).Add(0).Add(1))
+	expectAnnouncement(t, connection, 58*time.Second, minAnnouncementDuration, wire.ShardList(nil).Add(0))
 	expectAnnouncement(t, connection, time.Minute, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
 }
 
@@ -59,4 +59,12 @@ func TestMemberThatLeavesAfterAMoveJoinsToReportItsCall(t *testing.T) {
 	if connection.core.LeaveGroup(member, false); !member.group.leavesAfterJoin {
 		t.Error("leavesAfterJoin=false, expected true")
 	}
+}
+
+func TestFinishedCallShortensNoOtherAnnouncement(t *testing.T) {
+	const now = 10 * time.Second
+	connection, member, batches := startCalls(0, 0)
+	connection.HandleData(0, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+	connection.core.FinishBatch(now, member, &batches[1], wire.GroupAcknowledged, 0)
+	expectAnnouncement(t, connection, now, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(0))
 }
