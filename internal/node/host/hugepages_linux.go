@@ -9,15 +9,24 @@ import (
 // hugePageHeapBytes covers the heap of a node with several hundred thousand topics.
 const hugePageHeapBytes = 512 << 20
 
+// hugePageBlockBytes is small because the runtime clears a whole block if any of its pages was used before.
+const hugePageBlockBytes = 8 << 20
+
 // RequestHugePageHeap asks for transparent huge pages on the addresses that the Go heap uses next.
 // Call it once, early. With many topics, a node otherwise spends a fifth of its time in page walks
 // (journal/broker-cache-misses.md).
 //
 // The runtime has no such setting. It does reuse the addresses of a collected block, and the advice
-// stays with them. The block is never touched, so it costs no memory.
+// stays with them. A block of new pages is never touched, so it costs no memory.
 func RequestHugePageHeap() {
-	// A kernel without transparent huge pages refuses the advice and keeps small pages.
-	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE)
+	blocks := make([][]byte, hugePageHeapBytes/hugePageBlockBytes)
+	for index := range blocks {
+		blocks[index] = make([]byte, hugePageBlockBytes)
+	}
+	for _, block := range blocks {
+		// A kernel without transparent huge pages refuses the advice and keeps small pages.
+		_ = unix.Madvise(block, unix.MADV_HUGEPAGE)
+	}
 	// The second cycle also resets the heap goal that the block raised.
 	runtime.GC()
 	runtime.GC()
