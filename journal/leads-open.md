@@ -4,12 +4,10 @@ Independent model testers named these, and had no time for them. None is confirm
 
 | Area | Lead |
 |---|---|
-| Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it. A ticket also stays valid for up to 10 s after its caller's death |
+| Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it |
 | Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
-| Beyond f | Messages outlived a retention rule during an outage; by reading, log time stands still without a leader |
 | Operations | A drained host that restarts with more cores gets replicas on its new brokers |
 | Monitoring | With over 16 brokers and all voters paused, no node exports `hivelane_cluster_unavailable_shards` |
-| Monitoring | After a restore and `recover --catalog`, `status` counted 32 re-created shards of 16 |
 | Monitoring | The warning for a certificate of another CA recommends `credentials --renew`, which skips it |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -52,9 +53,14 @@ func TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand(t *testing.T) {
 			}
 			timedOutAt := time.Now().Add(storageCallTimeout)
 			mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, PurgePath, bytes.NewReader(*lastBody.Load())))
-			if delayed := <-requests; !isPreviousRelease && !delayed.HasExpired(timedOutAt) {
+			delayed := <-requests
+			if isPreviousRelease {
+				return
+			}
+			if !delayed.HasExpired(timedOutAt) {
 				t.Error("a delayed request is valid after its caller's timeout")
 			}
+			knownbug.ExpectAtTimes(t, "ADM-5b", !delayed.HasExpired(time.Now()), "the request is valid just after its command has ended")
 		})
 	}
 }
