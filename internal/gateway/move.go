@@ -41,6 +41,8 @@ const (
 type mover struct {
 	// drainPeriod is the argument of Drain.
 	drainPeriod time.Duration
+	// exitAt is the end of the shutdown's timeout, or 0.
+	exitAt time.Duration
 	// detail tells a client that is disconnected why.
 	detail string
 	// searches has the producers that were rejected. It is nil while the gateway is healthy.
@@ -58,6 +60,17 @@ type search struct{ startedAt, attemptedAt, expiry time.Duration }
 func (g *Gateway) Drain(period time.Duration) {
 	g.mover.drainPeriod = period
 	g.Health.StartDraining()
+}
+
+// StartShutdownTimeout announces that the process exits after timeout, even with clients left.
+func (g *Gateway) StartShutdownTimeout(timeout time.Duration) { g.mover.exitAt = g.Clock.Now + timeout }
+
+// LimitDrainWait shortens a connection's timeout, so that half of the time until the exit remains for its close.
+func (g *Gateway) LimitDrainWait(timeout time.Duration) time.Duration {
+	if g.mover.exitAt == 0 {
+		return timeout
+	}
+	return min(timeout, max(g.mover.exitAt-g.Clock.Now, 0)/2)
 }
 
 func (g *Gateway) isDraining() bool { return g.Health.GetStatus().State == health.Draining }

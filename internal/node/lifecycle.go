@@ -156,6 +156,7 @@ func (n *node) drainClients(ctx context.Context) error {
 	timeout := n.config.ShutdownTimeout
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		period = min(time.Duration(countClients())*time.Second/time.Duration(n.config.DrainRate), max(timeout-drainGracePeriod, timeout/2))
+		e.Gateway.StartShutdownTimeout(timeout)
 		e.Gateway.Drain(period)
 	})
 	if err != nil {

@@ -218,7 +218,7 @@ func (c *connection) closeAfterExactlyOnceDeliveries() {
 		c.closeAfterAnswers()
 		return
 	}
-	c.server.schedule(completionTimeout, c.closeAfterAnswers)
+	c.server.schedule(c.server.gateway.LimitDrainWait(completionTimeout), c.closeAfterAnswers)
 }
 
 // isStoppingDeliveries reports whether a move starts no further delivery at qos.

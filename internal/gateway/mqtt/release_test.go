@@ -145,6 +145,24 @@ func TestDrainWaitsForThePubackOfADelivery(t *testing.T) {
 	}
 }
 
+func TestDrainWithAShortTimeoutSavesTheSession(t *testing.T) {
+	const shutdownTimeout = 200 * time.Millisecond
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+	rider.subscribe("trip/42")
+	driver.publish("trip/42", "acknowledged")
+	rider.expectPayloads("acknowledged")
+	driver.publish("trip/42", "in flight")
+	expect[*packets.Publish](rider)
+	c.gateways[0].Call(func() {
+		c.gateways[0].engine.Gateway.StartShutdownTimeout(shutdownTimeout)
+		c.gateways[0].engine.Gateway.Drain(0)
+	})
+	c.run(shutdownTimeout)
+	c.gateways[0].Kill()
+	c.resume(1, "rider", withSession(300)).expectPayloads("in flight")
+}
+
 func TestDrainAnswersAPubrelThatItHasRead(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	driver := c.connect(0, "driver", withSession(300))
