@@ -6,18 +6,21 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | ID | State | What happened | Tests |
 |---|---|---|---|
 | [ADM-1](bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
-| [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne` |
+| [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne`, `TestFinalizedLeaderAnnouncesARebuildOfTheCatalog`, `TestOnlyTheFirstRollbackDeliversAnError` |
 | [ADM-2b](bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
 | [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
 | [ADM-3b](bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | An exact restore of a data directory keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
 | [ADM-4](bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
-| [ADM-5](bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
+| [ADM-5](bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand`, `TestBrokerPurgesNothingForAnExpiredTicket` |
+| [ADM-5b](bug-ADM-5b-ticket-outlives-its-caller.md) | open | A purge request stays valid for up to 10 s after its command has ended early | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
 | [ADM-6](bug-ADM-6-stop-beside-a-broken-link.md) | fixed | Beside one broken link, the only host that reached both others was safe to stop | `TestBrokenLinkBetweenFollowersCountsAsOneFailure` |
 | [ADM-7](bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
 | [ADM-8](bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
 | [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
 | [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks takes several rounds | `TestVotersWithSlowDisksElectALeader` |
 | [ADM-10](bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
+| [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md) | open | Messages outlive a retention rule while their shard has no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage` |
+| [ADM-12](bug-ADM-12-status-counts-a-shard-twice.md) | open | `status` can name more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
 | [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -230,6 +233,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PER-2](bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
 | [PER-3](bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
+| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | open | A token refresh waits behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` |
 | [PER-4](bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
 | [PER-5](bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
 | [PER-6](bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
@@ -245,6 +249,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PER-16](bug-PER-16-not-before-overflows.md) | fixed | A token with a huge `nbf` is valid at once | `TestVerifyTokenChecksSignatureAndClaims` |
 | [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
 | [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A repeated wildcard SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages`, `TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder`, `TestWithheldDeliveriesWaitOnlyForTheirOwnShard` |
+| [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md) | open | Behind 4 MiB of queued messages, a retained message can follow its successors | `TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes` |
 | [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
 | [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
 | [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
@@ -258,6 +263,18 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
 | [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
+| [QFX-1](bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
+| [QGR-1](bug-QGR-1-hung-call-is-announced-beyond-its-timeout.md) | fixed | A hung call is announced beyond its timeout | `TestAnnouncementOfACallEndsAtItsOwnTimeout` |
+| [QGR-3](bug-QGR-3-leave-after-a-move-sends-no-report.md) | fixed | A member that leaves after a move does not report its calls | `TestMemberThatLeavesAfterAMoveJoinsToReportItsCall` |
+| [QGR-4](bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | open | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |
+| [QGR-5](bug-QGR-5-finished-call-shortens-announcements.md) | fixed | A finished call shortens the announcements of the others | `TestFinishedCallShortensNoOtherAnnouncement` |
+| [QMQ-1](bug-QMQ-1-saved-refusal-answers-a-stored-retry.md) | fixed | A saved refusal answered the repetition of a stored retry | `TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry` |
+| [QMQ-2](bug-QMQ-2-ping-behind-the-tcp-window.md) | fixed | Over a link with a delay, a PINGREQ behind 900 kB was not found in time | `TestPingBehindTheTCPWindowIsAnswered` |
+| [QMQ-3](bug-QMQ-3-unread-disconnect-drops-a-last-publish.md) | fixed | An outage dropped a QoS 2 publish whose DISCONNECT was unread | `TestQoS2PublishOutlastsAnOutageWithAnUnreadDisconnect` |
+| [QMQ-4](bug-QMQ-4-released-receipts-stay-charged.md) | fixed | Completed QoS 2 publishes stayed charged to a gateway | `TestReleasedPublishesAreNoLongerCharged` |
+| [QMQ-5](bug-QMQ-5-short-drain-omits-the-final-save.md) | fixed | A drain's wait for a PUBACK used up a short `--shutdown-timeout` | `TestDrainWithAShortTimeoutSavesTheSession` |
+| [QMQ-6](bug-QMQ-6-forbidden-publishes-save-the-session.md) | fixed | Each forbidden QoS 2 publish saved its session | `TestForbiddenPublishIsSavedOnlyAtARefresh` |
+| [QMQ-7](bug-QMQ-7-memory-peak-at-start.md) | fixed | A node sometimes took 512 MiB more memory at its start | `TestHugePageHeapStaysUntouchedAfterACollectedBlock` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -288,6 +305,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [RES-1](bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RSM-1](bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
 | [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
+| [RSM-3](bug-RSM-3-pipelined-resubscribe-repeats.md) | fixed | A pipelined UNSUBSCRIBE and SUBSCRIBE delivered a live message twice | `TestPipelinedUnsubscribeAndSubscribeRepeatNoLiveMessage` |
 | [RST-1](bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
 | [RST-2](bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
 | [RST-3](bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
@@ -296,6 +314,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [RST-6](bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
 | [SDK-1](bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
+| [SDK-2b](bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |
 | [SDK-3](bug-SDK-3-close-panics.md) | fixed | `Close` beside `Flush` panics the application | `TestEveryMethodIsSafeBesideClose` |
 | [SDK-4](bug-SDK-4-oversized-publish.md) | fixed | An oversized publish breaks each new connection | `TestPayloadLimitEndsNoConnection` |
 | [SDK-5](bug-SDK-5-purge-leaves-caches.md) | fixed | A purge leaves the gateways' caches | `TestCacheServesNoRemovedMessageAfterItsLease` |
@@ -323,7 +342,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
 | [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
 | [SIM-1](bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
-| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames`, `TestFollowerOfAnIdleShardAppliesTheLastEntry` |
+| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -403,6 +422,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [WMQ-3](bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
 | [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
 | [WPA-1b](bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
+| [WPA-1c](bug-WPA-1c-varying-delay-passes-for-a-queue.md) | open | Gateways refuse publishes while a long round trip varies | `TestOnsetOfALongDelayKeepsTheGoodput` |
 | [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
 | [XCO-1](bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | `TestInheritingShardIsNotBlockedAfterAnAlignedTick` |
 | [XCO-2](bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease` |
@@ -421,6 +441,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | fixed | A program's retry of a counter was refused, and its first copy stored | `TestRefusalOfACounterFencesItsFirstCopy` |
 | [XMQ-7b](bug-XMQ-7b-retry-under-another-client-id.md) | open | A refusal under another client ID does not fence the first copy | `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` |
 | [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
+| [XMQ-8b](bug-XMQ-8b-long-outage-drops-last-publish.md) | open | A long outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsALongOutage` |
 | [YCO-1](bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
 | [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
 | [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
@@ -432,6 +453,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | fixed | A backlog on another gateway locked out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill`, `TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish` |
 | [YMQ-6](bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
 | [YMQ-7](bug-YMQ-7-waiting-connections-starve-the-sdk.md) | open | A subject's throttled MQTT connections starve its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
+| [YMQ-8](bug-YMQ-8-takeover-publishes-a-handshakes-will.md) | fixed | A takeover published the will of a connection without a CONNACK | `TestTakeoverDuringAHandshakePublishesNoWill` |
 | [ZCO-1](bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
 | [ZCO-2](bug-ZCO-2-previous-survivor-undoes-a-purge.md) | open | A lagging survivor of the previous release serves purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
 | [ZCO-3](bug-ZCO-3-previous-survivor-ignores-rules.md) | open | A survivor of the previous release serves messages that a retention rule has expired | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
@@ -445,6 +467,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [ZGR-6](bug-ZGR-6-late-pong-passes-for-a-stall.md) | fixed | A pong that is read late passes for a stall | `TestStepOfTheClientsClockEstimateIsNoStall` |
 | [ZGR-7](bug-ZGR-7-slow-provider-pauses-refreshing-clients.md) | fixed | A slow identity provider pauses every connection that refreshes | `TestSlowFetchDelaysOnlyWhatNeedsTheNewToken` |
 | [ZGR-8](bug-ZGR-8-long-call-stops-finished-shards.md) | fixed | One long call stops the shards of its member's finished calls | `TestFinishedCallsDoNotWaitForALongOne` |
+| [ZGR-9](bug-ZGR-9-paused-gateway-counts-a-crash.md) | fixed | A gateway that resumes takes a member's failover for a crash | `TestRunningCallKeepsItsShardThroughAFault` |
+| [ZGR-10](bug-ZGR-10-backlogged-handler-has-publishes-refused.md) | open | A handler with a backlog has its own publishes refused | `TestHandlerWithABacklogPublishesEveryResult` |
 | [ZMQ-1](bug-ZMQ-1-ping-resets-a-closed-publisher.md) | fixed | An unsolicited PINGRESP reset a closed publisher | `TestThrottledConnectionGetsOneResponsePerPing` |
 | [ZMQ-2](bug-ZMQ-2-unread-ping-resets-a-publisher.md) | fixed | An unread PINGRESP turned a normal close into a reset | `TestThrottledConnectionGetsOneResponsePerPing` |
 | [ZMQ-3](bug-ZMQ-3-burst-of-wills-refused.md) | fixed | Simultaneous CONNECTs with a will were closed beside a backlog | `TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog` |
@@ -452,3 +476,4 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [ZMQ-5](bug-ZMQ-5-outage-drops-the-save-of-a-last-publish.md) | fixed | An outage dropped a persistent session's QoS 2 publish before a DISCONNECT | `TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession` |
 | [ZMQ-6](bug-ZMQ-6-forgotten-counter-is-refused.md) | fixed | A delivered publish got a definite refusal once its shard had forgotten the counter | `TestRepetitionOfAForgottenCounterGetsNoDefiniteRefusal` |
 | [ZMQ-7](bug-ZMQ-7-forbidden-repetition-drops-its-receipt.md) | fixed | A forbidden MQTT 3.1.1 repetition dropped its receipt | `TestForbiddenRepetitionInVersion311KeepsItsReceipt` |
+| [ZRE-1](bug-ZRE-1-retained-message-precedes-the-gap-notice.md) | open | A resumed wildcard gets a retained message before the notice of an earlier gap | `TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap` |

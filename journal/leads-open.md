@@ -9,6 +9,12 @@ Independent model testers named these, and had no time for them. None is confirm
 | Operations | A drained host that restarts with more cores gets replicas on its new brokers |
 | Monitoring | With over 16 brokers and all voters paused, no node exports `hivelane_cluster_unavailable_shards` |
 | Monitoring | The warning for a certificate of another CA recommends `credentials --renew`, which skips it |
+| Upgrade | Before `finalize`, 28 of 13,283 connections had their will out of order, and one after a DISCONNECT; 8b2de0e had 28 and 12 |
+| Filters | A `WithRetained` consumer that was slower than its publishers lacked its end marker and some topics after 19 to 70 s |
+| Filters | By reading, a checkpoint's save can be refused during a pending token refresh |
+| Groups | By reading, the wait for a running call can be skipped after a second gateway's death, after an early revocation, at full brokers, and for a gap notice |
+| MQTT | A refused QoS 1 publish without a `counter` first appeared after its successors |
+| Pauses | With full brokers and faults, some publishes took up to 30 s |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
 
@@ -27,3 +33,4 @@ Independent model testers named these, and had no time for them. None is confirm
 | Under faults, one session had Session Present = 0 after its SUBACKs | Not reproduced: two records of 8 minutes with random faults checked that rule for about 48,000 subscriptions. The manual permits it if the SUBSCRIBE preceded the CONNACK |
 | Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, as the manual says, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
 | A wildcard's retained message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused, cut off or delayed before its final save. At QoS 0, that is [K16](bug-K16-repeated-deliveries.md) |
+| A JWKS whose only key is `null` removes all keys | An invalid key is skipped and an unlisted one is removed, as the manual says; `status` names the cause |

@@ -125,6 +125,18 @@ func TestRenewalKeepsAServerCertificateOfAnotherCA(t *testing.T) {
 	})
 }
 
+func TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs(t *testing.T) {
+	set := generateSet(t)
+	requireNoError(t, set.writeCA("operator's peer CA", NodeDirectory+"/"+peerCAFile, peerCAKeyPath))
+	requireNoError(t, set.writeCA("operator's server CA", ClientCAPath, clientCAKeyPath))
+	for range 2 {
+		requireNoError(t, RenewCertificates(string(set), []string{"added.example"}))
+		if paths := ListForeignCertificates(string(set)); len(paths) > 0 {
+			t.Fatalf("foreign certificates = %v, expected none", paths)
+		}
+	}
+}
+
 func TestServerCertificateWithAnUnneededIssuerIsLoaded(t *testing.T) {
 	const day = 24 * time.Hour
 	synctest.Test(t, func(t *testing.T) {

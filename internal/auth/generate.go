@@ -103,9 +103,17 @@ func (s credentialSet) signClientToken() ([]byte, error) {
 // ListForeignCertificates returns the paths of a set's node certificates that are from another PKI.
 func ListForeignCertificates(directory string) (paths []string) {
 	set := credentialSet(directory)
-	for _, names := range [][3]string{{peerCertificateFile, peerKeyFile, peerCACommonName}, {serverCertificateFile, serverKeyFile, serverCACommonName}} {
-		certificatePath, keyPath, issuerName := NodeDirectory+"/"+names[0], NodeDirectory+"/"+names[1], names[2]
-		if certificate, err := set.readKeyPair(certificatePath, keyPath); err == nil && certificate.Leaf.Issuer.CommonName != issuerName {
+	for _, files := range []struct{ certificateFile, keyFile, issuerPath, issuerKeyPath, generatedIssuerName string }{
+		{peerCertificateFile, peerKeyFile, NodeDirectory + "/" + peerCAFile, peerCAKeyPath, peerCACommonName},
+		{serverCertificateFile, serverKeyFile, ClientCAPath, clientCAKeyPath, serverCACommonName},
+	} {
+		certificatePath := NodeDirectory + "/" + files.certificateFile
+		certificate, err := set.readKeyPair(certificatePath, NodeDirectory+"/"+files.keyFile)
+		// The name also covers a generated CA that has just been replaced.
+		if err != nil || certificate.Leaf.Issuer.CommonName == files.generatedIssuerName {
+			continue
+		}
+		if issuer, err := set.readKeyPair(files.issuerPath, files.issuerKeyPath); err != nil || certificate.Leaf.CheckSignatureFrom(issuer.Leaf) != nil {
 			paths = append(paths, certificatePath)
 		}
 	}
