@@ -19,8 +19,27 @@ bin/hivelane-bench run bench/workloads/peak.toml --scale=0.04 --server-cores=20 
 | MQTT with TLS, 60,000/s on 20 cores | p50 in ms | 0.38 (0.30 to 0.67) | 0.48 (0.46 to 0.54) |
 | | p99 in ms | 1.1 (0.90 to 4.6) | 1.1 (1.1 to 2.0) |
 
-Every run was correct. In the overload, the throughput is 5% lower and the longest pause twice as long. The cause is not traced: 600bede had the throughput of 8b2de0e, and the
-calibration loop was also slower in these runs of 18ba587. The workloads have no QoS 2, wills, checkpoints or groups, so the costs that those bugs' entries name are not in them.
+Every run was correct. The workloads have no QoS 2, wills, checkpoints or groups, so the costs that those bugs' entries name are not in them.
+
+The difference in the overload did not repeat. These are later comparisons by the same method. That of 5c948be had up to 18% of CPU steal, so it excludes only a large cost.
+
+| Candidate | Figure | 8b2de0e | Candidate |
+|---|---|---|---|
+| bbe682b, the code of 18ba587; nine runs each | Overload, thousand publishes/s | 708 (653 to 812) | 733 (677 to 827) |
+| | Overload, longest pause in s | 1.9 (1.5 to 6.1) | 2.4 (1.3 to 4.5) |
+| 5c948be; three runs each | 300,000/s, p50 in ms | 1.7 (1.5 to 1.7) | 1.9 (1.5 to 2.4) |
+| | 300,000/s, p99 in ms | 5.2 (4.2 to 13) | 5.2 (4.2 to 8.3) |
+| | Overload, thousand publishes/s | 661 (659 to 671) | 638 (492 to 716) |
+| | Overload, longest pause in s | 1.5 (1.4 to 5.2) | 1.9 (1.3 to 6.4) |
+| | MQTT with TLS, p99 in ms | 20 (7.1 to 75) | 8.6 (2.5 to 50) |
+
+## Checks at 8ab2686
+
+- **Records of 30 minutes at f = 1 and f = 2,** with an independent model tester's checker: no violation in 7.7 and 6.9 million observations. Pauses were not judged.
+  Planted violations trigger all 11 rules that were tried, but that of false gaps in only 559 of 736 cases.
+- **The simulator.** 48,500 new seeds above 40,000,000 passed at bbe682b, and 12,000 above 41,000,000 at 1624748.
+- **An intermittent failure.** In one run of `TestObservability`, `top` lacked two gateways that had just become ready. Readiness needs no catalog, and its list of nodes is cached; which of the two applied is not traced.
+  The test now waits until they are listed, and has the same assertions.
 
 ## Checks at 18ba587
 
