@@ -264,6 +264,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [QFX-1](bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
+| [QFX-2](bug-QFX-2-will-precedes-the-bans-sweep.md) | open | A banned subject's will can precede its cancellation | `TestBanCancelsAWillThatFallsDueInAnOutage` |
 | [QGR-1](bug-QGR-1-hung-call-is-announced-beyond-its-timeout.md) | fixed | A hung call is announced beyond its timeout | `TestAnnouncementOfACallEndsAtItsOwnTimeout` |
 | [QGR-3](bug-QGR-3-leave-after-a-move-sends-no-report.md) | fixed | A member that leaves after a move does not report its calls | `TestMemberThatLeavesAfterAMoveJoinsToReportItsCall` |
 | [QGR-4](bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | open | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |

@@ -46,9 +46,15 @@ func expectAnnouncement(t *testing.T, connection *Connection, now, duration time
 }
 
 func TestAnnouncementOfACallEndsAtItsOwnTimeout(t *testing.T) {
-	connection, member, _ := startCalls(0, 50*time.Second)
-	connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+	interruptCalls := func() *Connection {
+		connection, member, _ := startCalls(0, 50*time.Second)
+		connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+		return connection
+	}
+	expectAnnouncement(t, interruptCalls(), 58*time.Second, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
+	connection := interruptCalls()
 	expectAnnouncement(t, connection, 58*time.Second, minAnnouncementDuration, wire.ShardList(nil).Add(0))
+	expectAnnouncement(t, connection, 59*time.Second, minAnnouncementDuration, wire.ShardList(nil).Add(0))
 	expectAnnouncement(t, connection, time.Minute, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
 }
 
