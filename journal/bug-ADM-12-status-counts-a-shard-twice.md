@@ -1,9 +1,11 @@
-# ADM-12: `status` can name more re-created shards than the cluster has
+# ADM-12: `status` named more re-created shards than the cluster has
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestStatusCountsARecreatedShardOnce` in `internal/catalog/control`
-- **Known issue:** The warning `messages_lost` adds up the re-creations of the last hour, so it counts a shard twice that was re-created twice.
+- **Change:** The warning `messages_lost` counts each shard once, however often it was re-created in the last hour.
 
-An independent model tester saw 32 of 16 shards after a restore and `recover --catalog`. That run was not traced. The test shows the same count after two losses.
+An independent model tester saw 32 of 16 shards after a restore and `recover --catalog`. That run was not traced or repeated. The test showed 128 of 64 after two losses.
 
-**Untried.** The count could come from the shards' generations alone.
+**Cause.** The leader's history added up the re-creations, and the warning took the greater of that sum and the count in the state ([SYS-6](bug-SYS-6-loss-warning-forgotten.md)).
+
+**Fix.** Only the state counts, in which a re-created shard's generation is its time. The history keeps its sum for a successor that runs 8b2de0e. The other figures of `status` count the state's shards already.

@@ -63,6 +63,7 @@ type History struct {
 	// HasAllGateways is set once every running gateway has had the time to be recorded.
 	HasAllGateways bool
 	// LostShardCount shards were re-created, the last at LostAt, without a pause of lossReportDuration.
+	// Only a successor with peer protocol 4 reads them; later ones count the shards in the state.
 	LostShardCount int
 	LostAt         time.Time
 
@@ -190,7 +191,7 @@ func (h *History) CompleteStatus(now time.Time, status *Status, reports map[stri
 		node.Version, node.StartedAt, problemsByNode[node.Name] = report.Version, report.StartedAt, report.Problems
 	}
 	status.Add(h.describeMissingRoles(status.Nodes)...)
-	if lostCount, lostAt := h.findRecentLoss(now, status.recreationTimes); lostCount > 0 {
+	if lostCount, lostAt := findRecentLoss(now, status.recreationTimes); lostCount > 0 {
 		lost := problem.New(problem.MessagesLost, "%d shards lost too many replicas and were re-created at %s, so their messages "+
 			"may be lost; subscribers that missed some got a gap notice", lostCount, lostAt.UTC().Format(time.RFC3339))
 		status.Add(lost.WithMagnitude("", lostCount))
@@ -200,19 +201,15 @@ func (h *History) CompleteStatus(now time.Time, status *Status, reports map[stri
 	status.Events = slices.Clone(h.Events)
 }
 
-// findRecentLoss returns the number of shards that were re-created within lossReportDuration, and the last time. The history
-// counts each re-creation of a shard, but can end with its leader. The state is replicated, and has each shard's latest.
-func (h *History) findRecentLoss(now time.Time, recreationTimes []int64) (shardCount int, lastAt time.Time) {
+// findRecentLoss returns the number of shards that were re-created within lossReportDuration, and the last time.
+func findRecentLoss(now time.Time, recreationTimes []int64) (shardCount int, lastAt time.Time) {
 	var lastSeconds int64
 	for _, seconds := range recreationTimes {
 		if now.Sub(time.Unix(seconds, 0)) < lossReportDuration {
 			shardCount, lastSeconds = shardCount+1, max(lastSeconds, seconds)
 		}
 	}
-	if now.Sub(h.LostAt) >= lossReportDuration {
-		return shardCount, time.Unix(lastSeconds, 0)
-	}
-	return max(shardCount, h.LostShardCount), time.Unix(max(lastSeconds, h.LostAt.Unix()), 0)
+	return shardCount, time.Unix(lastSeconds, 0)
 }
 
 // describeMissingRoles names the roles for clients that no running node has.

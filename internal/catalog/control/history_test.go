@@ -16,6 +16,8 @@ type historyFixture struct {
 	now      time.Time
 	broker   NodeStatus
 	previous *Status
+	// recreationTimes becomes that of each status.
+	recreationTimes []int64
 }
 
 func newHistoryFixture(t *testing.T) *historyFixture {
@@ -27,7 +29,7 @@ func newHistoryFixture(t *testing.T) *historyFixture {
 
 // recordEvents returns the texts of the new events, separated by "|".
 func (f *historyFixture) recordEvents(problems ...problem.Problem) string {
-	status := &Status{Summary: problem.NewSummary(problems...), Nodes: []NodeStatus{f.broker}}
+	status := &Status{Summary: problem.NewSummary(problems...), Nodes: []NodeStatus{f.broker}, recreationTimes: f.recreationTimes}
 	f.CompleteStatus(f.now, status, nil)
 	var texts []string
 	for _, event := range f.RecordEvents(f.now, f.previous, status) {
@@ -66,7 +68,7 @@ func TestEventsHaveTheWorstFigureAndSurviveANewLeader(t *testing.T) {
 
 func TestClientsDisplaceNoFailureFromTheEvents(t *testing.T) {
 	f := newHistoryFixture(t)
-	f.RecordLoss(f.now, 7)
+	f.recreationTimes = []int64{f.now.Unix()}
 	for index := range 2 * MaxEventCount {
 		f.recordEvents(problem.New(problem.ClientLimited, "client %d", index))
 	}
@@ -112,4 +114,21 @@ func TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent(t *testing.T) {
 	f.SetGateway(GatewayRecord{Info: wire.NodeInfo{ID: 3, Name: f.broker.Name, Roles: wire.RoleEgress}})
 	f.recordEvents()
 	checkEqual(t, "events without a change", f.recordEvents(), "")
+}
+
+func TestStatusCountsARecreatedShardOnce(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	var history History
+	for range 2 {
+		c.kill(c.brokers[:2]...)
+		c.start(c.brokers[0])
+		c.start(c.brokers[1])
+		c.settle()
+		now, status := time.Unix(c.getUnixSeconds(), 0), c.getStatus()
+		history.RecordLoss(now, c.countRecreatedShards())
+		history.CompleteStatus(now, status, nil)
+		if problems := strings.Join(status.Problems, ";"); !strings.Contains(problems, "64 shards lost") {
+			t.Fatalf("the problems are %q, expected a loss of 64 shards", problems)
+		}
+	}
 }
