@@ -9,7 +9,6 @@ import (
 // hugePageHeapBytes covers the heap of a node with several hundred thousand topics.
 const hugePageHeapBytes = 512 << 20
 
-// hugePageBlockBytes is small because the runtime clears a whole block if any of its pages was used before.
 const hugePageBlockBytes = 8 << 20
 
 // RequestHugePageHeap asks for transparent huge pages on the addresses that the Go heap uses next.
@@ -19,11 +18,7 @@ const hugePageBlockBytes = 8 << 20
 // The runtime has no such setting. It does reuse the addresses of a collected block, and the advice
 // stays with them. A block of new pages is never touched, so it costs no memory.
 func RequestHugePageHeap() {
-	blocks := make([][]byte, hugePageHeapBytes/hugePageBlockBytes)
-	for index := range blocks {
-		blocks[index] = make([]byte, hugePageBlockBytes)
-	}
-	for _, block := range blocks {
+	for _, block := range allocateBlocks(hugePageHeapBytes, hugePageBlockBytes) {
 		// A kernel without transparent huge pages refuses the advice and keeps small pages.
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE)
 	}

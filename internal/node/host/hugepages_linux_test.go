@@ -1,6 +1,8 @@
 package host
 
 import (
+	"os"
+	"os/exec"
 	"runtime"
 	"testing"
 
@@ -19,7 +21,19 @@ func getPeakResidentBytes(t *testing.T) int64 {
 	return usage.Maxrss << 10
 }
 
-func TestHugePageHeapStaysUntouchedAfterACollectedBlock(t *testing.T) {
+// checkPeakGrowth calls allocate on a heap that ends with a collected block. The test runs again in a new process,
+// because the peak never falls and other tests leave used pages.
+func checkPeakGrowth(t *testing.T, allocate func(), maxGrowthBytes int64) {
+	t.Helper()
+	const childVariable = "HIVELANE_TEST_HEAP_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, output)
+		}
+		return
+	}
 	// The first block leaves room for the collector's own allocations, so the second one is the end of the used heap.
 	for _, blockBytes := range []int{4 << 20, 8 << 20} {
 		collectedBlock = make([]byte, blockBytes)
@@ -28,9 +42,16 @@ func TestHugePageHeapStaysUntouchedAfterACollectedBlock(t *testing.T) {
 		runtime.GC()
 	}
 	peakBefore := getPeakResidentBytes(t)
-	RequestHugePageHeap()
-	const maxGrowthBytes = 64 << 20
+	allocate()
 	if growth := getPeakResidentBytes(t) - peakBefore; growth > maxGrowthBytes {
 		t.Errorf("the peak resident memory grew by %d bytes, expected at most %d", growth, maxGrowthBytes)
 	}
+}
+
+func TestHugePageHeapStaysUntouchedAfterACollectedBlock(t *testing.T) {
+	checkPeakGrowth(t, RequestHugePageHeap, 64<<20)
+}
+
+func TestBallastStaysUntouchedAfterACollectedBlock(t *testing.T) {
+	checkPeakGrowth(t, ExtendHeapHeadroom, ballastBytes/2)
 }
