@@ -20,7 +20,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks takes several rounds | `TestVotersWithSlowDisksElectALeader` |
 | [ADM-10](bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
 | [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md) | open | Messages outlive a retention rule while their shard has no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage` |
-| [ADM-12](bug-ADM-12-status-counts-a-shard-twice.md) | open | `status` can name more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
+| [ADM-12](bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
 | [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -181,6 +181,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [KIT-5](bug-KIT-5-signal-abandons-a-slow-reader.md) | fixed | After a signal, `sub` abandons a slow reader | `TestBatchWriterWaitsForASlowReaderAndCutsNoLine` |
 | [KIT-6](bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
 | [KIT-7](bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
+| [LEA-1](bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
@@ -276,6 +277,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [QMQ-5](bug-QMQ-5-short-drain-omits-the-final-save.md) | fixed | A drain's wait for a PUBACK used up a short `--shutdown-timeout` | `TestDrainWithAShortTimeoutSavesTheSession` |
 | [QMQ-6](bug-QMQ-6-forbidden-publishes-save-the-session.md) | fixed | Each forbidden QoS 2 publish saved its session | `TestForbiddenPublishIsSavedOnlyAtARefresh` |
 | [QMQ-7](bug-QMQ-7-memory-peak-at-start.md) | fixed | A node sometimes took 512 MiB more memory at its start | `TestHugePageHeapStaysUntouchedAfterACollectedBlock` |
+| [QMQ-7b](bug-QMQ-7b-ballast-is-cleared.md) | fixed | A broker could take 64 MiB more memory for good | `TestBallastStaysUntouchedAfterACollectedBlock` |
 | [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |

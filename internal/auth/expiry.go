@@ -34,7 +34,7 @@ func (e CertificateExpiry) DescribeProblem(now time.Time) string {
 	if now.Before(e.RenewAt) {
 		return ""
 	}
-	verb, remedy := "expires", "renew it (hivelane credentials DIR --renew)"
+	verb, remedy := "expires", "renew it (hivelane credentials DIR --renew, unless another CA has issued it)"
 	if now.After(e.ExpiresAt) {
 		verb = "expired"
 	}

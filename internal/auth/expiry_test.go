@@ -11,7 +11,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"log/slog"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -134,6 +136,35 @@ func TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs(t *testing.T) {
 		if paths := ListForeignCertificates(string(set)); len(paths) > 0 {
 			t.Fatalf("foreign certificates = %v, expected none", paths)
 		}
+	}
+}
+
+func TestRenewalKeepsTheIntermediateCA(t *testing.T) {
+	const certificatePath, keyPath = NodeDirectory + "/" + serverCertificateFile, NodeDirectory + "/" + serverKeyFile
+	set := generateSet(t)
+	requireNoError(t, set.writeCertificate("root.pem", "root-key.pem", nil, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "root"}, NotAfter: time.Now().Add(caValidity), IsCA: true,
+	}))
+	root, err := set.readKeyPair("root.pem", "root-key.pem")
+	requireNoError(t, err)
+	requireNoError(t, set.writeCertificate(ClientCAPath, clientCAKeyPath, root, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "intermediate"}, NotAfter: time.Now().Add(caValidity), IsCA: true,
+	}))
+	requireNoError(t, RenewCertificates(string(set), nil))
+	leaf, leafError := os.ReadFile(set.getPath(certificatePath))
+	intermediate, err := os.ReadFile(set.getPath(ClientCAPath))
+	requireNoError(t, errors.Join(leafError, err, set.writeFile(certificatePath, append(leaf, intermediate...))))
+
+	for range 2 {
+		requireNoError(t, RenewCertificates(string(set), nil))
+		chain, err := tls.LoadX509KeyPair(set.getPath(certificatePath), set.getPath(keyPath))
+		requireNoError(t, err)
+		if len(chain.Certificate) != 2 {
+			t.Fatalf("the renewed chain has %d certificates, expected the server's and its issuer's", len(chain.Certificate))
+		}
+		issuer, err := x509.ParseCertificate(chain.Certificate[1])
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(chain.Leaf.CheckSignatureFrom(issuer), issuer.CheckSignatureFrom(root.Leaf)))
 	}
 }
 

@@ -232,7 +232,24 @@ func (s credentialSet) writeCertificate(certificatePath, keyPath string, issuer 
 	if err := s.writePrivateKey(keyPath, key); err != nil {
 		return err
 	}
-	return s.writeFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}))
+	leaf := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	return s.writeFile(certificatePath, append(leaf, s.readIssuerChain(certificatePath, issuer.Leaf)...))
+}
+
+// readIssuerChain returns the CA certificates of an existing file if one of them has issuer's key. A client that trusts only their root needs them.
+func (s credentialSet) readIssuerChain(certificatePath string, issuer *x509.Certificate) (chain []byte) {
+	content, _ := textfile.Read(s.getPath(certificatePath)) // A new set has no file yet.
+	hasIssuer := false
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.IsCA {
+			chain = append(chain, pem.EncodeToMemory(block)...)
+			hasIssuer = hasIssuer || slices.Equal(certificate.RawSubjectPublicKeyInfo, issuer.RawSubjectPublicKeyInfo)
+		}
+	}
+	if !hasIssuer {
+		return nil
+	}
+	return chain
 }
 
 // writeTokenKey creates a signing key, and makes nodes accept it along with previousKeys.
