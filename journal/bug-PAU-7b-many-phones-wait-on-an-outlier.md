@@ -5,4 +5,11 @@
 - **Known issue:** If a gateway with thousands of phones has its output to its peers delayed by over 1 s, those that move last wait for over 2 s. With 2,000 phones and 1.1 s, deliveries took 3.3 s.
 
 This remains of [PAU-7](bug-PAU-7-few-phones-wait-on-an-outlier.md). The moves take 2 ms per client, up to 10 s.
-Faster moves were not tried: a gateway that its own phones saturate has such round trips too, and their reconnects would [add to that](overload.md).
+
+**Failed attempts,** in the simulator, where the pause was 3.18 s.
+
+| Change | Result |
+|---|---|
+| All moves within 1 s | 3.18 s |
+| All moves at once | 0.70 s. Left out: any 300 ms of slowness would then reconnect all of a gateway's phones. The simulator has no cost for that, but a real gateway needs [about 10 s for 17,000 handshakes](handshakes.md), so a short fault would become a long pause |
+| Also no trial of pacing first | 0.70 s, and `TestPhonesThatSaturateTheirGatewaysNetworkArePaced` failed |

@@ -9,6 +9,7 @@ In the traced cases, the client had connected to the slow gateway during the fau
 
 **Cause.** A degraded gateway sends only SDK clients on to the next one. A wildcard session's first delivery takes five of its round trips.
 
-**Not tried:** closing an MQTT client's first connection too. The gateway cannot know whether the client has another address or tries again, so a command such as `mosquitto_pub` would fail instead of being slow.
+**Failed attempt:** rejecting an MQTT client as it does an SDK client. This test and nine others then got no CONNACK, since their clients connect once.
+The gateway cannot know whether a client has another address or tries again, so a command such as `mosquitto_pub` would fail instead of being slow.
 
 The same lead named a group's pause of 6.7 s. In that run, one host was killed twice and then isolated within 4 s. In 220 s of single faults, such a group paused for up to 3.4 s, as in [K51](bug-K51-dead-gateway-holds-leases.md).
