@@ -1,6 +1,9 @@
 package mqtt
 
 import (
+	"slices"
+	"time"
+
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -46,9 +49,24 @@ func (c *connection) admitLatePublishes() bool {
 	}
 	s.lateBytes += byteCount
 	c.inbox.late = &latePublishes{chargedBytes: byteCount}
+	timeout := c.extendPublishTimeouts()
 	// The client's next connection must inherit the producer, or a late publish could follow its own.
-	c.session.fencedUntil = max(c.session.fencedUntil, s.clock.Now+producer.DefaultTimeout+attemptLifetime)
+	c.session.fencedUntil = max(c.session.fencedUntil, s.clock.Now+timeout+attemptLifetime)
 	return true
+}
+
+// extendPublishTimeouts returns the timeout of the late publishes. It stays as it is if the session can repeat one at QoS 2:
+// an old repetition is a lookup (reuseEarlierCounter), and the first copy must not be stored after that.
+func (c *connection) extendPublishTimeouts() time.Duration {
+	if c.session.wasPersistent && slices.ContainsFunc(c.inbox.receipts, func(next *receipt) bool { return next.isUnresolved }) {
+		return producer.DefaultTimeout
+	}
+	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+		if next != nil {
+			next.producer.ExtendTimeouts()
+		}
+	}
+	return wire.MaxRetryAge
 }
 
 // handleLateOutcome leaves the session as it is, since a further save would prolong it. As after a gateway's death,

@@ -136,14 +136,61 @@ func TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession(t *testing.T) 
 	}
 }
 
-func TestPublishBeforeADisconnectOutlastsALongOutage(t *testing.T) {
-	c := newWillCluster(t)
-	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
-	c.interruptWillShard(40 * time.Second)
+// publishAndDisconnectInOutage starts an outage of the topic's shard on a cluster with the default session lease.
+func publishAndDisconnectInOutage(t *testing.T, outage time.Duration, last packets.Publish, options ...connectOption) *willCluster {
+	c := newWillClusterWithRetention(t, 10*time.Minute)
+	driver := c.connect(0, c.clientID, append(options, withWill(c.topic, 0))...)
+	c.interruptWillShard(outage)
 	c.run(2 * time.Second)
-	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 1})
+	last.Topic, last.Payload, last.PacketID = c.topic, []byte("last"), 1
+	driver.send(&last)
 	driver.send(new(packets.Disconnect))
-	c.run(45 * time.Second)
+	return c
+}
+
+func TestPublishBeforeADisconnectIsRetriedForTwoMinutes(t *testing.T) {
+	t.Parallel()
+	for _, last := range []packets.Publish{{QoS: 1}, {QoS: 2}, {QoS: 1, Properties: makeUser("producer_id", "meter", "counter", "1")}} {
+		c := publishAndDisconnectInOutage(t, 110*time.Second, last)
+		c.run(115 * time.Second)
+		c.dispatch.expectPayloads("last")
+		checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
+	}
+}
+
+func TestLatePublishDoesNotFollowTheNextConnectionAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	c := newWillClusterWithRetention(t, 10*time.Minute)
+	driver := c.connect(0, c.clientID)
+	c.interruptWillShard(100 * time.Second)
+	c.run(2 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("offline"), QoS: 1, PacketID: 1})
+	driver.send(new(packets.Disconnect))
+	c.run(97 * time.Second)
+	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 1)
+	c.gateways[0].Pause()
+	c.run(5 * time.Second)
+	c.connect(1, c.clientID).publish(c.topic, "online")
+	c.gateways[0].Resume()
+	c.run(20 * time.Second)
+	c.dispatch.expectPayloads("online")
+}
+
+func TestLateQoS2PublishOfASessionEndsBeforeItsRepetitionIsALookup(t *testing.T) {
+	t.Parallel()
+	c := publishAndDisconnectInOutage(t, 116*time.Second, packets.Publish{QoS: 2}, withSession(600))
+	c.run(125 * time.Second)
+	checkEqual(t, "deliveries before the repetition", len(c.dispatch.received), 0)
+	driver := c.resume(1, c.clientID, withSession(600))
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 2, PacketID: 1, Duplicate: true})
+	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
+	c.dispatch.expectPayloads("last")
+}
+
+func TestPublishBeforeADisconnectOutlastsALongOutage(t *testing.T) {
+	t.Parallel()
+	c := publishAndDisconnectInOutage(t, 130*time.Second, packets.Publish{QoS: 1})
+	c.run(135 * time.Second)
 	knownbug.Expect(t, "XMQ-8b", len(c.dispatch.received) == 0, "%d messages are delivered", len(c.dispatch.received))
 	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
 	c.connect(1, c.clientID).publish(c.topic, "next")

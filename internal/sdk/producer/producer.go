@@ -297,6 +297,14 @@ func (p *Producer) AbandonAll(now time.Duration, err error) {
 	}
 }
 
+// ExtendTimeouts raises the timeout of the unresolved publishes to wire.MaxRetryAge. It may be called once for each.
+func (p *Producer) ExtendTimeouts() {
+	for link := p.unresolved.head; link != nil; link = link.next {
+		entry := link.owner
+		entry.deadline = min(entry.deadline-p.config.Timeout, entry.firstSentAt) + wire.MaxRetryAge
+	}
+}
+
 // Poll runs the timers that are due.
 func (p *Producer) Poll(now time.Duration) {
 	for hash, found := p.delayed.TakeExpired(now); found; hash, found = p.delayed.TakeExpired(now) {
