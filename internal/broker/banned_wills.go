@@ -3,7 +3,7 @@ package broker
 import "slices"
 
 // willCancellationsPerVisit bounds the commands that one visit of the sweep proposes to a shard.
-const willCancellationsPerVisit = 256
+const willCancellationsPerVisit = 2048
 
 // banList is the catalog's list of banned subjects, and the progress of cancelling their wills.
 type banList struct {
@@ -20,19 +20,25 @@ func (b *Broker) SetBannedSubjects(subjects []string) {
 // cancelBannedWills covers the wills that no gateway can cancel, because their connection or gateway has ended.
 func (s *shard) cancelBannedWills() {
 	bans := &s.broker.sweep.bans
-	if len(bans.subjects) == 0 {
-		return
-	}
-	if s.state.IsInheriting() {
+	switch {
+	case len(bans.subjects) == 0:
+	case s.state.IsInheriting():
 		bans.needsScan[s.id] = true // The wills have yet to arrive.
-		return
+	case s.group.IsLeader():
+		bans.needsScan[s.id] = s.proposeWillCancellations()
 	}
-	if !bans.needsScan[s.id] || !s.group.IsLeader() {
-		return
+}
+
+// proposeWillCancellations reports whether it has found a will. It also follows an election, because the log time then
+// continues at once. That call cannot end the scan, since the new leader may have yet to apply a will's creation.
+func (s *shard) proposeWillCancellations() bool {
+	bans := &s.broker.sweep.bans
+	if len(bans.subjects) == 0 || !bans.needsScan[s.id] || !s.group.IsLeader() || s.state.IsInheriting() {
+		return false
 	}
 	commands := s.state.BuildWillCancellations(bans.subjects, willCancellationsPerVisit)
-	bans.needsScan[s.id] = len(commands) > 0
 	for _, command := range commands {
 		s.proposeControl(0, command)
 	}
+	return len(commands) > 0
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,28 +28,46 @@ func TestBanDuringAnOutageCancelsTheInheritedWills(t *testing.T) {
 	}
 }
 
+// isWillPublishedAfterBan bans a subject 2 s into an outage of 6 s. Its wills are due dueDelay after the start of that outage.
+func isWillPublishedAfterBan(t *testing.T, shardCount, willCount int, dueDelay time.Duration) bool {
+	f, subjects := newFixture(t, shardCount, Config{}), []string{"driver"}
+	f.run(time.Second)
+	content := wire.Content{Publisher: []byte(subjects[0])}
+	for index := range willCount {
+		will := wire.RecordCommand{Operation: wire.RecordPut, Key: fmt.Append(nil, "will", index), TimeToLiveMillis: 2000, WillTopic: []byte("will"), Value: content.Append(nil)}
+		f.proposeCommand(will.Append(nil), 0)
+	}
+	f.run(2*time.Second - dueDelay)
+	f.setIsolated(2, true)
+	f.setIsolated(3, true)
+	f.run(2 * time.Second)
+	if f.brokers[0].broker.shards[0].state.GetEndOffset() != 0 {
+		t.Fatal("a will was published without a majority")
+	}
+	for _, node := range f.brokers {
+		node.Call(func() { node.broker.SetBannedSubjects(subjects) })
+	}
+	f.run(4 * time.Second)
+	f.setIsolated(2, false)
+	f.setIsolated(3, false)
+	f.run(20 * time.Second)
+	return f.brokers[0].broker.shards[0].state.GetEndOffset() != 0
+}
+
+func TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt(t *testing.T) {
+	for dueDelay := 400 * time.Millisecond; dueDelay < time.Second; dueDelay += 50 * time.Millisecond {
+		for _, willCount := range []int{1, 1000} {
+			if isWillPublishedAfterBan(t, 10, willCount, dueDelay) {
+				t.Errorf("one of %d wills with dueDelay=%s was published after the ban", willCount, dueDelay)
+			}
+		}
+	}
+}
+
 func TestBanCancelsAWillThatFallsDueInAnOutage(t *testing.T) {
 	var publishedCount int
-	for age := 1500 * time.Millisecond; age < 2*time.Second; age += 50 * time.Millisecond {
-		f, subjects := newFixture(t, 1, Config{}), []string{"driver"}
-		f.run(time.Second)
-		content := wire.Content{Publisher: []byte(subjects[0])}
-		will := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("will"), TimeToLiveMillis: 2000, WillTopic: []byte("will"), Value: content.Append(nil)}
-		f.proposeCommand(will.Append(nil), age)
-		f.setIsolated(2, true)
-		f.setIsolated(3, true)
-		f.run(2 * time.Second)
-		if f.brokers[0].broker.shards[0].state.GetEndOffset() != 0 {
-			t.Fatal("the will was published without a majority")
-		}
-		for _, node := range f.brokers {
-			node.Call(func() { node.broker.SetBannedSubjects(subjects) })
-		}
-		f.run(4 * time.Second)
-		f.setIsolated(2, false)
-		f.setIsolated(3, false)
-		f.run(20 * time.Second)
-		if f.brokers[0].broker.shards[0].state.GetEndOffset() != 0 {
+	for dueDelay := 500 * time.Millisecond; dueDelay > 0; dueDelay -= 50 * time.Millisecond {
+		if isWillPublishedAfterBan(t, 1, 1, dueDelay) {
 			publishedCount++
 		}
 	}

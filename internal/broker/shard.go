@@ -201,6 +201,7 @@ func (s *shard) reconcile() {
 	if leader := s.group.GetLeader(); leader != s.leader {
 		s.leader, s.leaderlessSince = leader, s.broker.clock.Now
 		s.addPendingBytes(-s.pendingBytes)
+		s.proposeWillCancellations()
 		s.repeatConfirmations()
 		s.scheduleComparison()
 	}
