@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -79,17 +80,9 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 // answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
 // would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
 func (c *connection) answerWaitingPings() (backlogBytes int) {
-	state, maxBytes, pingCount := c.inbox.throttle, 0, 0
-	if c.GetIdleTimeout() > 0 && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
-		maxBytes = maxReadAheadBytes
-	}
-	backlog := stream.ReadAhead(c.Conn, maxBytes)
-	for data := backlog; len(data) > 0; {
-		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
-		if packetBytes == 0 {
-			break
-		}
-		if data = data[packetBytes:]; request.Type == packet.TypePingreq {
+	state, backlog, pingCount := c.inbox.throttle, c.readBacklog(c.GetIdleTimeout() > 0), 0
+	for request := range c.splitPackets(backlog) {
+		if request.Type == packet.TypePingreq {
 			pingCount++
 		}
 	}
@@ -99,6 +92,27 @@ func (c *connection) answerWaitingPings() (backlogBytes int) {
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
 	return len(backlog)
+}
+
+// readBacklog returns the unconsumed input of a paused connection. With readsAhead, it first reads on if the gateway has the memory.
+func (c *connection) readBacklog(readsAhead bool) []byte {
+	if readsAhead && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
+		return stream.ReadAhead(c.Conn, maxReadAheadBytes)
+	}
+	return stream.ReadAhead(c.Conn, 0)
+}
+
+// splitPackets ends at an incomplete packet, or at an invalid one, which HandleData reports.
+func (c *connection) splitPackets(backlog []byte) iter.Seq[packet.Packet] {
+	return func(yield func(packet.Packet) bool) {
+		for data := backlog; len(data) > 0; {
+			request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes)
+			if packetBytes == 0 || !yield(request) {
+				return
+			}
+			data = data[packetBytes:]
+		}
+	}
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.

@@ -106,6 +106,5 @@ func TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry(t *testing.T) {
 		return phone.isClosed
 	}
 	checkEqual(t, "closed after a short backlog", isClosedAfter(3), false)
-	isClosed := isClosedAfter(15)
-	knownbug.Expect(t, "PER-3b", isClosed, "the previous token has expired: %t", isClosed)
+	checkEqual(t, "closed after a long backlog", isClosedAfter(15), false)
 }
