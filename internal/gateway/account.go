@@ -19,7 +19,7 @@ type account struct {
 	connectionCount int
 	// recentCost orders the principals in the fairQueue.
 	recentCost decayingCost
-	// Until leadEndsAt, the subject's debt may include what getPermittedDebt has allowed.
+	// Until leadEndsAt, the subject's debt may include what computePermittedDebt has allowed.
 	leadEndsAt time.Duration
 }
 

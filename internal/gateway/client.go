@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/heap"
 	"crypto/sha256"
 	"encoding/binary"
@@ -227,10 +228,21 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refu
 
 // CheckAttempt charges an attempt of a publish to the rate limits. It returns nil if the attempt is allowed.
 func (c *Client) CheckAttempt(topic []byte, payloadBytes, headerBytes int) *Refusal {
+	g := c.gateway
 	if c.throttledAt != 0 {
-		c.account.leadEndsAt = c.gateway.Clock.Now + leadLifetime
+		c.account.leadEndsAt = g.Clock.Now + leadLifetime
 	}
-	return c.chargePublish(topic, payloadBytes, headerBytes, c.getPermittedDebt())
+	if c.throttledAt != 0 || c.quota == nil {
+		return c.chargePublish(topic, payloadBytes, headerBytes, g.computePermittedDebt(c.throttledAt))
+	}
+	// The subject's refused connections count as one that waits. With a wait for each, they would starve a new connection.
+	refusal := c.chargePublish(topic, payloadBytes, headerBytes, g.computePermittedDebt(c.quota.RefusedAt))
+	if refusal == nil {
+		c.quota.RefusedAt = 0
+	} else if refusal.Status == wire.StatusRateLimit {
+		c.quota.RefusedAt = cmp.Or(c.quota.RefusedAt, g.Clock.Now)
+	}
+	return refusal
 }
 
 // CheckWill is CheckAttempt for a will. A will counts when it is stored, since the shard publishes it later

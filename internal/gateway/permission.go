@@ -21,7 +21,7 @@ func (c *Client) GetPublishDelay() time.Duration {
 	if c.quota == nil {
 		return delay
 	}
-	if quotaDelay := c.quota.GetDelay() - c.getPermittedDebt(); quotaDelay > delay {
+	if quotaDelay := c.quota.GetDelay() - c.gateway.computePermittedDebt(c.throttledAt); quotaDelay > delay {
 		c.reportTokenRate()
 		c.throttledAt = cmp.Or(c.throttledAt, c.gateway.Clock.Now)
 		return quotaDelay
@@ -37,14 +37,14 @@ func (c *Client) GetWillDelay() time.Duration {
 	return max(c.quota.GetDelay()-c.getPermittedWillDebt(), 0)
 }
 
-// getPermittedDebt returns how long before its subject's next publish is due the connection may publish. That grows with
-// the wait, toward maxWillDebt, so the subject's connections on all gateways publish in about the order of their waits.
-func (c *Client) getPermittedDebt() time.Duration {
+// computePermittedDebt returns how long before its subject's next publish is due one may pass that waits since waitingSince, or not
+// at all if that is 0. That grows toward maxWillDebt, so the subject's connections on all gateways publish in about the order of their waits.
+func (g *Gateway) computePermittedDebt(waitingSince time.Duration) time.Duration {
 	const halfDebtWait = 5 * time.Second
-	if c.throttledAt == 0 {
+	if waitingSince == 0 {
 		return 0
 	}
-	wait := c.gateway.Clock.Now - c.throttledAt
+	wait := g.Clock.Now - waitingSince
 	return time.Duration(float64(maxWillDebt) * float64(wait) / float64(wait+halfDebtWait))
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -109,7 +108,9 @@ func TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes(t *testing.T) {
 	}
 	// An equal share of the 300 publishes is 14.
 	deliveries, _ := rider.takeDeliveries(t)
-	knownbug.Expect(t, "YMQ-7", len(deliveries) < 7, "%d native publishes passed", len(deliveries))
+	if len(deliveries) < 7 {
+		t.Errorf("%d native publishes passed, expected at least 7", len(deliveries))
+	}
 	n.run(3 * time.Second)
 	service.publishNative("event", 900)
 	n.run(time.Second)

@@ -75,6 +75,9 @@ func (b *bucket) takeUnreported(now time.Duration) time.Duration {
 
 // Quota is one subject's use of its limits. It lasts until the subject has no connection and full buckets.
 type Quota struct {
+	// RefusedAt is 0, or the time since which this gateway has refused every publish that cannot wait. The gateway sets it.
+	RefusedAt time.Duration
+
 	table            *Table
 	subject          string
 	publishes, bytes bucket
