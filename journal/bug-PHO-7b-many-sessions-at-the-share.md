@@ -6,5 +6,7 @@
 
 The rest of [PHO-7](bug-PHO-7-connect-refused-at-the-share.md), reproduced in the simulator. Below 75%, the fix of [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) admits such connections, unless the will exceeds 1 KiB.
 
+## Why no fix is possible
+
 Some limit must remain. A connection needs its record, which orders the client ID's publishes and lets a later connection close it. A CONNECT does not say that only removals
 will follow, so without a limit one subject's sessions could fill the brokers and get everybody refused.

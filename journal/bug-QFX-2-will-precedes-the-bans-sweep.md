@@ -2,10 +2,14 @@
 
 - **State:** open
 - **Test:** `TestBanCancelsAWillThatFallsDueInAnOutage` in `internal/broker`
-- **Known issue:** If a subject is banned during a shard's outage, its wills that fell due in the outage's first 0.5 s can still be published afterwards.
+- **Known issue:** If a subject is banned during a shard's outage, its wills that fell due in the outage's first 0.5 s can still be published afterwards. So can those that fall due before the shard's next leader has the ban.
 
-Found by an independent model tester: 9 and 11 of 300 wills followed a confirmed ban when two paused brokers continued.
+Found by an independent model tester: 9 and 11 of 300 wills followed a confirmed ban when two paused brokers continued. A trace showed two causes, of which [QFX-2b](bug-QFX-2b-new-leader-awaits-the-sweep.md) is fixed.
 
-**Cause** (not traced). The leader has probably appended the entry that publishes them before the ban, and commits it after the outage. Without an outage, a ban 200 ms before the due time cancelled 10 of 10 simulated wills.
+**Cause.** A leader's log time continues until it notices that it has no majority, which took 0.25 s in the simulator. Any entry with that time publishes the wills that are due by then: one that the leader has already appended, or else the first of the next term.
+Those wills were due before the ban.
 
-No fix was tried.
+## Why no fix is possible
+
+This is reasoned from that trace, in which the entry was in the log before the ban in 4 of 25 such runs. Some entry must publish a will, and the majority can fail right after it was sent. A next leader that has the entry cannot tell whether it was committed
+and the will delivered. If it was, dropping the will would reuse its position (G4), and withholding it would leave a gap (B3). A second entry that confirms the first has the same window.

@@ -6,5 +6,7 @@
 
 The cost of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md), found by an independent model tester. At first every such connection was dropped; now only one that a recorded connection may have followed is.
 
+## Why no fix is possible
+
 An abandoned CONNECT and a prompt one that its client closes at once arrive as the same segments, and the kernel has no time for either. So no fix can tell them apart.
 That of SES-6b stays, since its bug closed a live connection and put an old message after an acknowledged one.
