@@ -6,7 +6,12 @@
 
 The rest of [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md), reproduced in the simulator.
 
-Only a session orders two connections. Without one, the shard cannot tell the paused gateway's copy from the program's next retry. A fence on the counter itself would refuse both, and so break programs that
-retry a refused counter.
+## Failed attempts
 
-**Not tried.** Such a fence could admit only the refused session until the first copy is too old, and close the connections of the others.
+A fence on the counter was built: each refusal blocked that `producer_id` up to its counter, except for the sessions that had got a refusal. In the simulator, the test's first copy was then dropped.
+But without any fault, a program that retried the refused counter with a valid token and a further client ID had its connections closed for 186 s, where it now gets a PUBACK at once. That is the usual next step of the programs that this bug concerns, so the fence was left out.
+By reasoning, it was also incomplete: a session that had once been refused could still hold the first copy.
+
+## Why no fix is possible
+
+Only a session orders two connections. If a proxy delays a CONNECT and its PUBLISH until after the refusal, they are the same bytes at the same time as the program's next retry. So a fence must refuse both or neither.
