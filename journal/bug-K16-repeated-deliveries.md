@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated` and `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies` (expected failures), and `TestNextConnectionsNeverUseAnUnacknowledgedPacketID`, in `internal/gateway/mqtt`
-- **Known issue:** After a gateway's death, or a pause or delay that outlasts its client's reconnect, a persistent session repeats its QoS 0 messages since the last save, and a wildcard's repeated QoS 1 deliveries have new packet identifiers. Both deviate from MQTT, and neither loses a message.
+- **Known issue:** After a gateway's death, or a pause or delay that outlasts its client's reconnect, a persistent session repeats its QoS 0 messages since the last save, and a wildcard's repeated QoS 1 deliveries have new packet identifiers. A broken connection, or a move from a degraded gateway, repeats the QoS 0 messages that TCP has yet to acknowledge. These deviate from MQTT, and lose no message.
 
 From the project's earlier records. It had three parts, of which the one that could lose data is fixed.
 

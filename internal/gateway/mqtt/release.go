@@ -211,23 +211,40 @@ func (c *connection) sendPubrels(packetID uint16, repetitionCount uint8) {
 
 // closeAfterExactlyOnceDeliveries lets a drain complete the QoS 2 deliveries first. libmosquitto 2.0 discards a
 // message whose PUBCOMP it cannot write. With TLS it exits at a failed PUBACK too, so the drain also waits for those.
+// It waits for TCP's acknowledgment of a persistent session's QoS 0 deliveries, which the next connection would repeat.
 // Any other move is due to a fault of this gateway, and does not wait.
 func (c *connection) closeAfterExactlyOnceDeliveries() {
 	c.isCompletingDeliveries = true
-	if c.server.gateway.Health.GetStatus().State != health.Draining || !c.outbox.awaitsAnswers() {
+	if c.server.gateway.Health.GetStatus().State != health.Draining || c.areDeliveriesComplete() {
 		c.closeAfterAnswers()
 		return
 	}
 	c.server.schedule(c.server.gateway.LimitDrainWait(completionTimeout), c.closeAfterAnswers)
+	c.pollDeliveryCompletion()
+}
+
+// pollDeliveryCompletion notices TCP's acknowledgments, which cause no event.
+func (c *connection) pollDeliveryCompletion() {
+	c.server.schedule(transitPollInterval, func() {
+		if !c.IsClosed() && !c.isMoving {
+			c.closeIfDeliveriesAreComplete()
+			c.pollDeliveryCompletion()
+		}
+	})
+}
+
+func (c *connection) areDeliveriesComplete() bool {
+	c.confirmTransit()
+	return !c.outbox.awaitsAnswers() && !c.outbox.transit.hasDeliveries()
 }
 
 // isStoppingDeliveries reports whether a move starts no further delivery at qos.
 func (c *connection) isStoppingDeliveries(qos uint8) bool {
-	return c.isCompletingDeliveries && (qos == 2 || qos == 1 && c.server.gateway.Health.GetStatus().State == health.Draining)
+	return c.isCompletingDeliveries && (qos == 2 || (qos == 1 || c.isPersistent()) && c.server.gateway.Health.GetStatus().State == health.Draining)
 }
 
 func (c *connection) closeIfDeliveriesAreComplete() {
-	if c.isCompletingDeliveries && !c.outbox.awaitsAnswers() {
+	if c.isCompletingDeliveries && c.areDeliveriesComplete() {
 		c.closeAfterAnswers()
 	}
 }

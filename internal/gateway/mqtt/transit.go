@@ -29,6 +29,9 @@ type transitDelivery struct {
 	endBytes uint64
 }
 
+// hasDeliveries accepts a nil receiver.
+func (t *transit) hasDeliveries() bool { return t != nil && t.deliveries.Len() > 0 }
+
 // addInTransit follows the write of a QoS 0 delivery.
 func (c *connection) addInTransit(sent *origin) {
 	o := &c.outbox
@@ -85,7 +88,7 @@ func (c *connection) hasTransitCapacity() bool {
 // settleTransit precedes a save, and asks for another one if deliveries are still in transit.
 func (c *connection) settleTransit() {
 	c.confirmTransit()
-	if c.outbox.transit != nil && c.outbox.transit.deliveries.Len() > 0 {
+	if c.outbox.transit.hasDeliveries() {
 		c.session.changeCount++
 	} else {
 		c.outbox.transit = nil

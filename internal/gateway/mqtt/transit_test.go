@@ -79,3 +79,30 @@ func TestQoS0DeliveryBehindAQoS2OneFollowsAResume(t *testing.T) {
 		})
 	}
 }
+
+// A client's TCP delays its acknowledgment of a message that the client has read.
+func TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment(t *testing.T) {
+	for _, isAcknowledged := range []bool{true, false} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+		rider.trySubscribe(nil, packets.SubOptions{Topic: "trip/42"})
+		messages := rider.recordMessages()
+		c.world.Block(c.gateways[0].Address, rider.process.Address)
+		driver.publish("trip/42", "sent")
+		c.run(10 * time.Millisecond)
+		c.gateways[0].Call(func() { c.gateways[0].engine.Gateway.Drain(0) })
+		driver.publish("trip/42", "later")
+		c.run(40 * time.Millisecond)
+		if isAcknowledged {
+			c.world.Unblock(c.gateways[0].Address, rider.process.Address)
+			c.run(500 * time.Millisecond)
+			checkEqual(t, "deliveries", formatPayloads(messages["trip/42"]), "sent")
+			checkEqual(t, "closed", rider.isClosed, true)
+			c.resume(1, "rider", withSession(300)).expectPayloads("later")
+			continue
+		}
+		c.run(time.Second)
+		checkEqual(t, "connections", c.gateways[0].engine.MQTT.GetStatistics().ConnectionCount, 0)
+		c.resume(1, "rider", withSession(300)).expectPayloads("sent", "later")
+	}
+}
