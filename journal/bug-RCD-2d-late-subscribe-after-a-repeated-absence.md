@@ -1,7 +1,7 @@
 # RCD-2d: a late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message
 
 - **State:** open
-- **Test:** `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` in `internal/gateway/mqtt`
+- **Test:** `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` and `TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage` in `internal/gateway/mqtt`
 - **Known issue:** If a new session's connection breaks before its SUBACKs, and the next one waits over 1 s to subscribe after Session Present = 0, or only a later one with Session Present = 1 does, it already gets that subscription's messages. Its SUBSCRIBE then brings the retained message again, even with Retain Handling 1.
 
 The rest of [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md), found while fixing it and reproduced in the simulator. An independent model tester's trace has the case with Session Present = 1.

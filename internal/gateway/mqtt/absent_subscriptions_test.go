@@ -54,6 +54,29 @@ func TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage(t *testi
 	knownbug.Expect(t, "RCD-2d", payloads == known, "the deliveries are %s", payloads)
 }
 
+func TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	subscribe := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1, RetainHandling: packets.RetainSendOnSubscribeIfNew}}}
+	dispatch := c.connect(1, "dispatch")
+	dispatch.retain("offers", "1")
+	c.connectPipelined(subscribe)
+	dispatch.publish("offers", "2")
+	// This connection's PUBACKs confirm the session, and it breaks before its SUBSCRIBE.
+	driver := c.connect(0, "driver", withSession(600))
+	earlier := driver.expectPayloads("1", "2")
+	driver.closeSocket()
+	driver = c.resume(1, "driver", withSession(600))
+	messages := driver.recordMessages()
+	driver.send(subscribe)
+	c.run(3 * time.Second)
+	const known = "1* 2 1*"
+	payloads := formatPayloads(append(earlier, messages["offers"]...))
+	if payloads != known {
+		checkEqual(t, "deliveries", payloads, "1* 2")
+	}
+	knownbug.Expect(t, "RCD-2d", payloads == known, "the deliveries are %s", payloads)
+}
+
 func TestAbsentSubscriptionDeliversWithoutAnotherSubscribe(t *testing.T) {
 	t.Parallel()
 	for _, filter := range []string{"offers", "offers/#"} {

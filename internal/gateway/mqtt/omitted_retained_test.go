@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects(t *testing.T) {
@@ -65,10 +66,94 @@ func TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap(t *testing.T) {
 	driver.retain("trip/42", "3")
 	c.run(2 * testRetention)
 	rider = c.resume(0, "rider", withSession(600), withPositions)
-	const known = "trip/42 $hivelane/gap"
-	topics := expect[*packets.Publish](rider).Topic + " " + expect[*packets.Publish](rider).Topic
-	if topics != known {
-		checkEqual(t, "topics", topics, "$hivelane/gap trip/42")
+	checkEqual(t, "first topic", expect[*packets.Publish](rider).Topic, "$hivelane/gap")
+	rider.expectPayloads("3")
+}
+
+func TestGapNoticeBeforeARetainedMessageSkipsNoSurvivingMessage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	surviving, expired := findTopic("trip/a", 0), findTopic("trip/b", 0)
+	rider, driver := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "driver")
+	driver.retain(expired, "1")
+	rider.subscribe("trip/+")
+	rider.closeSocket()
+	driver.publish(expired, "2")
+	driver.retain(expired, "3")
+	c.run(2 * testRetention)
+	driver.publish(surviving, "4")
+	// The first connection acknowledges nothing, so the second gets the same.
+	for gatewayIndex := range 2 {
+		rider = c.resume(gatewayIndex, "rider", withSession(600), withPositions)
+		for _, expected := range []string{"$hivelane/gap", expired, surviving} {
+			checkEqual(t, "topic", expect[*packets.Publish](rider).Topic, expected)
+		}
+		rider.expectPayloads()
+		rider.closeSocket()
 	}
-	knownbug.Expect(t, "ZRE-1", topics == known, "the topics of the deliveries are %s", topics)
+}
+
+func TestGapNoticeOfARetentionRulePrecedesTheRetainedMessage(t *testing.T) {
+	t.Parallel()
+	surviving, expired := findTopic("trip/a", 0), findTopic("trip/b", 0)
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
+		c.table.RetentionPolicy = wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: expired, Retention: 5 * time.Second}}}
+	})
+	rider, driver := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "driver")
+	driver.retain(expired, "1")
+	rider.subscribe("trip/+")
+	rider.closeSocket()
+	driver.publish(surviving, "before the gap")
+	driver.publish(expired, "2")
+	driver.retain(expired, "3")
+	c.run(20 * time.Second)
+	// The cursor stays before the surviving message, and so meets the gap too.
+	const notice = `{"type":"gap","topic":"trip/+","reason":"expired"}`
+	c.resume(0, "rider", withSession(600), withPositions).expectPayloads(notice, "3", "before the gap", notice)
+}
+
+// countOmittedRetainedMessages resumes a session whose subscriptions are at their limit. It has received topicCount
+// retained QoS 0 messages live, and has then asked for them with a SUBSCRIBE.
+func countOmittedRetainedMessages(t *testing.T, topicCount int) int {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
+	rider.subscribe("price/#")
+	var filters []packets.SubOptions
+	for index := range 512 {
+		filters = append(filters, packets.SubOptions{Topic: fmt.Sprintf("%01000d", index), QoS: 1})
+	}
+	rider.trySubscribe(nil, filters...)
+	pricing.publish(findTopic("price/", 0), "unacknowledged", "unacknowledged")
+	var topics []string
+	for index := range topicCount {
+		topics = append(topics, findTopic(fmt.Sprint("price/", index, "/"), 0))
+		pricing.send(&packets.Publish{Topic: topics[index], Payload: []byte("1"), Retain: true})
+	}
+	c.run(5 * time.Second)
+	checkEqual(t, "live deliveries", len(rider.received), 2+topicCount)
+	rider.closeSocket()
+	// The SUBSCRIBE precedes the catch-up, and the live copies wait behind the second unacknowledged message.
+	rider = c.dial(0)
+	rider.send(makeConnect("rider", withSession(300), withReceiveMaximum(1)))
+	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "price/#", QoS: 1}}})
+	c.run(time.Second)
+	rider.closeSocket()
+	messages := c.resume(1, "rider", withSession(300)).recordMessages()
+	c.run(5 * time.Second)
+	omittedCount := 0
+	for _, topic := range topics {
+		if len(messages[topic]) == 0 {
+			omittedCount++
+		} else {
+			checkEqual(t, "deliveries of "+topic, formatPayloads(messages[topic]), "1*")
+		}
+	}
+	return omittedCount
+}
+
+func TestFullSessionOmitsNoRequestedRetainedQoS0Message(t *testing.T) {
+	t.Parallel()
+	checkEqual(t, "omitted messages whose positions fit in the record", countOmittedRetainedMessages(t, 1000), 0)
+	count := countOmittedRetainedMessages(t, 5000)
+	knownbug.Expect(t, "LOG-2c", count > 0, "%d retained messages are omitted", count)
 }

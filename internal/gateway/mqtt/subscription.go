@@ -244,6 +244,9 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
+	if c.sendsPositions {
+		feed.SendGapsBeforePages()
+	}
 	c.findOmittedMessages(opened)
 	return nil
 }
