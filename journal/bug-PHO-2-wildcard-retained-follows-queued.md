@@ -15,7 +15,7 @@ Found by an independent model tester: `2, 3`, and then the retained 1. Mosquitto
 
 **Fix** (`withheld_deliveries.go`). The queued messages move to a list for each shard, and return to the backlog after that shard's last page. They still hold back the saved cursors.
 A retained message whose live copy is among them is sent only as that copy, as for a topic.
-A connection withholds about 4 MiB at most; see [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md).
+For the bound on the withheld messages, see [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md).
 
 **Elsewhere.** A topic's queued messages waited only 1 s for the read of its retained message, and all others waited behind them ([PHO-8](bug-PHO-8-retained-scan-follows-queued.md)). They are now withheld too
 (`TestRetainedMessagesOfManyTopicsPrecedeQueuedOnesBehindAFullBacklog`), also during the SUBSCRIBE's save (`TestQueuedQoS2DeliveryDuringTheSaveOfASubscribeFollowsTheRetainedMessage`).

@@ -36,7 +36,7 @@ func (b *backlog) chargeDelivery(queued *delivery, sign int) {
 
 // acceptsTopics accepts a nil receiver. Without a wildcard's messages the backlog drains, and a topic waits for that.
 func (b *backlog) acceptsTopics() bool {
-	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes
+	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes && !b.isAtWithheldLimit()
 }
 
 // queueTopicMessage returns false if the message must be sent at once, or wait behind its cursor. If it cannot have a
@@ -95,6 +95,9 @@ func (s *subscription) hasBacklogCapacity() bool {
 	byteCount := s.connection.outbox.getBacklogBytes()
 	if waiting := s.connection.outbox.backlog; waiting != nil && waiting.awaitedTopic != nil {
 		return false
+	}
+	if c := s.connection; c.outbox.backlog.isAtWithheldLimit() {
+		return byteCount == 0 && !c.outbox.isWindowFull() && c.hasOutputCapacity()
 	}
 	return byteCount < maxBacklogBytes || s.backlogBytes < backlogShareBytes && byteCount < maxSharedBacklogBytes && s.connection.CanBuffer(backlogShareBytes)
 }

@@ -193,3 +193,24 @@ func TestWildcardIsPinnedIfItsGatewayDiesAtTheSuback(t *testing.T) {
 	}
 	checkSessionContinues(c, "rider")
 }
+
+func TestPipelinedSubscribesShareOneWaitForTheirPins(t *testing.T) {
+	t.Parallel()
+	measureDuration := func(expirySeconds uint32) time.Duration {
+		const filterCount = 100
+		c := newCluster(t, 1, gateway.Config{})
+		c.world.Conditions.Latency = 10 * time.Millisecond
+		rider := c.connect(0, "rider", withSession(expirySeconds))
+		startedAt := c.world.Now()
+		for index := range filterCount {
+			rider.send(&packets.Subscribe{PacketID: rider.takePacketID(), Subscriptions: []packets.SubOptions{{Topic: fmt.Sprint("trip/", index, "/+"), QoS: 1}}})
+		}
+		for range filterCount {
+			checkEqual(t, "SUBACK reason", expect[*packets.Suback](rider).Reasons[0], 1)
+		}
+		return c.world.Now() - startedAt
+	}
+	if withPins, withoutPins := measureDuration(pinnedSessionSeconds), measureDuration(1); withPins > withoutPins+500*time.Millisecond {
+		t.Errorf("the SUBACKs took %s with pins and %s without, expected at most 500 ms more", withPins, withoutPins)
+	}
+}

@@ -64,7 +64,7 @@ func (b *backlog) awaitsRetainedScan(queued *delivery) bool {
 	if !source.hasRetainedScan && !source.lacksRetained || source.feed != nil || source.isRemoved || !queued.canBeWithheld() {
 		return false
 	}
-	return queued.kind == kindLive && b.acceptsWithheld() || b.withheld[withheldKey{source: source}] != nil
+	return queued.kind == kindLive || b.withheld[withheldKey{source: source}] != nil
 }
 
 func (c *connection) cancelRetainedScan(target *subscription) {

@@ -177,9 +177,14 @@ func (q *requestQueue) awaitFilterPins() {
 	if !hasNewFilter || q.session.pins == nil {
 		return
 	}
+	// Pipelined requests share one timeout, which would otherwise add up over their batches.
+	now := q.server.clock.Now
+	for _, next := range slices.Concat(q.batch, q.waiting) {
+		next.pinDeadline = cmp.Or(next.pinDeadline, now+pinTimeout)
+	}
 	q.pendingCount++
 	q.session.pins.handleCompletion = sync.OnceFunc(q.countConfirmation)
-	q.server.schedule(pinTimeout, q.session.pins.handleCompletion)
+	q.server.schedule(max(q.batch[0].pinDeadline-now, 0), q.session.pins.handleCompletion)
 }
 
 // getPinTarget returns the topic or filter that a subscription pins, and on how many shards.

@@ -26,6 +26,8 @@ type request struct {
 	entries    []*entry
 	// deadline is set once the request is deferred.
 	deadline time.Duration
+	// pinDeadline is set once the request, or one that it waits behind, awaits pins.
+	pinDeadline time.Duration
 }
 
 // entry is one filter of a request.
@@ -286,7 +288,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained, existing.hasRetainedRequest, existing.repeatsRetained, existing.omittedMessages = true, true, true, nil
 		existing.resetRetainedProgress()
-		if existing.feed != nil && q.outbox.backlog.acceptsWithheld() {
+		if existing.feed != nil {
 			existing.withholdDeliveries()
 		}
 	}

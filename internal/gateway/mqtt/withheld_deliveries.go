@@ -29,9 +29,9 @@ func (b *backlog) getWithheldBytes() int {
 	return b.withheldBytes
 }
 
-// acceptsWithheld bounds withheldBytes, to which each SUBSCRIBE can add a backlog. On overflow, the deliveries stay queued.
-// It accepts a nil receiver.
-func (b *backlog) acceptsWithheld() bool { return b != nil && b.withheldBytes < maxSharedBacklogBytes }
+// isAtWithheldLimit bounds withheldBytes, to which each SUBSCRIBE can add a backlog. At the limit, messages that the client
+// has no room for wait behind their cursors, so that no further backlog forms. It accepts a nil receiver.
+func (b *backlog) isAtWithheldLimit() bool { return b.getWithheldBytes() >= maxSharedBacklogBytes }
 
 // canBeWithheld includes a topic's gap notices, which have a position among its messages.
 func (d *delivery) canBeWithheld() bool {

@@ -2,13 +2,14 @@ package mqtt_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestWithheldDeliveriesWaitOnlyForTheirOwnShard(t *testing.T) {
@@ -164,10 +165,40 @@ func TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes(t *testing.T
 	messages := monitor.recordMessages()
 	monitor.send(&packets.Puback{PacketID: first.PacketID})
 	c.run(5 * time.Second)
-	const known = "2 3 1*"
-	payloads := formatPayloads(messages["trip/42"])
-	if payloads != known {
-		checkEqual(t, "deliveries", payloads, "1* 2 3")
+	checkEqual(t, "deliveries", formatPayloads(messages["trip/42"]), "1* 2 3")
+	checkEqual(t, "large deliveries", len(messages["bulk/a/a"]), 4)
+}
+
+func TestLimitOfWithheldBytesBoundsMemoryAndStopsNoOtherShard(t *testing.T) {
+	t.Parallel()
+	const filterCount, payloadBytes = 16, 1 << 20
+	c := newWillCluster(t)
+	monitor, sensor := c.connect(0, c.clientID, withReceiveMaximum(1)), c.connect(1, findClientID(0, "sensor"))
+	var filters []packets.SubOptions
+	for index := range filterCount {
+		filters = append(filters, packets.SubOptions{Topic: fmt.Sprint("bulk/", index, "/+"), QoS: 1})
 	}
-	knownbug.Expect(t, "PHO-2b", payloads == known, "the deliveries are %s", payloads)
+	// Equal payloads would share one copy.
+	publishLargeMessages := func(shard wire.ShardID, count int) {
+		for index := range count {
+			sensor.publish(findTopic(fmt.Sprint("bulk/", index, "/"), shard), strings.Repeat(string(rune('a'+index)), payloadBytes))
+		}
+		c.run(time.Second)
+	}
+	monitor.trySubscribe(nil, filters...)
+	sensor.publish("bulk/0/first", "first")
+	first := expect[*packets.Publish](monitor)
+	publishLargeMessages(3, 4)
+	c.interruptWillShard(30 * time.Second)
+	monitor.trySubscribe(nil, filters...)
+	publishLargeMessages(0, filterCount)
+	if byteCount := c.gateways[0].engine.Gateway.GetStatistics().MemoryBytes; byteCount > 5*payloadBytes {
+		t.Errorf("MemoryBytes = %d, expected only the 4 withheld messages of %d bytes", byteCount, payloadBytes)
+	}
+	messages := monitor.recordMessages()
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	c.run(5 * time.Second)
+	checkEqual(t, "topics during the outage", len(messages), filterCount)
+	c.run(30 * time.Second)
+	checkEqual(t, "topics", len(messages), filterCount+4)
 }
