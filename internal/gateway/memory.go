@@ -185,11 +185,16 @@ func (c *Client) IsHeavy(added Usage) bool {
 
 // CanBuffer reports whether the protocol may keep byteCount more bytes of messages. If not, it tries again later.
 func (c *Client) CanBuffer(byteCount int) bool {
+	return c.CanExtendBuffer(int(c.messageBytes), byteCount)
+}
+
+// CanExtendBuffer is CanBuffer for one kind of messages, of which the protocol has heldBytes. Those make progress whatever else it holds.
+func (c *Client) CanExtendBuffer(heldBytes, byteCount int) bool {
 	m, amount := &c.gateway.memory, int64(byteCount)
 	switch {
-	case m.buffers.AdmitsAnyone(amount), c.messageBytes+amount < bufferUnitBytes:
+	case m.buffers.AdmitsAnyone(amount), heldBytes+byteCount < bufferUnitBytes:
 		return true
-	case c.messageBytes < bufferUnitBytes:
+	case heldBytes < bufferUnitBytes:
 		// Stalled connections can keep the pool full. One message at a time makes progress by evicting them.
 		return m.buffers.Used <= m.maxBufferBytes
 	}

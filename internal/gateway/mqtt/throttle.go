@@ -40,7 +40,8 @@ type throttle struct {
 // resumes it later. A refusal would lose the publish, which the client does not repeat.
 func (c *connection) throttlePublishes(packetBytes int) bool {
 	delay := c.GetPublishDelay()
-	if !c.CanBuffer(packetBytes) {
+	// The queued deliveries do not count, since the acknowledgments that free them are behind this publish.
+	if !c.CanExtendBuffer(c.inbox.own.countBufferedBytes()+c.inbox.named.countBufferedBytes(), packetBytes) {
 		delay = max(delay, memoryRetryDelay)
 	}
 	switch state := c.inbox.throttle; {

@@ -108,3 +108,35 @@ func TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry(t *testing.T) {
 	checkEqual(t, "closed after a short backlog", isClosedAfter(3), false)
 	checkEqual(t, "closed after a long backlog", isClosedAfter(15), false)
 }
+
+func TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree(t *testing.T) {
+	t.Parallel()
+	const clientCount, messageCount = 64, 500
+	for _, payloadBytes := range []int{9, 10_000} {
+		c := newCluster(t, 1, gateway.Config{MemoryLimitBytes: 1})
+		drivers, service := make([]*client, clientCount), c.connect(1, "service")
+		for index := range drivers {
+			drivers[index] = c.connect(0, fmt.Sprint(index), withReceiveMaximum(20))
+			drivers[index].subscribe("surge/+")
+		}
+		for range messageCount {
+			service.send(&packets.Publish{Topic: "surge/1", Payload: make([]byte, 400), QoS: 1, PacketID: service.takePacketID()})
+		}
+		c.run(time.Second)
+		host, deliveryCount := c.gateways[0].engine.Gateway, 0
+		checkEqual(t, "the backlogs leave spare buffers", host.HasSpareBuffers(0), false)
+		for _, driver := range drivers {
+			driver.unsent = encodePackets(&packets.Publish{Topic: "location", Payload: make([]byte, payloadBytes)})
+			driver.handlePacket = func(received packets.Packet) {
+				deliveryCount++
+				driver.unsent = append(driver.unsent, encodePackets(&packets.Puback{PacketID: received.(*packets.Publish).PacketID})...)
+				driver.flush()
+			}
+			for _, received := range driver.received {
+				driver.process.Call(func() { driver.handlePacket(received) })
+			}
+		}
+		c.run(time.Second)
+		checkEqual(t, "deliveries", deliveryCount, clientCount*messageCount)
+	}
+}
