@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func isCopiedFile(path string) bool {
 	// File systems round the two times differently.
 	const tolerance = 2 * time.Second
 	info, err := os.Stat(path)
-	return err == nil && readBirthTime(path).After(info.ModTime().Add(tolerance))
+	return err == nil && raftstore.ReadBirthTime(path).After(info.ModTime().Add(tolerance))
 }
 
 // checkOriginalStopped fails if a process with this directory's ID answers at the broker's previous address. It finds the

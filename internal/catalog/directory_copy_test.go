@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
@@ -18,8 +19,18 @@ func (n *testNode) copyDirectory() string {
 	return path
 }
 
-// restoreSnapshot is like the restore of a block device, after which the lock file is the same.
+// restoreSnapshot is like the restore of a block device, after which each marker has the birth time that it contains.
 func (n *testNode) restoreSnapshot(backup string) {
+	n.restoreFiles(backup)
+	paths, err := filepath.Glob(filepath.Join(n.config.DataDirectory, raftDirectoryPrefix+"*", "marker-*"))
+	checkNoError(n.cluster.t, err)
+	for _, path := range paths {
+		checkNoError(n.cluster.t, os.WriteFile(path, []byte(raftstore.ReadBirthTime(path).Format(time.RFC3339Nano)), 0o600))
+	}
+}
+
+// restoreFiles is like `rsync --archive --delete`, which leaves the unchanged lock file alone.
+func (n *testNode) restoreFiles(backup string) {
 	t := n.cluster.t
 	checkNoError(t, os.Remove(filepath.Join(backup, lockFileName)))
 	entries, err := os.ReadDir(n.config.DataDirectory)
@@ -105,7 +116,7 @@ func TestCopyWithoutAFingerprintIsFoundByItsTimes(t *testing.T) {
 		t.Fatal("a restart has changed the directory's ID")
 	}
 	checkNoError(t, os.Chtimes(identityPath, time.Time{}, time.Now().Add(-time.Minute)))
-	hasBirthTime := !readBirthTime(identityPath).IsZero()
+	hasBirthTime := !raftstore.ReadBirthTime(identityPath).IsZero()
 	if isCopy := start() != directoryID; isCopy != hasBirthTime {
 		t.Errorf("isCopy = %t on a file system with hasBirthTime = %t", isCopy, hasBirthTime)
 	}
@@ -134,6 +145,29 @@ func TestBackupThatIsRestoredOverItsDirectoryHasNoVote(t *testing.T) {
 	}
 	if keepsVoteAfterRestore(t, copyOverDirectory) {
 		t.Fatal("the broker is the same voter, although its log has lost a committed entry")
+	}
+}
+
+func TestBackupThatReplacesTheFilesOfItsDirectoryHasNoVote(t *testing.T) {
+	hasBirthTime := !raftstore.ReadBirthTime(t.TempDir()).IsZero()
+	restoreLater := func(n *testNode, backup string) {
+		time.Sleep(50 * time.Millisecond) // Birth times are coarse.
+		n.restoreFiles(backup)
+	}
+	if keepsVote := keepsVoteAfterRestore(t, restoreLater); keepsVote == hasBirthTime {
+		t.Fatalf("keepsVote = %t on a file system with hasBirthTime = %t", keepsVote, hasBirthTime)
+	}
+}
+
+func TestMovedDirectoryWithNewPermissionsKeepsItsVote(t *testing.T) {
+	moveDirectory := func(n *testNode, _ string) {
+		path := filepath.Join(t.TempDir(), "moved")
+		checkNoError(t, os.Rename(n.config.DataDirectory, path))
+		checkNoError(t, exec.CommandContext(t.Context(), "chmod", "-R", "g+rw", path).Run())
+		n.config.DataDirectory = path
+	}
+	if !keepsVoteAfterRestore(t, moveDirectory) {
+		t.Fatal("the broker is a new voter, although its files are the same")
 	}
 }
 

@@ -1,4 +1,4 @@
-package catalog
+package raftstore
 
 import (
 	"time"
@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBirthTime returns the zero time if the file system does not record it.
-func readBirthTime(path string) time.Time {
+// ReadBirthTime returns the zero time if the file system does not record it.
+func ReadBirthTime(path string) time.Time {
 	var status unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return time.Time{}
