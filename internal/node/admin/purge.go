@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -63,17 +64,26 @@ func waitForCaches(ctx context.Context) error {
 	}
 }
 
-func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*PurgeReport, error) {
+func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (report *PurgeReport, err error) {
 	if err := s.CheckPurge(); err != nil {
 		return nil, err
 	}
-	report := &PurgeReport{Filter: request.Filter}
+	report = &PurgeReport{Filter: request.Filter}
 	request.DoneShards = nil
 	archiveRequest := ArchivePurgeRequest{Filter: request.Filter}
 	var holderNames []string
+	var ticketsExpireAt time.Time
+	defer func() {
+		if !wakeup.Wait(ctx, time.Until(ticketsExpireAt), nil) {
+			report, err = nil, context.Cause(ctx)
+		}
+	}()
 	for progressAt := time.Now(); ; {
-		answers, shardCount, err := s.runPurgeRound(ctx, request)
-		for _, progress := range answers {
+		round, err := s.runPurgeRound(ctx, request)
+		if !round.ticketsExpireAt.IsZero() {
+			ticketsExpireAt = round.ticketsExpireAt
+		}
+		for _, progress := range round.responses {
 			if len(progress.DoneShards) > 0 {
 				request.DoneShards, progressAt = append(request.DoneShards, progress.DoneShards...), time.Now()
 			}
@@ -86,7 +96,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 		// A shard whose leader changed during the round can be reported twice.
 		slices.Sort(request.DoneShards)
 		request.DoneShards = slices.Compact(request.DoneShards)
-		if err == nil && len(request.DoneShards) == shardCount {
+		if err == nil && len(request.DoneShards) == round.shardCount {
 			var archivedBytes int64
 			if archivedBytes, err = s.purgeArchives(ctx, archiveRequest, holderNames); err == nil {
 				report.PurgedBytes += archivedBytes
@@ -94,7 +104,7 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 			}
 		}
 		if err == nil && time.Since(progressAt) > purgeStallTimeout {
-			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available", shardCount-len(request.DoneShards))
+			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available", round.shardCount-len(request.DoneShards))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the purge of %q stopped after %d shards: %w", request.Filter, len(request.DoneShards), err)

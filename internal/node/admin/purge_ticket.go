@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -15,7 +16,8 @@ import (
 )
 
 // The kernel retransmits a request after its caller has given up, and a purge that arrives then would remove newer messages.
-// So each round first gets a ticket from each broker, which is valid only for as long as the caller then waits.
+// So each round first gets a ticket from each broker, which is valid for one request within storageCallTimeout. A command
+// reports its outcome only once each of its tickets has been used or has expired.
 
 // purgeTicketPath is for peers, and answers with a purgeTicket.
 const purgeTicketPath = "/v1/purge-ticket"
@@ -37,26 +39,69 @@ func (r PurgeRequest) HasExpired(now time.Time) bool {
 	return !r.deadline.IsZero() && !now.Before(r.deadline)
 }
 
+// ticketIssuer has the tickets of one process.
+type ticketIssuer struct {
+	id        uint64
+	startedAt time.Time
+	// mutex guards unused.
+	mutex  sync.Mutex
+	unused map[purgeTicket]bool
+}
+
+func (i *ticketIssuer) issueTicket(context.Context) (purgeTicket, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	ticket := purgeTicket{Issuer: i.id, Uptime: time.Since(i.startedAt)}
+	maps.DeleteFunc(i.unused, func(earlier purgeTicket, _ bool) bool { return ticket.Uptime-earlier.Uptime > storageCallTimeout })
+	for i.unused[ticket] {
+		ticket.Uptime-- // A coarse clock can give two commands the same time.
+	}
+	i.unused[ticket] = true
+	return ticket, nil
+}
+
+// redeemTicket returns the deadline of a request. A second one with a valid ticket fails, since the first may still be running.
+func (i *ticketIssuer) redeemTicket(tickets []purgeTicket) (time.Time, error) {
+	index := slices.IndexFunc(tickets, func(ticket purgeTicket) bool { return ticket.Issuer == i.id })
+	if index < 0 {
+		return time.Time{}, errors.New("the purge has no ticket of this process")
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	deadline := i.startedAt.Add(tickets[index].Uptime + storageCallTimeout)
+	if !i.unused[tickets[index]] && time.Now().Before(deadline) {
+		return time.Time{}, errors.New("the purge's ticket has been used")
+	}
+	delete(i.unused, tickets[index])
+	return deadline, nil
+}
+
 func (s *Storage) addPurgeRoutes(mux *http.ServeMux) {
-	issuer, startedAt := rand.Uint64(), time.Now()
-	mux.Handle("POST "+purgeTicketPath, newJSONHandler(func(context.Context) (purgeTicket, error) {
-		return purgeTicket{Issuer: issuer, Uptime: time.Since(startedAt)}, nil
-	}))
+	issuer := &ticketIssuer{id: rand.Uint64(), startedAt: time.Now(), unused: map[purgeTicket]bool{}}
+	mux.Handle("POST "+purgeTicketPath, newJSONHandler(issuer.issueTicket))
 	mux.Handle("POST "+PurgePath, newRequestHandler(func(ctx context.Context, request ticketedPurgeRequest) (*PurgeProgress, error) {
-		if index := slices.IndexFunc(request.Tickets, func(ticket purgeTicket) bool { return ticket.Issuer == issuer }); index >= 0 {
-			request.deadline = startedAt.Add(request.Tickets[index].Uptime + storageCallTimeout)
-		} else if len(request.Tickets) > 0 {
-			return nil, errors.New("the purge has no ticket of this process")
+		if len(request.Tickets) > 0 {
+			var err error
+			if request.deadline, err = issuer.redeemTicket(request.Tickets); err != nil {
+				return nil, err
+			}
 		}
 		return s.Purge(ctx, request.PurgeRequest)
 	}))
 }
 
-// runPurgeRound returns the responses of the brokers that answered.
-func (s *Storage) runPurgeRound(ctx context.Context, request PurgeRequest) (responses []PurgeProgress, shardCount int, err error) {
+type purgeRound struct {
+	// responses are those of the brokers that answered.
+	responses  []PurgeProgress
+	shardCount int
+	// ticketsExpireAt is zero if each request with a ticket was answered.
+	ticketsExpireAt time.Time
+}
+
+func (s *Storage) runPurgeRound(ctx context.Context, request PurgeRequest) (round purgeRound, err error) {
 	status, err := s.Topology.getStatus(ctx)
 	if err != nil {
-		return nil, 0, err
+		return round, err
 	}
 	brokers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !s.Topology.mayLead(node) })
 	ticketed := ticketedPurgeRequest{PurgeRequest: request}
@@ -69,14 +114,18 @@ func (s *Storage) runPurgeRound(ctx context.Context, request PurgeRequest) (resp
 			outdatedAddresses = append(outdatedAddresses, brokers[index].Address)
 		}
 	}
-	callPurge := func(addresses []string, body any) []PurgeProgress {
+	ticketsExpireAt := time.Now().Add(storageCallTimeout)
+	callPurge := func(addresses []string, body any) (responses []PurgeProgress, unansweredNames []string) {
 		isSelected := func(node control.NodeStatus) bool { return slices.Contains(addresses, node.Address) }
-		answers, _ := collectAnswers[PurgeProgress](ctx, s.Topology, status, isSelected, newNodeCall(PurgePath, body, storageCallTimeout))
-		return answers
+		return collectAnswers[PurgeProgress](ctx, s.Topology, status, isSelected, newNodeCall(PurgePath, body, storageCallTimeout))
 	}
 	var outdatedCall sync.WaitGroup
-	outdatedCall.Go(func() { responses = callPurge(outdatedAddresses, request) })
-	upgradedResponses := callPurge(upgradedAddresses, ticketed)
+	outdatedCall.Go(func() { round.responses, _ = callPurge(outdatedAddresses, request) })
+	upgradedResponses, unansweredNames := callPurge(upgradedAddresses, ticketed)
 	outdatedCall.Wait()
-	return append(responses, upgradedResponses...), status.ShardCount, nil
+	round.responses, round.shardCount = append(round.responses, upgradedResponses...), status.ShardCount
+	if len(unansweredNames) > 0 {
+		round.ticketsExpireAt = ticketsExpireAt
+	}
+	return round, nil
 }
