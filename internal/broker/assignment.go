@@ -16,7 +16,8 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	if table.Version <= b.tableVersion {
 		return
 	}
-	b.tableVersion, b.sweep.retentionPolicy = table.Version, table.RetentionPolicy
+	b.tableVersion = table.Version
+	b.setRetentionPolicy(table.RetentionPolicy)
 	b.memory.absent.records = table.Shards
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)

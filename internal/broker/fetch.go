@@ -86,7 +86,12 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		return
 	}
 	// Only the backfill can declare a message lost: it asks members that the egress node cannot reach.
-	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, request.AcceptLoss && s.state.CountMissingBytes() == 0)
+	acceptLoss := request.AcceptLoss && s.state.CountMissingBytes() == 0
+	if endOffset := s.listOverdueRanges().findEndOffset(request.Topic); endOffset > 0 && s.state.StartsReadBefore(request.Topic, request.After, acceptLoss, endOffset) {
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+		return
+	}
+	result := b.readTopic(&s.state, request.Topic, request.After, maxBytes, acceptLoss)
 	switch {
 	case result.Status == topic.ReadMissing && request.AcceptLoss:
 		sendFetchStatus(peer, request, wire.FetchUnavailable)

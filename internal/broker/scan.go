@@ -84,7 +84,7 @@ func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan, li
 	if limit != nil && !request.AcceptLoss {
 		limiter = &ageLimiter{ScanAgeLimit: *limit, logTime: s.group.GetLogTime()}
 	}
-	result := s.broker.scanWithLimiter(&s.state, cursor, request, limiter)
+	result := s.broker.scanWithLimiter(&s.state, cursor, request, limiter, s.listOverdueRanges())
 	if result.Gap == wire.GapLost && s.state.CountMissingBytes() > 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
@@ -114,6 +114,9 @@ type scanMatches struct {
 	hasErasedRange bool
 	// limiter is nil without a limit. It does not apply after a gap, whose messages are about to expire too.
 	limiter *ageLimiter
+	// isAtOverdueMatch is set if the scan has ended before a match in overdue.
+	overdue          overdueRanges
+	isAtOverdueMatch bool
 }
 
 func (m *scanMatches) addMessage(message *topic.Message) {
@@ -122,6 +125,9 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case message.IsErasedRange():
 		m.addErasedRange(message)
 	case !m.selector.Matches(message.Topic):
+	case message.Removal == wire.GapNone && message.Offset < m.overdue.findEndOffset(message.Topic):
+		m.span.EndOffset = message.Offset
+		m.isComplete, m.isAtOverdueMatch = true, true
 	case message.Removal == wire.GapNone && m.removal == wire.GapNone && !m.limiter.admitMatch(m.state, message.Offset):
 		m.span.EndOffset = message.Offset
 		m.isComplete = true
@@ -171,10 +177,10 @@ func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 }
 
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
-	return b.scanWithLimiter(state, cursor, request, nil)
+	return b.scanWithLimiter(state, cursor, request, nil, nil)
 }
 
-func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter) wire.ScanResult {
+func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter, overdue overdueRanges) wire.ScanResult {
 	selector, expiry := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}, wire.GapNone
 	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) {
 		var check wire.RemovalCheck
@@ -183,7 +189,7 @@ func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, re
 		}
 	}
 	matches := scanMatches{
-		state: state, selector: selector, frames: b.filters.frames[:0],
+		state: state, selector: selector, frames: b.filters.frames[:0], overdue: overdue,
 		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
 		check: state.ResumeRemovalCheck(request.Filter, request.Check),
 	}
@@ -201,6 +207,9 @@ func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, re
 		span.EndOffset = next.EndOffset
 	}
 	b.filters.frames = matches.frames
+	if matches.isAtOverdueMatch && len(matches.frames) == 0 {
+		return wire.ScanResult{Status: wire.FetchUnavailable}
+	}
 	if (matches.removal == wire.GapLost || expiry == wire.GapLost) && !request.AcceptLoss {
 		return wire.ScanResult{Status: wire.FetchNotHere}
 	}

@@ -19,6 +19,8 @@ type sweep struct {
 	nextStepAt      time.Duration
 	// retentionPolicy is the catalog's.
 	retentionPolicy wire.RetentionPolicy
+	// ruleKnownSince has the local time at which this broker learned of each rule in retentionPolicy.
+	ruleKnownSince map[wire.RetentionRule]time.Duration
 	// policyBytes is the size of the retention policies that the current step has proposed.
 	policyBytes int
 	bans        banList
@@ -78,6 +80,7 @@ func (s *shard) maintain() {
 	s.renewFilterMatches()
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
+	s.proposeOverdueExpiry()
 	s.evictAbandonedLeases()
 	s.cancelBannedWills()
 	s.proposeComparison()

@@ -53,6 +53,8 @@ const (
 	CommandSetVersion
 	// CommandSetWallClock is followed by the leader's Unix time in microseconds, in 8 bytes.
 	CommandSetWallClock
+	// CommandExpireOverdue is an ExpireOverdueCommand.
+	CommandExpireOverdue
 )
 
 // IsTouch reports whether k is either kind of touch.

@@ -188,6 +188,18 @@ func (s *Store) Expire(now time.Duration) {
 	}
 }
 
+// ExpireBefore discards the messages of the time marks that end by offset, whatever their time.
+func (s *Store) ExpireBefore(offset uint64) {
+	endOffset := s.messages.end
+	for _, mark := range slices.Backward(s.marks) {
+		if endOffset <= offset {
+			s.Expire(mark.expiresAt)
+			return
+		}
+		endOffset = mark.messageOffset
+	}
+}
+
 func (s *Store) discardBefore(messageOffset, indexOffset uint64) {
 	s.messages.discardBefore(messageOffset)
 	s.index.discardBefore(indexOffset)

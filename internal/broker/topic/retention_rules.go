@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// samplesPerRetention makes a message live for 100% to 110% of its rule's retention.
-	samplesPerRetention = 10
+	// SamplesPerRetention makes a message live for 100% to 110% of its rule's retention.
+	SamplesPerRetention = 10
 	// erasedMessageBytes estimates what remains of a message before wire.VersionCompleteErasure: its header and an extent's.
 	erasedMessageBytes = 14
 )
@@ -37,7 +37,7 @@ type retentionSchedule struct {
 
 // scheduleSample aligns the samples, so that rules share their ticks.
 func (s *retentionSchedule) scheduleSample(now time.Duration) {
-	if interval := s.retention / samplesPerRetention; interval > 0 {
+	if interval := s.retention / SamplesPerRetention; interval > 0 {
 		s.nextSampleAt = now.Truncate(interval) + interval
 	}
 }
@@ -133,7 +133,7 @@ func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	set := &s.removals
 	rule := set.findRetentionRule(requested.Filter)
 	if rule == nil {
-		if set.countRules(wire.GapExpired) == wire.MaxStoredRuleCount {
+		if s.IsAtRuleLimit() {
 			return false
 		}
 		rule = &removalRule{filter: requested.Filter, reason: wire.GapExpired}
@@ -172,13 +172,17 @@ func (s *Shard) advanceRules() {
 			schedule.scheduleSample(s.now)
 		}
 		for schedule.getExpiryDeadline() <= s.now {
-			endOffset := schedule.samples[0].endOffset
-			s.releaseExpiredCharges(rule.filter, rule.endOffset, endOffset)
-			s.removals.advance(rule, endOffset)
-			schedule.expiredAge = schedule.retention
-			schedule.samples = slices.Delete(schedule.samples, 0, 1)
+			s.advanceRule(rule, schedule.samples[0].endOffset)
 		}
 	}
+}
+
+// advanceRule expires the matches of a retention rule that precede endOffset.
+func (s *Shard) advanceRule(rule *removalRule, endOffset uint64) {
+	s.releaseExpiredCharges(rule.filter, rule.endOffset, endOffset)
+	s.removals.advance(rule, endOffset)
+	rule.schedule.expiredAge = rule.schedule.retention
+	rule.schedule.samples = slices.DeleteFunc(rule.schedule.samples, func(sample streamSample) bool { return sample.endOffset <= endOffset })
 }
 
 // releaseExpiredCharges releases the charges for the matches of pattern in a range of the stream. Before

@@ -179,6 +179,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		status = s.applySetQuota(command[1:])
 	case wire.CommandSetRetention:
 		status = s.applySetRetention(command)
+	case wire.CommandExpireOverdue:
+		status = s.applyExpireOverdue(command)
 	case wire.CommandInherit:
 		status = s.applyInherit(command)
 	case wire.CommandUpgrade, wire.CommandSetVersion:

@@ -1,0 +1,28 @@
+package wire
+
+import "time"
+
+// VersionOverdueExpiry adds CommandExpireOverdue.
+const VersionOverdueExpiry = 5
+
+// ExpireOverdueCommand says that the messages before EndOffset are older than Rule.Retention by the leader's monotonic clock.
+type ExpireOverdueCommand struct {
+	// Rule has no Filter for the cluster's window.
+	Rule      RetentionRule
+	EndOffset uint64
+}
+
+// Append appends the command.
+func (c ExpireOverdueCommand) Append(buffer []byte) []byte {
+	buffer = AppendBytes16(append(buffer, byte(CommandExpireOverdue)), c.Rule.Filter)
+	return AppendUint64(AppendUint64(buffer, uint64(c.Rule.Retention)), c.EndOffset)
+}
+
+// Decode parses a command with its kind.
+func (c *ExpireOverdueCommand) Decode(command []byte) error {
+	r := NewReader(command)
+	r.ReadUint8()
+	c.Rule = RetentionRule{Filter: r.ReadString(), Retention: time.Duration(r.ReadUint64())}
+	c.EndOffset = r.ReadUint64()
+	return r.Finish("expire overdue command")
+}
