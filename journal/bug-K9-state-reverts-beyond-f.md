@@ -14,6 +14,24 @@ A write is acknowledged once f + 1 replicas have it in memory. If exactly those 
 
 Those that are provably committed are now applied: [K9b](bug-K9b-committed-entries-unused.md). So are all writes of sessions and checkpoints: [K9c](bug-K9c-unproven-records-unused.md). So are removals of retained messages, and HTTP keys: [K9d](bug-K9d-unproven-removals-and-keys-unused.md). The other publishes stay unused.
 
-With three replicas, a follower applies an entry as it stores it, so only a surviving leader has such entries. It cannot tell two histories apart: a follower has acknowledged the entry, or both followers
-have elected another leader and replaced it. Applying a replaced one would give a message a position that another one had. That promise holds beyond f today.
-A retained message and the answer to a repeated MQTT publish each include such a position. The two histories would differ on disk only if each election waited for a write to it, but a failover must work with a failed disk (B14, O8).
+## Why the other publishes cannot be used
+
+With three replicas, a follower applies an entry as it stores it, so only a surviving leader L has such entries. L appends a publish m, which would get the position p, and hears nothing more. Then both followers and the gateways crash.
+
+| History | Before the crashes |
+|---|---|
+| 1 | A follower stored m, acknowledged it at p and delivered it. |
+| 2 | No follower got m. They elected a leader, and acknowledged and delivered another message at p. |
+
+L has the same state, term and log in both: `TestSurvivingLeaderCannotTellAnAcknowledgedPublishFromAReplacedOne` in `internal/broker` runs the two and compares them.
+The restarted followers have nothing either, since a failover must not wait for a disk (B14, O8). So the next generation makes one choice for both histories:
+
+| Choice for m | Breaks |
+|---|---|
+| Retain it, or acknowledge its repetition, at p | G4 in history 2: two messages have one position. |
+| Do so at a new position | G5 and B6 in history 1: one publish is delivered at two positions. |
+| Retain it without a position | B3 and M14 in both. |
+| Answer its repetition with "unknown" | M7 in history 1, and in history 2 a session repeats its QoS 2 publish without success. |
+| Discard it, as now | G3 or M6 in history 1. Its subscribers get a `lost` gap. |
+
+The histories would differ if only the leader acknowledged and delivered, after its commit. That adds a hop to every message, was not built, and leaves the writes that no survivor has.

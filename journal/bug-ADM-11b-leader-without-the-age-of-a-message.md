@@ -1,0 +1,16 @@
+# ADM-11b: some messages still outlive their retention rule after an outage
+
+- **State:** open
+- **Test:** `TestRetentionRuleCountsAnOutageBeforeFinalization` in `internal/broker`
+- **Known issue:** Before `finalize`, a message outlives its retention rule by the time for which its shard had no leader. Afterwards that takes a leader that got the message only after the outage, or whose broker has just started.
+
+What remains of [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md). The test covers only the first case. The second probably explains the three late messages of one run there; that was not confirmed.
+
+| Case | Why it remains (reasoned) |
+|---|---|
+| Before `finalize` | A replica of 8b2de0e would not apply the command, and so diverge. |
+| The leader applied the message late | It has no proof of a greater age but the wall clock, whose steps must remove nothing (G1). |
+| Its broker has known the rule for less than the rule's time | Messages from before a rule count as published with it. |
+| All 256 unset rules ended within 4% of a window before the outage | The window expires in such steps, so a new rule still waits if messages followed the outage. |
+
+**Untried.** A follower that knows better could propose the command in the second and third case.
