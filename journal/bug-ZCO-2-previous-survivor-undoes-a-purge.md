@@ -1,11 +1,13 @@
-# ZCO-2: a lagging survivor of the previous release serves purged messages
+# ZCO-2: a lagging survivor of the previous release served purged messages
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` in `internal/catalog/processtest`
-- **Known issue:** If a broker of 8b2de0e misses a purge and then survives a loss beyond f, readers get the purged messages from it until the window ends or it restarts.
+- **Change:** After a loss beyond f, readers get no message from a survivor of 8b2de0e that an upgraded survivor has purged or expired. It needs an upgraded gateway and leader.
 
 Found by an independent model tester, against the fix of [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md). It is [COP-5](bug-COP-5-lagging-survivor-undoes-a-purge.md) on a broker that lacks its fix.
 
-Resumes always got those messages. New readers now do too, since they no longer skip that survivor. That fix stays, because skipped messages are worse.
+**Cause.** A gateway took the messages from whichever survivor had the most, and one of 8b2de0e learns of no purge.
 
-**Untried.** A gateway could get the purges from an upgraded survivor, and filter the old one's results. A fetch result has no offsets, so a topic would need a scan.
+**Fix.** While the route names an old archive, the gateway asks the upgraded brokers first. Their answers say how far the messages are removed, and the old survivor is asked only from there on. No frame changes.
+
+If no reachable survivor has the purge, the case is [YCO-3b](bug-YCO-3b-isolated-replica-misses-a-purge.md).

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // A survivor of the previous release serves an archive only to a cursor of its generation, which the catalog's table no longer
@@ -77,4 +78,16 @@ func (b *Broker) recordGenerationReply(peer link.Session, reply *wire.Inheritanc
 		q.generations = append(q.generations, reply.Generation)
 	}
 	q.shard.HandleGroupChange()
+}
+
+// hasRuleOutlastedArchives reports whether this generation is older than a retention rule that covers pattern. A refusal to read an
+// earlier one then names a cursor after all of them, so that a gateway skips the archives of the previous release.
+func (s *shard) hasRuleOutlastedArchives(pattern []byte) bool {
+	b := s.broker
+	if b.links.GetFinalizedVersion() >= wire.VersionArchiveRoutes || !s.isLive() || b.sweep.retentionPolicy.Version != s.state.GetRetentionVersion() {
+		return false
+	}
+	return slices.ContainsFunc(b.sweep.retentionPolicy.Rules, func(rule wire.RetentionRule) bool {
+		return min(s.group.GetLogTime(), b.clock.Now-b.sweep.ruleKnownSince[rule]) >= rule.Retention && filter.Match([]byte(rule.Filter), pattern)
+	})
 }

@@ -102,13 +102,27 @@ func TestSurvivorOfThePreviousReleaseRefusesItsOwnStop(t *testing.T) {
 func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
 	c := startPreviousBrokers(t)
 	expired := c.loseMajority(devclustertest.BuildBinary(t))
-	c.run(0, "5s", "retention", "set", formatTopic(0), "5s")
+	c.run(0, "5s", "retention", "set", formatTopic(0)+"/#", "5s")
 	var positions []client.Position
 	for isExpired := false; !isExpired; isExpired = !slices.Contains(positions, expired) {
 		c.waitUntilSettled()
 		positions = c.readPositions(formatTopic(0), client.WithEarliest(), c.publishUntilAcknowledged(c.conn, formatTopic(0), "last"))
 	}
-	knownbug.Expect(t, "ZCO-3", slices.Contains(positions, c.published[0][0]), "the earliest message is at %s, and that at %s has expired", positions[0], expired)
+	if c.readsFirstMessage(formatTopic(0)) || c.readsFirstMessage(formatTopic(0)+"/#") {
+		t.Errorf("the survivor's first message is served, although that at %s has expired", expired)
+	}
+	knownbug.Expect(t, "ZCO-3b", c.readsFirstMessage("#"), "a filter that is wider than the rule gets the survivor's first message")
+}
+
+// readsFirstMessage reports whether a start at the earliest message, or a resume, gets the first message of the first topic.
+func (c *processCluster) readsFirstMessage(filter string) bool {
+	first, starts := c.published[0][0], []client.SubscribeOption{client.WithEarliest()}
+	if filter == formatTopic(0) {
+		starts = append(starts, client.WithResumeAfter(client.Position{Epoch: first.Epoch}))
+	}
+	return slices.ContainsFunc(starts, func(start client.SubscribeOption) bool {
+		return slices.Contains(c.readPositions(filter, start, c.publishUntilAcknowledged(c.conn, formatTopic(0), "last")), first)
+	})
 }
 
 func TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage(t *testing.T) {
@@ -131,6 +145,23 @@ func TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage(t *testing.T) 
 	c.kill(c.brokers[2:]...)
 	c.Heal()
 	c.start(c.brokers[2:]...)
-	positions := c.readPositions(formatTopic(0), client.WithEarliest(), c.publishUntilAcknowledged(c.conn, formatTopic(0), "new"))
-	knownbug.Expect(t, "ZCO-2", slices.Contains(positions, c.published[0][0]), "the positions are %v", positions)
+	c.waitUntilSettled()
+	for _, filter := range []string{formatTopic(0), formatTopic(0) + "/#", "#"} {
+		if c.readsFirstMessage(filter) {
+			t.Errorf("a subscription to %q gets the purged message", filter)
+		}
+	}
+	for _, filter := range []string{formatTopic(1), formatTopic(1) + "/#"} {
+		subscription, err := c.conn.Subscribe(c.ctx, filter, client.WithEarliest())
+		c.check(err)
+		for message, err := range subscription.ReceiveMessages(c.ctx) {
+			if _, isGap := errors.AsType[*client.GapError](err); isGap {
+				continue
+			}
+			if c.check(err); message.Position != c.published[1][0] {
+				t.Errorf("%q starts at %s, expected %s", filter, message.Position, c.published[1][0])
+			}
+			break
+		}
+	}
 }

@@ -49,6 +49,11 @@ type fetch struct {
 	acceptsLoss bool
 	// fallback is the outcome unless a replica has more: an empty page, or the smallest loss.
 	fallback *page
+	// removedThrough is the last archived position that an upgraded replica has reported as removed, for the reason removal.
+	removedThrough wire.Position
+	removal        wire.GapReason
+	// skipsRemoved is set if the outstanding request starts at removedThrough.
+	skipsRemoved bool
 }
 
 type fetchTable struct {
@@ -151,7 +156,11 @@ func (e *Egress) sendFetch(f *fetch, after wire.Position) {
 	table.outstanding = append(table.outstanding, f)
 	table.usedBytes += f.costBytes
 	e.statistics.FetchCount++
-	frame := wire.Fetch{Request: f.request, After: after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss, Topic: e.borrowName(f.topic)}
+	if f.skipsRemoved = after.Before(f.removedThrough) && f.round.IsPeerOutdated(); f.skipsRemoved {
+		after = f.removedThrough
+	}
+	acceptsLoss := f.acceptsLoss && !f.round.IsRemovalProbe()
+	frame := wire.Fetch{Request: f.request, After: after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: acceptsLoss, Topic: e.borrowName(f.topic)}
 	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
 
@@ -230,6 +239,10 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
+	if f.skipsRemoved {
+		answer.gapReason = result.Gap.Merge(f.removal)
+	}
+	e.recordRemoval(f, &result)
 	answer.hasSkippedSurvivor = f.round.HasSkippedSurvivor
 	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone || archiveGeneration != 0 {
 		answer.gapReason = wire.GapLost
@@ -246,6 +259,14 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 		e.askNextReplica(f)
 	}
 	return nil
+}
+
+func (e *Egress) recordRemoval(f *fetch, result *wire.FetchResult) {
+	isRemoval := (result.Gap == wire.GapExpired || result.Gap == wire.GapPurged) && result.Cursor.Sequence > 0
+	isArchived := wire.GetGeneration(result.Cursor) < e.routes.GetRoute(f.topic.shard).Generation
+	if isRemoval && isArchived && !f.round.IsPeerOutdated() && f.removedThrough.Before(result.Cursor) {
+		f.removedThrough, f.removal = result.Cursor, result.Gap
+	}
 }
 
 // recordAnswer reports whether one replica's answer is final for the fetch, and otherwise records it.

@@ -54,6 +54,15 @@ func (round *Round) Reset() {
 	*round = Round{replicas: round.replicas[:0], hasStalled: round.hasStalled}
 }
 
+// IsPeerOutdated reports whether Peer runs the previous release.
+func (round *Round) IsPeerOutdated() bool { return round.Peer.GetVersion() < wire.VersionArchiveRoutes }
+
+// IsRemovalProbe reports whether Peer is asked only for what it has removed from ArchiveGeneration. That request must accept
+// no loss, which would hide the reason of its gap.
+func (round *Round) IsRemovalProbe() bool {
+	return round.ArchiveGeneration != 0 && !round.IsPeerOutdated()
+}
+
 // Repeat asks the same replicas again.
 func (round *Round) Repeat() { round.nextIndex = 0 }
 
@@ -76,11 +85,25 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 		}
 	}
 	slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getPriority(shard, b) - r.getPriority(shard, a) })
+	if round.IsEarlierGeneration && len(shardRoute.OutdatedGenerations) > 0 {
+		// A survivor of the previous release removes nothing from its archive, so the others must first say what to skip.
+		slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getVersion(b) - r.getVersion(a) })
+	}
 }
 
-// PostponeReplica makes a new round ask id second instead of first, unless the second replica is slow or unreachable.
+// getVersion returns 0 for an unreachable node.
+func (r *Reader) getVersion(id wire.NodeID) int {
+	if peer := r.links.GetPeer(id); peer != nil {
+		return peer.GetVersion()
+	}
+	return 0
+}
+
+// PostponeReplica makes a new round ask id second instead of first, unless the second replica is slow, unreachable or
+// an outdated one that may have an archive.
 func (r *Reader) PostponeReplica(round *Round, id wire.NodeID) {
-	if replicas := round.replicas; len(replicas) > 1 && replicas[0] == id && r.getPriority(round.shard, replicas[1]) >= 0 {
+	if replicas := round.replicas; len(replicas) > 1 && replicas[0] == id && r.getPriority(round.shard, replicas[1]) >= 0 &&
+		(!round.IsEarlierGeneration || r.getVersion(replicas[1]) >= r.getVersion(id)) {
 		replicas[0], replicas[1] = replicas[1], id
 	}
 }
@@ -96,15 +119,17 @@ func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
 	return int(r.rankBroker(shard, id))
 }
 
-// selectNextArchive reports whether round.Peer is a survivor of the previous release that may have a further archive.
+// selectNextArchive reports whether round.Peer is a survivor that may have a further one of the route's OutdatedGenerations.
 func (r *Reader) selectNextArchive(round *Round) bool {
 	shardRoute, peer := r.routes.GetRoute(round.shard), round.Peer
-	if round.nextIndex == 0 || peer == nil || peer.GetVersion() >= wire.VersionArchiveRoutes || !slices.Contains(shardRoute.ArchiveHolders, peer.GetInfo().ID) {
+	if round.nextIndex == 0 || peer == nil || !slices.Contains(shardRoute.ArchiveHolders, peer.GetInfo().ID) {
 		return false
 	}
 	for _, generation := range shardRoute.OutdatedGenerations {
 		if generation == 0 || peer.IsClosed() {
-			r.skipUnreachable(round, peer.GetInfo().ID)
+			if round.IsPeerOutdated() {
+				r.skipUnreachable(round, peer.GetInfo().ID)
+			}
 		} else if generation > max(round.generation, round.ArchiveGeneration) {
 			round.ArchiveGeneration = generation
 			return true
