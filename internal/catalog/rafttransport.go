@@ -23,7 +23,7 @@ func newSerialTransport(ctx context.Context, network *raft.NetworkTransport) *se
 		for {
 			select {
 			case rpc := <-network.Consumer():
-				t.enqueueRPC(rpc)
+				t.enqueueRPC(t.filterPreVote(rpc))
 			case <-t.done:
 				return
 			}

@@ -2,10 +2,15 @@ package catalog
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
@@ -50,4 +55,38 @@ func TestCatalogIsRebuiltOnASlowDisk(t *testing.T) {
 	survivor.delayDisk(500 * time.Millisecond)
 	waitUntil(t, func() error { return survivor.rebuildCatalog(t.Context(), "broker-0", "broker-1") })
 	survivor.waitForStatus(func(status *control.Status) bool { return status.Catalog.Available })
+}
+
+func TestElectionWaitsForTheSlowVoteOfASupporter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const firstTerm, voteDuration = 2, 5 * raftTimeout / 2
+		candidateStreams, voterStreams, logger := newTestStreams(t), newTestStreams(t), hclog.NewNullLogger()
+		candidate := newSerialTransport(candidateStreams.GetLifetime(), newNetworkTransport(pipeStreams{candidateStreams, voterStreams}, logger))
+		voter := newNetworkTransport(pipeStreams{voterStreams, candidateStreams}, logger)
+		defer voter.Close()
+		store, config := raftstore.New(), newRaftConfig(1, logger)
+		voters := raft.Configuration{Servers: []raft.Server{{ID: config.LocalID, Address: "candidate"}, {ID: "voter", Address: "voter"}}}
+		checkNoError(t, raft.BootstrapCluster(config, store, store, store, nil, voters))
+		instance, err := raft.NewRaft(config, &stateMachine{}, store, store, store, candidate)
+		checkNoError(t, err)
+		defer func() { checkNoError(t, instance.Shutdown().Error()) }()
+		candidate.electionTimeout.store = store
+		candidate.electionTimeout.raft.Store(instance)
+
+		preVote := <-voter.Consumer()
+		preVote.Respond(&raft.RequestPreVoteResponse{Term: firstTerm, Granted: true}, nil)
+		vote := <-voter.Consumer()
+		time.Sleep(voteDuration)
+		header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte("voter"), Addr: []byte("voter")}
+		var response raft.RequestPreVoteResponse
+		checkNoError(t, voter.RequestPreVote(config.LocalID, "candidate", &raft.RequestPreVoteRequest{RPCHeader: header, Term: firstTerm + 1, LastLogIndex: 1, LastLogTerm: 1}, &response))
+		if response.Granted {
+			t.Error("the candidate lets its supporter start a later term")
+		}
+		vote.Respond(&raft.RequestVoteResponse{Term: firstTerm, Granted: true}, nil)
+		synctest.Wait()
+		if instance.State() != raft.Leader || instance.CurrentTerm() != firstTerm {
+			t.Errorf("the candidate is a %s in term %d, expected the leader of term %d", instance.State(), instance.CurrentTerm(), firstTerm)
+		}
+	})
 }
