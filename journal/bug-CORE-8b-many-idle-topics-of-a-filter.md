@@ -8,3 +8,5 @@ The rest of [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md).
 
 **Why some limit must remain.** To continue a topic's sequence, the cluster must remember it. One lasting `trip/+` matches every trip that there has ever been, so G4 asks for unbounded state, and X19 bounds a broker's memory.
 A broker that kept every record would fill up and then refuse all publishes for as long as the filter lasts.
+
+**Failed attempt.** Without the limits, this bug's test passes. In the simulator, one filter then kept the records of all 6,000 topics that had each got one message; with them, the count stayed below 900.

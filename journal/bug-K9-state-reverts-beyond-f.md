@@ -34,4 +34,14 @@ The restarted followers have nothing either, since a failover must not wait for 
 | Answer its repetition with "unknown" | M7 in history 1, and in history 2 a session repeats its QoS 2 publish without success. |
 | Discard it, as now | G3 or M6 in history 1. Its subscribers get a `lost` gap. |
 
-The histories would differ if only the leader acknowledged and delivered, after its commit. That adds a hop to every message, was not built, and leaves the writes that no survivor has.
+The proof assumes that a follower may acknowledge and deliver before its leader knows of the commit.
+
+## Failed attempts
+
+In a trial build, only the leader acknowledged publishes. It had then applied every acknowledged one, and 60 seeds of the simulator and its tests of pauses and overload passed. It was left out:
+
+- A lone publish's acknowledgment took 21 ms instead of 1 ms in the harness, since followers answer their leader late.
+- A follower still delivers first, so a delivered retained message can still revert, and an unacknowledged QoS 2 publish still repeats. Delaying the deliveries too would break B11.
+- The third replica still lacked one of five acknowledged publishes.
+
+Immediate answers from the followers would lower that cost. That was not tried.
