@@ -243,6 +243,16 @@ time.sleep(3600)
 
 func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 	t.Parallel()
+	checkTLSClientsReconnect(t, (*devcluster.Node).Kill)
+}
+
+// The handlers of two clients outlast the drain's wait for their PUBACKs.
+func TestStockClientsReconnectWithTLSAfterADrain(t *testing.T) {
+	t.Parallel()
+	checkTLSClientsReconnect(t, func(gateway *devcluster.Node) error { return gateway.Terminate(t.Context()) })
+}
+
+func checkTLSClientsReconnect(t *testing.T, stopGateway func(*devcluster.Node) error) {
 	listStockLibraries(t)
 	directory := filepath.Join(t.TempDir(), "secrets")
 	requireNoError(t, auth.Generate(directory, nil))
@@ -264,7 +274,7 @@ func TestStockClientsReconnectWithTLSAfterAGatewaysDeath(t *testing.T) {
 	for _, subscriber := range []*stockProcess{mosquitto, listening, working, replying, publishing} {
 		subscriber.waitForLine(t, "0")
 	}
-	requireNoError(t, gateway.Kill())
+	requireNoError(t, stopGateway(gateway))
 	requireNoError(t, gateway.Start())
 	requireNoError(t, publishing.input.Close())
 	requireNoError(t, working.input.Close())
