@@ -22,6 +22,8 @@ import (
 
 const (
 	driverCount = 20
+	// invalidDriver publishes no valid location.
+	invalidDriver = "invalid"
 	// debianPython is the interpreter for which Debian installs python3-paho-mqtt.
 	debianPython = "/usr/bin/python3"
 )
@@ -81,8 +83,8 @@ func (d *dispatchTest) publishLocations(ctx context.Context, prefix string) {
 func (d *dispatchTest) expectOffers(ctx context.Context, prefix string) {
 	offered := make(map[string]bool)
 	for offer, err := range d.offers.ReceiveMessages(ctx) {
-		if err != nil || offered[offer.Topic] {
-			d.Fatalf("offer on %q with error %v after %d offers, expected one per driver", offer.Topic, err, len(offered))
+		if err != nil || offered[offer.Topic] || strings.Contains(offer.Topic, invalidDriver) {
+			d.Fatalf("offer on %q with error %v after %d offers, expected one per valid driver", offer.Topic, err, len(offered))
 		}
 		if strings.HasPrefix(offer.Topic, "city/7/"+prefix) {
 			offered[offer.Topic] = true
@@ -127,6 +129,11 @@ func TestPythonWorkerIsInTheSameGroup(t *testing.T) {
 	d.publishLocations(ctx, "first")
 	d.runInstances(ctx, 1, "first")
 
+	for _, latitude := range []string{"NaN", strings.Repeat("9", 400), strings.Repeat("[", 100_000)} {
+		if _, err := d.conn.Publish(ctx, "city/7/"+invalidDriver+"/location", []byte(`{"longitude": 0, "latitude": `+latitude+`}`)); err != nil {
+			t.Fatal(err)
+		}
+	}
 	// The Python worker gets the locations from before its start, so it continues the Go instance's group.
 	d.publishLocations(ctx, "second")
 	worker := exec.CommandContext(ctx, debianPython, "worker.py", d.cluster.Nodes[0].MQTTAddress)

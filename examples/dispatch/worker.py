@@ -29,11 +29,11 @@ def handle_location(client: mqtt.Client, _userdata: object, message: mqtt.MQTTMe
     try:
         location = json.loads(message.payload)
         distance = math.dist((location["latitude"], location["longitude"]), PICKUP)
-    except (ValueError, KeyError, TypeError):
+    except (ValueError, KeyError, TypeError, OverflowError, RecursionError):
         print(f"skipped {message.topic}: {message.payload!r}", file=sys.stderr)  # This includes gap notices.
         return
     driver, properties = message.topic.removesuffix("/location"), dict(message.properties.UserProperty)
-    if distance > PICKUP_RADIUS_DEGREES:
+    if math.isnan(distance) or distance > PICKUP_RADIUS_DEGREES:
         offer_tokens.pop(driver, None)
     elif offer_tokens.get(driver) != properties["fencing_token"]:
         offer_tokens[driver] = properties["fencing_token"]

@@ -137,9 +137,23 @@ func TestPageSurvivesFaults(t *testing.T) {
 	f.waitForText("missed", "0")
 }
 
+func TestDiscardedTabKeepsItsRoute(t *testing.T) {
+	f := openPage(t, options{}, "")
+	f.waitForText("status", "Online")
+	f.publishRoute(5)
+	f.waitForText("received", "5")
+	// A discarded tab gets no event in which it could save.
+	f.Evaluate("Storage.prototype.setItem = () => {}")
+	f.Reload()
+	f.waitForText("status", "Online")
+	f.publishRoute(1)
+	f.waitForText("received", "6")
+	f.WaitUntil(`document.querySelectorAll("#route circle").length === 6`)
+}
+
 // reloadAsNewVisitor leaves only position in the tab's storage.
 func (f *fixture) reloadAsNewVisitor(position string) {
-	f.Evaluate(fmt.Sprintf("(sessionStorage.clear(), sessionStorage.setItem(%q, %q), Storage.prototype.setItem = () => {})", topic, position))
+	f.Evaluate(fmt.Sprintf(`(sessionStorage.setItem("progress", '{"positions":{%q:%q}}'), Storage.prototype.setItem = () => {})`, topic, position))
 	f.Reload()
 }
 

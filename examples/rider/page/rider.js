@@ -20,9 +20,11 @@ const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(i
 /** @typedef {{x: number, y: number, isRecovered: boolean}} Point */
 
 const PROGRESS_KEY = "progress";
-// The route and the counters survive a reload. hasUncountedLoss makes the missed counter a lower bound.
-/** @type {{points: Point[], counters: Record<string, number>, hasUncountedLoss: boolean, notice: string}} */
-const progress = { points: [], counters: {}, hasUncountedLoss: false, notice: "", ...JSON.parse(sessionStorage.getItem(PROGRESS_KEY) ?? "{}") };
+// The route, the counters and each topic's position survive a reload together. hasUncountedLoss makes the missed counter a lower bound.
+/** @type {{points: Point[], positions: Record<string, string>, counters: Record<string, number>, hasUncountedLoss: boolean, notice: string}} */
+const progress = { points: [], positions: {}, counters: {}, hasUncountedLoss: false, notice: "", ...JSON.parse(sessionStorage.getItem(PROGRESS_KEY) ?? "{}") };
+// Each change is saved, because a phone can discard a hidden tab without an event.
+const saveProgress = () => sessionStorage.setItem(PROGRESS_KEY, JSON.stringify(progress));
 
 /** @param {string} id @param {number} amount */
 function addToCounter(id, amount) {
@@ -83,7 +85,7 @@ function advancePosition(topic, position, receivedCount) {
   const skippedCount = Number(sequence) - (epoch === lastEpoch ? Number(lastSequence) : 0) - receivedCount;
   if (lastPosition) addToCounter("missed", Math.max(skippedCount, 0));
   lastPosition = position;
-  sessionStorage.setItem(topic, position);
+  progress.positions[topic] = position;
 }
 
 /** @param {string} text @returns {{x: number, y: number, unixMillis: number} | undefined} */
@@ -140,9 +142,12 @@ function runConnection(trip, url) {
     current.on("error", (error) => closeConnection(REFUSAL_TEXTS.get("code" in error ? error.code : 0) ?? ""));
     current.on("close", () => closeConnection(""));
     current.on("end", () => closeConnection(""));
-    current.on("message", (_topic, _payload, packet) => handleMessage(trip, packet));
+    current.on("message", (_topic, _payload, packet) => {
+      handleMessage(trip, packet);
+      saveProgress();
+    });
     current.on("connect", () => {
-      lastPosition = sessionStorage.getItem(trip.topic) ?? "";
+      lastPosition = progress.positions[trip.topic] ?? "";
       if (lastPosition) resumedAt = Date.now();
       // Only a new visitor needs the retained location.
       const options = { qos: /** @type {0} */ (0), rh: lastPosition ? 2 : 0, properties: { userProperties: { after: lastPosition } } };
@@ -152,12 +157,14 @@ function runConnection(trip, url) {
             showGap("the saved position is unknown");
             progress.hasUncountedLoss = true;
             addToCounter("missed", 0);
-            sessionStorage.removeItem(trip.topic);
+            delete progress.positions[trip.topic];
+            saveProgress();
           }
           closeConnection(REFUSAL_TEXTS.get(Number(suback?.granted[0])) ?? "");
           return;
         }
         if (!lastPosition) advancePosition(trip.topic, String(suback?.properties?.userProperties?.position), 0);
+        saveProgress();
         failureCount = 0;
         showStatus("Online");
       });
@@ -191,10 +198,6 @@ getElement("toggle").addEventListener("click", () => {
   interruptDelay();
 });
 
-const saveProgress = () => sessionStorage.setItem(PROGRESS_KEY, JSON.stringify(progress));
-addEventListener("pagehide", saveProgress);
-// A phone can discard a hidden tab without a further event.
-document.addEventListener("visibilitychange", saveProgress);
 progress.points.forEach(drawLocation);
 for (const id of Object.keys(progress.counters)) addToCounter(id, 0);
 getElement("notice").textContent = progress.notice;
