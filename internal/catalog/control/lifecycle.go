@@ -72,7 +72,8 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	}
 
 	change := state.newChange()
-	change.Brokers = []Broker{{Incarnation: registration.GetIncarnation(), Info: info, Draining: previous.Draining}}
+	isDraining := previous.Draining || !exists && state.isHostDraining(info)
+	change.Brokers = []Broker{{Incarnation: registration.GetIncarnation(), Info: info, Draining: isDraining}}
 	predecessors := state.Predecessors
 	if exists {
 		replaced := Predecessor{Incarnation: previous.Incarnation, Node: previous.Info.ID, Name: info.Name, Gone: previous.Lost}
@@ -89,6 +90,19 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	}
 	c.recordContact(now, info.ID)
 	return change, nil
+}
+
+// isHostDraining reports whether info's host has brokers on record and all of them drain. A host's nodes share their admin port.
+func (s *State) isHostDraining(info wire.NodeInfo) (isDraining bool) {
+	for _, broker := range s.Brokers {
+		if broker.Info.Machine == info.Machine && broker.Info.AdminAddress == info.AdminAddress && info.AdminAddress != "" {
+			if !broker.Draining {
+				return false
+			}
+			isDraining = true
+		}
+	}
+	return isDraining
 }
 
 // checkConflicts refuses a name or an address that a running broker uses. The check applies to a
