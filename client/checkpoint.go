@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
@@ -33,8 +32,6 @@ type checkpointWriter struct {
 	interval time.Duration
 	// cancel stops the periodic saves. Conn.mutex guards it.
 	cancel context.CancelFunc
-	// lateSaveCount is 1 while an attempt has waited for over lateSaveDelay.
-	lateSaveCount atomic.Int32
 
 	// lock serializes saves and guards the remaining fields.
 	lock        chan struct{}
@@ -169,7 +166,7 @@ func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscr
 // the previous one for a confirmation, by a client that is still there.
 func (s *Subscription) sendCursors(ctx context.Context, cursors wire.Spans, isRepetition bool) (err error) {
 	w := s.progress.checkpoint
-	defer w.startAwaitingAnswer()()
+	defer s.conn.calls.startAwaitingSave()()
 	if w.unanswered != nil {
 		select {
 		case <-w.unanswered: //nolint:errcheck // The next save has all cursors, since w.saved is nil.

@@ -12,7 +12,7 @@
 // # Concurrency
 //
 // All methods are safe for concurrent use. The callbacks of one Conn (PublishAsync's done and
-// WithHandler's handler) run one at a time, and the Conn reads nothing while one runs. A callback
+// WithHandler's handler) run one at a time, and the Conn may read nothing while one runs. A callback
 // must therefore not wait for the same Conn, as Publish, Flush, Subscribe and Conn.Close do, and as
 // PublishAsync does when its buffer is full. Subscription.ReceiveMessages has no such restriction.
 package client
@@ -45,8 +45,6 @@ type Conn struct {
 	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
 	spareWaiter atomic.Pointer[outcomeWaiter]
-	// receivedBytes is the total of all sockets.
-	receivedBytes atomic.Int64
 
 	// dispatchMutex serializes callbacks and guards names. It is locked before mutex.
 	dispatchMutex sync.Mutex
@@ -72,6 +70,7 @@ type Conn struct {
 	// unreportedErr is the first failure since the last Flush of a PublishAsync without a callback.
 	unreportedErr error
 	backlogs      backlogTracker
+	calls         callQueue
 }
 
 // Connect connects to one of servers, each a HOST:PORT, tried in random order. It fails when ctx ends
@@ -85,6 +84,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	connected := make(chan error, 1)
 	c := &Conn{transport: settings.transport, clock: newClock(), timerDeadline: stream.Never, connected: connected}
 	c.tokenReload, c.wrapStream = clientcore.FindTokenReload(ctx), streamwrapper.FromContext(ctx)
+	c.calls.drained.L = &c.mutex
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
@@ -144,6 +144,7 @@ func (c *Conn) pollAndUnlock() {
 }
 
 func (c *Conn) poll(now time.Duration) {
+	c.calls.applyPauses()
 	if deadline := c.core.Poll(now); deadline < c.timerDeadline {
 		c.timerDeadline = deadline
 		c.timer.Reset(deadline - now)
@@ -152,7 +153,8 @@ func (c *Conn) poll(now time.Duration) {
 		getSocket(connection).startWriter()
 	}
 	c.wakePublishers()
-	if c.events != nil && !c.hasDispatcher {
+	c.calls.recordOldestPublishAge(c.core.GetProducer().GetOldestAge(now))
+	if c.events != nil && !c.hasDispatcher && !c.calls.isActive.Load() {
 		c.hasDispatcher = true
 		c.goroutines.Go(func() {
 			c.dispatchMutex.Lock()

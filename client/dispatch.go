@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 )
@@ -12,6 +13,10 @@ var eventBatches = sync.Pool{New: func() any { return new([]clientcore.Event) }}
 
 // queueEvent runs under mutex.
 func (c *Conn) queueEvent(event *clientcore.Event) {
+	if s, isSubscription := event.Context.(*Subscription); isSubscription && c.calls.isActive.Load() {
+		c.calls.pushEvent(s, *event)
+		return
+	}
 	if c.events == nil {
 		c.events = eventBatches.Get().(*[]clientcore.Event)
 	}
@@ -27,7 +32,11 @@ func (c *Conn) dispatchAndUnlock() {
 	if batch == nil {
 		return
 	}
+	var lateSince time.Time
 	for index := range *batch {
+		if lateSince.IsZero() && c.calls.isAnswerLate() {
+			lateSince = time.Now()
+		}
 		event := &(*batch)[index]
 		switch receiver := event.Context.(type) {
 		case func(Position, error):
@@ -37,6 +46,10 @@ func (c *Conn) dispatchAndUnlock() {
 		case *flushRequest:
 			close(receiver.done)
 		}
+		if !lateSince.IsZero() && time.Since(lateSince) >= minSlowDispatchDuration && hasHandler(event) {
+			c.startQueuedCalls((*batch)[index+1:])
+			break
+		}
 	}
 	c.backlogs.handling.Store(nil)
 	clear(*batch)
@@ -44,7 +57,12 @@ func (c *Conn) dispatchAndUnlock() {
 	eventBatches.Put(batch)
 }
 
-// waitForCallbacks returns once the callbacks that are running or queued have returned.
+func hasHandler(event *clientcore.Event) bool {
+	s, isSubscription := event.Context.(*Subscription)
+	return isSubscription && s.handler != nil
+}
+
+// waitForCallbacks returns once the running callback and those of the resolved publishes have returned.
 func (c *Conn) waitForCallbacks(ctx context.Context) error {
 	c.mutex.Lock()
 	request := c.finalFlush

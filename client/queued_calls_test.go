@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func startCityWithBacklog(t *testing.T, roundCount int) *city {
@@ -57,4 +60,105 @@ func TestSaveAfterCloseCoversTheRunningCall(t *testing.T) {
 	mustSubscribe(t, c.conn, cityFilter, client.WithCheckpoint("exit"), client.WithHandler(c.handleMessage))
 	c.publishRounds(1)
 	c.waitUntilComplete()
+}
+
+const slowCallDuration = 20 * time.Millisecond
+
+func newMockClusterWithBacklog(messageCount, payloadBytes int) *mockCluster {
+	cluster, content := newMockCluster("a:1"), (&wire.Content{Payload: make([]byte, payloadBytes)}).Append(nil)
+	for range messageCount {
+		cluster.contents = append(cluster.contents, content)
+	}
+	return cluster
+}
+
+// startSlowHandler checks the order of all messages, and publishes an empty result for each one that has a payload.
+func startSlowHandler(t *testing.T, conn *client.Conn, done func(client.Position, error)) (callCount *atomic.Uint64) {
+	callCount = new(atomic.Uint64)
+	mustSubscribe(t, conn, "job", client.WithResumeAfter(client.Position{Epoch: mockEpoch}), client.WithHandler(func(message client.Message, err error) {
+		if expected := callCount.Add(1); err != nil || message.Position.Sequence != expected {
+			t.Errorf("call %d has position %v and error %v", expected, message.Position, err)
+		}
+		if len(message.Payload) > 0 {
+			time.Sleep(slowCallDuration)
+			_ = conn.PublishAsync(t.Context(), "result", nil, done) // It fails only after Close.
+		}
+	}))
+	return callCount
+}
+
+func TestHandlerWithABacklogPublishesEveryResult(t *testing.T) {
+	// The larger payloads exceed the receive buffer several times.
+	for _, payloadBytes := range []int{7, 16 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			const messageCount = 1400
+			conn := newMockClusterWithBacklog(messageCount, payloadBytes).connect(t)
+			callCount := startSlowHandler(t, conn, nil)
+			time.Sleep(time.Minute)
+			check(t, conn.Flush(t.Context()))
+			if count := callCount.Load(); count != 2*messageCount {
+				t.Errorf("payloadBytes=%d: the handler had %d calls, expected %d", payloadBytes, count, 2*messageCount)
+			}
+		})
+	}
+}
+
+func TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := newMockClusterWithBacklog(5000, 1).connect(t)
+		var doneCount atomic.Uint64
+		callCount := startSlowHandler(t, conn, func(client.Position, error) { doneCount.Add(1) })
+		time.Sleep(5 * time.Second)
+		if synctest.Wait(); doneCount.Load()+2 < callCount.Load() {
+			t.Errorf("%d publishes have had their callback after %d calls, expected at most 2 fewer", doneCount.Load(), callCount.Load())
+		}
+		closedAt := time.Now()
+		if conn.Close(); time.Since(closedAt) > slowCallDuration {
+			t.Errorf("Close took %v, expected at most %v", time.Since(closedAt), slowCallDuration)
+		}
+	})
+}
+
+func TestLateAnswersIdleNoHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 100
+		cluster := newMockClusterWithBacklog(messageCount, 1)
+		cluster.dropsResults = true
+		callCount := startSlowHandler(t, cluster.connect(t), nil)
+		time.Sleep(messageCount * slowCallDuration)
+		if synctest.Wait(); callCount.Load() != 2*messageCount {
+			t.Errorf("the handler had %d calls, expected %d", callCount.Load(), 2*messageCount)
+		}
+	})
+}
+
+func TestManyHandlersWithLargeMessagesShareTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount, subscriptionCount = 2, 40
+		cluster := newMockClusterWithBacklog(0, 0)
+		cluster.dropsResults = true
+		conn := cluster.connect(t)
+		var callCount atomic.Int32
+		for range subscriptionCount {
+			mustSubscribe(t, conn, "job", client.WithHandler(func(client.Message, error) {
+				callCount.Add(1)
+				time.Sleep(time.Second)
+			}))
+		}
+		cluster.update(func() { cluster.contents = newMockClusterWithBacklog(messageCount-1, 1<<20).contents })
+		check(t, conn.PublishAsync(t.Context(), "job", make([]byte, 1<<20), nil))
+		time.Sleep(5 * time.Second)
+		cluster.update(func() {
+			for session := range cluster.servers["a:1"].sessions {
+				// The client has handled 6 MiB, and has 16 MiB in its queue and one read in its buffer.
+				if unreadCount := len(session.output); unreadCount < 50 {
+					t.Errorf("%d frames are unread, expected at least 50", unreadCount)
+				}
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		if count := callCount.Load(); count != messageCount*subscriptionCount {
+			t.Errorf("the handlers had %d calls, expected %d", count, messageCount*subscriptionCount)
+		}
+	})
 }

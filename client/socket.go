@@ -100,7 +100,6 @@ func (s *socket) readAll() {
 	var filledBytes, smallReadCount int
 	for {
 		readBytes, err := s.stream.Read(buffer[filledBytes:])
-		s.conn.receivedBytes.Add(int64(readBytes))
 		data := buffer[:filledBytes+readBytes]
 		rest := data[s.process(data):]
 		if err != nil {
@@ -125,11 +124,19 @@ func (s *socket) readAll() {
 	}
 }
 
-// process passes data to the core and runs the resulting callbacks, whose arguments alias data.
+// process passes data to the core and runs the resulting callbacks, whose arguments alias data. While the callQueue
+// is active, it waits for no callback.
 func (s *socket) process(data []byte) (consumedBytes int) {
 	c := s.conn
 	s.isDispatching.Store(true)
 	defer s.isDispatching.Store(false)
+	if c.calls.isActive.Load() {
+		if c.mutex.Lock(); c.calls.isActive.Load() {
+			defer c.pollAndUnlock()
+			return s.connection.HandleData(c.clock.getTime(), data)
+		}
+		c.mutex.Unlock()
+	}
 	c.dispatchMutex.Lock()
 	c.mutex.Lock()
 	now := c.clock.getTime()

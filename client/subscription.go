@@ -17,12 +17,11 @@ import (
 type Subscription struct {
 	conn  *Conn
 	topic string
-	// A subscription with a handler has a queue only with a checkpoint (queued_calls.go).
-	handler  func(Message, error)
-	queue    *receiveQueue
-	isClosed atomic.Bool
-	// hasQueuedCalls is set while runQueuedCalls runs. Conn.dispatchMutex guards it.
-	hasQueuedCalls bool
+	// Exactly one of handler and queue is set.
+	handler            func(Message, error)
+	queue              *receiveQueue
+	isClosed           atomic.Bool
+	receiveBufferBytes int
 	// reportsClose passes the ErrClosed of Conn.Close to handler.
 	reportsClose bool
 	// openedUnixMicro is the time of the call of Subscribe.
@@ -35,6 +34,8 @@ type Subscription struct {
 	// confirmed receives the result of Subscribe, and is nil afterwards.
 	confirmed     chan error
 	startPosition Position
+	// queuedCallBytes is its part of the callQueue. Unless resumeCallBytes is 0, it is paused until its part is smaller.
+	queuedCallBytes, resumeCallBytes int
 }
 
 // Subscribe subscribes to topic and waits for the confirmation, which ctx bounds. The subscription
@@ -57,8 +58,8 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	}
 	confirmed := make(chan error, 1)
 	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
-	s.openedUnixMicro = time.Now().UnixMicro()
-	if s.handler == nil || settings.checkpoint != "" {
+	s.openedUnixMicro, s.receiveBufferBytes = time.Now().UnixMicro(), settings.receiveBufferBytes
+	if s.handler == nil {
 		s.queue = newReceiveQueue(topic, settings.receiveBufferBytes, &c.backlogs)
 	}
 	if settings.isFilter {
@@ -131,7 +132,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		return
 	}
 	item := delivery{message: Message{Topic: s.topic}}
-	isQueued := event.Kind != clientcore.EventSubscriptionEnded && s.selectQueue()
+	isQueued := s.handler == nil
 	switch event.Kind {
 	case clientcore.EventMessage:
 		content := event.Content
@@ -187,7 +188,12 @@ func (s *Subscription) callHandler(item *delivery) {
 // applyQueueState passes on a change of the queue's state. Reading it under Conn.mutex orders concurrent updates.
 func (s *Subscription) applyQueueState() {
 	s.conn.mutex.Lock()
-	s.conn.core.SetPaused(s.state, s.queue.isFull.Load())
+	s.updatePause()
 	s.conn.core.RequestBacklogReport()
 	s.conn.pollAndUnlock()
+}
+
+// updatePause runs under Conn.mutex.
+func (s *Subscription) updatePause() {
+	s.conn.core.SetPaused(s.state, s.resumeCallBytes > 0 || s.queue != nil && s.queue.isFull.Load())
 }

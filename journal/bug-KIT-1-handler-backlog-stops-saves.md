@@ -8,5 +8,5 @@ Found by an independent model tester: after 30 s and 12,799 calls of 2 ms, the c
 
 **Cause.** The answer to a save followed megabytes of deliveries, which the reader took at the handler's pace. A connection's first save needs two answers.
 
-**Fix** (`client/queued_calls.go`). While a save has been unanswered for 100 ms, the reader puts that subscription's messages into a queue, which pauses it when full. Another goroutine calls the handler until the queue is empty, under the same lock as all callbacks.
+**Fix** (`client/queued_calls.go`). Once a save has been unanswered for 100 ms, the reader puts the messages into a queue, which pauses subscriptions when full. Another goroutine calls the handler until the queue is empty, under the same lock as all callbacks.
 Saves that do not wait for their answers were rejected, since a late one could then undo another instance's.

@@ -1,11 +1,14 @@
 # ZGR-10: a handler with a backlog has its own publishes refused
 
-- **State:** open
-- **Test:** `TestHandlerWithABacklogPublishesEveryResult` in `client`
-- **Known issue:** While a `WithHandler` is seconds behind, the SDK refuses some publishes of the same `Conn` with `ErrTimeout`, although the cluster is idle. Use `ReceiveMessages` or a second `Conn`.
+- **State:** fixed
+- **Test:** `TestHandlerWithABacklogPublishesEveryResult`, `TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler` and `TestManyHandlersWithLargeMessagesShareTheQueue` in `client`
+- **Change:** A `WithHandler` that is behind no longer delays the publishes of its `Conn`, or has them refused. Its messages are then copied, and take about one receive buffer per `Conn`, and at most 16 MiB. It needs the new SDK.
 
 A lead of an independent model tester, who also saw it on 8b2de0e.
 
-**Cause.** The acknowledgments wait behind the deliveries, so the producer's window stays full as in an overload.
+**Cause.** The acknowledgments waited behind the deliveries, so the producer's window stayed full as in an overload.
 
-Not tried: queueing every handler's backlog, as [KIT-1](bug-KIT-1-handler-backlog-stops-saves.md) does for a checkpoint's. It needs a memory limit over all subscriptions.
+**Fix** (`client/queued_calls.go`). Once a publish is 250 ms old and the callbacks of one read take a millisecond, the readers queue the events of all subscriptions, and another goroutine dispatches them in order until none is left.
+That replaces the queue of each checkpoint from [KIT-1](bug-KIT-1-handler-backlog-stops-saves.md), which had no limit over all subscriptions.
+
+**Cost.** A subscription that fills the queue pauses and resumes from its cursor, as with `ReceiveMessages`, so its gateway sends some messages again.

@@ -108,3 +108,11 @@ func (p *Producer) shouldShed(now time.Duration, entry *publish) bool {
 func (p *Producer) getAge(now time.Duration, entry *publish) time.Duration {
 	return now - (entry.deadline - p.config.Timeout)
 }
+
+// GetOldestAge returns the age of the first unresolved publish, or 0.
+func (p *Producer) GetOldestAge(now time.Duration) time.Duration {
+	if p.unresolved.head == nil {
+		return 0
+	}
+	return p.getAge(now, p.unresolved.head.owner)
+}
