@@ -89,6 +89,19 @@ func TestSubscribeIsNotRefusedFinallyWhileARefreshIsPending(t *testing.T) {
 	c.expectSubscribeFailure(wire.StatusForbidden, "")
 }
 
+func TestSaveThatNeedsAPendingTokenIsNotRefused(t *testing.T) {
+	f := newRotatingFixture(t, auth.ErrKeysUnavailable, time.Minute)
+	c := f.connect(newHello("ann a"))
+	for _, expected := range []wire.Status{wire.StatusForbidden, wire.StatusBusy} {
+		var result wire.CheckpointResult
+		c.send(&wire.SaveCheckpoint{Request: 1, Filter: []byte("b/#"), Checkpoint: []byte("name"), Cursors: wire.DeletionCursors})
+		if c.expectFrame(wire.TypeCheckpointResult, &result); result.Status != expected {
+			t.Errorf("the save has status %v, expected %v", result.Status, expected)
+		}
+		c.send(&wire.RefreshToken{Token: "new ann #"})
+	}
+}
+
 func TestSlowFetchDelaysOnlyWhatNeedsTheNewToken(t *testing.T) {
 	f := newRotatingFixture(t, auth.ErrKeyFetchPending, 3*time.Second)
 	connecting, c := f.dial(), f.connect(newHello("ann a"))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -39,16 +40,22 @@ func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.M
 
 // HandOverMembers precedes the request to move a connection that has members. While the gateway drains, it calls
 // sendGoAway only once their handlers have finished and their shards are released, which each member's timeout bounds.
-// Any other move is due to a fault of this gateway, and waits for nothing.
+// Any other move is due to a fault of this gateway, and waits only for the calls that the worker cannot announce through
+// the next one. An isolated gateway does not, since it cannot keep their shards.
 func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
-	if len(members) == 0 || !c.gateway.isDraining() {
+	isDraining, isDegraded := c.gateway.isDraining(), c.gateway.Health.GetStatus().State == health.Degraded
+	if len(members) == 0 || !isDraining && (!isDegraded || members[0].CanAnnounceCalls()) {
 		sendGoAway()
 		return
+	}
+	drainMember := (*group.Member).FinishDeliveries
+	if isDraining {
+		drainMember = (*group.Member).Drain
 	}
 	c.closeAt = stream.Never
 	remainingCount := len(members)
 	for _, member := range members {
-		member.Drain(func() {
+		drainMember(member, func() {
 			remainingCount--
 			if remainingCount == 0 && !c.isClosed {
 				c.closeAt = c.gateway.Clock.Now + goAwayTimeout
@@ -64,7 +71,12 @@ func (c *Client) GetMemberCloseReason() group.CloseReason {
 	// A client that has failed over during a pause of this node has not crashed.
 	const closeDetectionDelay = time.Second
 	clock := c.gateway.Clock
-	if c.isMoving || clock.FailoverPauseEndedAt != 0 && clock.Now-clock.FailoverPauseEndedAt < closeDetectionDelay {
+	switch {
+	case clock.FailoverPauseEndedAt != 0 && clock.Now-clock.FailoverPauseEndedAt < closeDetectionDelay:
+		return group.Moved
+	case c.isMoving && c.gateway.isDraining():
+		return group.ClosedInDrain
+	case c.isMoving:
 		return group.Moved
 	}
 	return group.Failed

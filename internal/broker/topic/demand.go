@@ -131,6 +131,10 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if bytes.HasPrefix(command.Key, []byte(wire.GroupHeartbeatPrefix)) {
 		return Demand{}
 	}
+	// Without a running record, they would overlap a call. It is like a heartbeat record, and a lease bounds their number.
+	if groupID, isRunning := bytes.CutPrefix(command.Key, []byte(wire.GroupRunningPrefix)); isRunning && s.records.byKey[wire.GroupLeasePrefix+string(groupID)] != nil {
+		return Demand{}
+	}
 	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
 	isWrite := command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {

@@ -65,6 +65,8 @@ type failureReport struct {
 	startedSequence uint64
 	// isSingle means that only one message can be the cause. isCrash means that the member has ended without a result.
 	isSingle, isCrash bool
+	// worker is set for the reason Moved.
+	worker movedWorker
 }
 
 // deliveries tracks a member's deliveries from the sink to their results.
@@ -227,6 +229,7 @@ func (m *Member) resolveDeliveries(firstSequence, lastSequence uint64, state del
 func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 	m.countPending(resolved, -1)
 	m.isExclusive = false
+	m.notifyIfIdle()
 	l, now := resolved.lease, m.tier.getTime()
 	switch {
 	case l == nil:
@@ -315,10 +318,13 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)
 	case interrupted:
 		m.delayRunningCalls()
-	case Moved:
-		// An MQTT worker announces nothing.
-		if !m.request.LacksRecall {
-			m.resolveDeliveries(1, lastSequence, deliveryInterrupted, new(failureReport))
+	case Moved, ClosedInDrain:
+		report := new(failureReport)
+		if reason == Moved {
+			report.worker = movedWorker{client: m.request.Client, memberID: m.id}
+		}
+		if m.CanAnnounceCalls() {
+			m.resolveDeliveries(1, lastSequence, deliveryInterrupted, report)
 		}
 	case Left:
 	}

@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -16,6 +17,9 @@ const (
 	latePollInterval = 500 * time.Millisecond
 	// minInterruptionWait lets the announcement or the report of a worker that has just reconnected arrive.
 	minInterruptionWait = 200 * time.Millisecond
+	// reconnectTimeout is how long the shards of a moved worker wait for its first announcement, unless it joins again.
+	// A gateway's death leaves it as long.
+	reconnectTimeout = heartbeatTimeout
 	// minLateRecordLifetime outlasts the delay. A record also lasts as long as its messages, for a group without members.
 	minLateRecordLifetime = 2 * maxInterruptionDelay
 	// interruptionWriteTimeout is how long a report waits for the stopping gateway to store the call.
@@ -43,11 +47,28 @@ type interruptedCall struct {
 	// end is the cursor after them, or zero if that is unknown. digestSum is the sum of their digests.
 	end       wire.ShardCursor
 	digestSum uint64
+	// worker is zero unless the member was Moved.
+	worker movedWorker
+}
+
+// movedWorker has the JoinRequest.Client and the ID of a member that has ended.
+type movedWorker struct{ client, memberID uint64 }
+
+// hasRejoined reports whether the worker is a member again, and so has finished its calls.
+func (w movedWorker) hasRejoined(record *membershipRecord) bool {
+	return w.memberID != 0 && slices.ContainsFunc(record.entries, func(entry memberEntry) bool { return entry.client == w.client && entry.id != w.memberID })
+}
+
+func (l *lease) getInterruptedToken() wire.Position {
+	if l.failure == nil {
+		return wire.Position{}
+	}
+	return l.failure.interrupted.token
 }
 
 // describeInterruptedCall covers first, which follows the cursor, and the pending deliveries directly after it.
 func (l *lease) describeInterruptedCall(first *delivery) interruptedCall {
-	call := interruptedCall{token: l.token, end: first.end, digestSum: first.digest}
+	call := interruptedCall{token: l.token, end: first.end, digestSum: first.digest, worker: first.report.worker}
 	for last, count := first, int32(0); count < l.inFlightCount; count++ {
 		if last = l.member.getDelivery(last.nextSequence); last.state != deliveryPending {
 			break
@@ -111,17 +132,23 @@ func (m *Member) checkInterruption(shard wire.ShardID, token wire.Position, dead
 }
 
 // waitForInterruptedCall calls done once the call is acknowledged, or else from deadline on, once its worker no longer announces it.
-func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
+// The wait for a moved worker postpones deadline.
+func (l *lease) waitForInterruptedCall(waitedSince, deadline time.Duration, done func()) {
 	m, waiting := l.member, l.issueTicket()
 	pollAfter := func(delay time.Duration) {
 		m.tier.schedule(delay, func() {
 			if waiting.isValid() {
-				l.waitForInterruptedCall(deadline, done)
+				l.waitForInterruptedCall(waitedSince, deadline, done)
 			}
 		})
 	}
 	handleRunningRecord := func(client uint64) {
-		if client != 0 {
+		if !waiting.isValid() {
+			return
+		}
+		// No report follows the call of a gap notice, which has no end.
+		call := l.failure.interrupted
+		if hasNoticeEnded := call.end == (wire.ShardCursor{}) && call.worker.hasRejoined(&m.group.record); client != 0 && !hasNoticeEnded {
 			pollAfter(latePollInterval)
 		} else {
 			done()
@@ -136,12 +163,22 @@ func (l *lease) waitForInterruptedCall(deadline time.Duration, done func()) {
 		case isAcknowledged:
 			l.acceptLateRecord(digests)
 			done()
+		case l.isWorkerReconnecting(waitedSince):
+			deadline = max(deadline, m.tier.getTime()+takeoverDelay+minInterruptionWait)
+			pollAfter(takeoverDelay)
 		case remaining > 0:
 			pollAfter(min(remaining, latePollInterval))
 		default:
 			l.readRunningRecord(handleRunningRecord)
 		}
 	})
+}
+
+// isWorkerReconnecting also counts from waitedSince, since the previous holder's clock may be ahead.
+func (l *lease) isWorkerReconnecting(waitedSince time.Duration) bool {
+	m, worker := l.member, l.failure.interrupted.worker
+	elapsed := max(l.measureTimeSinceFailure(), m.tier.getTime()-waitedSince)
+	return worker.memberID != 0 && elapsed < reconnectTimeout && !worker.hasRejoined(&m.group.record)
 }
 
 // acceptLateRecord passes a completely reported call without a read, which would give a gap for a message that has been

@@ -113,13 +113,9 @@ func (l *lease) startAfterDelay() {
 			l.activate()
 		}
 	}
-	var interruptedToken wire.Position
-	if l.failure != nil {
-		interruptedToken = l.failure.interrupted.token
-	}
-	switch t := l.member.tier; {
+	switch t, interruptedToken := l.member.tier, l.getInterruptedToken(); {
 	case !interruptedToken.IsZero() && interruptedToken != takeoverToken:
-		l.waitForInterruptedCall(t.getTime()+max(l.computeRemainingDelay(), minInterruptionWait), start)
+		l.waitForInterruptedCall(t.getTime(), t.getTime()+max(l.computeRemainingDelay(), minInterruptionWait), start)
 	case l.isTakeover || interruptedToken == takeoverToken:
 		l.waitForPreviousWorker(waiting, func() { t.schedule(l.computeRemainingDelay(), start) })
 	default:
@@ -133,7 +129,7 @@ func (l *lease) activate() {
 		return
 	}
 	l.setState(leaseActive)
-	l.isCursorHeld, l.isTakeover, l.runningClient = false, false, 0
+	l.isCursorHeld, l.isTakeover = false, false
 	l.receivedEnd = l.cursor
 	// After a failure, the worker returns the shard's deliveries until it gets the recall.
 	l.member.sendRecalls()

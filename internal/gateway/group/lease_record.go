@@ -57,6 +57,7 @@ func (r *leaseRecord) encode() []byte {
 	buffer = wire.AppendUint64(buffer, uint64(f.startUnixMicro))
 	if call := f.interrupted; !call.token.IsZero() {
 		buffer = wire.AppendUint64(wire.AppendPosition(wire.AppendPosition(buffer, call.token), call.end.ConvertToPosition()), call.digestSum)
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, call.worker.client), call.worker.memberID)
 	}
 	return buffer
 }
@@ -84,6 +85,7 @@ func decodeLease(value []byte) leaseRecord {
 	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
 	f.startUnixMicro = int64(r.ReadUint64())
 	f.interrupted = interruptedCall{token: r.ReadPosition(), end: wire.ConvertToShardCursor(r.ReadPosition()), digestSum: r.ReadUint64()}
+	f.interrupted.worker = movedWorker{client: r.ReadUint64(), memberID: r.ReadUint64()}
 	record.failure = new(f)
 	return record
 }

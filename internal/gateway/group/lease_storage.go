@@ -27,9 +27,7 @@ type leaseStorage struct {
 	takeoverAt time.Duration
 	// heldSince is the start of the time that heldDuration does not include yet.
 	heldSince time.Duration
-	// runningClient is the latest result of waitForPreviousWorker, until leaseActive.
-	runningClient uint64
-	pollCount     uint8
+	pollCount uint8
 	// isCommitDue means that the lease has changed since the start of its last write.
 	isWriting, isCommitDue bool
 	// isTakeover means that the previous holder has not released the lease. It lasts until leaseActive.
@@ -234,7 +232,7 @@ func (l *lease) release() {
 	if !l.isOffered {
 		l.holder = 0
 	}
-	if l.hasAnnouncedCall() {
+	if l.isTakeover && l.getInterruptedToken().IsZero() {
 		l.ensureFailure(l.cursor).interrupted.token = takeoverToken
 	}
 	l.commit(func() {

@@ -45,6 +45,8 @@ const (
 	Failed
 	// Moved counts no attempt. Its shards wait for the calls that the worker announces through its next gateway.
 	Moved
+	// ClosedInDrain is Moved for a client that was not yet asked to reconnect, so that nothing waits for its reconnect.
+	ClosedInDrain
 	// interrupted counts no attempt, and delays the shards whose calls may still be running.
 	interrupted
 )
@@ -125,6 +127,8 @@ type Member struct {
 	lateAcknowledgments
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
+	// idleHandler is the argument of FinishDeliveries, until it is called.
+	idleHandler func()
 
 	// isAdmitted is set once the membership record lists the member, and isInitializing once it creates lease records.
 	isAdmitted, isInitializing bool
@@ -177,6 +181,23 @@ func (m *Member) Drain(done func()) {
 		m.announceLeave()
 	}
 }
+
+// FinishDeliveries is Drain, but calls done as soon as every delivery has a result. It may be called once.
+func (m *Member) FinishDeliveries(done func()) {
+	m.idleHandler = done
+	m.Drain(nil)
+	m.notifyIfIdle()
+}
+
+func (m *Member) notifyIfIdle() {
+	if m.idleHandler != nil && m.pendingCount == 0 {
+		m.tier.schedule(0, m.idleHandler)
+		m.idleHandler = nil
+	}
+}
+
+// CanAnnounceCalls is false for an MQTT worker, whose calls are known only to the connection that has started them.
+func (m *Member) CanAnnounceCalls() bool { return !m.request.LacksRecall }
 
 // Close gives the unacknowledged messages to other members. The sink gets no further call. done is as in Drain.
 func (m *Member) Close(reason CloseReason, done func()) {

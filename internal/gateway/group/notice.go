@@ -134,6 +134,11 @@ func (m *Member) finishNotice(resolved delivery) {
 			}
 			l.gapReceipt = l.receipt
 			l.passEntry(l.gapEnd)
+		} else if resolved.state == deliveryInterrupted && resolved.report != nil && m.CanAnnounceCalls() {
+			// The report's delay is omitted, since no late acknowledgment would end it.
+			l.ensureFailure(l.cursor)
+			l.setDelay(0)
+			l.failure.interrupted = interruptedCall{token: l.token, worker: resolved.report.worker}
 		}
 		l.applyResults()
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/bitset"
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -11,43 +13,95 @@ import (
 // extends the wait for an interrupted call (late_acknowledgment.go) and delays a takeover. The record expires if the worker dies.
 
 const (
-	runningRecordPrefix = "group/running/"
 	// runningWriteTimeout ends the attempts of a write, which the worker's next renewal replaces.
 	runningWriteTimeout = 2 * time.Second
-	// maxRunningWritesPerShard, times the number of shards, limits a connection's writes per runningWriteTimeout.
-	// Further ones are dropped.
+	// maxRunningWritesPerShard limits a connection's writes in flight to one shard. Further ones wait.
 	maxRunningWritesPerShard = 16
+	// maxAnnouncementCount limits a connection's frames per runningWriteTimeout, of which a member sends up to 14.
+	// Further ones are dropped.
+	maxAnnouncementCount = 14 * maxOwnedRecordCount
 )
 
-// takeoverToken, which no delivery has, is the interruptedCall.token of a lease that was released during waitForPreviousWorker.
+// takeoverToken, which no delivery has, is the interruptedCall.token of a lease that was released between its takeover and leaseActive.
 var takeoverToken = wire.Position{Sequence: 1}
 
-// RunningCallBudget counts one connection's recent writes of running records. The zero value has none.
-type RunningCallBudget struct{ writeCount int }
+// RunningCallBudget limits one connection's writes of running records. The zero value has none.
+type RunningCallBudget struct {
+	// recent has the announcements of the last runningWriteTimeout, which follow expiredCount others.
+	recent       fifo.Queue[*announcement]
+	expiredCount int
+	shards       []announcementWriter
+}
 
-func makeRunningKey(groupID string) []byte { return []byte(runningRecordPrefix + groupID) }
+// announcement is one wire.GroupRunningCalls.
+type announcement struct {
+	command []byte
+	// unwritten has the shards that have not answered command.
+	unwritten   bitset.Set
+	isAbandoned bool
+}
+
+// announcementWriter has started one shard's writes of the announcements before nextIndex, and writeCount are in flight.
+type announcementWriter struct{ nextIndex, writeCount int }
+
+func makeRunningKey(groupID string) []byte { return []byte(wire.GroupRunningPrefix + groupID) }
 
 // RecordRunningCalls writes the running records of calls for an encoded principal, whose permission the caller has checked.
 // client is the worker's JoinRequest.Client.
 func (t *Groups) RecordRunningCalls(budget *RunningCallBudget, principal string, client uint64, calls *wire.GroupRunningCalls) {
+	if budget.recent.Len() >= maxAnnouncementCount {
+		return
+	}
 	write := wire.RecordCommand{
 		Operation: wire.RecordPut, Key: makeRunningKey(ComputeID(calls.Filter, calls.Name)), Value: wire.AppendUint64(nil, client),
 		TimeToLiveMillis: min(max(uint64(calls.DurationMillis), 1), uint64(wire.MaxRunningCallsDuration.Milliseconds())),
 	}
 	setOwner(&write, principal)
-	command, writeCount, isAbandoned := write.Append(nil), 0, false
+	added := &announcement{command: write.Append(nil)}
 	for shard := range calls.Shards.All {
-		if int(shard) < t.shardCount && budget.writeCount < maxRunningWritesPerShard*t.shardCount {
-			writeCount++
-			budget.writeCount++
-			t.propose(shard, command, &isAbandoned, func(result) {})
+		if int(shard) < t.shardCount {
+			added.unwritten.Add(int(shard))
 		}
 	}
-	if writeCount > 0 {
-		t.schedule(runningWriteTimeout, func() {
-			isAbandoned = true
-			budget.writeCount -= writeCount
-		})
+	if budget.shards == nil {
+		budget.shards = make([]announcementWriter, t.shardCount)
+	}
+	budget.recent.Push(added)
+	for shard := added.unwritten.FindNext(0); shard >= 0; shard = added.unwritten.FindNext(shard + 1) {
+		t.startRunningWrites(budget, shard)
+	}
+	t.schedule(runningWriteTimeout, func() { t.expireAnnouncement(budget) })
+}
+
+func (t *Groups) startRunningWrites(budget *RunningCallBudget, shard int) {
+	w := &budget.shards[shard]
+	w.nextIndex = max(w.nextIndex, budget.expiredCount)
+	for ; w.writeCount < maxRunningWritesPerShard && w.nextIndex < budget.expiredCount+budget.recent.Len(); w.nextIndex++ {
+		if next := budget.recent.Get(w.nextIndex - budget.expiredCount); next.unwritten.Contains(shard) {
+			w.writeCount++
+			t.propose(wire.ShardID(shard), next.command, &next.isAbandoned, func(result) {
+				next.unwritten.Remove(shard)
+				w.writeCount--
+				t.startRunningWrites(budget, shard)
+			})
+		}
+	}
+}
+
+// expireAnnouncement abandons the writes of the oldest one.
+func (t *Groups) expireAnnouncement(budget *RunningCallBudget) {
+	oldest := budget.recent.Pop()
+	oldest.isAbandoned = true
+	budget.expiredCount++
+	if budget.recent.Len() == 0 {
+		*budget = RunningCallBudget{}
+		return
+	}
+	for shard := oldest.unwritten.FindNext(0); shard >= 0; shard = oldest.unwritten.FindNext(shard + 1) {
+		if w := &budget.shards[shard]; w.nextIndex >= budget.expiredCount {
+			w.writeCount--
+			t.startRunningWrites(budget, shard)
+		}
 	}
 }
 
@@ -66,14 +120,10 @@ func (l *lease) readRunningRecord(done func(client uint64)) {
 func (l *lease) waitForPreviousWorker(waiting ticket, done func()) {
 	m := l.member
 	l.readRunningRecord(func(client uint64) {
-		if l.runningClient = client; !l.hasAnnouncedCall() {
+		if client == 0 || slices.ContainsFunc(m.group.record.entries, func(entry memberEntry) bool { return entry.client == client }) {
 			done()
 		} else if waiting.isValid() {
 			m.tier.schedule(takeoverDelay, func() { l.waitForPreviousWorker(waiting, done) })
 		}
 	})
-}
-
-func (l *lease) hasAnnouncedCall() bool {
-	return l.runningClient != 0 && !slices.ContainsFunc(l.member.group.record.entries, func(entry memberEntry) bool { return entry.client == l.runningClient })
 }

@@ -219,6 +219,26 @@ func TestDrainWaitsForTheAcknowledgmentOfASharedMessage(t *testing.T) {
 	checkEqual(t, "closed after the handover", worker.isClosed, true)
 }
 
+func TestMoveOfAnMQTTMemberWaitsForItsCall(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, idle, successor := c.connect(1, "worker"), c.connect(1, "idle"), c.connect(0, "successor")
+	worker.subscribe(sharedFilter)
+	successor.publish("quote/1", "slow")
+	message := expect[*packets.Publish](worker)
+	idle.subscribe(sharedFilter)
+	successor.subscribe(sharedFilter)
+	c.gateways[1].Output.Delay = 500 * time.Millisecond
+	c.run(5 * time.Second)
+	checkEqual(t, "the idle member is closed", idle.isClosed, true)
+	successor.expectPayloads()
+	successor.publish("quote/1", "next")
+	successor.expectPayloads()
+	worker.send(&packets.Puback{PacketID: message.PacketID})
+	successor.expectPayloads("next")
+	c.run(time.Second)
+	checkEqual(t, "closed after the call", worker.isClosed, true)
+}
+
 func TestShareOfAMemberThatStopsReadingMoves(t *testing.T) {
 	t.Parallel()
 	for qos := range byte(2) {

@@ -98,7 +98,7 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 	filters.saveCount++
 	filters.saves.CursorCount, filters.saves.IsMemoryScarce = filters.cursorCount, !c.HasStateCapacity()
 	if refusal := c.CheckFilter(request.Filter, 0, 0); refusal != nil {
-		answer(refusal.Status, refusal.Detail)
+		answer(c.DeferRefusal(refusal.Status, refusal.Detail))
 	} else if filters.saveCount > maxCheckpointSaveCount {
 		answer(wire.StatusBusy, "")
 	} else if failure := c.gateway.Filters.SaveCheckpoint(&filters.saves, c.AppendPrincipal(nil), &request, answer); failure != nil {

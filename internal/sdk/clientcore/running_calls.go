@@ -24,7 +24,7 @@ const (
 type runningCalls struct {
 	member *Subscription
 	join   *groupJoin
-	// endTimes has the time until which each shard is announced, by its orderKey.
+	// endTimes has the time until which each shard is announced.
 	endTimes             map[int32]time.Duration
 	joinEndedAt, renewAt time.Duration
 }
@@ -35,17 +35,35 @@ func (c *Core) addRunningCalls(s *Subscription) {
 	if g.runningCount == 0 || ended.lastBatch == nil {
 		return
 	}
-	keys := maps.Clone(ended.runningKeys)
-	for index := 0; g.credit.Concurrency <= 1 && index < len(ended.lastBatch.Messages); index++ {
-		keys[getOrderKey(&ended.lastBatch.Messages[index])] = ended.lastBatch
+	batches := map[*GroupBatch]bool{ended.lastBatch: g.credit.Concurrency <= 1}
+	for _, batch := range ended.runningKeys {
+		batches[batch] = true
 	}
-	delete(keys, noticeKey)
 	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
 	calls := runningCalls{member: s, join: ended, joinEndedAt: c.now, endTimes: make(map[int32]time.Duration)}
-	for key, batch := range keys {
-		calls.endTimes[key] = batch.startedAt + timeout
+	for batch, isRunning := range batches {
+		if !isRunning {
+			continue
+		}
+		for _, key := range batch.listShards() {
+			calls.endTimes[key] = batch.startedAt + timeout
+		}
 	}
 	c.runningCalls = append(c.runningCalls, calls)
+}
+
+// listShards returns those of the batch's messages or gap notice, with repetitions.
+func (b *GroupBatch) listShards() (shards []int32) {
+	for _, message := range b.Messages {
+		if message.Gap == wire.GapNone {
+			shards = append(shards, int32(message.Shard))
+			continue
+		}
+		for shard := range message.GetGapShards().All {
+			shards = append(shards, int32(shard))
+		}
+	}
+	return shards
 }
 
 // finishRunningCall takes a batch of a join that has ended.
@@ -58,8 +76,8 @@ func (c *Core) finishRunningCall(now time.Duration, batch *GroupBatch, outcome w
 	if outcome == wire.GroupAcknowledged {
 		endTime += maxReportWait
 	}
-	for _, message := range batch.Messages {
-		if key := getOrderKey(&message); endTimes[key] > endTime {
+	for _, key := range batch.listShards() {
+		if endTimes[key] > endTime {
 			endTimes[key] = endTime
 		}
 	}

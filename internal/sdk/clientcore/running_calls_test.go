@@ -74,3 +74,12 @@ func TestFinishedCallShortensNoOtherAnnouncement(t *testing.T) {
 	connection.core.FinishBatch(now, member, &batches[1], wire.GroupAcknowledged, 0)
 	expectAnnouncement(t, connection, now, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(0))
 }
+
+func TestCallWithAGapNoticeAnnouncesItsShards(t *testing.T) {
+	connection, member, _ := startCalls()
+	core, shards, batch := connection.core, wire.ShardList(nil).Add(2).Add(5), new(GroupBatch)
+	connection.HandleData(0, (&wire.GroupMessage{ID: member.id, Sequence: 1, Shard: 2, Gap: wire.GapExpired, Content: shards}).Append(nil))
+	core.TakeBatch(0, member, 1, batch)
+	connection.HandleData(0, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+	expectAnnouncement(t, connection, time.Second, time.Second, shards)
+}
