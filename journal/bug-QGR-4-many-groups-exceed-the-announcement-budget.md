@@ -1,11 +1,11 @@
 # QGR-4: the calls of many groups on one connection exceed its announcements
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` in `internal/gateway/group`
-- **Known issue:** If one `Conn` runs batches that span most shards in four or more groups when its gateway fails, other members can overlap those calls. Use a `Conn` for each group, or fencing tokens.
+- **Change:** See TRE-2c.
 
-The rest of [TRE-2c](bug-TRE-2c-takeover-overlaps-a-running-call.md), found by an independent model tester.
+The rest of [TRE-2c](bug-TRE-2c-takeover-overlaps-a-running-call.md), found by an independent model tester: with batches that spanned most shards in four groups, other members overlapped the calls.
 
-**Cause.** A connection may write 16 running records per shard in 2 s. Each group needs six at first, and the gateway drops the excess, so the records expire.
+**Cause.** A connection could write 16 running records per shard in 2 s. Each group needs six at first, and the gateway dropped the excess, so the records expired.
 
-Not tried: a budget for each group. It needs another limit on the writes that one connection can cause.
+**Fix** (`group/running_calls.go`). The limit applies to a shard's writes in flight, as for a checkpoint's saves, and further ones wait for up to 2 s. A connection may have the announcements of 1,024 members waiting, with one bit per shard each.
