@@ -46,9 +46,11 @@ type Conn struct {
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
 	spareWaiter atomic.Pointer[outcomeWaiter]
 
-	// dispatchMutex serializes callbacks and guards names. It is locked before mutex.
+	// dispatchMutex serializes callbacks and guards the next two fields. It is locked before mutex.
 	dispatchMutex sync.Mutex
 	names         nameCache
+	// wasDispatchSlow means that handlers have delayed a read while an answer was late.
+	wasDispatchSlow bool
 
 	// mutex guards the remaining fields, and the mutable fields of sockets and subscriptions.
 	mutex sync.Mutex

@@ -38,6 +38,12 @@ func (c *Conn) dispatchAndUnlock() {
 			lateSince = time.Now()
 		}
 		event := &(*batch)[index]
+		// The queue starts before a call, during which the readers fill it. A read may have only one message.
+		if c.wasDispatchSlow && hasHandler(event) {
+			c.wasDispatchSlow = false
+			c.startQueuedCalls((*batch)[index:])
+			break
+		}
 		switch receiver := event.Context.(type) {
 		case func(Position, error):
 			receiver(event.Position, event.Err)
@@ -47,8 +53,7 @@ func (c *Conn) dispatchAndUnlock() {
 			close(receiver.done)
 		}
 		if !lateSince.IsZero() && time.Since(lateSince) >= minSlowDispatchDuration && hasHandler(event) {
-			c.startQueuedCalls((*batch)[index+1:])
-			break
+			c.wasDispatchSlow = true
 		}
 	}
 	c.backlogs.handling.Store(nil)

@@ -117,8 +117,8 @@ func (c *Conn) lockActiveQueue() bool {
 	return false
 }
 
-// startQueuedCalls takes the undispatched events of a batch. It runs under dispatchMutex, after a handler's call in that
-// batch. So the queue is not active, since it would have had that call.
+// startQueuedCalls takes the undispatched events of a batch. It runs under dispatchMutex. The first is for a handler,
+// so the queue is not active: it would have had that event.
 func (c *Conn) startQueuedCalls(remaining []clientcore.Event) {
 	c.mutex.Lock()
 	defer c.pollAndUnlock()

@@ -150,9 +150,9 @@ func TestManyHandlersWithLargeMessagesShareTheQueue(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.update(func() {
 			for session := range cluster.servers["a:1"].sessions {
-				// The client has handled 6 MiB, and has 16 MiB in its queue and one read in its buffer.
-				if unreadCount := len(session.output); unreadCount < 50 {
-					t.Errorf("%d frames are unread, expected at least 50", unreadCount)
+				// Of 80 messages and about 10 pongs, the client has handled 6 messages and queued 16.
+				if unreadCount := len(session.output); unreadCount < 60 || unreadCount > 72 {
+					t.Errorf("%d frames are unread, expected 60 to 72", unreadCount)
 				}
 			}
 		})

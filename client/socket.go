@@ -130,12 +130,9 @@ func (s *socket) process(data []byte) (consumedBytes int) {
 	c := s.conn
 	s.isDispatching.Store(true)
 	defer s.isDispatching.Store(false)
-	if c.calls.isActive.Load() {
-		if c.mutex.Lock(); c.calls.isActive.Load() {
-			defer c.pollAndUnlock()
-			return s.connection.HandleData(c.clock.getTime(), data)
-		}
-		c.mutex.Unlock()
+	if c.lockActiveQueue() {
+		defer c.pollAndUnlock()
+		return s.connection.HandleData(c.clock.getTime(), data)
 	}
 	c.dispatchMutex.Lock()
 	c.mutex.Lock()
