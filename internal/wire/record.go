@@ -104,6 +104,10 @@ const (
 	RecordChecksMark PublishFlags = 1 << 5
 )
 
+// RecordPinOverflows is a flag of the RecordCommand.WillFlags of a RecordPin, from VersionOverflowPin on. A leader sets it if its
+// memory has no room for a new pin of the filter.
+const RecordPinOverflows PublishFlags = 1 << 4
+
 // WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
 const WillFenced PublishFlags = 1 << 7
 

@@ -36,6 +36,19 @@ func (r *sessionRecord) getConnectionID() connectionID {
 // getAge returns an upper bound of the time since the client sent its CONNECT.
 func (c *connection) getAge() time.Duration { return c.server.clock.Now - c.session.openedAt }
 
+// readOpeningClock returns sessionRecord.openedAt. A record's age omits the time of a failover, so the connection's age is also
+// measured by the clock of a follower of its shard, which outlives the leader.
+func (c *connection) readOpeningClock() (reading clockReading) {
+	host := c.server.gateway
+	route := host.Routes.GetRoute(c.session.shard)
+	for _, node := range route.Replicas {
+		if _, upper, found := host.Links.GetClockBounds(node); found && (reading.node == 0 || reading.node == route.Leader) {
+			reading = clockReading{node, upper - c.getAge()}
+		}
+	}
+	return reading
+}
+
 // awaitAbandonedClose sets mayBeAbandoned, and then calls next.
 func (h *handshake) awaitAbandonedClose(next func()) {
 	if !stream.IsHandshakeAgeUnknown(h.Conn) {
@@ -56,6 +69,9 @@ func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Durati
 	}
 	age, hasPeerClosed := h.getAge(), stream.HasPeerClosed(h.Conn)
 	storedAge := stored.connectionAge + recordAge
+	if lower, _, found := h.server.gateway.Links.GetClockBounds(stored.openedAt.node); found {
+		storedAge = max(storedAge, lower-stored.openedAt.clock)
+	}
 	switch {
 	case h.mayBeAbandoned:
 		return storedAge < age+maxCookieAge

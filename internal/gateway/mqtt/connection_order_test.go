@@ -262,3 +262,19 @@ func TestPipelinedPublishAndCloseOfUnknownAgeIsStored(t *testing.T) {
 	isStored := publishAndClose()
 	knownbug.Expect(t, "SES-6c", !isStored, "the publish after a recent connection is stored: %t", isStored)
 }
+
+func TestReconnectInAFailoverIsNotTakenForALateConnect(t *testing.T) {
+	t.Parallel()
+	for brokerIndex := range 3 {
+		for shard := range wire.ShardID(testShardCount) {
+			c := newCluster(t, 1, gateway.Config{})
+			clientID := findClientID(shard, "")
+			c.run(time.Second)
+			meter := c.connect(0, clientID)
+			c.brokers[brokerIndex].Pause()
+			meter.send(new(packets.Disconnect))
+			c.run(20 * time.Millisecond)
+			c.connect(int(shard)%2, clientID)
+		}
+	}
+}

@@ -19,7 +19,7 @@ const (
 	clockReadingTimeout = 3 * time.Second
 )
 
-// clockReading is a lower bound of a broker's monotonic clock at the write of a record.
+// clockReading is a bound of a broker's monotonic clock.
 type clockReading struct {
 	node  wire.NodeID
 	clock time.Duration

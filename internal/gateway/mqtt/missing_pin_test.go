@@ -214,3 +214,32 @@ func TestPipelinedSubscribesShareOneWaitForTheirPins(t *testing.T) {
 		t.Errorf("the SUBACKs took %s with pins and %s without, expected at most 500 ms more", withPins, withoutPins)
 	}
 }
+
+func TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = testShardCount << 20 })
+	var rider *client
+	for index := range 4 {
+		rider = c.connect(0, fmt.Sprint("rider-", index), withSession(pinnedSessionSeconds))
+		for trip := range 700 {
+			pattern := fmt.Sprintf("trip/%d/%d/#", index, trip)
+			rider.subscribe(pattern)
+			rider.send(&packets.Unsubscribe{PacketID: rider.takePacketID(), Topics: []string{pattern}})
+			expect[*packets.Unsuback](rider)
+		}
+		rider.publish("other", "unrelated")
+	}
+	// A filter without a pin still has a gap only if it misses a message.
+	rider.subscribe("offers/+")
+	rider.closeSocket()
+	driver := c.connect(1, "driver")
+	driver.publish("other", "unrelated")
+	c.run(4 * testRetention)
+	rider = c.resume(1, "rider-3", withSession(pinnedSessionSeconds))
+	c.run(time.Minute)
+	checkEqual(t, "the connection is closed", rider.isClosed, false)
+	rider.closeSocket()
+	driver.publish("offers/1", "missed")
+	c.run(4 * testRetention)
+	c.resume(1, "rider-3", withSession(pinnedSessionSeconds)).expectPlainClose()
+}

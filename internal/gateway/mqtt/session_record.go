@@ -36,9 +36,12 @@ type sessionRecord struct {
 	// connectionAge (extended) is the age of that connection at the write. An earlier one may publish for
 	// fenceDuration (extended) after the write.
 	connectionAge, fenceDuration time.Duration
+	// openedAt (extended) is an upper bound of a broker's clock at the start of that connection, or zero.
+	openedAt clockReading
 	// expiry (extended) is set if the session ends before its record: it counts from the write.
 	expiry time.Duration
-	// writtenAtUnixMicro (extended) is the writer's wall clock. With a provisional cursor, it is getCursorTime, and clockReadings is set.
+	// writtenAtUnixMicro (extended) is the writer's wall clock. With a provisional cursor, it is getCursorTime, and
+	// clockReadings has lower bounds at the write.
 	writtenAtUnixMicro int64
 	clockReadings      []clockReading
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
@@ -90,6 +93,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
 	}
 	record.connectionAge, record.fenceDuration = c.getAge(), max(c.session.fencedUntil-c.server.clock.Now, 0)
+	record.openedAt = c.readOpeningClock()
 	if isReleased && c.getReleasedTimeToLive() > c.session.expiry {
 		record.expiry = c.session.expiry
 	}
@@ -178,9 +182,9 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 	}
 	buffer = append(buffer, byte(len(r.clockReadings)))
 	for _, reading := range r.clockReadings {
-		buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(reading.node)), uint64(reading.clock))
+		buffer = reading.append(buffer)
 	}
-	return buffer
+	return r.openedAt.append(buffer)
 }
 
 func (r *sessionRecord) readExtension(reader *wire.Reader) {
@@ -191,8 +195,17 @@ func (r *sessionRecord) readExtension(reader *wire.Reader) {
 		r.earlierWills = append(r.earlierWills, willReference{token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16())})
 	}
 	for range reader.ReadUint8() {
-		r.clockReadings = append(r.clockReadings, clockReading{node: wire.NodeID(reader.ReadUint64()), clock: time.Duration(reader.ReadUint64())})
+		r.clockReadings = append(r.clockReadings, readClockReading(reader))
 	}
+	r.openedAt = readClockReading(reader)
+}
+
+func (r clockReading) append(buffer []byte) []byte {
+	return wire.AppendUint64(wire.AppendUint64(buffer, uint64(r.node)), uint64(r.clock))
+}
+
+func readClockReading(reader *wire.Reader) clockReading {
+	return clockReading{node: wire.NodeID(reader.ReadUint64()), clock: time.Duration(reader.ReadUint64())}
 }
 
 // appendDeliveryExtension appends the fields that follow packetIDs in extendedSessionFormat.

@@ -81,8 +81,8 @@ type liveness struct {
 	// longestSilence is a decaying maximum of the silences that ended without a timeout.
 	longestSilence time.Duration
 	currentSilence time.Duration
-	// peerClock is the peer's latest clock, to be echoed. It arrived at peerClockAt.
-	peerClock, peerClockAt time.Duration
+	// peerClock is the peer's latest clock, to be echoed. It arrived at peerClockAt, and was sent at or after peerClockSentAt.
+	peerClock, peerClockAt, peerClockSentAt time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
 	echoedAt time.Duration
 	delay    delayEstimator
@@ -280,6 +280,10 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		m.queueing.addSample(peer, m.clock.Now, &heartbeat)
 	}
 	peer.liveness.echoedAt = max(peer.liveness.echoedAt, heartbeat.Echo)
+	peer.liveness.peerClockSentAt = peer.liveness.echoedAt
+	if heartbeat.Echo > 0 {
+		peer.liveness.peerClockSentAt = min(heartbeat.Echo+heartbeat.EchoDelay, m.clock.Now)
+	}
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
 	return nil
 }

@@ -18,5 +18,6 @@ func (m *Manager) GetClockBounds(id wire.NodeID) (lower, upper time.Duration, fo
 		return 0, 0, false
 	}
 	state := &peer.liveness
-	return state.peerClock + now - state.peerClockAt, state.peerClock + now - state.echoedAt, true
+	// A heartbeat that was read just after a pause of this node can have a peerClockAt from before it.
+	return state.peerClock + now - max(state.peerClockAt, m.clock.ResumedAt), state.peerClock + now - state.peerClockSentAt, true
 }
