@@ -26,10 +26,11 @@ groups:
         annotations:
           summary: "Subscribers have missed messages"
       - alert: HivelaneRedundancyLost
+        # Only a copy between the last two scrapes of a running broker counts as a repair.
         expr: >-
           max by (job) (hivelane_cluster_under_replicated_shards) > 0
           and max by (job) (hivelane_cluster_problems{reason="broker_down"}) > 0
-          unless sum by (job) (rate(hivelane_broker_backfilled_bytes_total[2m])) > 0
+          unless sum by (job) (irate(hivelane_broker_backfilled_bytes_total[2m]) and hivelane_broker_backfilled_bytes_total) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

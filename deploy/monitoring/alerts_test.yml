@@ -176,6 +176,20 @@ tests:
           - exp_labels: {severity: critical, job: hivelane}
             exp_annotations: {summary: "A broker is down, and 600 shards are not being repaired"}
 
+  - name: neither a finished copy nor that of the dead broker delays the alert
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="a", reason="broker_down", effect="warning"}', values: 0x7 1x20}
+      - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 600x28}
+      - {series: 'hivelane_broker_backfilled_bytes_total{job="hivelane", instance="a"}', values: 0+1000x7 7000x20}
+      - {series: 'hivelane_broker_backfilled_bytes_total{job="hivelane", instance="b"}', values: 0+1000x7 stale}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HivelaneRedundancyLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane}
+            exp_annotations: {summary: "A broker is down, and 600 shards are not being repaired"}
+
   - name: a certificate alerts from its renewal date
     interval: 1m
     input_series:

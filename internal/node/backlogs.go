@@ -74,12 +74,10 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 }
 
 func (m *backlogMeasurement) finishShard(state *topic.Shard) {
-	backlog := admin.Backlog{PendingCount: m.pending.MessageCount, DeadLetterCount: m.deadLetters.MessageCount}
-	if unixMicro, retention, found := state.DescribeOldest(&m.pending); found {
-		lag := time.Since(time.UnixMicro(unixMicro))
-		backlog.LagMillis, backlog.WindowRatio = lag.Milliseconds(), lag.Seconds()/retention.Seconds()
-	}
-	m.consumer.Add(backlog)
+	lag, windowRatio := state.ComputeLag(&m.pending, time.Now().UnixMicro())
+	m.consumer.Add(admin.Backlog{
+		PendingCount: m.pending.MessageCount, DeadLetterCount: m.deadLetters.MessageCount, LagMillis: lag.Milliseconds(), WindowRatio: windowRatio,
+	})
 }
 
 func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest) (*admin.ConsumerList, error) {

@@ -37,6 +37,8 @@ type statistics struct {
 	gateway gateway.Statistics
 	filters filterfeed.Statistics
 	mqtt    mqtt.Statistics
+	// isSubstituteObserver is the result of that function on a broker.
+	isSubstituteObserver bool
 }
 
 // readStatistics must run on the loop.
@@ -44,7 +46,7 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics(), trunks: e.Trunks.GetStatistics()}
 	s.health = e.Health.GetStatus().State
 	if e.Broker != nil {
-		s.broker = e.Broker.GetStatistics()
+		s.broker, s.isSubstituteObserver = e.Broker.GetStatistics(), isSubstituteObserver(e.Links)
 	}
 	if e.Gateway != nil {
 		s.routes, s.gateway = e.Routes.GetStatistics(), e.Gateway.GetStatistics()
@@ -113,16 +115,29 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 		w.writeBrokerMetrics(&s.broker)
 		w.writeGauge("broker_projected_memory_bytes", "Memory that this broker would need after the loss of another machine.",
 			float64(max(c.agent.GetProjectedMemoryBytes(), s.broker.MemoryBytes)))
-		c.writeClusterMetrics(ctx, w)
+		c.writeClusterMetrics(ctx, w, s.isSubstituteObserver)
 	}
 }
 
+// isSubstituteObserver reports whether this broker is among the first of those that it reaches. Without a catalog leader they
+// export the cluster's metrics too, since every voter may have failed. They are few, because each then asks all brokers.
+func isSubstituteObserver(links *link.Manager) bool {
+	const substituteCount = 2
+	precedingCount := 0
+	for _, info := range links.GetDirectory().Brokers {
+		if info.ID < links.GetSelf().ID && links.GetPeer(info.ID) != nil {
+			precedingCount++
+		}
+	}
+	return precedingCount < substituteCount
+}
+
 // writeClusterMetrics asks the catalog only on an observer, so that scraping hundreds of nodes does not load its leader.
-func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter) {
+func (c metricCollector) writeClusterMetrics(ctx context.Context, w metricWriter, isSubstitute bool) {
 	w.writeFlag("catalog_disk_failed", "Whether this broker cannot use its data directory, and so has no catalog vote.", c.agent.GetDiskError() != nil,
 		"data_directory", c.config.DataDirectory)
 	w.writeFlag("catalog_available", "Whether this broker reaches a catalog leader.", c.agent.HasSession())
-	if !c.agent.IsObserver() {
+	if !c.agent.IsObserver() && (!isSubstitute || c.agent.HasSession()) {
 		return
 	}
 	status, err := c.agent.GetCachedStatus(ctx)

@@ -27,13 +27,19 @@ type BacklogQuery struct {
 	// DeadLetterGroupID, unless empty, omits the dead letters of other groups.
 	DeadLetterGroupID string
 
-	// MessageCount is the answer. DescribeOldest has the rest of it.
+	// MessageCount is the answer. ComputeLag has the rest of it.
 	MessageCount uint64
-	oldestOffset uint64
+	// oldest has the oldest counted message for each retention.
+	oldest []oldestMessage
 	// nextSlot follows the last topic that was counted. Its messages from unreadCursor to unreadHead have yet to be
 	// checked for DeadLetterGroupID.
 	nextSlot                 int
 	unreadCursor, unreadHead wire.Position
+}
+
+type oldestMessage struct {
+	retention time.Duration
+	offset    uint64
 }
 
 // MeasureBacklogs adds some topics, from firstSlot on, to the queries whose filters match them. It returns the
@@ -79,6 +85,7 @@ func (s *Shard) subtractOtherDeadLetters(name []byte, query *BacklogQuery) {
 func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, queries []*BacklogQuery) (searchCount int) {
 	groupID, _ := wire.SplitRedeliveryTopic(name)
 	removedOffset, _ := s.removals.findRemovedOffset(name)
+	retention := s.findRetention(name)
 	// Abandoned consumers are all behind the oldest message, so they share one search.
 	var searchedOffset, sequence, offset uint64
 	var found bool
@@ -96,9 +103,7 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 		if !found {
 			continue
 		}
-		if query.MessageCount == 0 || offset < query.oldestOffset {
-			query.oldestOffset = offset
-		}
+		query.recordOldest(oldestMessage{retention, offset})
 		query.MessageCount += record.chain.Sequence - sequence + 1
 		query.nextSlot = slot + 1
 		if query.DeadLetterGroupID != "" {
@@ -108,23 +113,45 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 	return searchCount
 }
 
-// DescribeOldest returns the timestamp of the oldest message that query has counted, and the retention window of
-// its topic. found is false if there is none, or if it has been removed since.
-func (s *Shard) DescribeOldest(query *BacklogQuery) (unixMicro int64, retention time.Duration, found bool) {
-	if query.MessageCount == 0 || query.oldestOffset < s.GetStartOffset() {
-		return 0, 0, false
+func (q *BacklogQuery) recordOldest(message oldestMessage) {
+	for index := range q.oldest {
+		if known := &q.oldest[index]; known.retention == message.retention {
+			known.offset = min(known.offset, message.offset)
+			return
+		}
 	}
-	var message Message
-	var content wire.Content
-	stored, record := s.locateMessage(query.oldestOffset, &message)
-	if record == nil || message.Removal != wire.GapNone || content.Decode(s.store.ReadContent(&stored)) != nil {
-		return 0, 0, false
+	q.oldest = append(q.oldest, message)
+}
+
+// findRetention returns the window of a topic, or its shortest rule.
+func (s *Shard) findRetention(name []byte) time.Duration {
+	retention, set := s.config.Retention, &s.removals
+	if len(set.rules) == 0 {
+		return retention
 	}
-	retention = s.config.Retention
-	for _, rule := range s.removals.rules {
-		if rule.schedule.retention > 0 && filter.Match([]byte(rule.filter), message.Topic) {
+	set.matches = set.trie.AppendMatches(set.matches[:0], name)
+	for _, rule := range set.matches {
+		if rule.schedule.retention > 0 {
 			retention = min(retention, rule.schedule.retention)
 		}
 	}
-	return content.UnixMicro, retention, true
+	return retention
+}
+
+// ComputeLag returns the greatest age at unixMicro of the messages that query has counted, and the greatest part of its
+// retention that one has used. It ignores an oldest message that has been removed since.
+func (s *Shard) ComputeLag(query *BacklogQuery, unixMicro int64) (lag time.Duration, windowRatio float64) {
+	for _, oldest := range query.oldest {
+		if oldest.offset < s.GetStartOffset() {
+			continue
+		}
+		var message Message
+		var content wire.Content
+		stored, record := s.locateMessage(oldest.offset, &message)
+		if record != nil && message.Removal == wire.GapNone && content.Decode(s.store.ReadContent(&stored)) == nil {
+			age := time.UnixMicro(unixMicro).Sub(time.UnixMicro(content.UnixMicro))
+			lag, windowRatio = max(lag, age), max(windowRatio, age.Seconds()/oldest.retention.Seconds())
+		}
+	}
+	return lag, windowRatio
 }

@@ -2,6 +2,7 @@ package topic_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -29,4 +30,19 @@ func TestDeadLettersAreCountedByTheirGroupInSteps(t *testing.T) {
 	// A dead letter that names no group counts for each.
 	checkEqual(t, "counts", [3]uint64{first.MessageCount, second.MessageCount, reader.MessageCount}, [3]uint64{2250, 1500, 3000})
 	checkEqual(t, "a topic takes several steps", stepCount > 6, true)
+}
+
+func TestWindowRatioIsThatOfTheMessageClosestToItsExpiry(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.Apply(f.now, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "trip/+/location", Retention: 5 * time.Second}}}).Append(nil))
+	for second, name := range []string{"trip/1/event", "trip/2/location", "trip/1/location"} {
+		f.publish(name, (&wire.Content{UnixMicro: int64(second) * 1e6}).Append(nil))
+	}
+	var query topic.BacklogQuery
+	var queries filter.Trie[*topic.BacklogQuery]
+	queries.Add("trip/#", &query)
+	checkEqual(t, "next slot", f.MeasureBacklogs(&queries, 0), -1)
+	lag, windowRatio := f.ComputeLag(&query, 5e6)
+	checkEqual(t, "lag", lag, 5*time.Second)
+	checkEqual(t, "window ratio", windowRatio, 0.8)
 }
