@@ -7,7 +7,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it |
 | Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
 | Operations | A drained host that restarts with more cores gets replicas on its new brokers |
-| Monitoring | With over 16 brokers and all voters paused, no node exports `hivelane_cluster_unavailable_shards` |
 | Monitoring | The warning for a certificate of another CA recommends `credentials --renew`, which skips it |
 | Upgrade | Before `finalize`, 28 of 13,283 connections had their will out of order, and one after a DISCONNECT; 8b2de0e had 28 and 12 |
 | Filters | A `WithRetained` consumer that was slower than its publishers lacked its end marker and some topics after 19 to 70 s |
