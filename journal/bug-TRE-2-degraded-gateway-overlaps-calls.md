@@ -9,4 +9,4 @@ Found by an independent model tester: beside a noisy neighbor, four or five call
 **Cause.** A move ended the member as if it had left, which releases its shards at once.
 
 **Fix.** A preempted gateway moves no member. Other moves store the deliveries as interrupted calls, which the worker announces as in [K18d](bug-K18d-long-call-overlaps-its-repeat.md) and then reports.
-[TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) has the members that cannot.
+[TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) covers the members that cannot.

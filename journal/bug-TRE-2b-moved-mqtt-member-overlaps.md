@@ -11,6 +11,8 @@ The rest of [TRE-2](bug-TRE-2-degraded-gateway-overlaps-calls.md), found with it
 **Fix.** The gateway drains an MQTT member, and closes its connection after the last PUBACK or at the member's timeout. For an SDK member, the lease names the worker,
 and the next holder waits for 3 s unless the membership record shows its next join. A fixed wait would have paused every busy member.
 
+In one run on real processes, a gateway was stopped for 250 of every 270 ms. The calls of an MQTT member and of an SDK member with one gateway both overlapped before the fix, and neither was repeated with it.
+
 A member whose gateway is isolated or hangs is cut off, and can still overlap the next holder if it uses MQTT or reaches no gateway in time, as the manual says.
 
 **Cost.** An MQTT member with a delivery in flight moves one round trip of the slow link later. W1 takes precedence over the 2 s of G14 there, and for the shards of an SDK member that cannot join again because one of its calls still runs.
