@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,13 @@ import (
 // readPausePerEntry spaces a gateway's reads of the membership record by its size: 100 ms at maxMemberCount. Each
 // change makes every gateway read, so without a pause the bytes of a deploy would grow with the cube of the members.
 const readPausePerEntry = 200 * time.Microsecond
+
+const (
+	// A join of a full group is repeated for fullGroupTimeout before it is refused. The view of the record may be out of
+	// date, and a member's leave is confirmed before its gateway has removed the entry.
+	fullGroupTimeout    = time.Second
+	fullGroupRetryDelay = 250 * time.Millisecond
+)
 
 // membership is one group on this gateway: its view of the membership record, and the local members.
 type membership struct {
@@ -43,6 +51,9 @@ type membership struct {
 	// creatorID is the last local member that has created all lease records, or 0.
 	creatorID uint64
 	notices   egress.Subscriber
+	// joinDeadlines has the end of fullGroupTimeout for each member that waits, by member ID.
+	joinDeadlines map[uint64]time.Duration
+	joinRetryAt   time.Duration
 
 	// One read, write or backoff is under way while isBusy.
 	isBusy, needsRead, needsWrite, needsNotice bool
@@ -241,21 +252,40 @@ func (g *membership) buildNextRecord() membershipRecord {
 		}
 		next.entries = append(next.entries, entry)
 	}
-	for _, m := range slices.Clone(g.members) {
+	var waiting []*Member
+	for _, m := range g.members {
 		if m.isAdmitted {
 			continue
 		}
 		// The worker has given up its earlier connection, whose gateway may be dead.
 		next.entries = slices.DeleteFunc(next.entries, func(entry memberEntry) bool { return entry.client == m.request.Client && !entry.isLeaving })
 		if len(next.entries) >= maxMemberCount {
-			m.fail(Left, wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
+			waiting = append(waiting, m)
 		} else {
 			// An interrupted creation has confirmed no start, so it must not make this member skip the stored messages.
 			next.startsAtEnd = next.startsAtEnd && (next.isInitialized || m.request.StartsAtEnd)
 			next.entries = append(next.entries, memberEntry{id: m.id, client: m.request.Client, node: self})
 		}
 	}
+	g.deferJoins(waiting)
 	return next
+}
+
+// deferJoins takes all members for which the record has no space.
+func (g *membership) deferJoins(waiting []*Member) {
+	now, deadlines := g.tier.getTime(), make(map[uint64]time.Duration)
+	for _, m := range waiting {
+		if deadline := cmp.Or(g.joinDeadlines[m.id], now+fullGroupTimeout); now < deadline {
+			deadlines[m.id] = deadline
+		} else {
+			m.fail(Left, wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
+		}
+	}
+	g.joinDeadlines = deadlines
+	if len(deadlines) > 0 && now >= g.joinRetryAt {
+		g.joinRetryAt = now + fullGroupRetryDelay
+		g.tier.schedule(fullGroupRetryDelay, g.requestWrite)
+	}
 }
 
 func (g *membership) adoptRecord(record membershipRecord, version wire.RecordVersion) {
