@@ -63,6 +63,8 @@ type Connection struct {
 
 	// acceptsRunningCalls is that field of the welcome.
 	acceptsRunningCalls bool
+	// isHelloTokenReplaced means that a refusal of the handshake does not apply to the current token.
+	isHelloTokenReplaced bool
 
 	isPingDue          bool
 	needsBacklogReport bool
@@ -186,7 +188,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 			return err
 		}
 		// After the handshake, a new connection shows whether the cause persists.
-		c.server.isRefusing = c.state != stateEstablished && !failure.Status.IsTransient()
+		c.server.isRefusing = c.state != stateEstablished && !c.isHelloTokenReplaced && !failure.Status.IsTransient()
 		if renewToken := c.core.config.RenewToken; renewToken != nil && failure.Status == wire.StatusForbidden {
 			c.server.isRefusing = false
 			renewToken()

@@ -238,8 +238,12 @@ func (c *Core) SetToken(token string) {
 		return
 	}
 	c.config.Token = token
+	for _, candidate := range c.selector.servers {
+		candidate.isRefusing = false
+	}
 	for _, connection := range c.connections {
 		if connection.state >= stateHandshaking {
+			connection.isHelloTokenReplaced = true
 			connection.control = (&wire.RefreshToken{Token: token}).Append(connection.control)
 		}
 	}

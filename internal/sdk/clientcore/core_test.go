@@ -184,3 +184,24 @@ func TestCloseWithoutAWelcomeNamesTheOtherPorts(t *testing.T) {
 		t.Errorf("failure = %v, expected it to name the MQTT port", err)
 	}
 }
+
+func TestRefusalOfAReplacedTokenDoesNotCloseTheCore(t *testing.T) {
+	for _, isReplacedInHandshake := range []bool{false, true} {
+		core := New(Config{Servers: []string{"a", "b"}, Token: "old", Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
+		// The first refusal is of the old token, so both servers have refused the new one after the third.
+		for index, expected := range []bool{false, false, true} {
+			now := time.Duration(index) * maxRedialDelay
+			core.Poll(now)
+			connection := core.GetConnections()[0]
+			connection.HandleOpen()
+			if isReplacedInHandshake {
+				core.SetToken("new")
+			}
+			connection.HandleData(now, (&wire.Failure{Status: wire.StatusForbidden}).Append(nil))
+			core.SetToken("new")
+			if isClosed := core.closeErr != nil; isClosed != expected {
+				t.Fatalf("isReplacedInHandshake=%v: isClosed=%v after refusal %d, expected %v", isReplacedInHandshake, isClosed, index+1, expected)
+			}
+		}
+	}
+}

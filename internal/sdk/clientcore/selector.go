@@ -26,7 +26,7 @@ type server struct {
 	roles wire.Roles
 	// clusterID is from the last handshake with any server of listedAddress, or zero.
 	clusterID uint64
-	// isRefusing is set while the latest handshake was refused permanently.
+	// isRefusing is set while the latest handshake had the current token and was refused permanently.
 	isRefusing bool
 }
 
