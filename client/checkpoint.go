@@ -70,7 +70,10 @@ func (s *Subscription) SaveCheckpointAt(ctx context.Context, cursor Cursor) erro
 	}
 	decoded := subscription.NewFilterCursor(s.progress.cursor.GetPartition())
 	decoded.AdvanceAll(spans)
-	return s.saveCursor(ctx, func() *subscription.FilterCursor { return decoded })
+	if subscription.IsForwardSave(ctx) {
+		return s.saveCursor(ctx, func() *subscription.FilterCursor { return decoded })
+	}
+	return s.saveCursor(ctx, func() *subscription.FilterCursor { return s.progress.completeCursor(decoded) })
 }
 
 // DeleteCheckpoint deletes the checkpoint of WithCheckpoint(name) on filter, for all partitions, and waits until

@@ -89,9 +89,11 @@ type filterProgress struct {
 	// checkpoint is nil without WithCheckpoint.
 	checkpoint *checkpointWriter
 
-	// mutex guards cursor. Nothing is locked while it is held.
+	// mutex guards the remaining fields. Nothing is locked while it is held.
 	mutex  sync.Mutex
 	cursor *subscription.FilterCursor
+	// starts has the first cursor of each shard. It is nil without WithCheckpoint.
+	starts *subscription.FilterCursor
 }
 
 func newFilterProgress(pattern string, settings *subscribeSettings) (*filterProgress, error) {
@@ -105,6 +107,7 @@ func newFilterProgress(pattern string, settings *subscribeSettings) (*filterProg
 	}
 	if settings.checkpoint != "" {
 		p.checkpoint = &checkpointWriter{name: settings.checkpoint, interval: settings.checkpointInterval, lock: make(chan struct{}, 1)}
+		p.starts = p.cursor.Clone()
 	}
 	return p, nil
 }
@@ -113,10 +116,37 @@ func newFilterProgress(pattern string, settings *subscribeSettings) (*filterProg
 func (p *filterProgress) advance(span wire.Span, spans wire.Spans) {
 	if p != nil {
 		p.mutex.Lock()
-		p.cursor.Advance(span)
-		p.cursor.AdvanceAll(spans)
+		p.advanceShard(span)
+		for next := range spans.All() {
+			p.advanceShard(next)
+		}
 		p.mutex.Unlock()
 	}
+}
+
+func (p *filterProgress) advanceShard(span wire.Span) {
+	if p.starts != nil && !p.starts.HasShard(span.Shard) {
+		if _, isCursor := span.GetGapReceipt(); isCursor {
+			p.starts.Advance(span)
+		} else {
+			p.starts.Advance(wire.MakeEmptySpan(span.Shard, span.GetStart()))
+		}
+	}
+	p.cursor.Advance(span)
+}
+
+// completeCursor returns earlier with the start of each shard that it lacks and that has moved since. Such a shard
+// started after the confirmation, and a save may have stored its later cursor.
+func (p *filterProgress) completeCursor(earlier *subscription.FilterCursor) *subscription.FilterCursor {
+	completed := earlier.Clone()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for start := range p.starts.ListCursors(p.cursor).All() {
+		if !earlier.HasShard(start.Shard) {
+			completed.Advance(start)
+		}
+	}
+	return completed
 }
 
 func (p *filterProgress) copyCursor() *subscription.FilterCursor {

@@ -6,3 +6,6 @@ import "context"
 func WithResolver(resolve func(ctx context.Context, address string) ([]string, error)) Option {
 	return func(s *connSettings) { s.transport.resolve = resolve }
 }
+
+// EncodeCursor is encodeCursor.
+var EncodeCursor = encodeCursor

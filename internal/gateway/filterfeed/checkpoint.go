@@ -43,11 +43,15 @@ func (feeds *Feeds) GetRecordFilter(pattern string) []byte {
 	return []byte(pattern)
 }
 
-// checkpointLoad reads the stored cursors of a subscription. Each shard starts when its own is read.
+// checkpointLoad reads the stored cursors of a subscription. After the confirmation, each shard starts when its own is read.
 type checkpointLoad struct {
 	subscription *Subscription
 	key          []byte
 	pendingCount int
+	// precedesConfirmation is set if the client has no cursor yet. Its confirmation has the storedStarts, so that its
+	// first cursor states where it starts.
+	precedesConfirmation bool
+	storedStarts         wire.Spans
 	// absentShards have no stored cursor. They wait for the other shards until isOverdue.
 	absentShards []absentShard
 	isOverdue    bool
@@ -62,8 +66,49 @@ type absentShard struct {
 	isTruncated bool
 }
 
+func (l *checkpointLoad) startBeforeConfirmation() {
+	// The count delays the confirmation until start replaces it.
+	l.precedesConfirmation, l.pendingCount = true, 1
+	l.subscription.feed.tier.schedule(0, l.start)
+}
+
+func (l *checkpointLoad) isPending() bool { return l.pendingCount > 0 && !l.isOverdue }
+
+// delaysConfirmation accepts a nil receiver.
+func (l *checkpointLoad) delaysConfirmation() bool {
+	return l != nil && l.precedesConfirmation && l.isPending()
+}
+
+// appendStarts sets the cursors that were read before the confirmation, and appends them to spans. If the absent shards
+// need a notice, all of them follow it: a save of only some could make the next load report the others as lost.
+func (l *checkpointLoad) appendStarts(spans wire.Spans) wire.Spans {
+	if len(l.prepareNotice().Spans) == 0 {
+		for _, absent := range l.absentShards {
+			l.storedStarts = l.storedStarts.Add(absent.start)
+		}
+		l.absentShards = nil
+	}
+	for start := range l.storedStarts.All() {
+		l.subscription.resumeCursor(start)
+		spans = spans.Add(l.subscription.prepareCursorSpan(start))
+	}
+	l.storedStarts = nil
+	return spans
+}
+
+func (l *checkpointLoad) handleConfirmation() {
+	if l.precedesConfirmation {
+		l.startAbsentShards()
+	} else {
+		l.start()
+	}
+}
+
 func (l *checkpointLoad) start() {
 	s := l.subscription
+	if s.isClosed {
+		return
+	}
 	var shards []wire.ShardID
 	for index := range s.cursors {
 		if s.cursors[index].state == cursorUnset {
@@ -73,7 +118,7 @@ func (l *checkpointLoad) start() {
 	l.pendingCount = len(shards)
 	s.feed.tier.schedule(maxStartDelay, func() {
 		l.isOverdue = true
-		l.startAbsentShards()
+		l.deliverStarts()
 	})
 	for _, shard := range shards {
 		l.readCursor(shard)
@@ -107,21 +152,29 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
 			l.oldestGeneration = stored.Generation
 		}
-		l.startShard(stored)
+		if s.isConfirmed {
+			l.startShard(stored)
+		} else {
+			l.storedStarts = l.storedStarts.Add(stored)
+		}
 	}
-	l.startAbsentShards()
+	l.deliverStarts()
+}
+
+func (l *checkpointLoad) deliverStarts() {
+	if l.subscription.isConfirmed {
+		l.startAbsentShards()
+	} else {
+		l.subscription.confirm()
+	}
 }
 
 // ResumeProposals implements ingress.Sink.
 func (l *checkpointLoad) ResumeProposals() {}
 
-// startAbsentShards starts the shards without a stored cursor at their oldest stored messages, after
-// one gap notice for all those that had earlier ones. A shard that is newer than another's cursor has
-// lost its own, so it starts in that earlier generation, whose scan reports the loss.
-func (l *checkpointLoad) startAbsentShards() {
-	if l.pendingCount > 0 && !l.isOverdue {
-		return
-	}
+// prepareNotice returns one gap notice for all absent shards that had earlier messages. A shard that is newer than
+// another's cursor has lost its own, so it starts in that earlier generation, whose scan reports the loss.
+func (l *checkpointLoad) prepareNotice() wire.FilterProgress {
 	s, notice := l.subscription, wire.FilterProgress{Kind: wire.ProgressGap, Gap: wire.GapNoCheckpoint}
 	for index := range l.absentShards {
 		switch absent := &l.absentShards[index]; {
@@ -132,8 +185,16 @@ func (l *checkpointLoad) startAbsentShards() {
 			notice.Spans = notice.Spans.Add(s.prepareCursorSpan(absent.start))
 		}
 	}
+	return notice
+}
+
+// startAbsentShards starts the shards without a stored cursor at their oldest stored messages, after their notice.
+func (l *checkpointLoad) startAbsentShards() {
+	if l.isPending() {
+		return
+	}
 	// Resume repeats a notice that the sink refuses.
-	if len(notice.Spans) > 0 && !s.deliverProgress(notice) {
+	if notice := l.prepareNotice(); len(notice.Spans) > 0 && !l.subscription.deliverProgress(notice) {
 		return
 	}
 	absentShards := l.absentShards

@@ -151,6 +151,8 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 	switch lacksCursor := slices.ContainsFunc(s.cursors, func(cursor shardCursor) bool { return cursor.state == cursorUnset }); {
 	case s.start == wire.StartNext:
 		feeds.schedule(maxStartDelay, s.confirm)
+	case s.checkpoint != nil && len(request.Cursors) == 0:
+		s.checkpoint.startBeforeConfirmation()
 	case lacksCursor && s.checkpoint == nil && selectionID == 0:
 		s.loadEarliestCursors()
 		feeds.schedule(maxStartDelay, s.confirm)
@@ -238,7 +240,7 @@ func (s *Subscription) canDeliver() bool { return s.isConfirmed && !s.isBlocked 
 
 // confirm sets the missing cursors.
 func (s *Subscription) confirm() {
-	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() || s.earliest.isPending() {
+	if s.isConfirmed || s.isClosed || s.startup.isReadingFirstPages() || s.earliest.isPending() || s.checkpoint.delaysConfirmation() {
 		return
 	}
 	t := s.feed.tier
@@ -259,13 +261,16 @@ func (s *Subscription) confirm() {
 			t.spans = t.spans.Add(start)
 		}
 	}
+	if s.checkpoint != nil {
+		t.spans = s.checkpoint.appendStarts(t.spans)
+	}
 	s.earliest = nil
 	s.sink.HandleFilterProgress(wire.FilterProgress{Kind: wire.ProgressConfirmation, Spans: t.spans})
 	for index := range s.cursors {
 		s.catchUp(index)
 	}
 	if s.checkpoint != nil {
-		s.checkpoint.start()
+		s.checkpoint.handleConfirmation()
 	}
 	if s.startup != nil {
 		s.startup.scheduleAdvance()

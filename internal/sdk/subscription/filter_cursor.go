@@ -37,6 +37,9 @@ func (c *FilterCursor) get(shard wire.ShardID) wire.ShardCursor {
 	return wire.ShardCursor{}
 }
 
+// HasShard reports whether shard, which must be in the partition, has a cursor.
+func (c *FilterCursor) HasShard(shard wire.ShardID) bool { return c.get(shard).Generation != 0 }
+
 // Check classifies a span. Only a gap notice, or a shard's first span, may start after the cursor.
 func (c *FilterCursor) Check(span wire.Span, isGap bool) Verdict {
 	switch cursor := c.get(span.Shard); {

@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+func TestFirstCursorOfACheckpointIsItsStart(t *testing.T) {
+	conn := connectTo(t, devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 8}))
+	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
+	defer cancel()
+	publishNumbers(t, conn, 1, 4)
+	// receiveOne returns a subscription whose cursor covers one message, and its first cursor.
+	receiveOne := func(option client.SubscribeOption, expected string) (*client.Subscription, client.Cursor) {
+		t.Helper()
+		subscription := mustSubscribe(t, conn, "a/#", option)
+		start := subscription.Cursor()
+		for message, err := range subscription.ReceiveMessages(ctx) {
+			if string(message.Payload) != expected {
+				t.Errorf("received %q with error %v, expected %q", message.Payload, err, expected)
+			}
+			subscription.Close()
+		}
+		return subscription, start
+	}
+	checkpoint := client.WithCheckpoint("name")
+	first, _ := receiveOne(checkpoint, "1")
+	check(t, first.SaveCheckpoint(ctx))
+	second, start := receiveOne(checkpoint, "2")
+	receiveOne(client.WithCursor(start), "2")
+	// A cursor lacks the shards that have been unavailable since the subscribe.
+	for _, cursor := range []client.Cursor{start, client.EncodeCursor("a/#", nil)} {
+		check(t, second.SaveCheckpoint(ctx))
+		check(t, second.SaveCheckpointAt(ctx, cursor))
+		receiveOne(checkpoint, "2")
+	}
+}
