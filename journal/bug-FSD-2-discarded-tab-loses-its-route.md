@@ -6,4 +6,4 @@
 
 Found by an independent model tester in Chromium. After a hidden tab's process was killed, 79 locations were neither on the route nor counted as missed.
 
-**Cause and fix.** The page saved its position at each message, but its route only when it was hidden or left. Both are now one value, saved after each change. The script and its control exit with 0.
+**Cause and fix.** The page saved its position at each message, but its route only when it was hidden or left. Both are now one value, saved after each change. The script, changed to read the position there, and its control exit with 0.
