@@ -120,6 +120,9 @@ func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
 }
 
 func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes int64, mayUseReserve bool) refusal {
+	if demand.IsTemporaryGrowth && b.getMemoryBytes()+demand.ByteCount <= b.config.MemoryLimitBytes/100*temporaryGrowthPercent {
+		return refusal{}
+	}
 	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
 	isWithinMargin := demand.IsConnectionState && pool.Capacity-pool.Used > pool.Capacity/connectionMarginDivisor
 	if demand.ByteCount == 0 || isWithinMargin || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {

@@ -108,6 +108,10 @@ const (
 // memory has no room for a new pin of the filter.
 const RecordPinOverflows PublishFlags = 1 << 4
 
+// RecordGrowsTemporarily is a flag of the RecordCommand.WillFlags of an MQTT session. It lets a stored session grow into the
+// brokers' reserve. Only a leader's admission reads it, and every version stores it, so it needs no version.
+const RecordGrowsTemporarily PublishFlags = 1 << 3
+
 // WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
 const WillFenced PublishFlags = 1 << 7
 

@@ -30,6 +30,8 @@ type Demand struct {
 	ExemptBytes int64
 	// IsConnectionState means that the command adds a small MQTT session, will or fence, without which a client cannot go on.
 	IsConnectionState bool
+	// IsTemporaryGrowth means that the command writes a stored MQTT session with wire.RecordGrowsTemporarily.
+	IsTemporaryGrowth bool
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
 	// IsTakeoverNotice means that a publish closes a replaced MQTT connection.
@@ -141,6 +143,7 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
 	}
 	isSession := bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix))
+	demand.IsTemporaryGrowth = isWrite && isSession && command.WillFlags&wire.RecordGrowsTemporarily != 0 && s.records.byKey[string(command.Key)] != nil
 	isNewAndSmall := isWrite && s.records.byKey[string(command.Key)] == nil && demand.ByteCount < recordGrowthStepBytes
 	demand.IsConnectionState = isNewAndSmall && len(command.Owner) > 0 && (isSession || len(command.WillTopic) > 0)
 	if demand.IsConnectionState && isSession && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {

@@ -170,6 +170,7 @@ func (h *handshake) accept() {
 	h.sendAnswer(&packet.Answer{Type: packet.TypeConnack, SessionPresent: h.isSessionPresent, Properties: properties}, "", stream.Normal)
 	h.session.confirmation.connackBytes = uint16(h.outbox.writtenBytes)
 	h.changePhase(phaseConnecting, phaseConnected)
+	h.updateExactlyOnceLimit()
 	s.statistics.ConnectionCount++
 	if h.session.wasPersistent {
 		s.statistics.PersistentSessionCount++

@@ -118,11 +118,7 @@ func countOmittedRetainedMessages(t *testing.T, topicCount int) int {
 	c := newCluster(t, 1, gateway.Config{})
 	rider, pricing := c.connect(0, "rider", withSession(300)), c.connect(1, "pricing")
 	rider.subscribe("price/#")
-	var filters []packets.SubOptions
-	for index := range 512 {
-		filters = append(filters, packets.SubOptions{Topic: fmt.Sprintf("%01000d", index), QoS: 1})
-	}
-	rider.trySubscribe(nil, filters...)
+	rider.trySubscribe(nil, makeLongFilters(512)...)
 	pricing.publish(findTopic("price/", 0), "unacknowledged", "unacknowledged")
 	var topics []string
 	for index := range topicCount {

@@ -98,6 +98,8 @@ type outbox struct {
 	isInFlightMapSmall bool
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
+	// isExactlyOnceLimited is set while the session is in Server.refusedSaves.
+	isExactlyOnceLimited bool
 	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
 	lacksFinalSave bool
 	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
@@ -123,7 +125,7 @@ func (o *outbox) ensureBacklog() *backlog {
 }
 
 func (o *outbox) isWindowFull() bool {
-	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum) || o.exactlyOnce.isFull(o.receiveMaximum)
+	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum) || o.exactlyOnce.isFull(o.getExactlyOnceWindow())
 }
 
 // listUnacknowledged is an iterator over the deliveries in flight, in transit and in the backlog, in no order.

@@ -78,8 +78,8 @@ func (c *connection) freeHeldBytes(queue *exactlyOnceQueue, byteCount int) {
 }
 
 // isFull accepts a nil receiver.
-func (q *exactlyOnceQueue) isFull(receiveMaximum uint16) bool {
-	return q != nil && q.heldCount+q.unreleased.Len() >= max(int(receiveMaximum)/exactlyOnceWindowDivisor, 1)
+func (q *exactlyOnceQueue) isFull(maxCount int) bool {
+	return q != nil && q.heldCount+q.unreleased.Len() >= maxCount
 }
 
 type unreleasedDelivery struct {

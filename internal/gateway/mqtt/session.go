@@ -58,6 +58,8 @@ type session struct {
 	rememberedUntil time.Duration
 
 	confirmation confirmation
+	// writtenSubscriptionBytes is subscriptionSet.savedBytes at the last successful write.
+	writtenSubscriptionBytes int32
 
 	shard                          wire.ShardID
 	wasPersistent, isLost          bool
@@ -124,6 +126,7 @@ func (c *connection) maintainSession() {
 		return
 	}
 	c.trimInFlight()
+	c.updateExactlyOnceLimit()
 	isRenewalDue := s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval()
 	// Without notices, only a save finds out about a takeover.
 	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || isRenewalDue || s.mayMissNotices() && s.gateway.Routes.GetLeader(c.session.shard) != nil {
@@ -211,6 +214,7 @@ func (c *connection) writeSession() {
 	}
 	c.swapSession(state.isReleased, func(answer result) {
 		state.hasMetOutage = answer.isOutage()
+		c.recordRefusedSave(answer)
 		if answer.status == wire.StatusConflict {
 			stored := decodeSessionRecord(answer.value)
 			if stored != nil && stored.owner == state.token {
@@ -255,11 +259,16 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	case record.isUnconfirmed && state.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark
 	}
+	// No QoS 2 delivery proceeds without this write, so a refusal would let stored messages expire.
+	subscriptionBytes := c.subscriptions.savedBytes
+	if c.outbox.exactlyOnce != nil && subscriptionBytes <= state.writtenSubscriptionBytes {
+		command.WillFlags |= wire.RecordGrowsTemporarily
+	}
 	c.renewRememberedTopics(record)
 	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
 	s.proposeRecord(state.shard, command, func(answer result) {
 		if answer.isAcknowledged() {
-			state.version, state.writtenAt = answer.getVersion(), startedAt
+			state.version, state.writtenAt, state.writtenSubscriptionBytes = answer.getVersion(), startedAt, subscriptionBytes
 			c.settleRememberedTopics(settledCounter, isReleased)
 		}
 		done(answer)
