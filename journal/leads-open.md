@@ -6,18 +6,19 @@ Independent model testers named these, and had no time for them. None is confirm
 |---|---|
 | Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it |
 | Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
-| Operations | A drained host that restarts with more cores gets replicas on its new brokers |
-| Monitoring | The warning for a certificate of another CA recommends `credentials --renew`, which skips it |
 | Upgrade | Before `finalize`, 28 of 13,283 connections had their will out of order, and one after a DISCONNECT; 8b2de0e had 28 and 12 |
-| Filters | A `WithRetained` consumer that was slower than its publishers lacked its end marker and some topics after 19 to 70 s |
-| Filters | By reading, a checkpoint's save can be refused during a pending token refresh |
-| Groups | By reading, the wait for a running call can be skipped after a second gateway's death, after an early revocation, at full brokers, and for a gap notice |
 | MQTT | A refused QoS 1 publish without a `counter` first appeared after its successors |
-| Memory | By reading, the runtime can clear a broker's ballast of 64 MiB, as in [QMQ-7](bug-QMQ-7-memory-peak-at-start.md) |
-| Credentials | By reading, a renewal under an operator's intermediate CA leaves that CA out of `server-cert.pem` |
 | Pauses | With full brokers and faults, some publishes took up to 30 s |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
+| Pauses | In an overload of the CPUs with faults, light MQTT sessions paused for up to 20 s, and SDK subscribers for 2.2 s |
+| Pauses | Groups paused for up to 4 s under two faults at f = 2, and for 3.8 s with 1,024 shards, on nearly saturated CPUs |
+| MQTT | With 8,000 TLS sessions and four faults on three CPUs, deliveries took up to 57 s and 1,099 delayed wills were published. 8b2de0e had 36 s and none, in one run each |
+| MQTT | That run reordered 3 publishes of `paho.mqtt.golang`, and that of 8b2de0e 1; probably the library's resending |
+| MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |
+| MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
+| Monitoring | When the node that served the dashboard hung, the page had no data for 29 s although its sibling ran |
+| Monitoring | By reading, the metrics of consumers' lag and dead letters vanish while shard 0 has no leader |
 
 ## Traced without a find
 
@@ -35,3 +36,5 @@ Independent model testers named these, and had no time for them. None is confirm
 | Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, which is a cost of fencing late CONNECTs, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
 | A wildcard's retained message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused, cut off or delayed before its final save. At QoS 0, that is [K16](bug-K16-repeated-deliveries.md) |
 | A JWKS whose only key is `null` removes all keys | An invalid key is skipped and an unlisted one is removed, as the manual says; `status` names the cause |
+| A slow `WithRetained` consumer lacked its end marker | Not reproduced: all 260 subscriptions got it, after at most 34 s |
+| A second gateway's death skips the wait for a running call | Not reproduced in three runs, with the fixes of FSD-3 and FSD-4 |
