@@ -16,8 +16,8 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	if table.Version <= b.tableVersion {
 		return
 	}
-	b.tableVersion = table.Version
 	b.setRetentionPolicy(table.RetentionPolicy)
+	b.tableVersion = table.Version
 	b.memory.absent.records = table.Shards
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)

@@ -12,12 +12,14 @@ import (
 // endHistory, and has not expired. The leader expires such messages with a command. A replica that is not live refuses to read them.
 // It reports no gap, since it may not know that their rule was unset.
 
-// setRetentionPolicy adopts the catalog's policy.
+// setRetentionPolicy adopts the policy of the table that follows that of b.tableVersion.
 func (b *Broker) setRetentionPolicy(policy wire.RetentionPolicy) {
+	// A policy has the version of the catalog's change. Skipped changes may have unset a rule and set it again.
+	isContinuous := policy.Version == b.sweep.retentionPolicy.Version || policy.Version == b.tableVersion+1
 	knownSince := make(map[wire.RetentionRule]time.Duration, len(policy.Rules))
 	for _, rule := range policy.Rules {
 		knownSince[rule] = b.clock.Now
-		if since, isKnown := b.sweep.ruleKnownSince[rule]; isKnown {
+		if since, isKnown := b.sweep.ruleKnownSince[rule]; isKnown && isContinuous {
 			knownSince[rule] = since
 		}
 	}
@@ -42,7 +44,7 @@ func (s *shard) proposeOverdueExpiry() {
 	for _, rule := range policy.Rules {
 		maxAge := rule.Retention + rule.Retention/topic.SamplesPerRetention
 		if s.state.IsRuleBehind(rule, s.findAgedOffset(rule, maxAge), s.group.GetLogTime()) {
-			s.proposeControl(0, wire.ExpireOverdueCommand{Rule: rule, EndOffset: s.findAgedOffset(rule, rule.Retention)}.Append(nil))
+			s.proposeControl(0, wire.ExpireOverdueCommand{Rule: rule, PolicyVersion: policy.Version, EndOffset: s.findAgedOffset(rule, rule.Retention)}.Append(nil))
 		}
 	}
 	if policy.Version > s.state.GetRetentionVersion() && s.state.IsAtRuleLimit() {

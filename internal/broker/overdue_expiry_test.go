@@ -16,7 +16,7 @@ func newFinalizedRuleFixture(t *testing.T) *fixture {
 
 // setRules replaces all rules, and takes 5 s.
 func (f *fixture) setRules(retention time.Duration, filters ...string) {
-	f.table.RetentionPolicy = wire.RetentionPolicy{Version: f.table.RetentionPolicy.Version + 1}
+	f.table.RetentionPolicy = wire.RetentionPolicy{Version: f.table.Version + 1}
 	for _, pattern := range filters {
 		f.table.RetentionPolicy.Rules = append(f.table.RetentionPolicy.Rules, wire.RetentionRule{Filter: pattern, Retention: retention})
 	}
@@ -141,5 +141,25 @@ func TestRetentionRuleCountsAnOutageBeforeFinalization(t *testing.T) {
 	f.run(5 * time.Second)
 	knownbug.Expect(t, "ADM-11b", f.isMessageServed(1, "old"), "the message is served after 25 s under a rule of 10 s")
 	f.run(10 * time.Second)
+	f.expectServed("old", false)
+}
+
+func TestRuleThatWasSetAgainUnnoticedStartsAgain(t *testing.T) {
+	f := newFinalizedRuleFixture(t)
+	f.setRules(10*time.Second, "old")
+	f.publish("old", 10)
+	leader := f.brokers[0]
+	stale := wire.ExpireOverdueCommand{Rule: f.table.RetentionPolicy.Rules[0], PolicyVersion: f.table.Version, EndOffset: leader.broker.shards[0].state.GetEndOffset()}
+	// The shard gets both changes, as from another leader, and the brokers only the second.
+	for _, rules := range [][]wire.RetentionRule{nil, f.table.RetentionPolicy.Rules} {
+		f.run(time.Duration(len(rules)) * 20 * time.Second)
+		f.table.Version++
+		f.table.RetentionPolicy = wire.RetentionPolicy{Version: f.table.Version, Rules: rules}
+		leader.Call(func() { leader.broker.shards[0].proposeControl(0, f.table.RetentionPolicy.Append(nil)) })
+	}
+	leader.Call(func() { leader.broker.shards[0].proposeControl(0, stale.Append(nil)) })
+	f.publishTable()
+	f.expectServed("old", true)
+	f.run(7 * time.Second)
 	f.expectServed("old", false)
 }

@@ -34,7 +34,7 @@ func (s *Shard) applyExpireOverdue(encoded []byte) wire.Status {
 	if command.Rule == (wire.RetentionRule{Retention: s.config.Retention}) {
 		s.store.ExpireBefore(command.EndOffset)
 		s.expireMessages()
-	} else if rule := s.findLaggingRule(command.Rule, command.EndOffset); rule != nil {
+	} else if rule := s.findLaggingRule(command.Rule, command.EndOffset); rule != nil && command.PolicyVersion >= s.GetRetentionVersion() {
 		s.advanceRule(rule, command.EndOffset)
 	}
 	s.updateDeadline()
