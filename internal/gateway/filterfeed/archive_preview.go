@@ -90,7 +90,6 @@ func (u *startup) HandleFilterProgress(progress wire.FilterProgress) bool {
 func (u *startup) HandleFilterFailure(err *RequestError) { u.subscription.fail(err) }
 
 func (u *startup) closePreviewer() {
-	u.gapPreview.closeReader()
 	if u.previewer != nil {
 		u.previewer.Close()
 	}

@@ -82,7 +82,7 @@ func (u *startup) getChosenStart(index int) wire.ShardCursor {
 // canReadPage reports whether the cursor is known or the page can choose it, and no preview is pending.
 func (p *shardStartup) canReadPage() bool {
 	s := p.startup.subscription
-	return (s.isConfirmed || s.start == wire.StartNext) && !p.retained.preview.isPending && !p.startup.gapPreview.pollSearch(p.getShard())
+	return (s.isConfirmed || s.start == wire.StartNext) && !p.retained.preview.isPending
 }
 
 func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
@@ -119,7 +119,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	switch {
 	case read.isFirstPage:
 		read.start = cursor
-	case !read.omissions.acceptPage(&list), p.startPreview(list.Messages), u.gapPreview.startSearch(p.shardIndex, list.Messages):
+	case !read.omissions.acceptPage(&list), p.startPreview(list.Messages):
 		return false
 	case cursor.Compare(read.end) > 0:
 		read.end = cursor

@@ -43,8 +43,6 @@ type startup struct {
 	pageBytes int
 	// previewer is nil until a shard needs an archivePreview.
 	previewer *Subscription
-	// gapPreview is nil unless the sink has called SendGapsBeforePages.
-	gapPreview *gapPreview
 
 	readsRetained, readsSuccessors, sendsShardEnds, isScheduled bool
 }

@@ -221,7 +221,6 @@ func (s *Subscription) Resume() {
 		}
 		if s.startup != nil {
 			s.startup.scheduleAdvance()
-			s.startup.gapPreview.resumeReader()
 		}
 		if s.gapBatch != nil {
 			s.feed.tier.schedule(0, s.deliverGapBatch)

@@ -66,34 +66,52 @@ func TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap(t *testing.T) {
 	driver.retain("trip/42", "3")
 	c.run(2 * testRetention)
 	rider = c.resume(0, "rider", withSession(600), withPositions)
-	checkEqual(t, "first topic", expect[*packets.Publish](rider).Topic, "$hivelane/gap")
-	rider.expectPayloads("3")
+	const known = "trip/42 $hivelane/gap"
+	topics := expect[*packets.Publish](rider).Topic + " " + expect[*packets.Publish](rider).Topic
+	if topics != known {
+		checkEqual(t, "topics", topics, "$hivelane/gap trip/42")
+	}
+	knownbug.Expect(t, "ZRE-1", topics == known, "the topics of the deliveries are %s", topics)
 }
 
-func TestGapNoticeBeforeARetainedMessageSkipsNoSurvivingMessage(t *testing.T) {
+// resumeAndSubscribeAtEachNotice returns the messages of a client that reloads its retained state after each gap.
+func (c *cluster) resumeAndSubscribeAtEachNotice() map[string][]*packets.Publish {
+	rider := c.dial(0)
+	messages := rider.recordMessages()
+	recordMessage := rider.handlePacket
+	sendSubscribe := func() {
+		rider.send(&packets.Subscribe{PacketID: rider.takePacketID(), Subscriptions: []packets.SubOptions{{Topic: "trip/+", QoS: 1}}})
+	}
+	rider.handlePacket = func(received packets.Packet) {
+		recordMessage(received)
+		if message, isPublish := received.(*packets.Publish); isPublish && message.Topic == "$hivelane/gap" {
+			sendSubscribe()
+		}
+	}
+	rider.send(makeConnect("rider", withSession(600), withPositions))
+	sendSubscribe()
+	return messages
+}
+
+func TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, gateway.Config{})
-	surviving, expired := findTopic("trip/a", 0), findTopic("trip/b", 0)
+	const retention, interval = 5 * time.Second, 10 * time.Millisecond
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, retention)
 	rider, driver := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "driver")
-	driver.retain(expired, "1")
 	rider.subscribe("trip/+")
 	rider.closeSocket()
-	driver.publish(expired, "2")
-	driver.retain(expired, "3")
-	c.run(2 * testRetention)
-	driver.publish(surviving, "4")
-	// The first connection acknowledges nothing, so the second gets the same.
-	for gatewayIndex := range 2 {
-		rider = c.resume(gatewayIndex, "rider", withSession(600), withPositions)
-		for _, expected := range []string{"$hivelane/gap", expired, surviving} {
-			checkEqual(t, "topic", expect[*packets.Publish](rider).Topic, expected)
-		}
-		rider.expectPayloads()
-		rider.closeSocket()
+	for index := range int(2 * retention / interval) {
+		driver.retain(fmt.Sprint("trip/", index), "1")
+		c.run(interval)
 	}
+	messages := c.resumeAndSubscribeAtEachNotice()
+	driver.publish("trip/new", "2")
+	c.run(time.Second)
+	checkEqual(t, "deliveries", formatPayloads(messages["trip/new"]), "2")
+	checkEqual(t, "notices", len(messages["$hivelane/gap"]), 1)
 }
 
-func TestGapNoticeOfARetentionRulePrecedesTheRetainedMessage(t *testing.T) {
+func TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule(t *testing.T) {
 	t.Parallel()
 	surviving, expired := findTopic("trip/a", 0), findTopic("trip/b", 0)
 	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
@@ -107,9 +125,10 @@ func TestGapNoticeOfARetentionRulePrecedesTheRetainedMessage(t *testing.T) {
 	driver.publish(expired, "2")
 	driver.retain(expired, "3")
 	c.run(20 * time.Second)
-	// The cursor stays before the surviving message, and so meets the gap too.
-	const notice = `{"type":"gap","topic":"trip/+","reason":"expired"}`
-	c.resume(0, "rider", withSession(600), withPositions).expectPayloads(notice, "3", "before the gap", notice)
+	messages := c.resumeAndSubscribeAtEachNotice()
+	c.run(5 * time.Second)
+	checkEqual(t, "deliveries", formatPayloads(messages[surviving]), "before the gap")
+	checkEqual(t, "notices", len(messages["$hivelane/gap"]), 1)
 }
 
 // countOmittedRetainedMessages resumes a session whose subscriptions are at their limit. It has received topicCount

@@ -244,9 +244,6 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
-	if c.sendsPositions {
-		feed.SendGapsBeforePages()
-	}
 	c.findOmittedMessages(opened)
 	return nil
 }
