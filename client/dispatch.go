@@ -14,7 +14,7 @@ var eventBatches = sync.Pool{New: func() any { return new([]clientcore.Event) }}
 // queueEvent runs under mutex.
 func (c *Conn) queueEvent(event *clientcore.Event) {
 	if s, isSubscription := event.Context.(*Subscription); isSubscription && c.calls.isActive.Load() {
-		c.calls.pushEvent(s, *event)
+		c.calls.pushEvent(s, event)
 		return
 	}
 	if c.events == nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,7 @@ import (
 
 // The answer to a publish or a save follows the deliveries in the socket, of which a slow handler's backlog has megabytes.
 // So once an answer is late, the readers queue copies of the subscriptions' events, and another goroutine dispatches
-// those until the queue is empty.
+// those until the queue is empty. The subscriptions take turns.
 
 const (
 	lateSaveDelay = 100 * time.Millisecond
@@ -21,8 +20,14 @@ const (
 	latePublishDelay = 250 * time.Millisecond
 	// minSlowDispatchDuration is the time for the callbacks of one read from which they may be the cause of a late answer.
 	minSlowDispatchDuration = time.Millisecond
+	// A pause discards what is in transit, which may then expire. So sharedCallBytes exceeds the buffers of both sockets.
+	// From there, only the subscriptions above an equal share pause, since one that resumes slowly would otherwise always
+	// find the queue full.
+	sharedCallBytes   = 16 << 20
+	pauseAllCallBytes = 24 << 20
 	// maxQueuedCallBytes stops the readers, since each subscription can exceed its share by one read.
-	maxQueuedCallBytes = 4 * defaultReceiveBufferBytes
+	maxQueuedCallBytes = 32 << 20
+	maxTurnEventCount  = 4096
 )
 
 // callQueue has the events that the readers have left to runQueuedCalls.
@@ -31,12 +36,12 @@ type callQueue struct {
 	isPublishLate atomic.Bool
 
 	// Conn.mutex guards the remaining fields and the writes to isActive, which is set while runQueuedCalls runs.
-	isActive    atomic.Bool
-	events      fifo.Queue[clientcore.Event]
-	queuedBytes int
-	// subscriptionCount counts those with an event. The core has not paused those in pausing yet.
-	subscriptionCount int
-	pausing           []*Subscription
+	isActive atomic.Bool
+	// subscriptions has those with queuedEvents, which have queuedBytes together.
+	subscriptions fifo.Queue[*Subscription]
+	queuedBytes   int
+	// The core has not paused those in pausing yet.
+	pausing []*Subscription
 	// drained wakes the readers that wait for space.
 	drained sync.Cond
 }
@@ -58,23 +63,19 @@ func (q *callQueue) recordOldestPublishAge(age time.Duration) {
 
 func (q *callQueue) isAnswerLate() bool { return q.isPublishLate.Load() || q.lateSaveCount.Load() > 0 }
 
-func countEventBytes(event *clientcore.Event) int {
-	return len(event.Content) + len(event.Topic) + deliveryOverheadBytes
-}
-
-// pushEvent copies an event of s. It runs within a call of the core, so it leaves the pause to applyPauses. Only a
-// subscription above its share pauses, since one that resumes slowly would otherwise always find the queue full.
-func (q *callQueue) pushEvent(s *Subscription, event clientcore.Event) {
-	event.Content, event.Topic = bytes.Clone(event.Content), bytes.Clone(event.Topic)
-	q.events.Push(event)
-	if s.queuedCallBytes == 0 {
-		q.subscriptionCount++
+// pushEvent copies an event of s. It runs within a call of the core, so it leaves the pause to applyPauses.
+func (q *callQueue) pushEvent(s *Subscription, event *clientcore.Event) {
+	if s.queuedEvents == nil {
+		s.queuedEvents = new(eventQueue)
+		q.subscriptions.Push(s)
 	}
-	s.queuedCallBytes += countEventBytes(&event)
-	q.queuedBytes += countEventBytes(&event)
-	exceedsShare := q.queuedBytes >= s.receiveBufferBytes && s.queuedCallBytes >= q.queuedBytes/q.subscriptionCount
-	if exceedsShare && s.resumeCallBytes == 0 {
-		s.resumeCallBytes, q.pausing = s.queuedCallBytes/2, append(q.pausing, s)
+	events := s.queuedEvents
+	q.queuedBytes -= events.byteCount
+	events.pushEvent(event)
+	q.queuedBytes += events.byteCount
+	exceedsShare := q.queuedBytes >= sharedCallBytes && events.byteCount >= sharedCallBytes/q.subscriptions.Len()
+	if (exceedsShare || q.queuedBytes >= pauseAllCallBytes) && s.resumeCallBytes == 0 {
+		s.resumeCallBytes, q.pausing = events.byteCount*3/4, append(q.pausing, s)
 	}
 }
 
@@ -85,20 +86,26 @@ func (q *callQueue) applyPauses() {
 	q.pausing = nil
 }
 
-// popEvent reports whether it has resumed the event's subscription.
-func (q *callQueue) popEvent() (event clientcore.Event, hasResumed bool) {
-	event = q.events.Pop()
-	s := event.Context.(*Subscription)
-	s.queuedCallBytes -= countEventBytes(&event)
-	q.queuedBytes -= countEventBytes(&event)
-	if s.queuedCallBytes == 0 {
-		q.subscriptionCount--
+// takeTurn appends the events of the next subscription: one for a handler, and otherwise up to maxTurnEventCount.
+func (q *callQueue) takeTurn(events []clientcore.Event) (s *Subscription, taken []clientcore.Event, hasResumed bool) {
+	s = q.subscriptions.Pop()
+	queued := s.queuedEvents
+	q.queuedBytes -= queued.byteCount
+	events = append(events, queued.popEvent())
+	for s.handler == nil && queued.byteCount > 0 && len(events) < maxTurnEventCount {
+		events = append(events, queued.popEvent())
 	}
-	if hasResumed = s.queuedCallBytes < s.resumeCallBytes; hasResumed {
+	q.queuedBytes += queued.byteCount
+	if queued.byteCount == 0 {
+		s.queuedEvents = nil
+	} else {
+		q.subscriptions.Push(s)
+	}
+	if hasResumed = queued.byteCount < s.resumeCallBytes; hasResumed {
 		s.resumeCallBytes = 0
 		s.updatePause()
 	}
-	return event, hasResumed
+	return s, events, hasResumed
 }
 
 // lockActiveQueue waits until the callQueue has space. It returns true, with mutex locked, if that is then active.
@@ -108,7 +115,7 @@ func (c *Conn) lockActiveQueue() bool {
 	}
 	c.mutex.Lock()
 	for c.calls.isActive.Load() {
-		if c.calls.queuedBytes < maxQueuedCallBytes && (c.events == nil || len(*c.events) < maxQueuedCallBytes/deliveryOverheadBytes) {
+		if c.calls.queuedBytes < maxQueuedCallBytes && (c.events == nil || len(*c.events) < sharedCallBytes/deliveryOverheadBytes) {
 			return true
 		}
 		c.calls.drained.Wait()
@@ -134,35 +141,38 @@ func (c *Conn) startQueuedCalls(remaining []clientcore.Event) {
 
 // runQueuedCalls also runs the callbacks of publishes, which do not wait for the queue.
 func (c *Conn) runQueuedCalls() {
-	for c.runQueuedCall() {
+	for events := new([]clientcore.Event); c.runQueuedCall(events); {
 		c.dispatchMutex.Lock()
 		c.mutex.Lock()
 		c.dispatchAndUnlock()
 	}
 }
 
-// runQueuedCall returns false once the readers dispatch again.
-func (c *Conn) runQueuedCall() bool {
+// runQueuedCall returns false once the readers dispatch again. events is scratch space.
+func (c *Conn) runQueuedCall(events *[]clientcore.Event) bool {
 	c.dispatchMutex.Lock()
 	defer c.dispatchMutex.Unlock()
 	c.mutex.Lock()
 	c.calls.drained.Broadcast()
-	if c.calls.events.Len() == 0 {
-		c.calls.events = fifo.Queue[clientcore.Event]{}
+	if c.calls.subscriptions.Len() == 0 {
+		c.calls.subscriptions = fifo.Queue[*Subscription]{}
 		c.calls.isActive.Store(false)
 		c.backlogs.handling.Store(nil)
 		c.pollAndUnlock()
 		return false
 	}
-	event, hasResumed := c.calls.popEvent()
-	if hasResumed {
+	s, taken, hasResumed := c.calls.takeTurn((*events)[:0])
+	if *events = taken; hasResumed {
 		c.poll(c.clock.getTime())
 	}
 	isClosed := c.finalFlush != nil
 	c.mutex.Unlock()
 	// Conn.Close does not wait for a handler's backlog, which its cursor does not cover.
-	if s := event.Context.(*Subscription); !isClosed || s.handler == nil || event.Kind == clientcore.EventSubscriptionEnded {
-		s.dispatchEvent(&event, &c.names)
+	for index := range taken {
+		if event := &taken[index]; !isClosed || s.handler == nil || event.Kind == clientcore.EventSubscriptionEnded {
+			s.dispatchEvent(event, &c.names)
+		}
 	}
+	clear(taken)
 	return true
 }

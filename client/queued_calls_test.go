@@ -88,8 +88,8 @@ func startSlowHandler(t *testing.T, conn *client.Conn, done func(client.Position
 }
 
 func TestHandlerWithABacklogPublishesEveryResult(t *testing.T) {
-	// The larger payloads exceed the receive buffer several times.
-	for _, payloadBytes := range []int{7, 16 << 10} {
+	// The larger payloads exceed the queue.
+	for _, payloadBytes := range []int{7, 32 << 10} {
 		synctest.Test(t, func(t *testing.T) {
 			const messageCount = 1400
 			conn := newMockClusterWithBacklog(messageCount, payloadBytes).connect(t)
@@ -150,15 +150,55 @@ func TestManyHandlersWithLargeMessagesShareTheQueue(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		cluster.update(func() {
 			for session := range cluster.servers["a:1"].sessions {
-				// Of 80 messages and about 10 pongs, the client has handled 6 messages and queued 16.
-				if unreadCount := len(session.output); unreadCount < 60 || unreadCount > 72 {
-					t.Errorf("%d frames are unread, expected 60 to 72", unreadCount)
+				// Of 80 messages and about 10 pongs, the client has handled 6 messages and queued 32.
+				if unreadCount := len(session.output); unreadCount < 44 || unreadCount > 56 {
+					t.Errorf("%d frames are unread, expected 44 to 56", unreadCount)
 				}
 			}
 		})
 		time.Sleep(2 * time.Minute)
 		if count := callCount.Load(); count != messageCount*subscriptionCount {
 			t.Errorf("the handlers had %d calls, expected %d", count, messageCount*subscriptionCount)
+		}
+	})
+}
+
+func TestBurstThatFitsIntoASocketPausesNoHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 30_000
+		cluster := newMockClusterWithBacklog(messageCount, 1)
+		conn := cluster.connect(t)
+		var callCount atomic.Int32
+		mustSubscribe(t, conn, "job", client.WithResumeAfter(client.Position{Epoch: mockEpoch}), client.WithHandler(func(client.Message, error) {
+			if callCount.Add(1) == 1 {
+				check(t, conn.PublishAsync(t.Context(), "result", nil, nil))
+			}
+			time.Sleep(time.Millisecond)
+		}))
+		time.Sleep(time.Minute)
+		check(t, conn.Flush(t.Context()))
+		cluster.update(func() {
+			if cluster.subscribeCount != 1 || callCount.Load() != messageCount+1 {
+				t.Errorf("%d subscribes gave %d calls, expected 1 and %d", cluster.subscribeCount, callCount.Load(), messageCount+1)
+			}
+		})
+	})
+}
+
+func TestQueuedBacklogDelaysNoOtherSubscription(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := newMockClusterWithBacklog(5000, 1).connect(t)
+		startSlowHandler(t, conn, nil)
+		time.Sleep(5 * time.Second)
+		startedAt, receivedCount := time.Now(), 0
+		for _, err := range mustSubscribe(t, conn, "job", client.WithResumeAfter(client.Position{Epoch: mockEpoch})).ReceiveMessages(t.Context()) {
+			check(t, err)
+			if receivedCount++; receivedCount == 1000 {
+				break
+			}
+		}
+		if elapsed := time.Since(startedAt); elapsed > 2*slowCallDuration {
+			t.Errorf("%d messages took %v, expected at most %v", receivedCount, elapsed, 2*slowCallDuration)
 		}
 	})
 }

@@ -61,7 +61,7 @@ func WithLatest() SubscribeOption {
 // The error is nil for a message, a *GapError, ErrEndOfRetained, or the cause that ended the subscription;
 // neither Subscription.Close nor Conn.Close is reported. handler can run before Subscribe returns. While it
 // runs, the Conn reads nothing: see the package's notes on concurrency. A publish or a checkpoint's save whose answer is
-// late moves the handler's backlog into the receive buffer, so that the answer can be read.
+// late moves the handler's backlog into a queue of 16 MiB that all subscriptions share, so that the answer can be read.
 func WithHandler(handler func(Message, error)) SubscribeOption {
 	return func(s *subscribeSettings) { s.handler = handler }
 }

@@ -18,10 +18,9 @@ type Subscription struct {
 	conn  *Conn
 	topic string
 	// Exactly one of handler and queue is set.
-	handler            func(Message, error)
-	queue              *receiveQueue
-	isClosed           atomic.Bool
-	receiveBufferBytes int
+	handler  func(Message, error)
+	queue    *receiveQueue
+	isClosed atomic.Bool
 	// reportsClose passes the ErrClosed of Conn.Close to handler.
 	reportsClose bool
 	// openedUnixMicro is the time of the call of Subscribe.
@@ -34,8 +33,9 @@ type Subscription struct {
 	// confirmed receives the result of Subscribe, and is nil afterwards.
 	confirmed     chan error
 	startPosition Position
-	// queuedCallBytes is its part of the callQueue. Unless resumeCallBytes is 0, it is paused until its part is smaller.
-	queuedCallBytes, resumeCallBytes int
+	// queuedEvents is its part of the callQueue, or nil. Unless resumeCallBytes is 0, it is paused until its part is smaller.
+	queuedEvents    *eventQueue
+	resumeCallBytes int
 }
 
 // Subscribe subscribes to topic and waits for the confirmation, which ctx bounds. The subscription
@@ -58,7 +58,7 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	}
 	confirmed := make(chan error, 1)
 	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
-	s.openedUnixMicro, s.receiveBufferBytes = time.Now().UnixMicro(), settings.receiveBufferBytes
+	s.openedUnixMicro = time.Now().UnixMicro()
 	if s.handler == nil {
 		s.queue = newReceiveQueue(topic, settings.receiveBufferBytes, &c.backlogs)
 	}

@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Test:** `TestSaveDoesNotWaitForTheBacklogOfAHandler` in `client`
-- **Change:** A checkpoint is saved every second while its `WithHandler` works through a backlog. Those messages are then copied, and take up to the receive buffer.
+- **Change:** A checkpoint is saved every second while its `WithHandler` works through a backlog. Those messages are then copied, as in ZGR-10.
 
 Found by an independent model tester: after 30 s and 12,799 calls of 2 ms, the checkpoint covered 425.
 

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// eventChunkBytes is the size from which a chunk takes no further event.
+const eventChunkBytes = 32 << 10
+
+// eventQueue has copies of one subscription's events, without their Context. It encodes them, so that small messages
+// take about as much memory as in the socket.
+type eventQueue struct {
+	chunks    fifo.Queue[[]byte]
+	byteCount int
+	// endErr is the Err of the clientcore.EventSubscriptionEnded, which is the last event.
+	endErr error
+}
+
+func (q *eventQueue) pushEvent(event *clientcore.Event) {
+	if q.chunks.Len() == 0 || len(q.chunks.Get(q.chunks.Len()-1)) >= eventChunkBytes {
+		q.chunks.Push(nil)
+	}
+	last := q.chunks.GetPointer(q.chunks.Len() - 1)
+	span, hasSpan := event.Span, event.Span != wire.Span{}
+	buffer := wire.AppendPosition(wire.AppendBool(append(*last, byte(event.Kind)), hasSpan), event.Position)
+	if hasSpan {
+		buffer = wire.AppendUint32(wire.AppendUint16(buffer, uint16(span.Shard)), uint32(span.Generation))
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, span.StartOffset), span.EndOffset)
+	}
+	if event.Kind == clientcore.EventGap {
+		buffer = wire.AppendPosition(wire.AppendBool(append(buffer, byte(event.Reason)), event.IsBeforeSubscribe), event.Previous)
+	}
+	buffer = wire.AppendBytes32(wire.AppendBytes16(buffer, event.Topic), event.Content)
+	q.byteCount += len(buffer) - len(*last)
+	*last, q.endErr = buffer, event.Err
+}
+
+// popEvent returns an event whose slices stay valid, since a chunk is only appended to.
+func (q *eventQueue) popEvent() clientcore.Event {
+	first := q.chunks.GetPointer(0)
+	r := wire.NewReader(*first)
+	kind, hasSpan := clientcore.EventKind(r.ReadUint8()), r.ReadBool()
+	event := clientcore.Event{Kind: kind, Position: r.ReadPosition()}
+	if hasSpan {
+		event.Span = wire.Span{Shard: wire.ShardID(r.ReadUint16()), Generation: wire.Generation(r.ReadUint32()), StartOffset: r.ReadUint64(), EndOffset: r.ReadUint64()}
+	}
+	if kind == clientcore.EventGap {
+		event.Reason, event.IsBeforeSubscribe, event.Previous = wire.GapReason(r.ReadUint8()), r.ReadBool(), r.ReadPosition()
+	}
+	if kind == clientcore.EventSubscriptionEnded {
+		event.Err = q.endErr
+	}
+	event.Topic, event.Content = r.ReadBytes16(), slices.Clip(r.ReadBytes32())
+	rest := (*first)[len(*first)-len(r.ReadRest()):]
+	q.byteCount -= len(*first) - len(rest)
+	if *first = rest; len(rest) == 0 {
+		q.chunks.Pop()
+	}
+	return event
+}
