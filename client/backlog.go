@@ -105,10 +105,11 @@ func (t *backlogTracker) startHandler(s *Subscription, unixMicro int64) {
 	}
 }
 
-// listBacklogs implements clientcore.Config.ListBacklogs.
-func (t *backlogTracker) listBacklogs() (backlogs []wire.Backlog, needsAnotherReport bool) {
+// listBacklogs implements clientcore.Config.ListBacklogs, and so runs under mutex.
+func (c *Conn) listBacklogs() (backlogs []wire.Backlog, needsAnotherReport bool) {
+	t := &c.backlogs
 	maxUnixMicro := time.Now().Add(-minReportedAge).UnixMicro()
-	backlogs = t.listBatches(maxUnixMicro)
+	backlogs = append(t.listBatches(maxUnixMicro), c.calls.listBacklogs(maxUnixMicro)...)
 	if s, unixMicro := t.handling.Load(), t.handledUnixMicro.Load(); s != nil && unixMicro <= maxUnixMicro {
 		backlogs = append(backlogs, wire.Backlog{Filter: s.topic, MessageCount: 1, OldestUnixMicro: unixMicro})
 	}

@@ -37,6 +37,8 @@ type checkpointWriter struct {
 	lock        chan struct{}
 	saved       *subscription.FilterCursor
 	refreshedAt time.Time
+	// sent has each shard that a save may have stored.
+	sent *subscription.FilterCursor
 	// unanswered receives the result of a save whose context has ended, or is nil.
 	unanswered chan error
 }
@@ -155,6 +157,7 @@ func (s *Subscription) attemptSave(ctx context.Context, getCursor func() *subscr
 		w.saved, w.refreshedAt = nil, time.Now()
 	}
 	if changed := cursor.ListCursors(w.saved); len(changed) > 0 {
+		w.sent.AdvanceAll(changed)
 		if err := confirmCheckpointWrite(ctx, func(isRepetition bool) error { return s.sendCursors(ctx, changed, isRepetition) }); err != nil {
 			// Some shards may have stored theirs.
 			w.saved = nil

@@ -90,7 +90,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
-	config.ListBacklogs = c.backlogs.listBacklogs
+	config.ListBacklogs = c.listBacklogs
 	if settings.tokenSource != nil {
 		c.tokens = newTokenRefresher(settings.tokenSource, c.setToken)
 		config.RenewToken = c.tokens.requestRefresh

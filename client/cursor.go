@@ -107,7 +107,7 @@ func newFilterProgress(pattern string, settings *subscribeSettings) (*filterProg
 	}
 	if settings.checkpoint != "" {
 		p.checkpoint = &checkpointWriter{name: settings.checkpoint, interval: settings.checkpointInterval, lock: make(chan struct{}, 1)}
-		p.starts = p.cursor.Clone()
+		p.starts, p.checkpoint.sent = p.cursor.Clone(), p.cursor.Clone()
 	}
 	return p, nil
 }
@@ -135,14 +135,14 @@ func (p *filterProgress) advanceShard(span wire.Span) {
 	p.cursor.Advance(span)
 }
 
-// completeCursor returns earlier with the start of each shard that it lacks and that has moved since. Such a shard
-// started after the confirmation, and a save may have stored its later cursor.
+// completeCursor returns earlier with the start of each shard that it lacks and whose later cursor a save may have stored.
+// The start of another could pass a GapNoCheckpoint notice. It runs under checkpointWriter.lock.
 func (p *filterProgress) completeCursor(earlier *subscription.FilterCursor) *subscription.FilterCursor {
 	completed := earlier.Clone()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for start := range p.starts.ListCursors(p.cursor).All() {
-		if !earlier.HasShard(start.Shard) {
+		if !earlier.HasShard(start.Shard) && p.checkpoint.sent.HasShard(start.Shard) {
 			completed.Advance(start)
 		}
 	}

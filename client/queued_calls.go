@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // The answer to a publish or a save follows the deliveries in the socket, of which a slow handler's backlog has megabytes.
@@ -27,7 +29,8 @@ const (
 	pauseAllCallBytes = 24 << 20
 	// maxQueuedCallBytes stops the readers, since each subscription can exceed its share by one read.
 	maxQueuedCallBytes = 32 << 20
-	maxTurnEventCount  = 4096
+	// A turn is a time, so that a fast handler keeps its pace beside a slow one.
+	turnDuration = 5 * time.Millisecond
 )
 
 // callQueue has the events that the readers have left to runQueuedCalls.
@@ -40,6 +43,8 @@ type callQueue struct {
 	// subscriptions has those with queuedEvents, which have queuedBytes together.
 	subscriptions fifo.Queue[*Subscription]
 	queuedBytes   int
+	// turnEndsAt is 0 until the first of subscriptions has had an event of its turn.
+	turnEndsAt time.Duration
 	// The core has not paused those in pausing yet.
 	pausing []*Subscription
 	// drained wakes the readers that wait for space.
@@ -86,26 +91,26 @@ func (q *callQueue) applyPauses() {
 	q.pausing = nil
 }
 
-// takeTurn appends the events of the next subscription: one for a handler, and otherwise up to maxTurnEventCount.
-func (q *callQueue) takeTurn(events []clientcore.Event) (s *Subscription, taken []clientcore.Event, hasResumed bool) {
-	s = q.subscriptions.Pop()
+// popEvent takes an event of the subscription whose turn it is.
+func (q *callQueue) popEvent(now time.Duration) (s *Subscription, event clientcore.Event, hasResumed bool) {
+	if q.turnEndsAt != 0 && now >= q.turnEndsAt {
+		q.subscriptions.Push(q.subscriptions.Pop())
+		q.turnEndsAt = 0
+	}
+	s, q.turnEndsAt = q.subscriptions.Get(0), cmp.Or(q.turnEndsAt, now+turnDuration)
 	queued := s.queuedEvents
 	q.queuedBytes -= queued.byteCount
-	events = append(events, queued.popEvent())
-	for s.handler == nil && queued.byteCount > 0 && len(events) < maxTurnEventCount {
-		events = append(events, queued.popEvent())
-	}
+	event = queued.popEvent()
 	q.queuedBytes += queued.byteCount
 	if queued.byteCount == 0 {
-		s.queuedEvents = nil
-	} else {
-		q.subscriptions.Push(s)
+		q.subscriptions.Pop()
+		s.queuedEvents, q.turnEndsAt = nil, 0
 	}
 	if hasResumed = queued.byteCount < s.resumeCallBytes; hasResumed {
 		s.resumeCallBytes = 0
 		s.updatePause()
 	}
-	return s, events, hasResumed
+	return s, event, hasResumed
 }
 
 // lockActiveQueue waits until the callQueue has space. It returns true, with mutex locked, if that is then active.
@@ -141,15 +146,15 @@ func (c *Conn) startQueuedCalls(remaining []clientcore.Event) {
 
 // runQueuedCalls also runs the callbacks of publishes, which do not wait for the queue.
 func (c *Conn) runQueuedCalls() {
-	for events := new([]clientcore.Event); c.runQueuedCall(events); {
+	for c.runQueuedCall() {
 		c.dispatchMutex.Lock()
 		c.mutex.Lock()
 		c.dispatchAndUnlock()
 	}
 }
 
-// runQueuedCall returns false once the readers dispatch again. events is scratch space.
-func (c *Conn) runQueuedCall(events *[]clientcore.Event) bool {
+// runQueuedCall returns false once the readers dispatch again.
+func (c *Conn) runQueuedCall() bool {
 	c.dispatchMutex.Lock()
 	defer c.dispatchMutex.Unlock()
 	c.mutex.Lock()
@@ -161,18 +166,32 @@ func (c *Conn) runQueuedCall(events *[]clientcore.Event) bool {
 		c.pollAndUnlock()
 		return false
 	}
-	s, taken, hasResumed := c.calls.takeTurn((*events)[:0])
-	if *events = taken; hasResumed {
+	s, event, hasResumed := c.calls.popEvent(c.clock.getTime())
+	if hasResumed {
 		c.poll(c.clock.getTime())
 	}
 	isClosed := c.finalFlush != nil
 	c.mutex.Unlock()
 	// Conn.Close does not wait for a handler's backlog, which its cursor does not cover.
-	for index := range taken {
-		if event := &taken[index]; !isClosed || s.handler == nil || event.Kind == clientcore.EventSubscriptionEnded {
-			s.dispatchEvent(event, &c.names)
+	if !isClosed || s.handler == nil || event.Kind == clientcore.EventSubscriptionEnded {
+		s.dispatchEvent(&event, &c.names)
+	}
+	return true
+}
+
+// listBacklogs returns the subscriptions whose first queued message is of maxUnixMicro or earlier.
+func (q *callQueue) listBacklogs(maxUnixMicro int64) (backlogs []wire.Backlog) {
+	var names nameCache
+	for index := range q.subscriptions.Len() {
+		s := q.subscriptions.Get(index)
+		if s.queuedEvents.messageCount == 0 {
+			continue
+		}
+		var first Message
+		first.setContent(s.queuedEvents.findFirstContent(), &names)
+		if unixMicro := s.selectLagTimestamp(&first); unixMicro != 0 && unixMicro <= maxUnixMicro {
+			backlogs = append(backlogs, wire.Backlog{Filter: s.topic, MessageCount: s.queuedEvents.messageCount, OldestUnixMicro: unixMicro})
 		}
 	}
-	clear(taken)
-	return true
+	return backlogs
 }

@@ -202,3 +202,17 @@ func TestQueuedBacklogDelaysNoOtherSubscription(t *testing.T) {
 		}
 	})
 }
+
+func TestFastHandlerKeepsItsPaceBesideASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const messageCount = 5000
+		conn := newMockClusterWithBacklog(messageCount, 1).connect(t)
+		startSlowHandler(t, conn, nil)
+		time.Sleep(5 * time.Second)
+		var callCount atomic.Int32
+		mustSubscribe(t, conn, "job", client.WithResumeAfter(client.Position{Epoch: mockEpoch}), client.WithHandler(func(client.Message, error) { callCount.Add(1) }))
+		if time.Sleep(2 * slowCallDuration); callCount.Load() < messageCount {
+			t.Errorf("the fast handler had %d calls, expected at least %d", callCount.Load(), messageCount)
+		}
+	})
+}

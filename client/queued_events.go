@@ -14,8 +14,9 @@ const eventChunkBytes = 32 << 10
 // eventQueue has copies of one subscription's events, without their Context. It encodes them, so that small messages
 // take about as much memory as in the socket.
 type eventQueue struct {
-	chunks    fifo.Queue[[]byte]
-	byteCount int
+	chunks       fifo.Queue[[]byte]
+	byteCount    int
+	messageCount uint32
 	// endErr is the Err of the clientcore.EventSubscriptionEnded, which is the last event.
 	endErr error
 }
@@ -37,28 +38,51 @@ func (q *eventQueue) pushEvent(event *clientcore.Event) {
 	buffer = wire.AppendBytes32(wire.AppendBytes16(buffer, event.Topic), event.Content)
 	q.byteCount += len(buffer) - len(*last)
 	*last, q.endErr = buffer, event.Err
+	if event.Kind == clientcore.EventMessage {
+		q.messageCount++
+	}
 }
 
 // popEvent returns an event whose slices stay valid, since a chunk is only appended to.
 func (q *eventQueue) popEvent() clientcore.Event {
 	first := q.chunks.GetPointer(0)
-	r := wire.NewReader(*first)
+	event, rest := decodeEvent(*first)
+	q.byteCount -= len(*first) - len(rest)
+	if *first = rest; len(rest) == 0 {
+		q.chunks.Pop()
+	}
+	if event.Kind == clientcore.EventMessage {
+		q.messageCount--
+	}
+	if event.Kind == clientcore.EventSubscriptionEnded {
+		event.Err = q.endErr
+	}
+	return event
+}
+
+// findFirstContent returns that of the first message, or nil.
+func (q *eventQueue) findFirstContent() []byte {
+	for index := range q.chunks.Len() {
+		for rest := q.chunks.Get(index); len(rest) > 0; {
+			var event clientcore.Event
+			if event, rest = decodeEvent(rest); event.Kind == clientcore.EventMessage {
+				return event.Content
+			}
+		}
+	}
+	return nil
+}
+
+func decodeEvent(chunk []byte) (event clientcore.Event, rest []byte) {
+	r := wire.NewReader(chunk)
 	kind, hasSpan := clientcore.EventKind(r.ReadUint8()), r.ReadBool()
-	event := clientcore.Event{Kind: kind, Position: r.ReadPosition()}
+	event = clientcore.Event{Kind: kind, Position: r.ReadPosition()}
 	if hasSpan {
 		event.Span = wire.Span{Shard: wire.ShardID(r.ReadUint16()), Generation: wire.Generation(r.ReadUint32()), StartOffset: r.ReadUint64(), EndOffset: r.ReadUint64()}
 	}
 	if kind == clientcore.EventGap {
 		event.Reason, event.IsBeforeSubscribe, event.Previous = wire.GapReason(r.ReadUint8()), r.ReadBool(), r.ReadPosition()
 	}
-	if kind == clientcore.EventSubscriptionEnded {
-		event.Err = q.endErr
-	}
 	event.Topic, event.Content = r.ReadBytes16(), slices.Clip(r.ReadBytes32())
-	rest := (*first)[len(*first)-len(r.ReadRest()):]
-	q.byteCount -= len(*first) - len(rest)
-	if *first = rest; len(rest) == 0 {
-		q.chunks.Pop()
-	}
-	return event
+	return event, chunk[len(chunk)-len(r.ReadRest()):]
 }

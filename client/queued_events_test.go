@@ -29,3 +29,16 @@ func TestEventQueueKeepsEveryField(t *testing.T) {
 		t.Errorf("byteCount=%d in %d chunks, expected none", queue.byteCount, queue.chunks.Len())
 	}
 }
+
+func TestQueuedEventsCountTowardTheLag(t *testing.T) {
+	conn := new(Conn)
+	s := &Subscription{conn: conn, topic: "a"}
+	conn.calls.pushEvent(s, &clientcore.Event{Kind: clientcore.EventProgress})
+	for _, unixMicro := range []int64{5, 6} {
+		conn.calls.pushEvent(s, &clientcore.Event{Kind: clientcore.EventMessage, Content: (&wire.Content{UnixMicro: unixMicro}).Append(nil)})
+	}
+	expected := []wire.Backlog{{Filter: "a", MessageCount: 2, OldestUnixMicro: 5}}
+	if backlogs, _ := conn.listBacklogs(); !reflect.DeepEqual(backlogs, expected) {
+		t.Errorf("listBacklogs() = %v, expected %v", backlogs, expected)
+	}
+}

@@ -8,7 +8,7 @@ An independent model tester took `Cursor` before the first message, received 200
 
 **Cause.** The gateway confirmed the subscription before it read the checkpoint. Each shard's start followed as progress, which the SDK applies only when the loop takes it. A save writes only the shards that its cursor has.
 
-**Fix.** For a request without cursors, the gateway reads the checkpoint first and puts the starts into the confirmation. The SDK also keeps each shard's first cursor, and `SaveCheckpointAt` writes it for a shard that its argument lacks and that has moved since. That covers a shard that starts late, and a gateway of the previous release.
+**Fix.** For a request without cursors, the gateway reads the checkpoint first and puts the starts into the confirmation. The SDK also keeps each shard's first cursor, and `SaveCheckpointAt` writes it for a shard that its argument lacks and that it has saved since. That covers a shard that starts late, and a gateway of the previous release.
 
 **Cost.** The confirmation takes one round of reads. With an unavailable shard, it and the first messages take 2 s, as for any other new filter (S11).
 
