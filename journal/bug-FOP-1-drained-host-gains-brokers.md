@@ -8,5 +8,5 @@ Found by an independent model tester: the new broker of a drained host got 12 of
 
 **Cause.** A drain is recorded for each broker's name, and a new name had no record.
 
-**Fix.** A new name takes the drain of its host, which is the brokers with its machine and admin address. A node that replaces a drained one there under another name also starts drained, unless that one was removed.
+**Fix.** A new name takes the drain of its host, which is the brokers with its machine and admin port. A node that replaces a drained one there under another name also starts drained, unless that one was removed.
 The script and its control exit with 0.

@@ -18,7 +18,7 @@ func TestNewBrokerOfADrainedHostIsDrained(t *testing.T) {
 	c.commit(c.state.SetDraining([]string{"host-0"}, true))
 	checkEqual(t, "a separate node of the machine drains", registerBroker("separate", "host", "host:8403"), false)
 	checkEqual(t, "another machine at that address drains", registerBroker("other-0", "other", "host:7403"), false)
-	checkEqual(t, "the second broker drains", registerBroker("host-1", "host", "host:7403"), true)
+	checkEqual(t, "the second broker, at a new address, drains", registerBroker("host-1", "host", "moved:7403"), true)
 	checkEqual(t, "the third broker drains", registerBroker("host-2", "host", "host:7403"), true)
 	c.commit(c.state.SetDraining([]string{"host-0"}, false))
 	checkEqual(t, "a broker of a partly drained host drains", registerBroker("host-3", "host", "host:7403"), false)

@@ -92,10 +92,12 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	return change, nil
 }
 
-// isHostDraining reports whether info's host has brokers on record and all of them drain. A host's nodes share their admin port.
+// isHostDraining reports whether info's host has brokers on record and all of them drain. A host's nodes share their
+// admin port, and its IP address can change at a restart.
 func (s *State) isHostDraining(info wire.NodeInfo) (isDraining bool) {
+	port := info.AdminAddress[strings.LastIndex(info.AdminAddress, ":")+1:]
 	for _, broker := range s.Brokers {
-		if broker.Info.Machine == info.Machine && broker.Info.AdminAddress == info.AdminAddress && info.AdminAddress != "" {
+		if broker.Info.Machine == info.Machine && strings.HasSuffix(broker.Info.AdminAddress, ":"+port) {
 			if !broker.Draining {
 				return false
 			}
