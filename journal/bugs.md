@@ -9,17 +9,20 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne`, `TestFinalizedLeaderAnnouncesARebuildOfTheCatalog`, `TestOnlyTheFirstRollbackDeliversAnError` |
 | [ADM-2b](bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
 | [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
-| [ADM-3b](bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | An exact restore of a data directory keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
+| [ADM-3b](bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | A restored volume snapshot keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
+| [ADM-3c](bug-ADM-3c-restored-files-keep-their-vote.md) | fixed | A directory that `rsync --delete` had restored kept its catalog vote | `TestBackupThatReplacesTheFilesOfItsDirectoryHasNoVote` |
 | [ADM-4](bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
 | [ADM-5](bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand`, `TestBrokerPurgesNothingForAnExpiredTicket` |
-| [ADM-5b](bug-ADM-5b-ticket-outlives-its-caller.md) | open | A purge request stays valid for up to 10 s after its command has ended early | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
+| [ADM-5b](bug-ADM-5b-ticket-outlives-its-caller.md) | fixed | A purge request stayed valid for up to 10 s after its command had ended | `TestPurgeOutlastsTheTicketOfAnUnansweredRequest`, `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
 | [ADM-6](bug-ADM-6-stop-beside-a-broken-link.md) | fixed | Beside one broken link, the only host that reached both others was safe to stop | `TestBrokenLinkBetweenFollowersCountsAsOneFailure` |
 | [ADM-7](bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
 | [ADM-8](bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
 | [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
-| [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks takes several rounds | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks delays repairs | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9c](bug-ADM-9c-slow-votes-repeat-the-election.md) | fixed | An election of the catalog on slow disks took many rounds | `TestElectionWaitsForTheSlowVoteOfASupporter` |
 | [ADM-10](bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
-| [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md) | open | Messages outlive a retention rule while their shard has no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage` |
+| [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |
+| [ADM-11b](bug-ADM-11b-leader-without-the-age-of-a-message.md) | open | Some messages still outlive their retention rule after an outage | `TestRetentionRuleCountsAnOutageBeforeFinalization` |
 | [ADM-12](bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
 | [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
@@ -76,6 +79,8 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [DES-2](bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
 | [DES-3](bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
 | [DES-4](bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
+| [DLV-1](bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
+| [DLV-2](bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [FLD-1](bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
@@ -83,6 +88,27 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [FLD-5](bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-L1](bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
+| [FMQ-1](bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
+| [FMQ-2](bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards filled the brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
+| [FMQ-3](bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
+| [FMQ-4](bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
+| [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md) | open | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
+| [FOP-1](bug-FOP-1-drained-host-gains-brokers.md) | fixed | A drained host took replicas after a restart with more cores | `TestNewBrokerOfADrainedHostIsDrained` |
+| [FOP-2](bug-FOP-2-finished-copy-delays-an-alert.md) | fixed | After a restart, `HivelaneRedundancyLost` took three minutes instead of one |  |
+| [FOP-3](bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |
+| [FOP-4](bug-FOP-4-lag-ratio-ignores-a-short-rule.md) | fixed | A consumer's share of the window ignored its messages under a shorter rule | `TestWindowRatioIsThatOfTheMessageClosestToItsExpiry` |
+| [FSD-1](bug-FSD-1-first-cursor-of-a-checkpoint.md) | fixed | The first cursor of a checkpoint subscription was empty | `TestFirstCursorOfACheckpointIsItsStart` |
+| [FSD-2](bug-FSD-2-discarded-tab-loses-its-route.md) | fixed | The rider page lost the locations of a discarded tab | `TestDiscardedTabKeepsItsRoute` |
+| [FSD-3](bug-FSD-3-early-revocation-skips-the-wait.md) | fixed | A join during a takeover skips the wait for a running call | `TestTakeoverThatEndsEarlyLeavesItsWaitToTheNextHolder` |
+| [FSD-4](bug-FSD-4-running-notice-is-not-announced.md) | fixed | The shards of a running gap notice move without waiting for it | `TestCallWithAGapNoticeAnnouncesItsShards`, `TestMovedWorkerKeepsTheShardsOfItsGapNotice` |
+| [FSD-5](bug-FSD-5-replacement-in-a-full-group.md) | fixed | A group of 512 refused the replacement of a member that had left | `TestFullGroupAdmitsOnlyTheReplacementOfAMember` |
+| [FSD-6](bug-FSD-6-checkpoint-refused-during-a-refresh.md) | fixed | A checkpoint's write is refused during a pending token refresh | `TestSaveThatNeedsAPendingTokenIsNotRefused` |
+| [FSD-7](bug-FSD-7-presence-after-a-ban.md) | no bug | The presence recipe lacked the step after a ban |  |
+| [FSD-8](bug-FSD-8-refusal-outlives-its-token.md) | fixed | The refusal of a replaced token could close a Conn | `TestRefusalOfAReplacedTokenDoesNotCloseTheCore` |
+| [GCO-1](bug-GCO-1-rule-set-again-expires-early.md) | fixed | A broker that missed a rule's removal expired messages early | `TestRuleThatWasSetAgainUnnoticedStartsAgain` |
+| [GCO-4](bug-GCO-4-drained-host-changes-its-address.md) | fixed | A drained host with a new address and more cores took replicas | `TestNewBrokerOfADrainedHostIsDrained` |
+| [GDE-1](bug-GDE-1-endless-notice-under-a-rule.md) | fixed | A wildcard that subscribed again at each gap notice got the same notice forever | `TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule` |
+| [GDE-2](bug-GDE-2-wildcard-stays-at-the-windows-edge.md) | fixed | A wildcard that subscribed again at each gap notice stayed at the window's edge | `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` |
 | [GRP-1](bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
@@ -94,6 +120,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [GRP-8](bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
 | [GRP-L1](bug-GRP-L1-seek-keeps-backlog.md) | fixed | `seek --to latest` keeps more than 100 ms of backlog after a wait | `TestSeekToLatestKeepsNoBacklogAfterAWait` |
 | [GRP-L2](bug-GRP-L2-messages-before-the-notice.md) | fixed | A group that has lost all its records delivers new messages before its gap notice | `TestNewGroupGetsOneNoticeForAllRemovedMessages` |
+| [GSD-1](bug-GSD-1-early-cursor-passes-a-notice.md) | fixed | The save of an early cursor passes a notice | `TestSaveOfTheFirstCursorKeepsTheNoticeOfANewCheckpoint` |
+| [GSD-2](bug-GSD-2-queue-discards-a-burst.md) | fixed | A handler's queue discards a burst that fitted into the socket | `TestBurstThatFitsIntoASocketPausesNoHandler` |
+| [GSD-3](bug-GSD-3-queued-backlog-delays-other-subscriptions.md) | fixed | A handler's queued backlog delays the other subscriptions | `TestQueuedBacklogDelaysNoOtherSubscription` |
+| [GSD-4](bug-GSD-4-fast-handler-gets-one-message-per-turn.md) | fixed | A fast handler gets one message for each call of a slow one | `TestFastHandlerKeepsItsPaceBesideASlowOne`, `TestQueuedEventsCountTowardTheLag` |
 | [HIST-1](bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [HIST-2](bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
 | [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
@@ -141,7 +171,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [K30](bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
 | [K31](bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
 | [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
-| [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
+| [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath`, `TestStockClientsReconnectWithTLSAfterADrain` |
 | [K34](bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
 | [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
 | [K36](bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
@@ -182,10 +212,11 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [KIT-6](bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
 | [KIT-7](bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
 | [LEA-1](bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
+| [LEA-2](bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestPythonWorkerIsInTheSameGroup` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
-| [LOG-2c](bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage` |
+| [LOG-2c](bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage`, `TestFullSessionOmitsNoRequestedRetainedQoS0Message` |
 | [LOG-3](bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
@@ -234,7 +265,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PER-2](bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
 | [PER-3](bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
-| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | open | A token refresh waits behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` |
+| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | fixed | A token refresh waited behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry`, `TestWaitingRefreshesApplyInTurnAndAreAnsweredInOrder`, `TestWaitingRefreshKeepsNoForbiddenState` |
 | [PER-4](bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
 | [PER-5](bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
 | [PER-6](bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
@@ -250,7 +281,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PER-16](bug-PER-16-not-before-overflows.md) | fixed | A token with a huge `nbf` is valid at once | `TestVerifyTokenChecksSignatureAndClaims` |
 | [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
 | [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A repeated wildcard SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages`, `TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder`, `TestWithheldDeliveriesWaitOnlyForTheirOwnShard` |
-| [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md) | open | Behind 4 MiB of queued messages, a retained message can follow its successors | `TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes` |
+| [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md) | fixed | Behind 4 MiB of queued messages, a retained message could follow its successors | `TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes`, `TestLimitOfWithheldBytesBoundsMemoryAndStopsNoOtherShard` |
 | [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
 | [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
 | [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
@@ -266,9 +297,10 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [QFX-1](bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bug-QFX-2-will-precedes-the-bans-sweep.md) | open | A banned subject's will can precede its cancellation | `TestBanCancelsAWillThatFallsDueInAnOutage` |
+| [QFX-2b](bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |
 | [QGR-1](bug-QGR-1-hung-call-is-announced-beyond-its-timeout.md) | fixed | A hung call is announced beyond its timeout | `TestAnnouncementOfACallEndsAtItsOwnTimeout` |
 | [QGR-3](bug-QGR-3-leave-after-a-move-sends-no-report.md) | fixed | A member that leaves after a move does not report its calls | `TestMemberThatLeavesAfterAMoveJoinsToReportItsCall` |
-| [QGR-4](bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | open | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |
+| [QGR-4](bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | fixed | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |
 | [QGR-5](bug-QGR-5-finished-call-shortens-announcements.md) | fixed | A finished call shortens the announcements of the others | `TestFinishedCallShortensNoOtherAnnouncement` |
 | [QMQ-1](bug-QMQ-1-saved-refusal-answers-a-stored-retry.md) | fixed | A saved refusal answered the repetition of a stored retry | `TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry` |
 | [QMQ-2](bug-QMQ-2-ping-behind-the-tcp-window.md) | fixed | Over a link with a delay, a PINGREQ behind 900 kB was not found in time | `TestPingBehindTheTCPWindowIsAnswered` |
@@ -288,7 +320,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
 | [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` |
 | [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` |
-| [RCD-2d](bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage` |
+| [RCD-2d](bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage` |
 | [RCD-2e](bug-RCD-2e-qos2-before-a-late-confirmation.md) | open | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
 | [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
 | [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
@@ -373,8 +405,9 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
 | [TRE-2](bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
-| [TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) | open | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall` |
+| [TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
+| [TRE-2d](bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
 | [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
 | [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
 | [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
@@ -443,7 +476,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) | fixed | A subject at its share could not connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
 | [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | fixed | A program's retry of a counter was refused, and its first copy stored | `TestRefusalOfACounterFencesItsFirstCopy` |
 | [XMQ-7b](bug-XMQ-7b-retry-under-another-client-id.md) | open | A refusal under another client ID does not fence the first copy | `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` |
-| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
+| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestPublishBeforeADisconnectIsRetriedForTwoMinutes`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
 | [XMQ-8b](bug-XMQ-8b-long-outage-drops-last-publish.md) | open | A long outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsALongOutage` |
 | [YCO-1](bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
 | [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
@@ -455,23 +488,24 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [YMQ-4](bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills | `TestWillsOfASubjectAboveItsShareDoNotFillTheBrokers` |
 | [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | fixed | A backlog on another gateway locked out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill`, `TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish` |
 | [YMQ-6](bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
-| [YMQ-7](bug-YMQ-7-waiting-connections-starve-the-sdk.md) | open | A subject's throttled MQTT connections starve its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
+| [YMQ-7](bug-YMQ-7-waiting-connections-starve-the-sdk.md) | fixed | A subject's throttled MQTT connections starved its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
 | [YMQ-8](bug-YMQ-8-takeover-publishes-a-handshakes-will.md) | fixed | A takeover published the will of a connection without a CONNACK | `TestTakeoverDuringAHandshakePublishesNoWill` |
 | [ZCO-1](bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
-| [ZCO-2](bug-ZCO-2-previous-survivor-undoes-a-purge.md) | open | A lagging survivor of the previous release serves purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
-| [ZCO-3](bug-ZCO-3-previous-survivor-ignores-rules.md) | open | A survivor of the previous release serves messages that a retention rule has expired | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-2](bug-ZCO-2-previous-survivor-undoes-a-purge.md) | fixed | A lagging survivor of the previous release served purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
+| [ZCO-3](bug-ZCO-3-previous-survivor-ignores-rules.md) | fixed | A survivor of the previous release served messages for the whole window, whatever their rule | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-3b](bug-ZCO-3b-previous-survivor-has-no-ages.md) | open | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
 | [ZCO-4](bug-ZCO-4-cross-signed-issuer-stops-a-node.md) | fixed | A node did not start with an expired cross-signed copy of its issuer | `TestServerCertificateWithAnUnneededIssuerIsLoaded` |
 | [ZCO-5](bug-ZCO-5-stop-refused-beside-two-broken-links.md) | fixed | A stop was refused although a linked majority remained | `TestTwoBrokenLinksOfOneBrokerCountAsOneFailure` |
 | [ZGR-1](bug-ZGR-1-slow-upload-passes-for-a-stall.md) | fixed | A slow upload passes for a stall | `TestSlowUploadIsNoStall` |
 | [ZGR-2](bug-ZGR-2-refused-connections-starve-new-ones.md) | fixed | Refused SDK connections starved their subject's new connections | `TestRefusedConnectionsDoNotStarveANewOne` |
 | [ZGR-3](bug-ZGR-3-signal-abandons-a-socket-reader.md) | fixed | After a signal, `sub` abandons a slow reader of a socket | `TestBatchWriterWaitsForASlowReaderOfASocket` |
-| [ZGR-4](bug-ZGR-4-late-saves-idle-the-handler.md) | fixed | Late saves idle a handler | `TestLateSaveIdlesNoHandlerWhileNothingIsReceived` |
+| [ZGR-4](bug-ZGR-4-late-saves-idle-the-handler.md) | fixed | Late saves idle a handler | `TestLateAnswersIdleNoHandler` |
 | [ZGR-5](bug-ZGR-5-busy-member-keeps-an-isolated-ingress.md) | fixed | A busy member never leaves an isolated ingress node | `TestRunningCallDoesNotKeepAnIsolatedIngress` |
 | [ZGR-6](bug-ZGR-6-late-pong-passes-for-a-stall.md) | fixed | A pong that is read late passes for a stall | `TestStepOfTheClientsClockEstimateIsNoStall` |
 | [ZGR-7](bug-ZGR-7-slow-provider-pauses-refreshing-clients.md) | fixed | A slow identity provider pauses every connection that refreshes | `TestSlowFetchDelaysOnlyWhatNeedsTheNewToken` |
 | [ZGR-8](bug-ZGR-8-long-call-stops-finished-shards.md) | fixed | One long call stops the shards of its member's finished calls | `TestFinishedCallsDoNotWaitForALongOne` |
 | [ZGR-9](bug-ZGR-9-paused-gateway-counts-a-crash.md) | fixed | A gateway that resumes takes a member's failover for a crash | `TestRunningCallKeepsItsShardThroughAFault` |
-| [ZGR-10](bug-ZGR-10-backlogged-handler-has-publishes-refused.md) | open | A handler with a backlog has its own publishes refused | `TestHandlerWithABacklogPublishesEveryResult` |
+| [ZGR-10](bug-ZGR-10-backlogged-handler-has-publishes-refused.md) | fixed | A handler with a backlog has its own publishes refused | `TestHandlerWithABacklogPublishesEveryResult`, `TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler`, `TestManyHandlersWithLargeMessagesShareTheQueue` |
 | [ZMQ-1](bug-ZMQ-1-ping-resets-a-closed-publisher.md) | fixed | An unsolicited PINGRESP reset a closed publisher | `TestThrottledConnectionGetsOneResponsePerPing` |
 | [ZMQ-2](bug-ZMQ-2-unread-ping-resets-a-publisher.md) | fixed | An unread PINGRESP turned a normal close into a reset | `TestThrottledConnectionGetsOneResponsePerPing` |
 | [ZMQ-3](bug-ZMQ-3-burst-of-wills-refused.md) | fixed | Simultaneous CONNECTs with a will were closed beside a backlog | `TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog` |
