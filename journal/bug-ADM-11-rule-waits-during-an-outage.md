@@ -13,7 +13,7 @@ A lead of an independent model tester. Another one found that after 256 unset ru
 | Case | Action |
 |---|---|
 | The replica is not live | It refuses a read at an overdue message. A gap could be false, since the rule may have been unset meanwhile. |
-| The leader finds a message older than 110% of its rule | It appends `CommandExpireOverdue`. That never happens while log time keeps up. |
+| The leader finds a message older than 110% of its rule | It appends `CommandExpireOverdue`. That never happens while log time keeps up. It first waits 5 s after its election or pause, for a rule that was unset meanwhile. |
 | A new rule finds no room | The same command expires the messages that are older than the window, which frees the unset rules. |
 
 **Cost.** During an outage, a filter's later messages of that shard wait behind an overdue one.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestRetentionRuleCountsAnOutageBeforeFinalization` in `internal/broker`
-- **Known issue:** Before `finalize`, a message outlives its retention rule by the time for which its shard had no leader. Afterwards that takes a leader that got the message only after the outage, or whose broker has just started or missed a change of the rules.
+- **Known issue:** Before `finalize`, a message outlives its retention rule by the time for which its shard had no leader. Afterwards it stays for 5 s after the outage, and longer only if the leader got it after the outage, or has just started or missed a change of the rules.
 
 What remains of [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md). The test covers only the first case. The second probably explains the three late messages of one run there; that was not confirmed.
 

@@ -18,6 +18,8 @@ type archive struct {
 	// archivedAt is in the node's running time, like the log time that it continues.
 	archivedAt time.Duration
 	expiresAt  time.Duration
+	// pausedTime is that of the clock at archivedAt.
+	pausedTime time.Duration
 	// survivors are the brokers that have archived this generation.
 	survivors []wire.NodeID
 	// completeness has the wire.ArchiveSummary.Completeness of this broker, and of the survivors that have sent theirs.
@@ -27,7 +29,7 @@ type archive struct {
 }
 
 func (s *shard) buildArchive() *archive {
-	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.clock.GetRunningTime()}
+	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.clock.GetRunningTime(), pausedTime: s.broker.clock.PausedTime}
 }
 
 // getMaxArchiveLifetime returns the lifetime of an archive on a broker without a replica of the next generation. Such
@@ -46,7 +48,22 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	}
 	archived.completeness = map[wire.NodeID]uint64{b.self: s.state.GetEndOffset() - uint64(s.state.CountMissingBytes())}
 	b.archives[s.id] = append(b.archives[s.id], archived)
+	archived.expireMessages()
 	archived.requestSummaries()
+}
+
+// expireMessages continues the log time. The rules also count the outage before the archiving, but no later pause of this
+// process, after which its policy can be outdated.
+func (a *archive) expireMessages() {
+	// The fault that has halted the replica could recur here, and would end the process of every survivor.
+	if a.group.IsHalted() {
+		return
+	}
+	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
+	a.state.AgeArchive(clock.GetRunningTime()-a.archivedAt, policy)
+	for _, rule := range policy.Rules {
+		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.PausedTime-a.pausedTime))
+	}
 }
 
 // hasStoredMessages reports whether a client can still read a message from the archive.
@@ -58,10 +75,7 @@ func (a *archive) hasStoredMessages() (found bool) {
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
 func (b *Broker) maintainArchives(id int) {
 	for _, archived := range b.archives[id] {
-		// The fault that has halted the replica could recur here, and would end the process of every survivor.
-		if !archived.group.IsHalted() {
-			archived.state.AgeArchive(b.clock.GetRunningTime()-archived.archivedAt, &b.sweep.retentionPolicy)
-		}
+		archived.expireMessages()
 		archived.requestErasure()
 		archived.requestSummaries()
 	}

@@ -12,6 +12,9 @@ import (
 // endHistory, and has not expired. The leader expires such messages with a command. A replica that is not live refuses to read them.
 // It reports no gap, since it may not know that their rule was unset.
 
+// policyCatchUpDelay is the time in which a broker that was cut off or paused learns that a rule was unset or raised meanwhile.
+const policyCatchUpDelay = 5 * time.Second
+
 // setRetentionPolicy adopts the policy of the table that follows that of b.tableVersion.
 func (b *Broker) setRetentionPolicy(policy wire.RetentionPolicy) {
 	// A policy has the version of the catalog's change. Skipped changes may have unset a rule and set it again.
@@ -39,6 +42,9 @@ func (s *shard) findAgedOffset(rule wire.RetentionRule, age time.Duration) uint6
 func (s *shard) proposeOverdueExpiry() {
 	b, policy := s.broker, &s.broker.sweep.retentionPolicy
 	if !s.group.IsLeader() || s.state.GetVersion() < wire.VersionOverdueExpiry || policy.Version < s.state.GetRetentionVersion() {
+		return
+	}
+	if b.clock.Now-max(s.leaderlessSince, b.clock.FailoverPauseEndedAt) < policyCatchUpDelay || s.leader != s.group.GetLeader() {
 		return
 	}
 	for _, rule := range policy.Rules {

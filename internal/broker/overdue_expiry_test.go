@@ -163,3 +163,32 @@ func TestRuleThatWasSetAgainUnnoticedStartsAgain(t *testing.T) {
 	f.run(7 * time.Second)
 	f.expectServed("old", false)
 }
+
+func TestArchiveCountsTheOutageBeforeItsRecreation(t *testing.T) {
+	f := newFinalizedRuleFixture(t)
+	f.setRules(40*time.Second, "old")
+	f.publish("old", 10)
+	f.publish("kept", 10)
+	f.run(time.Second)
+	f.setOutage(true)
+	f.run(27 * time.Second)
+	f.recreateShard([]wire.NodeID{1, 2, 3}, 1, 2, 3)
+	f.setOutage(false)
+	f.publishTable()
+	f.expectServed("old", true)
+	f.run(5 * time.Second)
+	f.expectServed("old", false)
+	f.expectServed("kept", true)
+}
+
+func TestRuleWhoseRemovalArrivesJustAfterAnOutageExpiresNothing(t *testing.T) {
+	f := newFinalizedRuleFixture(t)
+	f.setRules(15*time.Second, "old")
+	f.publish("old", 10)
+	f.setOutage(true)
+	f.run(30 * time.Second)
+	f.setOutage(false)
+	f.run(4 * time.Second)
+	f.setRules(0)
+	f.expectServed("old", true)
+}

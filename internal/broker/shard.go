@@ -213,7 +213,6 @@ func (s *shard) reconcile() {
 	s.proposeUpgrade()
 	s.startInheritance()
 	s.proposeDeadlineReset()
-	s.proposeOverdueExpiry()
 	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()

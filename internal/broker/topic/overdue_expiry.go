@@ -34,11 +34,18 @@ func (s *Shard) applyExpireOverdue(encoded []byte) wire.Status {
 	if command.Rule == (wire.RetentionRule{Retention: s.config.Retention}) {
 		s.store.ExpireBefore(command.EndOffset)
 		s.expireMessages()
-	} else if rule := s.findLaggingRule(command.Rule, command.EndOffset); rule != nil && command.PolicyVersion >= s.GetRetentionVersion() {
-		s.advanceRule(rule, command.EndOffset)
+	} else if command.PolicyVersion >= s.GetRetentionVersion() {
+		s.ExpireMatches(command.Rule, command.EndOffset)
 	}
 	s.updateDeadline()
 	return wire.StatusAcknowledged
+}
+
+// ExpireMatches expires the messages under rule that precede endOffset. Outside Apply, only an archive may call it.
+func (s *Shard) ExpireMatches(rule wire.RetentionRule, endOffset uint64) {
+	if stored := s.findLaggingRule(rule, endOffset); stored != nil && endOffset <= s.GetEndOffset() {
+		s.advanceRule(stored, endOffset)
+	}
 }
 
 // StartsReadBefore reports whether the first message that Read would return precedes offset.
