@@ -2,9 +2,12 @@
 groups:
   - name: hivelane
     rules:
+      # A broker that lacks the catalog while others have it sees only its side of a partition.
+      - record: node:catalog_cut_off
+        expr: hivelane_catalog_available == 0 and on (job) hivelane_catalog_available == 1
       # These two cover every reason for which `hivelane status` is not healthy, except those with an alert of their own.
       - alert: HivelaneClusterCritical
-        expr: max by (job, reason) (hivelane_cluster_problems{effect="critical", reason!="shards_unavailable"}) > 0
+        expr: max by (job, reason) (hivelane_cluster_problems{effect="critical", reason!="shards_unavailable"} unless on (job, instance, node) node:catalog_cut_off) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -28,7 +31,7 @@ groups:
       - alert: HivelaneRedundancyLost
         # Only a copy between the last two scrapes of a running broker counts as a repair.
         expr: >-
-          max by (job) (hivelane_cluster_under_replicated_shards) > 0
+          max by (job) (hivelane_cluster_under_replicated_shards unless on (job, instance, node) node:catalog_cut_off) > 0
           and max by (job) (hivelane_cluster_problems{reason="broker_down"}) > 0
           unless sum by (job) (irate(hivelane_broker_backfilled_bytes_total[2m]) and hivelane_broker_backfilled_bytes_total) > 0
         for: 1m
@@ -36,13 +39,13 @@ groups:
         annotations:
           summary: "A broker is down, and {{ $value }} shards are not being repaired"
       - alert: HivelaneShardsUnavailable
-        expr: max by (job) (hivelane_cluster_unavailable_shards) > 0
+        expr: max by (job) (hivelane_cluster_unavailable_shards unless on (job, instance, node) node:catalog_cut_off) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards refuse publishes"
       - alert: HivelaneShardsUnderReplicated
-        expr: max by (job) (hivelane_cluster_under_replicated_shards) > 0
+        expr: max by (job) (hivelane_cluster_under_replicated_shards unless on (job, instance, node) node:catalog_cut_off) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -66,7 +69,7 @@ groups:
         annotations:
           summary: "{{ or $labels.node $labels.instance }} is not serving"
       - alert: HivelaneGatewayCutOff
-        expr: hivelane_leaderless_shards > 0 unless on (job) max by (job) (hivelane_cluster_unavailable_shards) > 0
+        expr: hivelane_leaderless_shards > 0 unless on (job) max by (job) (hivelane_cluster_unavailable_shards unless on (job, instance, node) node:catalog_cut_off) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

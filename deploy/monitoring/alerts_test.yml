@@ -190,6 +190,29 @@ tests:
           - exp_labels: {severity: critical, job: hivelane}
             exp_annotations: {summary: "A broker is down, and 600 shards are not being repaired"}
 
+  - name: the view of a broker without the catalog counts only once no broker has it
+    interval: 15s
+    input_series:
+      - {series: 'hivelane_catalog_available{job="hivelane", instance="a", node="a-0"}', values: 1x11 stale}
+      - {series: 'hivelane_cluster_unavailable_shards{job="hivelane", instance="a", node="a-0"}', values: 0x11 stale}
+      - {series: 'hivelane_catalog_available{job="hivelane", instance="b", node="b-0"}', values: 0x20}
+      - {series: 'hivelane_cluster_unavailable_shards{job="hivelane", instance="b", node="b-0"}', values: 16x20}
+      - {series: 'hivelane_cluster_problems{job="hivelane", instance="b", node="b-0", reason="no_gateway", effect="critical"}', values: 1x20}
+      - {series: 'hivelane_leaderless_shards{job="hivelane", instance="b", node="b-0"}', values: 16x20}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HivelaneShardsUnavailable, exp_alerts: []}
+      - {eval_time: 2m, alertname: HivelaneClusterCritical, exp_alerts: []}
+      - eval_time: 2m
+        alertname: HivelaneGatewayCutOff
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane, instance: b, node: b-0}
+            exp_annotations: {summary: "b-0 does not reach 16 available shards"}
+      - eval_time: 5m
+        alertname: HivelaneShardsUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane}
+            exp_annotations: {summary: "16 shards refuse publishes"}
+
   - name: a certificate alerts from its renewal date
     interval: 1m
     input_series:
