@@ -112,6 +112,10 @@ func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
 		t.Errorf("the survivor's first message is served, although that at %s has expired", expired)
 	}
 	knownbug.Expect(t, "ZCO-3b", c.readsFirstMessage("#"), "a filter that is wider than the rule gets the survivor's first message")
+	c.run(0, "", "retention", "unset", formatTopic(0)+"/#")
+	c.waitUntilSettled()
+	// The brokers may have yet to learn of the change.
+	knownbug.ExpectAtTimes(t, "GCO-5", c.readsFirstMessage(formatTopic(0)), "the expired message is served once its rule is unset")
 }
 
 // readsFirstMessage reports whether a start at the earliest message, or a resume, gets the first message of the first topic.
