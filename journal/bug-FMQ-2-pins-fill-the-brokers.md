@@ -1,13 +1,16 @@
-# FMQ-2: the pins of wildcards filled the brokers
+# FMQ-2: the pins of wildcards fill small brokers
 
-- **State:** fixed
+- **State:** open
 - **Test:** `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` in `internal/gateway/mqtt`
-- **Change:** After `finalize`, the pins of MQTT wildcards take at most 40% of a broker's memory, and those of one principal half of that. Beyond it, a shard remembers expired topics instead, as at its limit of 1 MiB.
+- **Known issue:** Each distinct wildcard of an MQTT session whose expiry exceeds the window takes 0.8 KiB per shard for 1.25 times that expiry, even after its UNSUBSCRIBE. On three brokers of 512 MiB with 1,024 shards, 460 of them get the subject's publishes refused. Use exact topics, fewer shards or more memory.
 
 Found by an independent model tester. One persistent session subscribed to a wildcard per trip, and after 459 trips its subject's publishes were refused, on brokers of 512 MiB with 1,024 shards. With a slower client, 8b2de0e did the same.
 
 **Cause.** A wildcard has a pin on every shard, which outlives its subscription. The shards' limits added up to more than the brokers' memory, and pins count toward the share that publishes need.
 
-**Fix** (`overflow_pin.go`). A leader derives a lower limit from its memory and its number of replicas, and marks a pin beyond it so that every replica applies the existing fallback. An UNSUBSCRIBE still releases no pin, since all sessions with that filter share it.
+## Failed attempts
 
-**Cost.** With less than 2.5 MiB of memory per replica, a shard reaches the limit that [K19](bug-K19-false-gap-notices.md) names with fewer wildcards.
+Leaders limited the pins to half of their clients' memory, and applied the fallback of a shard at its limit beyond that. The tester's script then passed 800 trips, but the expired topics that the fallback keeps filled the brokers
+([GIN-2](bug-GIN-2-fallback-of-pins-fills-the-brokers.md)). A proportional limit on those topics was built and still failed its simulated test, with no time left to find out why. So the fix was undone.
+
+An UNSUBSCRIBE cannot simply release a pin, since all sessions with that filter share it.

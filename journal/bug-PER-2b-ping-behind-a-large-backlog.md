@@ -2,9 +2,9 @@
 
 - **State:** open
 - **Test:** `TestPingBehindALargeBacklogIsAnswered` in `internal/gateway/mqtt`
-- **Known issue:** If over 1 MiB of MQTT publishes wait for a rate limit, or their gateway has no spare buffers, a PINGREQ or a token refresh behind them waits too. A client that then reconnects, or whose token expires, loses those at QoS 0. Use QoS 1.
+- **Known issue:** If over 1 MiB of MQTT publishes wait for a rate limit, or their gateway has no spare buffers, a PINGREQ behind them waits too. A client that then reconnects loses those at QoS 0. Use QoS 1.
 
-The rest of [PER-2](bug-PER-2-rate-blocks-pings.md) and [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md), as on 8b2de0e.
+The rest of [PER-2](bug-PER-2-rate-blocks-pings.md), as on 8b2de0e.
 
 ## Failed attempts
 

@@ -1,12 +1,14 @@
-# PER-3b: a token refresh waited behind throttled publishes
+# PER-3b: a token refresh waits behind throttled publishes
 
-- **State:** fixed
-- **Test:** `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry`, `TestWaitingRefreshesApplyInTurnAndAreAnsweredInOrder`, `TestWaitingRefreshKeepsNoForbiddenState` in `internal/gateway/mqtt`
-- **Change:** An MQTT token refresh behind up to 1 MiB of waiting publishes takes effect 0.5 s before the previous token expires. The new token then applies to those publishes too.
+- **State:** open
+- **Test:** `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` in `internal/gateway/mqtt`
+- **Known issue:** An MQTT token refresh behind publishes that wait for a rate limit waits too. If the previous token expires meanwhile, the connection closes with 0x87, its waiting QoS 0 publishes are lost, and its will is published. Refresh before a long upload.
 
-The rest of [PER-3](bug-PER-3-refresh-waits-for-the-rate.md), reproduced in the simulator and on processes. The connection closed with 0x87, its will was published, and 294 of 600 messages at QoS 0 arrived.
+The rest of [PER-3](bug-PER-3-refresh-waits-for-the-rate.md), reproduced in the simulator and on processes. Packets take effect in order, since the new token may forbid the earlier publishes.
 
-**Cause.** Packets take effect in order, since the new token may forbid the earlier publishes.
+## Failed attempts
 
-**Fix** (`token_refresh.go`). In a token's last 0.5 s, a connection whose publishes wait is searched for a refresh. The expiry would drop the earlier publishes anyway. The refresh is answered in its order, and the expiry itself is never delayed.
-All 600 messages now arrive. The search has the limits of [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md).
+A search of the backlog in the token's last 0.5 s applied the refresh early. On processes, 600 of 600 messages then arrived, against 294. It was undone, since a narrower token refused publishes that would have
+passed in time ([GIN-3](bug-GIN-3-early-refresh-refuses-a-backlog.md)), and the searches stalled the gateway ([GIN-1](bug-GIN-1-backlog-searches-stall-a-gateway.md)).
+
+There was no time to try verifying the token early and adopting it only at the expiry.

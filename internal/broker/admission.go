@@ -18,8 +18,6 @@ const (
 	// MQTT connections may exceed their principal's share while 1/connectionMarginDivisor of the pool is free, so that it can
 	// remove its retained messages. A will becomes a message without admission, so only the pool can bound that excess.
 	connectionMarginDivisor = 16
-	// Each wildcard has a pin on every shard, which outlives its subscription by hours. So those may take only 1/filterPinDivisor of the pool.
-	filterPinDivisor = 2
 	// The entries that a broker's leaders have appended and not applied may take 1/pendingDivisor of the
 	// memory limit. Each is also in the send queues and in the logs of the followers.
 	pendingDivisor          = 32

@@ -69,11 +69,7 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	if refused := s.admitCommand(propose.Command, kind); refused.status != wire.StatusAcknowledged {
 		return refused.status, refused.detail
 	}
-	command := propose.Command
-	if kind == wire.CommandRecord {
-		command = s.state.LimitFilterPins(command, b.getClientPool().Capacity/filterPinDivisor/int64(b.statistics.ReplicaCount))
-	}
-	return s.propose(origin, propose.Cookie, command, false), nil
+	return s.propose(origin, propose.Cookie, propose.Command, false), nil
 }
 
 // sendResult lets the result wait for other frames, unless its write costs no packet.

@@ -45,12 +45,6 @@ type CloseDelayer interface {
 	DelayClose() bool
 }
 
-// RefreshSearcher is a Protocol whose token refresh can wait behind publishes.
-type RefreshSearcher interface {
-	// ApplyWaitingRefresh is called from Poll, repeatedly, while publishes wait and the token is about to expire.
-	ApplyWaitingRefresh()
-}
-
 // Refusal says why a request is not allowed.
 type Refusal struct {
 	Status wire.Status

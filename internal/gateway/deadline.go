@@ -73,7 +73,7 @@ func (c *Client) needsHeartbeat() bool {
 }
 
 func (c *Client) computeCheckTime() time.Duration {
-	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline(), c.getTurnDeadline(), max(c.getRefreshSearchTime(), c.gateway.Clock.Now+1))
+	checkAt := min(c.closeAt, c.expiresAt, c.getIdleDeadline(), c.getTurnDeadline())
 	if c.needsHeartbeat() {
 		checkAt = min(checkAt, c.gateway.Clock.Now+c.GetHeartbeatInterval())
 	}
@@ -117,7 +117,6 @@ func (g *Gateway) checkDeadlines() {
 			}
 			c.checkAt = c.computeCheckTime()
 			heap.Fix(&g.clients, 0)
-			c.searchWaitingRefresh()
 		}
 	}
 }

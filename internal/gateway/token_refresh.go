@@ -5,16 +5,11 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// refreshRetryInterval separates the attempts of a refresh whose key is unavailable.
-	refreshRetryInterval = time.Second
-	// refreshSearchDuration is the end of a token's lifetime in which a RefreshSearcher can find and verify the next token.
-	refreshSearchDuration = 500 * time.Millisecond
-)
+// refreshRetryInterval separates the attempts of a refresh whose key is unavailable.
+const refreshRetryInterval = time.Second
 
 // RefreshToken is Authenticate for a refresh that has no answer. If the key is unavailable, the connection continues
 // with its current token, and the refresh applies once the key has arrived, unless a later one has replaced it.
@@ -85,22 +80,4 @@ func (g *Gateway) retryTokens() time.Duration {
 		retry()
 	}
 	return g.tokenRetries.GetDeadline()
-}
-
-// getRefreshSearchTime returns the time from which ApplyWaitingRefresh is due, or stream.Never.
-func (c *Client) getRefreshSearchTime() time.Duration {
-	if c.expiresAt == stream.Never || !c.AreProposalsPaused() {
-		return stream.Never
-	}
-	if _, canSearch := c.protocol.(RefreshSearcher); !canSearch {
-		return stream.Never
-	}
-	return c.expiresAt - refreshSearchDuration
-}
-
-// searchWaitingRefresh can close the connection.
-func (c *Client) searchWaitingRefresh() {
-	if c.gateway.Clock.Now >= c.getRefreshSearchTime() && c.pauseReasons&pausedForToken == 0 {
-		c.protocol.(RefreshSearcher).ApplyWaitingRefresh()
-	}
 }

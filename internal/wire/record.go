@@ -104,10 +104,6 @@ const (
 	RecordChecksMark PublishFlags = 1 << 5
 )
 
-// RecordPinOverflows is a flag of the RecordCommand.WillFlags of a RecordPin, from VersionOverflowPin on. A leader sets it if its
-// memory has no room for a new pin of the filter.
-const RecordPinOverflows PublishFlags = 1 << 4
-
 // RecordGrowsTemporarily is a flag of the RecordCommand.WillFlags of an MQTT session. It lets a stored session grow into the
 // brokers' reserve. Only a leader's admission reads it, and every version stores it, so it needs no version.
 const RecordGrowsTemporarily PublishFlags = 1 << 3

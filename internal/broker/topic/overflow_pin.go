@@ -17,21 +17,6 @@ type overflowPin struct {
 	lifetime, expiresAt time.Duration
 }
 
-// LimitFilterPins returns the record command that a leader appends for encoded. That has wire.RecordPinOverflows if it would create a
-// filter's pin beyond limitBytes for the shard, or beyond its owner's share of that.
-func (s *Shard) LimitFilterPins(encoded []byte, limitBytes int64) []byte {
-	var command wire.RecordCommand
-	if limitBytes >= maxFilterPinBytes || s.GetVersion() < wire.VersionOverflowPin || command.Decode(encoded) != nil || command.Operation != wire.RecordPin {
-		return encoded
-	}
-	growth, limit := usage{bytes: s.estimateRecordBytes(&command)}, usage{bytes: limitBytes}
-	if s.filterPins.isWithinLimit(growth, limit) && s.filterPins.isWithinShare(string(command.Owner), growth, limit) {
-		return encoded
-	}
-	command.WillFlags |= wire.RecordPinOverflows
-	return command.Append(nil)
-}
-
 // extendOverflowPin follows the refusal of a filter's pin that would last until expiresAt.
 func (s *Shard) extendOverflowPin(expiresAt time.Duration) {
 	if s.GetVersion() < wire.VersionOverflowPin {

@@ -154,10 +154,6 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		// The broker replaces the offset, since it has the clock.
 		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
 	case wire.RecordPin:
-		if command.WillFlags&wire.RecordPinOverflows != 0 && s.GetVersion() >= wire.VersionOverflowPin {
-			s.extendOverflowPin(s.computeCoarseExpiry(command.ConvertToPin().Lifetime))
-			return wire.StatusConflict, wire.Position{}, nil
-		}
 		return s.applyPin(command.ConvertToPin()), wire.Position{}, nil
 	case wire.RecordEvictLease:
 		return s.evictLease(&command), wire.Position{}, nil

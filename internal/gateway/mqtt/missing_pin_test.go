@@ -215,31 +215,44 @@ func TestPipelinedSubscribesShareOneWaitForTheirPins(t *testing.T) {
 	}
 }
 
+// followTrips subscribes to tripCount wildcards, one at a time.
+func (c *cluster) followTrips(riderIndex, tripCount int, expirySeconds uint32) *client {
+	rider := c.connect(0, fmt.Sprint("rider-", riderIndex), withSession(expirySeconds))
+	for trip := range tripCount {
+		pattern := fmt.Sprintf("trip/%d/%d/#", riderIndex, trip)
+		rider.subscribe(pattern)
+		rider.send(&packets.Unsubscribe{PacketID: rider.takePacketID(), Topics: []string{pattern}})
+		expect[*packets.Unsuback](rider)
+	}
+	return rider
+}
+
 func TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers(t *testing.T) {
 	t.Parallel()
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = testShardCount << 20 })
-	var rider *client
-	for index := range 4 {
-		rider = c.connect(0, fmt.Sprint("rider-", index), withSession(pinnedSessionSeconds))
-		for trip := range 700 {
-			pattern := fmt.Sprintf("trip/%d/%d/#", index, trip)
-			rider.subscribe(pattern)
-			rider.send(&packets.Unsubscribe{PacketID: rider.takePacketID(), Topics: []string{pattern}})
-			expect[*packets.Unsuback](rider)
+	isRefused := func(expirySeconds uint32) bool {
+		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = testShardCount << 20 })
+		for index := range 4 {
+			if reason := c.followTrips(index, 700, expirySeconds).tryPublish(packets.Publish{Topic: "other"}).ReasonCode; reason != 0 {
+				checkEqual(t, "PUBACK reason", reason, packets.PubackQuotaExceeded)
+				return true
+			}
 		}
-		rider.publish("other", "unrelated")
+		return false
 	}
-	// A filter without a pin still has a gap only if it misses a message.
-	rider.subscribe("offers/+")
-	rider.closeSocket()
+	checkEqual(t, "a publish is refused without pins", isRefused(1), false)
+	hasRefusal := isRefused(pinnedSessionSeconds)
+	knownbug.Expect(t, "FMQ-2", hasRefusal, "a publish is refused: %t", hasRefusal)
+}
+
+func TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.brokerMemoryBytes = testShardCount << 21 })
+	for index := range 4 {
+		c.followTrips(index, 220, 7200)
+	}
 	driver := c.connect(1, "driver")
-	driver.publish("other", "unrelated")
-	c.run(4 * testRetention)
-	rider = c.resume(1, "rider-3", withSession(pinnedSessionSeconds))
-	c.run(time.Minute)
-	checkEqual(t, "the connection is closed", rider.isClosed, false)
-	rider.closeSocket()
-	driver.publish("offers/1", "missed")
-	c.run(4 * testRetention)
-	c.resume(1, "rider-3", withSession(pinnedSessionSeconds)).expectPlainClose()
+	for index := range 4000 {
+		driver.publish(fmt.Sprintf("%900d", index), "")
+		c.run(500 * time.Millisecond)
+	}
 }

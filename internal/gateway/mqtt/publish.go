@@ -39,8 +39,6 @@ type inbox struct {
 	repetitions *repetitionSet
 	// throttle is nil until a publish has waited for a rate limit or for memory.
 	throttle *throttle
-	// earlyRefreshes has the results of the unconsumed refreshes that ApplyWaitingRefresh has verified. It may be nil.
-	earlyRefreshes *fifo.Queue[error]
 	// late is nil unless the connection is closed and its publishes wait out an outage.
 	late *latePublishes
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.

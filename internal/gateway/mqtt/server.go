@@ -51,6 +51,9 @@ type Server struct {
 	taskJob stream.Job
 	tasks   fifo.Queue[func()]
 	timers  timer.Queue[func()]
+	// searchJob runs searches, which has at most one for each throttled connection.
+	searchJob stream.Job
+	searches  fifo.Queue[func()]
 	// connections is indexed by token, from the CONNECT until the session has been released and no publish is unresolved.
 	connections map[uint64]*connection
 	notices     noticeSink
@@ -85,6 +88,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 	}
 	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
+	s.searchJob = stream.Job{Class: stream.CatchUp, RunStep: s.runNextSearch}
 	return s
 }
 

@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"cmp"
-	"iter"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -64,26 +63,54 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 	}
 	state.isWaiting = true
 	s.schedule(max(min(delay, state.nextSearchAt-s.clock.Now), minThrottleDelay), func() {
-		if s.clock.Now >= state.nextSearchAt && !c.IsClosed() {
-			backlogBytes := c.answerWaitingPings()
-			if backlogBytes >= state.searchedBytes+minWindowBytes {
-				state.searchDelay = 0 // The next TCP window is one round trip away.
-			}
-			state.searchedBytes, state.searchDelay = backlogBytes, min(2*max(state.searchDelay, minThrottleDelay), interval)
-			state.nextSearchAt = s.clock.Now + state.searchDelay
+		if s.clock.Now < state.nextSearchAt {
+			c.endThrottleWait()
+			return
 		}
-		state.isWaiting, state.resumedAt = false, s.clock.Now
-		c.ResumeProposals()
+		s.searches.Push(func() { c.searchBacklog(interval) })
+		s.gateway.Network.Schedule(&s.searchJob)
 	})
 	return true
+}
+
+func (c *connection) endThrottleWait() {
+	c.inbox.throttle.isWaiting, c.inbox.throttle.resumedAt = false, c.server.clock.Now
+	c.ResumeProposals()
+}
+
+// runNextSearch is the step of a job, since a search can take milliseconds, and those of many connections fall due together.
+func (s *Server) runNextSearch() (hasMoreWork bool) {
+	s.searches.Pop()()
+	return s.searches.Len() > 0
+}
+
+// searchBacklog ends a wait. The next search is due within interval.
+func (c *connection) searchBacklog(interval time.Duration) {
+	if state := c.inbox.throttle; !c.IsClosed() {
+		backlogBytes := c.answerWaitingPings()
+		if backlogBytes >= state.searchedBytes+minWindowBytes {
+			state.searchDelay = 0 // The next TCP window is one round trip away.
+		}
+		state.searchedBytes, state.searchDelay = backlogBytes, min(2*max(state.searchDelay, minThrottleDelay), interval)
+		state.nextSearchAt = c.server.clock.Now + state.searchDelay
+	}
+	c.endThrottleWait()
 }
 
 // answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
 // would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
 func (c *connection) answerWaitingPings() (backlogBytes int) {
-	state, backlog, pingCount := c.inbox.throttle, c.readBacklog(c.GetIdleTimeout() > 0), 0
-	for request := range c.splitPackets(backlog) {
-		if request.Type == packet.TypePingreq {
+	state, maxBytes, pingCount := c.inbox.throttle, 0, 0
+	if c.GetIdleTimeout() > 0 && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
+		maxBytes = maxReadAheadBytes
+	}
+	backlog := stream.ReadAhead(c.Conn, maxBytes)
+	for data := backlog; len(data) > 0; {
+		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
+		if packetBytes == 0 {
+			break
+		}
+		if data = data[packetBytes:]; request.Type == packet.TypePingreq {
 			pingCount++
 		}
 	}
@@ -93,27 +120,6 @@ func (c *connection) answerWaitingPings() (backlogBytes int) {
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
 	return len(backlog)
-}
-
-// readBacklog returns the unconsumed input of a paused connection. With readsAhead, it first reads on if the gateway has the memory.
-func (c *connection) readBacklog(readsAhead bool) []byte {
-	if readsAhead && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
-		return stream.ReadAhead(c.Conn, maxReadAheadBytes)
-	}
-	return stream.ReadAhead(c.Conn, 0)
-}
-
-// splitPackets ends at an incomplete packet, or at an invalid one, which HandleData reports.
-func (c *connection) splitPackets(backlog []byte) iter.Seq[packet.Packet] {
-	return func(yield func(packet.Packet) bool) {
-		for data := backlog; len(data) > 0; {
-			request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes)
-			if packetBytes == 0 || !yield(request) {
-				return
-			}
-			data = data[packetBytes:]
-		}
-	}
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.

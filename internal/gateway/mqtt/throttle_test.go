@@ -9,6 +9,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
@@ -19,9 +20,11 @@ type backloggedConn struct {
 	input []byte
 	// distantBytes at the end of input are behind the TCP window. One window arrives after each ReadAhead.
 	distantBytes int
+	searchCount  int
 }
 
 func (c *backloggedConn) ReadAhead(maxBytes int) []byte {
+	c.searchCount++
 	arrived := c.input[:min(max(len(c.input)-c.distantBytes, 0), maxBytes)]
 	c.distantBytes = max(c.distantBytes-64<<10, 0)
 	return arrived
@@ -106,7 +109,8 @@ func TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry(t *testing.T) {
 		return phone.isClosed
 	}
 	checkEqual(t, "closed after a short backlog", isClosedAfter(3), false)
-	checkEqual(t, "closed after a long backlog", isClosedAfter(15), false)
+	isClosed := isClosedAfter(15)
+	knownbug.Expect(t, "PER-3b", isClosed, "the previous token has expired: %t", isClosed)
 }
 
 func TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree(t *testing.T) {
@@ -139,4 +143,20 @@ func TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree(t *testing.T) {
 		c.run(time.Second)
 		checkEqual(t, "deliveries", deliveryCount, clientCount*messageCount)
 	}
+}
+
+func TestBacklogSearchesTakeTurnsWithOtherWork(t *testing.T) {
+	conn := newBackloggedConn(t, 600, 300)
+	n := conn.node
+	for end := n.clock.Now + 5*time.Second; n.clock.Now < end; n.clock.Now += time.Millisecond {
+		if !conn.isPaused {
+			conn.input = conn.input[conn.handler.HandleData(conn.input):]
+		}
+		// Only the scheduler's jobs have a time budget.
+		previousCount := conn.searchCount
+		n.engine.Poll()
+		checkEqual(t, "searches in Poll", conn.searchCount-previousCount, 0)
+		n.scheduler.RunRound(scheduler.Load{})
+	}
+	checkEqual(t, "a search has run", conn.searchCount > 0, true)
 }

@@ -74,45 +74,17 @@ func TestQoS2TokenRefreshIsCompletedBeforeTheClose(t *testing.T) {
 	phone.expectDisconnect(packets.DisconnectNotAuthorized)
 }
 
-// connectWithBacklog has a token that expires after 8 s, and publishes that take 30 s at the gateway's rate.
-func connectWithBacklog(t *testing.T) (phone, rider *client) {
+func TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog(t *testing.T) {
+	const publishCount = 38
 	verifier := &narrowingVerifier{}
-	c := newCluster(t, 1, gateway.Config{Verifier: verifier, MaxPublishRate: 1})
+	c := newCluster(t, 1, gateway.Config{Verifier: verifier, MaxPublishRate: 10})
 	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
-	rider, phone = c.connect(1, "rider", withToken("ann")), c.connect(0, "phone", withToken("ann 8"), withWill("ann/status", 0))
-	rider.subscribe("ann/status")
-	for packetID := range uint16(30) {
-		phone.send(&packets.Publish{Topic: "ann/trip", QoS: 1, PacketID: packetID + 1})
+	phone := c.connect(0, "phone", withToken("ann 3"))
+	for range publishCount {
+		phone.send(&packets.Publish{Topic: "ann/fares", QoS: 1, PacketID: phone.takePacketID()})
 	}
-	return phone, rider
-}
-
-func TestWaitingRefreshesApplyInTurnAndAreAnsweredInOrder(t *testing.T) {
-	phone, rider := connectWithBacklog(t)
-	topic, alias := "$hivelane/token", &packets.Properties{TopicAlias: new(uint16(1))}
-	for index, token := range []string{"bob", "ann 8", "ann 30"} {
-		phone.send(&packets.Publish{Topic: topic, Payload: []byte(token), QoS: 1, PacketID: uint16(31 + index), Properties: alias})
-		topic = ""
-	}
-	phone.run(40 * time.Second)
-	for packetID := uint16(1); packetID <= 33; packetID++ {
-		answer := expect[*packets.Puback](phone)
-		checkEqual(t, "PUBACK packet identifier", answer.PacketID, packetID)
-		checkEqual(t, "the publish is refused", answer.ReasonCode != 0, packetID == 31)
-	}
-	checkEqual(t, "published wills", len(rider.received), 0)
-	// The last token was verified after 15 s, and only once.
-	phone.run(6 * time.Second)
-	checkEqual(t, "closed after the last token's lifetime", phone.isClosed, true)
-}
-
-func TestWaitingRefreshKeepsNoForbiddenState(t *testing.T) {
-	for token, expectedWillCount := range map[string]int{narrowToken: 0, "bob": 1} {
-		phone, rider := connectWithBacklog(t)
-		phone.send(&packets.Publish{Topic: "$hivelane/token", Payload: []byte(token)})
-		phone.run(8100 * time.Millisecond)
-		checkEqual(t, "closed at the expiry", phone.isClosed, true)
-		phone.run(20 * time.Second)
-		checkEqual(t, "published wills", len(rider.received), expectedWillCount)
+	phone.send(&packets.Publish{Topic: "$hivelane/token", Payload: []byte(narrowToken), QoS: 1, PacketID: phone.takePacketID()})
+	for range publishCount + 1 {
+		checkEqual(t, "PUBACK reason", expect[*packets.Puback](phone).ReasonCode, 0)
 	}
 }

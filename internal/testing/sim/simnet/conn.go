@@ -127,17 +127,6 @@ func (c *conn) GetRequestAge() time.Duration { return c.process.world.now - c.di
 // HasPeerClosed implements stream.RequestAgeReporter.
 func (c *conn) HasPeerClosed() bool { return c.hasReceivedEnd }
 
-// ReadAhead implements stream.ReadAhead.
-func (c *conn) ReadAhead(maxBytes int) []byte {
-	if !c.isReadPaused || c.isClosed {
-		return nil
-	}
-	c.offeredBytes = max(c.offeredBytes, min(c.arrivedBytes, maxBytes))
-	c.chargeBuffers()
-	c.unblockSender()
-	return c.input[:c.offeredBytes]
-}
-
 func (c *conn) hasInput() bool {
 	hasBytesToOffer := c.arrivedBytes > c.offeredBytes || c.mustOfferAgain && c.arrivedBytes > 0
 	return hasBytesToOffer && !c.isClosed && !c.isReadPaused
