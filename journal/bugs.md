@@ -89,7 +89,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [FLD-6](bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-L1](bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
-| [FMQ-2](bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards filled the brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
+| [FMQ-2](bug-FMQ-2-pins-fill-the-brokers.md) | open | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
 | [FMQ-3](bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
 | [FMQ-4](bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
 | [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md) | open | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
@@ -106,9 +106,15 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [FSD-7](bug-FSD-7-presence-after-a-ban.md) | no bug | The presence recipe lacked the step after a ban |  |
 | [FSD-8](bug-FSD-8-refusal-outlives-its-token.md) | fixed | The refusal of a replaced token could close a Conn | `TestRefusalOfAReplacedTokenDoesNotCloseTheCore` |
 | [GCO-1](bug-GCO-1-rule-set-again-expires-early.md) | fixed | A broker that missed a rule's removal expired messages early | `TestRuleThatWasSetAgainUnnoticedStartsAgain` |
+| [GCO-2](bug-GCO-2-archive-ignores-the-outage.md) | fixed | A rule did not count an outage that ended with a re-creation | `TestArchiveCountsTheOutageBeforeItsRecreation` |
+| [GCO-3](bug-GCO-3-isolated-host-raises-an-outage-alert.md) | fixed | A host that was cut off raised `HivelaneShardsUnavailable` |  |
 | [GCO-4](bug-GCO-4-drained-host-changes-its-address.md) | fixed | A drained host with a new address and more cores took replicas | `TestNewBrokerOfADrainedHostIsDrained` |
+| [GCO-5](bug-GCO-5-previous-survivors-messages-return.md) | open | The expired messages of a survivor of the previous release can return | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
 | [GDE-1](bug-GDE-1-endless-notice-under-a-rule.md) | fixed | A wildcard that subscribed again at each gap notice got the same notice forever | `TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule` |
 | [GDE-2](bug-GDE-2-wildcard-stays-at-the-windows-edge.md) | fixed | A wildcard that subscribed again at each gap notice stayed at the window's edge | `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` |
+| [GIN-1](bug-GIN-1-backlog-searches-stall-a-gateway.md) | fixed | The searches of throttled MQTT backlogs stalled a gateway | `TestBacklogSearchesTakeTurnsWithOtherWork` |
+| [GIN-2](bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
+| [GIN-3](bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
 | [GRP-1](bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
@@ -265,7 +271,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [PER-2](bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
 | [PER-3](bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
-| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | fixed | A token refresh waited behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry`, `TestWaitingRefreshesApplyInTurnAndAreAnsweredInOrder`, `TestWaitingRefreshKeepsNoForbiddenState` |
+| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | open | A token refresh waits behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` |
 | [PER-4](bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
 | [PER-5](bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
 | [PER-6](bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
