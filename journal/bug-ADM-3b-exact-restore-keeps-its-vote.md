@@ -6,7 +6,7 @@
 
 What remains of [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md) and [ADM-3c](bug-ADM-3c-restored-files-keep-their-vote.md). It was not run on real processes.
 
-## Why no fix is possible
+## Why a part of it has no fix
 
 Take three voters A, B and C, and two histories.
 

@@ -11,6 +11,6 @@ Found by an independent model tester. Without tokens, or with one subject for ma
 **Fix.** The gateway marks such a save unless it also adds subscriptions, and the leader admits it from the reserve.
 If it is still refused, that gateway gives the session one QoS 2 delivery at a time for a minute. What remains is [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md).
 
-**Cost.** Those records count toward the clients' 80%, so many at once can get all publishes to nearly full brokers refused until messages expire.
+**Cost.** Those records count toward the clients' 80%, so many at once can get all publishes to nearly full brokers refused: [HMQ-1](bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md).
 
 **Scripts.** `full_qos2_loss.py` with 200 messages and `full_resume.py` hold.

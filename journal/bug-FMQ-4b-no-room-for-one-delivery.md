@@ -6,7 +6,7 @@
 
 The rest of [FMQ-4](bug-FMQ-4-qos2-resume-at-full-brokers.md), found while fixing it and reproduced in the simulator. On brokers of 64 MiB, 150 sessions that leave with up to 1,000 deliveries in flight fill the reserve.
 
-## Failed attempts
+## A partial fix; the rest is untried
 
 One delivery at a time after a refusal was built and kept. With it, 29 of 32 sessions get all their messages. The records of the other 3 end just below a multiple of 1 KiB, where growth is charged.
 

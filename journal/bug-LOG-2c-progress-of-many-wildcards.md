@@ -8,3 +8,5 @@ The rest of [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md). On a simulated n
 
 No complete fix fits a session's record. An interrupted shard needs its last name, of up to 1 KiB. Reading one shard at a time would bound that, but a shard can become unavailable
 between two pages, and must not delay the others. So every shard can be unfinished, and the names of one wildcard on 1,024 shards then fill a record alone.
+
+**Untried.** That argument excludes only a single record for each session. Nothing was built with several.

@@ -13,4 +13,4 @@ The third broker's input was delayed from that moment, so their common shards ha
 **Failed attempt.** To keep that queue short, catch-up to a quarantined host was limited by the link's window, as in a congestion. Seed 1034 still paused for 3.2 s, and 9 of 400 seeds failed instead of 1.
 [slow-host-pauses.md](slow-host-pauses.md#what-remains) has the earlier attempts.
 
-**Further seeds,** of 1 to 200 at 9cc17c9: 162 of that scenario paused for 2.25 s. So did 128 and 144 of `TestFairlySharedCapOnOneBroker` with an input of 1 Mbit/s, for 2.07 and 2.23 s, both during its second cap. They were not traced.
+At 9cc17c9, seed 162 of that scenario paused for 2.25 s. It was not traced.

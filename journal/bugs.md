@@ -2,6 +2,7 @@
 
 Each bug that was known at 8b2de0e or found since. Its file has who found it, how it showed, its cause, the fix or the failed attempts, and the cost.
 The open ones are the README's [known issues](../README.md#known-issues); `TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures` keeps the lists equal.
+[final-list.md](final-list.md) says why each of them is still open.
 
 | ID | State | What happened | Tests |
 |---|---|---|---|
@@ -135,6 +136,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
 | [HIST-4](bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
 | [HIST-5](bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
+| [HMQ-1](bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | open | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
 | [K1](bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
 | [K2](bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
 | [K3](bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
@@ -219,6 +221,7 @@ The open ones are the README's [known issues](../README.md#known-issues); `TestK
 | [KIT-7](bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
 | [LEA-1](bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LEA-2](bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestPythonWorkerIsInTheSameGroup` |
+| [LEA-3](bug-LEA-3-second-fairly-shared-cap.md) | open | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
 | [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |

@@ -104,8 +104,8 @@ func TestReleasedPublishesAreNoLongerCharged(t *testing.T) {
 
 // startSessionsAtFullBrokers leaves sessionCount offline sessions with messageCount waiting QoS 2 messages each. Without tokens,
 // all sessions have one principal, which is then above its share.
-func startSessionsAtFullBrokers(t *testing.T, sessionCount, messageCount int) *cluster {
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
+func startSessionsAtFullBrokers(t *testing.T, sessionCount, messageCount int) (c *cluster, driver *client) {
+	c = newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
 	for index := range sessionCount {
 		rider := c.connect(0, formatRiderID(index), withSession(600))
 		rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
@@ -114,7 +114,7 @@ func startSessionsAtFullBrokers(t *testing.T, sessionCount, messageCount int) *c
 	for index := range 4 {
 		c.connect(0, fmt.Sprint("large-", index), withSession(600)).trySubscribe(nil, makeLongFilters(500)...)
 	}
-	driver := c.connect(1, "driver")
+	driver = c.connect(1, "driver")
 	for index := range messageCount {
 		driver.publishAtQoS2("trip", fmt.Sprint(index))
 	}
@@ -124,7 +124,7 @@ func startSessionsAtFullBrokers(t *testing.T, sessionCount, messageCount int) *c
 		}
 	}
 	c.run(5 * time.Second)
-	return c
+	return c, driver
 }
 
 // formatRiderID gives the sessions' records different sizes.
@@ -140,7 +140,7 @@ func makeLongFilters(count int) (filters []packets.SubOptions) {
 func TestQoS2SessionResumesAtFullBrokers(t *testing.T) {
 	t.Parallel()
 	const messageCount = 200
-	c := startSessionsAtFullBrokers(t, 2, messageCount)
+	c, _ := startSessionsAtFullBrokers(t, 2, messageCount)
 	rider := c.resume(0, formatRiderID(0), withSession(600))
 	delivered := rider.deliverAtRelease(map[uint16][]string{})
 	c.run(time.Second)
@@ -159,7 +159,7 @@ func TestQoS2SessionResumesAtFullBrokers(t *testing.T) {
 func TestQoS2SessionResumesAtBrokersWithoutAReserve(t *testing.T) {
 	t.Parallel()
 	const resumedCount, sessionCount, messageCount = 32, 182, 1000
-	c := startSessionsAtFullBrokers(t, sessionCount, messageCount)
+	c, _ := startSessionsAtFullBrokers(t, sessionCount, messageCount)
 	// These sessions fill the reserve, since they leave with their deliveries in flight.
 	for index := resumedCount; index < sessionCount; index++ {
 		// The smaller windows take the last bytes.
@@ -183,4 +183,21 @@ func TestQoS2SessionResumesAtBrokersWithoutAReserve(t *testing.T) {
 	}
 	checkEqual(t, "over a quarter of the sessions are closed again", refusedCount > resumedCount/4, false)
 	knownbug.Expect(t, "FMQ-4b", refusedCount > 0, "%d of %d sessions are closed again", refusedCount, resumedCount)
+}
+
+func TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 150
+	c, driver := startSessionsAtFullBrokers(t, sessionCount, 1000)
+	driver.publish("light", "before")
+	for index := range sessionCount {
+		interrupted := c.resume(0, formatRiderID(index), withSession(600), withReceiveMaximum(4096))
+		c.run(100 * time.Millisecond)
+		interrupted.closeSocket()
+	}
+	c.run(5 * time.Second)
+	reason := driver.tryPublish(packets.Publish{Topic: "light"}).ReasonCode
+	isRefused := reason == packets.PubackQuotaExceeded
+	checkEqual(t, "the publish is acknowledged or refused for a quota", reason == 0 || isRefused, true)
+	knownbug.Expect(t, "HMQ-1", isRefused, "a light client's publish got reason %#x", reason)
 }
