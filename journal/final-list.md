@@ -85,3 +85,9 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [K19](bug-K19-false-gap-notices.md) | An exact answer needs all expired topics (X19); B8 forces the notice |
 | [CORE-8b](bug-CORE-8b-many-idle-topics-of-a-filter.md) | G4 needs unbounded state, X19 forbids it; an unlimited build confirmed the growth |
 | [K26b](bug-K26b-restart-with-less-memory.md) | G8, X19 and B1 exclude every option |
+
+## Checks at ce770e6c
+
+The full CI and 100,000 new simulator seeds passed. So did 168 of the 169 reproductions and controls of 8b2de0e; the other is K12. The speed was not measured again.
+
+Two tests are weaker than those that they replaced: `TestAnnouncementOfACallEndsAtItsOwnTimeout` does not check that an announcement stops, and `TestLateAnswersIdleNoHandler` has no late save.
