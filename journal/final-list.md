@@ -91,3 +91,5 @@ An independent model reviewer classified the open bugs, except the last ones fou
 The full CI and 100,000 new simulator seeds passed. So did 168 of the 169 reproductions and controls of 8b2de0e; the other is K12. The speed was not measured again.
 
 Two tests are weaker than those that they replaced: `TestAnnouncementOfACallEndsAtItsOwnTimeout` does not check that an announcement stops, and `TestLateAnswersIdleNoHandler` has no late save.
+
+Records of 30 minutes at f = 1 and f = 2 had no violation in 68 million deliveries and 401 faults, and the soak passed. SDK clients paused for at most 1.9 s. Other pauses were not judged or traced: MQTT reached 3.3 s, and groups 5.6 s, above the 3.5 s of K51.
