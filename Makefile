@@ -17,9 +17,13 @@ test:
 	go test -tags invariants -timeout 30m $$(go list ./... | grep -E '$(SINGLE_THREADED)')
 	go test -C bench -race ./...
 
+# The limit of 120 columns applies to the lines that have changed since the commit that introduced it.
+LINE_LENGTH_FLAGS := --enable-only lll --new-from-rev d4d5e483
+
 # Needs golangci-lint, flake8, mypy, shellcheck, promtool and `npm ci`; .ci/run installs them.
 lint:
 	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
+	for module in $(MODULES); do (cd $$module && golangci-lint run $(LINE_LENGTH_FLAGS) ./...) || exit 1; done
 	npm run lint
 	flake8 --max-line-length 120 internal/gateway/mqtt/testdata examples/dispatch
 	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata examples/dispatch

@@ -1,525 +1,525 @@
 # Bugs
 
 Each bug that was known at 8b2de0e or found since. Its file has who found it, how it showed, its cause, the fix or the failed attempts, and the cost.
-The open ones are the README's [known issues](../README.md#known-issues); `TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures` keeps the lists equal.
+The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures` keeps the lists equal.
 [final-list.md](final-list.md) says why each of them is still open.
 
 | ID | State | What happened | Tests |
 |---|---|---|---|
-| [ADM-1](bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
-| [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne`, `TestFinalizedLeaderAnnouncesARebuildOfTheCatalog`, `TestOnlyTheFirstRollbackDeliversAnError` |
-| [ADM-2b](bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
-| [ADM-3](bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
-| [ADM-3b](bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | A restored volume snapshot keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
-| [ADM-3c](bug-ADM-3c-restored-files-keep-their-vote.md) | fixed | A directory that `rsync --delete` had restored kept its catalog vote | `TestBackupThatReplacesTheFilesOfItsDirectoryHasNoVote` |
-| [ADM-4](bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
-| [ADM-5](bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand`, `TestBrokerPurgesNothingForAnExpiredTicket` |
-| [ADM-5b](bug-ADM-5b-ticket-outlives-its-caller.md) | fixed | A purge request stayed valid for up to 10 s after its command had ended | `TestPurgeOutlastsTheTicketOfAnUnansweredRequest`, `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
-| [ADM-6](bug-ADM-6-stop-beside-a-broken-link.md) | fixed | Beside one broken link, the only host that reached both others was safe to stop | `TestBrokenLinkBetweenFollowersCountsAsOneFailure` |
-| [ADM-7](bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
-| [ADM-8](bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
-| [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
-| [ADM-9b](bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks delays repairs | `TestVotersWithSlowDisksElectALeader` |
-| [ADM-9c](bug-ADM-9c-slow-votes-repeat-the-election.md) | fixed | An election of the catalog on slow disks took many rounds | `TestElectionWaitsForTheSlowVoteOfASupporter` |
-| [ADM-10](bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
-| [ADM-11](bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |
-| [ADM-11b](bug-ADM-11b-leader-without-the-age-of-a-message.md) | open | Some messages still outlive their retention rule after an outage | `TestRetentionRuleCountsAnOutageBeforeFinalization` |
-| [ADM-12](bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
-| [APP-1](bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
-| [APP-2](bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
-| [APP-3](bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
-| [APP-4](bug-APP-4-unfinished-handshakes.md) | fixed | Unfinished TLS handshakes take a gateway to 1.9 times its memory limit | `TestLargeUnfinishedHandshakesAreLimited`, `TestReadBeneathTLSEndsWithItsRecord` |
-| [APP-5](bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
-| [APP-6](bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
-| [APP-9](bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
-| [CLI-1](bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
-| [CLI-2](bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
-| [CLI-3](bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
-| [CLI-4](bug-CLI-4-overlapping-notices.md) | fixed | Completed QoS 2 deliveries repeat if two gap notices overlap | `TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending` |
-| [CLI-5](bug-CLI-5-refusal-reorders-qos2.md) | fixed | A refusal for memory reordered an MQTT 3.1.1 session's QoS 2 publishes | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
-| [CLI-6](bug-CLI-6-retained-will-at-quota.md) | fixed | A retained will left the old status at the retained quota | `TestRetainedWillReplacesTheStateOfAFullShard` |
-| [CLI-7](bug-CLI-7-lost-membership.md) | fixed | Beyond f, an MQTT member's group skips messages from after the recovery | `TestGroupThatLostItsMembershipRecordSkipsNoLaterMessage` |
-| [CLI-8](bug-CLI-8-retained-scan-restarts.md) | fixed | A wildcard session with short connections never finishes its retained messages | `TestShortConnectionsReceiveAllRetainedMessages` |
-| [CLI-9](bug-CLI-9-evicted-backlog.md) | fixed | `groups` reported an evicted group's acknowledged messages as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
-| [CLI-10](bug-CLI-10-sub-ignores-sigterm.md) | fixed | `sub` does not exit at SIGTERM while its stdout is blocked | `TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead` |
-| [CLI-11](bug-CLI-11-answered-subscribe-charged.md) | fixed | An answered SUBSCRIBE stayed charged, so idle clients were evicted | `TestAnsweredSubscribeIsNotChargedAsABuffer` |
-| [CLI-12](bug-CLI-12-ended-wills-fill-a-shard.md) | fixed | The records of ended wills filled their shard | `TestEndedWillsLeaveNoRecords` |
-| [CLI-13](bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
-| [CLI-14](bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
-| [CON-1](bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
-| [CON-2](bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
-| [CON-3](bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
-| [CON-4](bug-CON-4-paused-sub-uses-an-expired-token.md) | fixed | A `sub` that is paused across its token's expiry exits | `TestTokenIsReloadedBeforeEachDial` |
-| [CON-5](bug-CON-5-orphaned-handler-outlives-sub.md) | fixed | A handler whose parent has exited outlives a killed `sub` | `TestOrphanedHandlerEndsWithAKilledSub` |
-| [CON-6](bug-CON-6-count-omits-cursors.md) | fixed | `sub --count` with several filters omits cursors | `TestSubPrintsTheCursorOfEveryFilterAtItsCount` |
-| [CON-7](bug-CON-7-source-replaces-a-refreshed-token.md) | fixed | A running call of a token source replaces the token of `RefreshToken` | `TestRunningSourceCallDoesNotReplaceARefreshedToken` |
-| [CON-8](bug-CON-8-waiting-shard-stops-its-member.md) | fixed | One waiting shard with a backlog stops its member's other shards | `TestWaitingShardsBacklogDelaysNoOtherShard` |
-| [CON-8b](bug-CON-8b-many-waiting-shards.md) | open | Many waiting shards with large messages stop their member's other shards | `TestSlowCallsWithLargeMessagesDelayNoOtherShard` |
-| [CON-9](bug-CON-9-concurrent-call-outlasts-its-timeout.md) | fixed | A hung concurrent call keeps its topics for almost twice the timeout | `TestConcurrentCallTimesOutFromItsOwnStart` |
-| [CON-10](bug-CON-10-slow-instance-moves-a-checkpoint-back.md) | fixed | In a repartitioning, a slow old instance moves the whole checkpoint back | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
-| [COP-1](bug-COP-1-checkpoint-backlog-of-a-lost-shard.md) | fixed | `groups` omitted a lost shard's new messages from a checkpoint's backlog | `TestCheckpointBacklogIncludesALostShardOfItsPartition`, `TestUnmeasuredBacklogIsNullInJSON` |
-| [COP-2](bug-COP-2-latest-of-an-older-survivor.md) | fixed | `WithLatest` started at the oldest survivor's last message | `TestLatestReaderStartsAtTheNewestMessageOfAllSurvivors` |
-| [COP-3](bug-COP-3-failover-after-a-recreation.md) | fixed | A failover within 10 s of a re-creation ended publishes as unknown | `TestFailoverSoonAfterARecreationAcknowledgesItsPublishes`, `TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks` |
-| [COP-4](bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
-| [COP-5](bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
-| [COP-6](bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease`, `TestSurvivorOfThePreviousReleaseIsNotSafeToStop`, `TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete` |
-| [COP-6b](bug-COP-6b-survivor-of-the-previous-release.md) | fixed | A survivor of the previous release hid its messages from new readers | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease`, `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` |
-| [COP-6c](bug-COP-6c-previous-release-admits-its-own-stop.md) | open | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
-| [COP-7](bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
-| [COP-8](bug-COP-8-slow-link-and-broken-link.md) | fixed | A host with one slow link paused its clients when its other link broke | `TestHostWithASlowLinkLosesItsOtherLink` |
-| [CORE-1](bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
-| [CORE-2](bug-CORE-2-earliest-cursor.md) | fixed | An earliest filter has no cursor for unscanned shards | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
-| [CORE-3](bug-CORE-3-archive-fills-survivor.md) | fixed | The survivor of a re-creation kept a whole window beside the new generation | `TestArchivedMessagesExpireOneWindowAfterTheirPublish` |
-| [CORE-4](bug-CORE-4-purge-skips-archives.md) | fixed | A purge skipped the messages that survived a re-creation | `TestPurgeAndUsageCoverArchives`, `TestRetentionRuleCoversArchives`, `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
-| [CORE-5](bug-CORE-5-purge-ends-idle-epoch.md) | fixed | A purge ended the epoch of idle topics | `TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages` |
-| [CORE-6](bug-CORE-6-full-disk-start-blocks-recreation.md) | fixed | A start on a full disk blocks a later re-creation | `TestStartOnAFailedDiskLeavesItsSuccessorAProof` |
-| [CORE-7](bug-CORE-7-unavailable-shard-slows-catch-up.md) | fixed | One unavailable shard slowed a filter's catch-up of the others | `TestUnavailableShardDoesNotSlowACatchUpUnderARule` |
-| [CORE-8](bug-CORE-8-filter-keeps-no-epoch.md) | fixed | An idle topic gets a new epoch beside a filter | `TestFilterKeepsTheEpochOfAnIdleTopic` |
-| [CORE-8b](bug-CORE-8b-many-idle-topics-of-a-filter.md) | open | A filter keeps the epochs of a limited number of idle topics | `TestFilterKeepsTheEpochsOfManyIdleTopics` |
-| [DES-1](bug-DES-1-retained-page-depends-on-erasure.md) | fixed | A page of retained messages depended on how far a replica had erased | `TestRestoredReplicasApplyIdentically` |
-| [DES-2](bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
-| [DES-3](bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
-| [DES-4](bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
-| [DLV-1](bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
-| [DLV-2](bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
-| [FLD-1](bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
-| [FLD-2](bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
-| [FLD-3](bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
-| [FLD-4](bug-FLD-4-binary-headers-in-json.md) | fixed | `sub --json` corrupts binary headers | `TestPubAndSub` |
-| [FLD-5](bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
-| [FLD-6](bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
-| [FLD-L1](bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
-| [FMQ-1](bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
-| [FMQ-2](bug-FMQ-2-pins-fill-the-brokers.md) | open | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
-| [FMQ-3](bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
-| [FMQ-4](bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
-| [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md) | open | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
-| [FOP-1](bug-FOP-1-drained-host-gains-brokers.md) | fixed | A drained host took replicas after a restart with more cores | `TestNewBrokerOfADrainedHostIsDrained` |
-| [FOP-2](bug-FOP-2-finished-copy-delays-an-alert.md) | fixed | After a restart, `HivelaneRedundancyLost` took three minutes instead of one |  |
-| [FOP-3](bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |
-| [FOP-4](bug-FOP-4-lag-ratio-ignores-a-short-rule.md) | fixed | A consumer's share of the window ignored its messages under a shorter rule | `TestWindowRatioIsThatOfTheMessageClosestToItsExpiry` |
-| [FSD-1](bug-FSD-1-first-cursor-of-a-checkpoint.md) | fixed | The first cursor of a checkpoint subscription was empty | `TestFirstCursorOfACheckpointIsItsStart` |
-| [FSD-2](bug-FSD-2-discarded-tab-loses-its-route.md) | fixed | The rider page lost the locations of a discarded tab | `TestDiscardedTabKeepsItsRoute` |
-| [FSD-3](bug-FSD-3-early-revocation-skips-the-wait.md) | fixed | A join during a takeover skips the wait for a running call | `TestTakeoverThatEndsEarlyLeavesItsWaitToTheNextHolder` |
-| [FSD-4](bug-FSD-4-running-notice-is-not-announced.md) | fixed | The shards of a running gap notice move without waiting for it | `TestCallWithAGapNoticeAnnouncesItsShards`, `TestMovedWorkerKeepsTheShardsOfItsGapNotice` |
-| [FSD-5](bug-FSD-5-replacement-in-a-full-group.md) | fixed | A group of 512 refused the replacement of a member that had left | `TestFullGroupAdmitsOnlyTheReplacementOfAMember` |
-| [FSD-6](bug-FSD-6-checkpoint-refused-during-a-refresh.md) | fixed | A checkpoint's write is refused during a pending token refresh | `TestSaveThatNeedsAPendingTokenIsNotRefused` |
-| [FSD-7](bug-FSD-7-presence-after-a-ban.md) | no bug | The presence recipe lacked the step after a ban |  |
-| [FSD-8](bug-FSD-8-refusal-outlives-its-token.md) | fixed | The refusal of a replaced token could close a Conn | `TestRefusalOfAReplacedTokenDoesNotCloseTheCore` |
-| [GCO-1](bug-GCO-1-rule-set-again-expires-early.md) | fixed | A broker that missed a rule's removal expired messages early | `TestRuleThatWasSetAgainUnnoticedStartsAgain` |
-| [GCO-2](bug-GCO-2-archive-ignores-the-outage.md) | fixed | A rule did not count an outage that ended with a re-creation | `TestArchiveCountsTheOutageBeforeItsRecreation` |
-| [GCO-3](bug-GCO-3-isolated-host-raises-an-outage-alert.md) | fixed | A host that was cut off raised `HivelaneShardsUnavailable` |  |
-| [GCO-4](bug-GCO-4-drained-host-changes-its-address.md) | fixed | A drained host with a new address and more cores took replicas | `TestNewBrokerOfADrainedHostIsDrained` |
-| [GCO-5](bug-GCO-5-previous-survivors-messages-return.md) | open | The expired messages of a survivor of the previous release can return | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
-| [GDE-1](bug-GDE-1-endless-notice-under-a-rule.md) | fixed | A wildcard that subscribed again at each gap notice got the same notice forever | `TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule` |
-| [GDE-2](bug-GDE-2-wildcard-stays-at-the-windows-edge.md) | fixed | A wildcard that subscribed again at each gap notice stayed at the window's edge | `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` |
-| [GIN-1](bug-GIN-1-backlog-searches-stall-a-gateway.md) | fixed | The searches of throttled MQTT backlogs stalled a gateway | `TestBacklogSearchesTakeTurnsWithOtherWork` |
-| [GIN-2](bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
-| [GIN-3](bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
-| [GRP-1](bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
-| [GRP-2](bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
-| [GRP-3](bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
-| [GRP-3b](bug-GRP-3b-delayed-creation.md) | fixed | A write on a throttled link leaves records of a deleted group | `TestDelayedCreationLeavesNoRecordAfterADeletion`, `TestCreationOutlastsAConcurrentDeletion` |
-| [GRP-4](bug-GRP-4-needless-too-large.md) | fixed | One retry made a large message a dead letter | `TestRetryOfALargeMessageMakesNoDeadLetterWhileAMemberAcceptsItsSize` |
-| [GRP-5](bug-GRP-5-starved-member.md) | fixed | One group starves another on a connection, and the healthy worker is ended as hung | `TestMemberSharesTheReceiveMaximumWithOtherSubscriptions`, `TestTimeoutExcludesTheCallsOfOtherSubscriptions` |
-| [GRP-6](bug-GRP-6-redelivery-to-no-group.md) | fixed | `group redeliver` succeeded for a group that does not exist | `TestRedeliveryToAnAbsentGroupFails` |
-| [GRP-7](bug-GRP-7-leave-holds-shards.md) | fixed | A leaving member stopped all of its shards until its slowest call returned | `TestConsumerGroups` |
-| [GRP-8](bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
-| [GRP-L1](bug-GRP-L1-seek-keeps-backlog.md) | fixed | `seek --to latest` keeps more than 100 ms of backlog after a wait | `TestSeekToLatestKeepsNoBacklogAfterAWait` |
-| [GRP-L2](bug-GRP-L2-messages-before-the-notice.md) | fixed | A group that has lost all its records delivers new messages before its gap notice | `TestNewGroupGetsOneNoticeForAllRemovedMessages` |
-| [GSD-1](bug-GSD-1-early-cursor-passes-a-notice.md) | fixed | The save of an early cursor passes a notice | `TestSaveOfTheFirstCursorKeepsTheNoticeOfANewCheckpoint` |
-| [GSD-2](bug-GSD-2-queue-discards-a-burst.md) | fixed | A handler's queue discards a burst that fitted into the socket | `TestBurstThatFitsIntoASocketPausesNoHandler` |
-| [GSD-3](bug-GSD-3-queued-backlog-delays-other-subscriptions.md) | fixed | A handler's queued backlog delays the other subscriptions | `TestQueuedBacklogDelaysNoOtherSubscription` |
-| [GSD-4](bug-GSD-4-fast-handler-gets-one-message-per-turn.md) | fixed | A fast handler gets one message for each call of a slow one | `TestFastHandlerKeepsItsPaceBesideASlowOne`, `TestQueuedEventsCountTowardTheLag` |
-| [HIST-1](bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
-| [HIST-2](bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
-| [HIST-3](bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
-| [HIST-4](bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
-| [HIST-5](bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
-| [HMQ-1](bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | open | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
-| [K1](bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
-| [K2](bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
-| [K3](bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
-| [K4](bug-K4-libmosquitto-loses-qos2.md) | open | libmosquitto loses a QoS 2 delivery when its connection breaks | `TestLibmosquittoKeepsAMessageWhosePubcompFails` |
-| [K5](bug-K5-qos0-skipped-after-a-resume.md) | fixed | A persistent session skipped QoS 0 messages after a gateway's death | `TestQoS0MessagesFollowAResumeAfterTheGatewayDies`, `TestQoS0IsRepeatedOnceAfterTheGatewayDies` |
-| [K5b](bug-K5b-unread-qos0.md) | open | A QoS 0 message that its client never reads is lost without a notice | `TestUnreadQoS0MessageFollowsAResume` |
-| [K6](bug-K6-valid-dead-letter.md) | open | A valid message can become a dead letter | `TestValidMessageOutlastsALongOutage` |
-| [K7](bug-K7-acknowledgment-before-work.md) | open | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestMessageOfACrashedMemberReachesTheNext` |
-| [K8](bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
-| [K9](bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
-| [K9b](bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
-| [K9c](bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
-| [K9d](bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
-| [K10](bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
-| [K10b](bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
-| [K11](bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
-| [K12](bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
-| [K13](bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
-| [K14](bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
-| [K14b](bug-K14b-qos2-with-an-inherited-session.md) | fixed | A QoS 2 publish was stored twice after its session's shard was re-created | `TestQoS2RepetitionIsRecognizedWithAnInheritedSession`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards` |
-| [K15](bug-K15-shared-subscription-outlives-sessions.md) | open | A shared subscription outlives its last session | `TestSharedSubscriptionEndsWithItsLastMember` |
-| [K16](bug-K16-repeated-deliveries.md) | open | A QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier | `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated`, `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
-| [K17](bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
-| [K18](bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
-| [K18b](bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
-| [K18c](bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
-| [K18d](bug-K18d-long-call-overlaps-its-repeat.md) | fixed | A call that outlasts its gateway by 30 s overlaps its repeat | `TestCallThatOutlastsItsGatewayByMinutesIsNotRepeated`, `TestInterruptedCallEndsWithItsWorkerOrTimeout` |
-| [K19](bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
-| [K20](bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
-| [K21](bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
-| [K22](bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
-| [K23](bug-K23-headers-outside-byte-rate.md) | fixed | `bytes_per_second` omitted the headers | `TestPropertiesCountAgainstTheByteRateOfTheToken` |
-| [K24](bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
-| [K25](bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
-| [K26](bug-K26-small-broker-falls-behind.md) | fixed | A small broker that was paused while the others filled up left its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
-| [K26b](bug-K26b-restart-with-less-memory.md) | open | A broker that restarts with too little memory leaves shards without redundancy | `TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated` |
-| [K27](bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
-| [K28](bug-K28-no-catch-up-under-a-cap.md) | fixed | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
-| [K29](bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
-| [K30](bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
-| [K31](bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
-| [K32](bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
-| [K33](bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath`, `TestStockClientsReconnectWithTLSAfterADrain` |
-| [K34](bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
-| [K35](bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
-| [K36](bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
-| [K37](bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
-| [K38](bug-K38-second-slow-broker.md) | fixed | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
-| [K39](bug-K39-delayed-gateway-and-kill.md) | not reproduced | A gateway's delay and a kill paused for 2.32 s | `TestGatewayIsDelayedAndABrokerIsKilled` |
-| [K40](bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
-| [K41](bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestSuspectedConnectionPassesAWholeLostZone`, `TestPhonesLoseAZoneBelowTheCapacity` |
-| [K42](bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestPhonesLoseAZoneBelowTheCapacity`, `TestListeningPhoneLeavesASilentGateway` |
-| [K43](bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
-| [K44](bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
-| [K45](bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
-| [K46](bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
-| [K47](bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
-| [K48](bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps`, `TestNewDelayWithARisingDemandHoldsNoPhone` |
-| [K49](bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
-| [K50](bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
-| [K51](bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
-| [K52](bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
-| [K53](bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
-| [K54](bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |
-| [K55](bug-K55-resident-memory.md) | no bug | Resident memory exceeds `--memory-limit` | `TestLargeResultsAreLimitedByTheSendQueue` |
-| [K56](bug-K56-first-overview-waits.md) | fixed | The first overview waited for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeaderOnlyInTheInspection`, `TestFirstOverviewDoesNotWaitForTheSessionWithAHungCatalogLeader` |
-| [K57](bug-K57-verify-omits-wills.md) | fixed | `hivelane verify` passed beside diverging replicas | `TestReplicasAgreeOnWillsAfterARestart`, `TestWillsAreChecked` |
-| [K58](bug-K58-exemptions-of-the-promise-check.md) | fixed | Two exemptions of the promise check had no second review | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestRepeatedPubrelSucceeds` |
-| [K59](bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
-| [K60](bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
-| [K61](bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestWindowDelaysOnlyRetriesAfterBusy` |
-| [K62](bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
-| [K63](bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
-| [K64](bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
-| [K65](bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
-| [KIT-1](bug-KIT-1-handler-backlog-stops-saves.md) | fixed | A handler's backlog stops the saves of its checkpoint | `TestSaveDoesNotWaitForTheBacklogOfAHandler` |
-| [KIT-2](bug-KIT-2-save-after-close-omits-the-running-call.md) | fixed | A save after `Close` omits the running call | `TestSaveAfterCloseCoversTheRunningCall` |
-| [KIT-3](bug-KIT-3-refreshed-token-keeps-the-previous-expiry.md) | fixed | A token of `RefreshToken` keeps the previous token's expiry | `TestReconnectWithARefreshedTokenDoesNotWaitForTheSource`, `TestSourceReplacesARefreshedTokenBeforeItsExpiry` |
-| [KIT-4](bug-KIT-4-pub-outlives-its-conn.md) | fixed | `pub` discards its input after its Conn has ended | `TestPubStopsReadingOnceItsConnHasEnded` |
-| [KIT-5](bug-KIT-5-signal-abandons-a-slow-reader.md) | fixed | After a signal, `sub` abandons a slow reader | `TestBatchWriterWaitsForASlowReaderAndCutsNoLine` |
-| [KIT-6](bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
-| [KIT-7](bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
-| [LEA-1](bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
-| [LEA-2](bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestPythonWorkerIsInTheSameGroup` |
-| [LEA-3](bug-LEA-3-second-fairly-shared-cap.md) | open | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
-| [LOG-1](bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
-| [LOG-2](bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
-| [LOG-2b](bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
-| [LOG-2c](bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage`, `TestFullSessionOmitsNoRequestedRetainedQoS0Message` |
-| [LOG-3](bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
-| [LOG-4](bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
-| [MQTT-1](bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
-| [MQTT-2](bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
-| [MQTT-2b](bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired`, `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
-| [MQTT-3](bug-MQTT-3-ended-session-returns.md) | fixed | An ended session returned after its gateway's death | `TestEndedSessionDoesNotReturnAfterAGatewaysDeath` |
-| [MQTT-4](bug-MQTT-4-late-connect.md) | fixed | An abandoned CONNECT took the session from a later connection | `TestLateConnectReplacesNoLaterConnection`, `TestDelayedConnectReplacesAnEarlierConnection` |
-| [MQTT-5](bug-MQTT-5-aborted-handshake-loses-will.md) | fixed | A reconnect that broke before its CONNACK cancelled both wills | `TestInterruptedResumeLosesNoWill`, `TestWillThatOutlivesItsSessionPrecedesTheNextConnection` |
-| [MQTT-6](bug-MQTT-6-mixed-qos-reordering.md) | fixed | Repeated publishes at QoS 1, 2 and 1 were stored as 1, 3, 2 | `TestRepeatedPublishesOfBothQoSKeepTheirOrder` |
-| [MQTT-7](bug-MQTT-7-late-release.md) | fixed | An expired QoS 2 message reaches the program a minute late, after the topic's next message | `TestUnrepeatedQoS2DeliveryIsReleasedBeforeLaterMessages`, `TestQoS2DeliveryOfARemovedSubscriptionIsReleasedBeforeLaterMessages` |
-| [MQTT-8](bug-MQTT-8-omitted-retained.md) | fixed | A SUBSCRIBE in a resumed session gets no retained message | `TestRetainedMessageIsSentIfItsLiveCopyHasExpired`, `TestRetainedMessageIsSentIfItsLiveCopyIsSkippedAtQoS0` |
-| [MQTT-9](bug-MQTT-9-late-release-skips-qos0.md) | fixed | A resume during a broker's failover lost QoS 0 deliveries | `TestResumeInAFailoverWaitsForTheRelease` |
-| [MQTT-10](bug-MQTT-10-publish-after-will.md) | fixed | A paused gateway stored a client's publish after its will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
-| [MQTT-11](bug-MQTT-11-publish-after-record-expiry.md) | fixed | A paused gateway stored an old publish after the client's newer one | `TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence` |
-| [MQTT-12](bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
-| [MQTT-13](bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
-| [MQTT-14](bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
-| [MQTT-14b](bug-MQTT-14b-quiet-topic-waits-its-turn.md) | no bug | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
-| [MQTT-15](bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
-| [OPS-1](bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
-| [OPS-2](bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
-| [OPS-3](bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
-| [OPS-4](bug-OPS-4-empty-founders-split-cluster.md) | fixed | Founders with empty directories create a second cluster | `TestEmptyFounderJoinsTheExistingCluster`, `TestSecondClusterIsReportedOnBothSides` |
-| [OPS-5](bug-OPS-5-one-crash-fails-every-readyz.md) | fixed | With `--broker-cores`, one crash takes every host out of the load balancer | `TestHostWithBrokerCoresStaysReadyWithoutTheCatalog` |
-| [OPS-6](bug-OPS-6-catalog-recovery-reverts-rules.md) | fixed | `recover --catalog` restores outdated retention rules, and counts no re-created shard | `TestRebuildFromASummaryKeepsConfirmedChangesAndCountsItsShards`, `TestConfirmationWaitsForTheBrokersSummaries` |
-| [OPS-7](bug-OPS-7-purge-misses-earlier-generation.md) | fixed | `purge`, rules and `usage` missed the messages that survived a re-creation | `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
-| [OPS-7b](bug-OPS-7b-new-readers-skip-archives.md) | fixed | New readers skipped the messages that survived a re-creation, and their last broker could stop | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning`, `TestLastCopyOfAnArchiveBlocksAStopAndADrain` |
-| [OPS-8](bug-OPS-8-drained-voter-takes-catalog.md) | fixed | A drained host can still be a necessary catalog voter | `TestVotersConverge`, `TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker`, `TestDrainWaitsForTheCatalogVote` |
-| [OPS-9](bug-OPS-9-unsaved-start-blocks-recovery.md) | fixed | A start on a full disk makes an intact directory an old copy | `TestStartOnAFailedDiskLeavesItsSuccessorAProof`, `TestBrokerRegistersAgainOnceItHasSavedItsStart` |
-| [OPS-10](bug-OPS-10-second-broker-never-stops.md) | fixed | A machine's second `hivelane node` broker never stops | `TestRestartDoesNotWaitForReplicasOnItsOwnMachine` |
-| [OPS-11](bug-OPS-11-remove-refused-after-repair.md) | fixed | `remove` refuses a dead host although its repair has finished | `TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted` |
-| [OPS-12](bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
-| [OPS-13](bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
-| [OPS-14](bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
-| [PAU-1](bug-PAU-1-calls-sustain-a-storm.md) | fixed | Calls to unlinked brokers sustain a reconnect storm | `TestOneBrokerOnEachOfThreeMachinesCallsAnUnlinkedMachine`, `TestUnlinkedMachineThatAnswersGetsOneCallPerRequestTimeout` |
-| [PAU-2](bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
-| [PAU-3](bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
-| [PAU-4](bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
-| [PAU-5](bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes over 2 s at a round trip above 280 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
-| [PAU-6](bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
-| [PAU-7](bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
-| [PAU-7b](bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
-| [PAU-8](bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
-| [PAU-9](bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
-| [PER-1](bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
-| [PER-2](bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
-| [PER-2b](bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
-| [PER-3](bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
-| [PER-3b](bug-PER-3b-refresh-behind-throttled-publishes.md) | open | A token refresh waits behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` |
-| [PER-4](bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
-| [PER-5](bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
-| [PER-6](bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
-| [PER-7](bug-PER-7-https-uploads-count-as-handshakes.md) | fixed | Slow HTTPS uploads count as large handshakes | `TestFirstRecordOfAnHTTPRequestIsNoLargeHandshake` |
-| [PER-8](bug-PER-8-stale-copies-use-the-rate.md) | fixed | Stale copies use up a token's rate | `TestPublishesFromAStallAreNotChargedToTheToken` |
-| [PER-9](bug-PER-9-ban-confirmed-before-the-gateways.md) | fixed | After the catalog's leader hung, a confirmed ban took 2 to 3 s to reach the gateways | `TestNewLeaderWaitsForTheGatewaysBeforeItConfirmsABan` |
-| [PER-10](bug-PER-10-idle-connections-use-the-reserve.md) | fixed | Idle connections used all reserved descriptors under a low file limit | `TestSilentConnectionsFitALowFileLimit` |
-| [PER-11](bug-PER-11-drain-stops-tls-subscribers.md) | fixed | A drain made busy libmosquitto subscribers with TLS exit | `TestDrainWaitsForThePubackOfADelivery` |
-| [PER-12](bug-PER-12-ban-misses-inherited-wills.md) | fixed | A ban during a loss beyond f did not cancel the inherited wills | `TestBanDuringAnOutageCancelsTheInheritedWills` |
-| [PER-13](bug-PER-13-renewal-overwrites-a-foreign-certificate.md) | fixed | `credentials --renew` overwrote a certificate and key from another CA | `TestRenewalKeepsAServerCertificateOfAnotherCA` |
-| [PER-14](bug-PER-14-refused-shared-filter-is-saved.md) | fixed | A shared filter above the limit of patterns closed every resume of its session | `TestSharedFilterAboveTheLimitOfPatternsIsNotSaved` |
-| [PER-15](bug-PER-15-folded-framing-field.md) | fixed | An indented Content-Length publishes an empty body | `TestRequestFraming` |
-| [PER-16](bug-PER-16-not-before-overflows.md) | fixed | A token with a huge `nbf` is valid at once | `TestVerifyTokenChecksSignatureAndClaims` |
-| [PHO-1](bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
-| [PHO-2](bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A repeated wildcard SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages`, `TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder`, `TestWithheldDeliveriesWaitOnlyForTheirOwnShard` |
-| [PHO-2b](bug-PHO-2b-limit-of-withheld-messages.md) | fixed | Behind 4 MiB of queued messages, a retained message could follow its successors | `TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes`, `TestLimitOfWithheldBytesBoundsMemoryAndStopsNoOtherShard` |
-| [PHO-3](bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
-| [PHO-4](bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
-| [PHO-5](bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
-| [PHO-6](bug-PHO-6-no-local-delivers-own-messages.md) | fixed | No Local delivered a client's own will and earlier publishes | `TestNoLocalOmitsTheClientsWill`, `TestNoLocalOmitsPublishesBeforeAResumeAfterAPosition` |
-| [PHO-7](bug-PHO-7-connect-refused-at-the-share.md) | fixed | A subject at its share could not connect to remove its retained messages | `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` |
-| [PHO-7b](bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject at its share cannot always connect to nearly full brokers | `TestSubjectWithManySessionsConnectsAboveItsShare` |
-| [PHO-8](bug-PHO-8-retained-scan-follows-queued.md) | fixed | Behind a full backlog, a topic's retained message followed its successors | `TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog` |
-| [PHO-9](bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
-| [PHO-9b](bug-PHO-9b-forbidden-publish-follows-its-successor.md) | fixed | A forbidden publish was stored after its successor | `TestForbiddenPublishIsNotStoredAfterItsSuccessor` |
-| [PHO-11](bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
-| [PHO-12](bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
-| [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
-| [PHO-13b](bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
-| [QFX-1](bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
-| [QFX-2](bug-QFX-2-will-precedes-the-bans-sweep.md) | open | A banned subject's will can precede its cancellation | `TestBanCancelsAWillThatFallsDueInAnOutage` |
-| [QFX-2b](bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |
-| [QGR-1](bug-QGR-1-hung-call-is-announced-beyond-its-timeout.md) | fixed | A hung call is announced beyond its timeout | `TestAnnouncementOfACallEndsAtItsOwnTimeout` |
-| [QGR-3](bug-QGR-3-leave-after-a-move-sends-no-report.md) | fixed | A member that leaves after a move does not report its calls | `TestMemberThatLeavesAfterAMoveJoinsToReportItsCall` |
-| [QGR-4](bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | fixed | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |
-| [QGR-5](bug-QGR-5-finished-call-shortens-announcements.md) | fixed | A finished call shortens the announcements of the others | `TestFinishedCallShortensNoOtherAnnouncement` |
-| [QMQ-1](bug-QMQ-1-saved-refusal-answers-a-stored-retry.md) | fixed | A saved refusal answered the repetition of a stored retry | `TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry` |
-| [QMQ-2](bug-QMQ-2-ping-behind-the-tcp-window.md) | fixed | Over a link with a delay, a PINGREQ behind 900 kB was not found in time | `TestPingBehindTheTCPWindowIsAnswered` |
-| [QMQ-3](bug-QMQ-3-unread-disconnect-drops-a-last-publish.md) | fixed | An outage dropped a QoS 2 publish whose DISCONNECT was unread | `TestQoS2PublishOutlastsAnOutageWithAnUnreadDisconnect` |
-| [QMQ-4](bug-QMQ-4-released-receipts-stay-charged.md) | fixed | Completed QoS 2 publishes stayed charged to a gateway | `TestReleasedPublishesAreNoLongerCharged` |
-| [QMQ-5](bug-QMQ-5-short-drain-omits-the-final-save.md) | fixed | A drain's wait for a PUBACK used up a short `--shutdown-timeout` | `TestDrainWithAShortTimeoutSavesTheSession` |
-| [QMQ-6](bug-QMQ-6-forbidden-publishes-save-the-session.md) | fixed | Each forbidden QoS 2 publish saved its session | `TestForbiddenPublishIsSavedOnlyAtARefresh` |
-| [QMQ-7](bug-QMQ-7-memory-peak-at-start.md) | fixed | A node sometimes took 512 MiB more memory at its start | `TestHugePageHeapStaysUntouchedAfterACollectedBlock` |
-| [QMQ-7b](bug-QMQ-7b-ballast-is-cleared.md) | fixed | A broker could take 64 MiB more memory for good | `TestBallastStaysUntouchedAfterACollectedBlock` |
-| [R1](bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
-| [R2](bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
-| [R3](bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
-| [R4](bug-R4-will-after-disconnect.md) | fixed | A will followed a DISCONNECT | `TestDisconnectWhileTheWillsShardIsUnreachable` |
-| [R5](bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
-| [R6](bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
-| [RCD-1](bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
-| [RCD-2](bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
-| [RCD-2b](bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` |
-| [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` |
-| [RCD-2d](bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage` |
-| [RCD-2e](bug-RCD-2e-qos2-before-a-late-confirmation.md) | open | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
-| [RCD-3](bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
-| [RCD-4](bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
-| [RCD-5](bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
-| [RCD-5b](bug-RCD-5b-final-save-fails-in-an-outage.md) | fixed | A close during an outage of the session's shard acted like a gateway's death | `TestFinalSaveFollowsAnOutageOfTheSessionsShard`, `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
-| [REC-1](bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
-| [REC-2](bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
-| [REC-3](bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
-| [REC-4](bug-REC-4-will-after-disconnect-in-outage.md) | fixed | A will followed a DISCONNECT if its shard was unavailable for over 2 minutes | `TestDisconnectInALongOutageCancelsTheWill` |
-| [REC-5](bug-REC-5-takeover-notice-refused.md) | fixed | A takeover left the first connection open for 50 s if its notice was refused | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable` |
-| [REC-6](bug-REC-6-expired-retained.md) | fixed | After an outage, the SDK reads expired retained messages | `TestExpiredRetainedMessageIsNotReadAfterAnOutage` |
-| [REC-7](bug-REC-7-named-and-plain-publishes.md) | fixed | A failover reordered publishes of which only some had a counter | `TestPublishesWithAndWithoutACounterKeepTheirOrder` |
-| [REC-8](bug-REC-8-reconnect-publishes-discarded-will.md) | fixed | A reconnect in a failover published the will that a DISCONNECT had discarded | `TestDisconnectWhileTheWillsShardIsUnreachable` |
-| [REC-9](bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
-| [REC-10](bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
-| [REC-11](bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
-| [RES-1](bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
-| [RSM-1](bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
-| [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
-| [RSM-3](bug-RSM-3-pipelined-resubscribe-repeats.md) | fixed | A pipelined UNSUBSCRIBE and SUBSCRIBE delivered a live message twice | `TestPipelinedUnsubscribeAndSubscribeRepeatNoLiveMessage` |
-| [RST-1](bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
-| [RST-2](bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
-| [RST-3](bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
-| [RST-4](bug-RST-4-gateway-ignores-ban-after-restore.md) | fixed | A running gateway ignores a new ban after a restore of all directories | `TestGatewayFollowsTheBansOfARestoredCatalog` |
-| [RST-5](bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
-| [RST-6](bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
-| [SDK-1](bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
-| [SDK-2](bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
-| [SDK-2b](bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |
-| [SDK-3](bug-SDK-3-close-panics.md) | fixed | `Close` beside `Flush` panics the application | `TestEveryMethodIsSafeBesideClose` |
-| [SDK-4](bug-SDK-4-oversized-publish.md) | fixed | An oversized publish breaks each new connection | `TestPayloadLimitEndsNoConnection` |
-| [SDK-5](bug-SDK-5-purge-leaves-caches.md) | fixed | A purge leaves the gateways' caches | `TestCacheServesNoRemovedMessageAfterItsLease` |
-| [SDK-6](bug-SDK-6-delete-checkpoint-role.md) | fixed | `DeleteCheckpoint` does not dial an egress node | `TestCheckpointWriteDialsAServerWithTheEgressRole` |
-| [SDK-7](bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
-| [SDK-8](bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
-| [SDK-8b](bug-SDK-8b-successors-of-an-idle-topic.md) | fixed | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap`, `TestForgottenSuccessorIsAGapUntilTheReplacement` |
-| [SDK-L1](bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
-| [SDK-L2](bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
-| [SDK-L3](bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
-| [SES-1](bug-SES-1-pings-hide-gap.md) | fixed | Two PINGREQs behind an unanswered publish hid a gap | `TestPacketsBehindAnUnansweredPublishHideNoGap` |
-| [SES-2](bug-SES-2-late-publish-of-another-producer.md) | fixed | A paused gateway stored an old publish after the next connection's, if their producers differed | `TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer` |
-| [SES-3](bug-SES-3-qos2-forgotten-within-the-window.md) | fixed | A QoS 2 publish was stored twice within the retention window | `TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow` |
-| [SES-4](bug-SES-4-claim-drops-inherited-receipts.md) | fixed | The first CONNECT after a re-creation deleted the inherited QoS 2 receipts | `TestInheritedReceiptOutlastsABrokenConnection` |
-| [SES-5](bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
-| [SES-6](bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
-| [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | fixed | An abandoned CONNECT from a SYN cookie took over a later connection | `TestAbandonedConnectOfUnknownAgeReplacesNoConnection` |
-| [SES-6c](bug-SES-6c-closed-connect-of-unknown-age.md) | open | A closed CONNECT from a SYN cookie cannot be ordered | `TestPipelinedPublishAndCloseOfUnknownAgeIsStored` |
-| [SES-7](bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
-| [SES-8](bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
-| [SES-9](bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
-| [SES-10](bug-SES-10-reconnect-publishes-will-after-outage.md) | fixed | After an outage, a reconnect published the will that a DISCONNECT had discarded | `TestDisconnectInAnOutageOfBothShardsIsSavedBeforeAReconnect` |
-| [SES-11](bug-SES-11-late-connect-with-tls.md) | fixed | With TLS, an abandoned CONNECT took over a later connection after a short partition | `TestRetransmissionDoesNotRestartTheRequestAge` |
-| [SES-12](bug-SES-12-start-forgotten-by-restarts.md) | fixed | A wildcard got messages from before its SUBSCRIBE after a shard's replicas had restarted | `TestNewReplicaFindsAnEndFromBeforeItsStart` |
-| [SES-13](bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
-| [SES-14](bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
-| [SIM-1](bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
-| [SIM-2](bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
-| [STR-1](bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
-| [STR-2](bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
-| [STR-3](bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
-| [STR-4](bug-STR-4-forged-fencing-token.md) | fixed | A publisher chooses the fencing token that an MQTT member sees | `TestPublisherCannotSetAMembersProperties` |
-| [STR-5](bug-STR-5-unadmitted-removals.md) | fixed | Removals of retained messages bypassed admission | `TestRemovalsAboveTheShareStoreNoMoreThanTheyFree` |
-| [STR-6](bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsPinTheirFiltersInTurn` |
-| [STR-7](bug-STR-7-max-payload-limits-cursors.md) | fixed | `--max-payload` also limits a filter's cursors | `TestPayloadLimitEndsNoConnection` |
-| [STR-8](bug-STR-8-rate-debt.md) | fixed | A subject's rate debt did not reach its third gateway | `TestDebtReachesEveryLaterGateway` |
-| [STR-9](bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
-| [STR-10](bug-STR-10-closed-connections-keep-memory.md) | fixed | One MQTT client's reconnect loop took a gateway above its memory limit | `TestNoTimerKeepsAReleasedConnection` |
-| [STR-11](bug-STR-11-removal-at-topic-quota.md) | fixed | A topic at its quota refused the removal of its retained message | `TestRemovalPassesAtTheTopicQuota` |
-| [STR-12](bug-STR-12-garbage-exceeds-gateway-memory.md) | fixed | Garbage took a gateway above its memory bound | `TestGatewayHeapLimitLeavesRoomForTheProgram` |
-| [SYS-1](bug-SYS-1-survivor-stops-during-inheritance.md) | fixed | The only survivor was admitted to stop before its state was copied | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor`, `TestReplicaReportsItsInheritance` |
-| [SYS-2](bug-SYS-2-second-recreation-forgets-survivor.md) | fixed | A second re-creation forgot the survivor of the first | `TestRecreationDuringAnInheritanceKeepsTheEarlierSurvivor` |
-| [SYS-3](bug-SYS-3-healthy-while-inheriting.md) | fixed | `status` was healthy while inheriting shards refused publishes | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor` |
-| [SYS-4](bug-SYS-4-pause-ends-inheritance.md) | fixed | A short pause ended a slow inheritance | `TestInheritanceOutlastsShortPausesOfItsSourceBeyondTheArchivesLifetime` |
-| [SYS-5](bug-SYS-5-loss-of-last-copy-unreported.md) | fixed | The loss of the last complete copy was neither predicted nor reported | `TestLossOfTheLastCompleteCopyIsPredictedAndReported`, `TestReplicaReportsMessagesThatNoMemberHas` |
-| [SYS-6](bug-SYS-6-loss-warning-forgotten.md) | fixed | A change of the catalog's leader erases the warning of a re-creation | `TestLeaderWithoutAHistoryReportsRecreatedShards` |
-| [SYS-7](bug-SYS-7-inheritance-doubles-memory.md) | fixed | The survivor held its retained messages twice | `TestSurvivorHoldsTheInheritedStateOnce`, `TestSurvivorHoldsFewShardsTwiceAtATime` |
-| [SYS-8](bug-SYS-8-rules-starve-backfill.md) | fixed | Retention rules starved the backfill on a link with delay | `TestBackfillHoldsAReplyUntilItHasAppliedTheSourcesPurge` |
-| [SYS-9](bug-SYS-9-more-cores-on-full-host.md) | fixed | A full host that restarts with more cores does not regain its replicas | `TestFullHostThatRestartsWithMoreCoresGetsItsReplicasBack` |
-| [SYS-10](bug-SYS-10-resume-skips-middle-generation.md) | fixed | A resume skipped the messages of a middle generation | `TestResumeReadsTheArchiveOfEachLaterGeneration` |
-| [SYS-11](bug-SYS-11-copy-evicts-running-broker.md) | fixed | A started copy of a data directory evicts the running broker | `TestCopyOfARunningBrokersDirectoryDoesNotStart`, `TestCopiesDoNotProveTheirOriginalsGone` |
-| [SYS-12](bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
-| [SYS-13](bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
-| [SYS-14](bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
-| [TRE-2](bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
-| [TRE-2b](bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
-| [TRE-2c](bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
-| [TRE-2d](bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
-| [UPG-1](bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
-| [UPG-1b](bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
-| [UPG-1c](bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
-| [UPG-1d](bug-UPG-1d-stale-inherited-deadline.md) | open | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | `TestStaleInheritedDeadlineDuringTheResetChangesNothing` |
-| [VCO-1](bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
-| [VCO-2](bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
-| [VCO-3](bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
-| [VCO-4](bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | `TestCopyWithoutAFingerprintIsFoundByItsTimes` |
-| [VGR-1](bug-VGR-1-simultaneous-saves-livelock.md) | fixed | Simultaneous explicit saves of one checkpoint livelock | `TestSimultaneousSavesOfOneCheckpointAllSucceed` |
-| [VGR-2](bug-VGR-2-exit-saves-eight-filters.md) | fixed | Beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` |
-| [VGR-3](bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
-| [VGR-4](bug-VGR-4-handover-drops-late-acknowledgment.md) | fixed | A handover discards most of a late acknowledgment | `TestLateAcknowledgmentOutlastsAHandover` |
-| [VGR-5](bug-VGR-5-watchdog-read-timeout.md) | fixed | With `TMOUT` and bash as `/bin/sh`, the watchdog kills a healthy command | `TestWatchdogIgnoresTheShellsReadTimeout` |
-| [VGR-6](bug-VGR-6-notice-for-a-reported-message.md) | fixed | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
-| [VGR-7](bug-VGR-7-removal-of-an-invalid-name.md) | fixed | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid`, `TestPublishOverHTTP` |
-| [VGR-8](bug-VGR-8-acknowledgment-crosses-interruption.md) | fixed | A call that succeeds just as its stopping gateway ends the member is repeated | `TestInterruptedCallIsReportedAfterTheNextJoin`, `TestLateAcknowledgmentWaitsForTheStoppingGatewaysWrite` |
-| [VMQ-1](bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
-| [VMQ-2](bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
-| [VMQ-3](bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
-| [VMQ-4](bug-VMQ-4-counter-after-will.md) | fixed | A publish with a counter still followed its connection's will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
-| [VMQ-5](bug-VMQ-5-copies-exceed-receive-maximum.md) | fixed | `mosquitto_sub -V 5 -q 2` exits with a protocol error after four broken connections | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
-| [VMQ-6](bug-VMQ-6-two-late-connects.md) | fixed | The refusal of one late CONNECT admitted a second | `TestRefusedLateConnectAdmitsNoSecondOne` |
-| [VMQ-7](bug-VMQ-7-session-absent-for-ever.md) | fixed | A client that no longer subscribed got Session Present = 0 for ever | `TestClientThatNoLongerSubscribesGetsItsSessionBack` |
-| [VMQ-8](bug-VMQ-8-reset-stops-paho-publisher.md) | fixed | With TLS, a Paho Python publisher dies when its gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
-| [VMQ-9](bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
-| [VPA-1](bug-VPA-1-isolated-gateways-reject-for-too-long.md) | fixed | Isolated gateways pause the shards that keep their majority | `TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority` |
-| [VPA-2](bug-VPA-2-isolated-gateways-never-admit.md) | fixed | Isolated gateways never admit a service that also lists silent ones | `TestIsolatedGatewayAdmitsAClientThatReturnsRarely` |
-| [VPA-2b](bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md) | fixed | An isolated gateway admits a client that has moved several times | `TestClientsLeaveAnIsolatedGatewayOnceAnotherReturns`, `TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne` |
-| [VSD-1](bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
-| [VSD-2](bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
-| [VSD-2b](bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
-| [VSE-1](bug-VSE-1-wildcards-starve-retained.md) | fixed | Many wildcards' backlog starved a topic's retained message | `TestBacklogOfManyWildcardsStarvesNoRetainedMessage` |
-| [VSE-2](bug-VSE-2-unread-disconnect-at-any-close.md) | fixed | A will followed an unread DISCONNECT at a drain or a publish timeout | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
-| [VSE-3](bug-VSE-3-unread-disconnect-keeps-expiry.md) | fixed | The session expiry of an unread DISCONNECT was ignored | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
-| [VSE-4](bug-VSE-4-retained-follows-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed the topic's later queued ones | `TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued` |
-| [VSE-5](bug-VSE-5-arrived-qos0-repeated-as-retained.md) | fixed | A resume repeated received QoS 0 messages as retained ones | `TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained` |
-| [VSE-6](bug-VSE-6-queued-topic-message-evicts-clients.md) | fixed | One large message closed the clients that were behind on a wildcard | `TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody` |
-| [VSE-6b](bug-VSE-6b-large-message-starves.md) | fixed | A topic's large messages starved behind a wildcard while memory was in use | `TestLargeTopicMessageDoesNotStarveWithoutSpareMemory`, `TestWildcardContinuesIfTheAwaitedTopicSendsNothing` |
-| [VUP-1](bug-VUP-1-readers-skip-a-paused-survivor.md) | fixed | Readers skipped the messages of a survivor that paused for 7 s | `TestEarliestReaderWaitsOnlyForAPausedSurvivor` |
-| [VUP-2](bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
-| [VUP-3](bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
-| [VUP-4](bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
-| [WGR-1](bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
-| [WGR-2](bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
-| [WGR-3](bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
-| [WMQ-1](bug-WMQ-1-retained-follows-later-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed later queued messages | `TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes` |
-| [WMQ-2](bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | fixed | A resume with a SUBSCRIBE repeated replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained`, `TestRepeatedSubscribeGetsEachArrivedQoS0MessageOfManyPagesOnce` |
-| [WMQ-3](bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
-| [WPA-1](bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
-| [WPA-1b](bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
-| [WPA-1c](bug-WPA-1c-varying-delay-passes-for-a-queue.md) | open | Gateways refuse publishes while a long round trip varies | `TestOnsetOfALongDelayKeepsTheGoodput` |
-| [WPA-2](bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
-| [XCO-1](bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | `TestInheritingShardIsNotBlockedAfterAnAlignedTick` |
-| [XCO-2](bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease` |
-| [XGR-1](bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
-| [XGR-2](bug-XGR-2-blocked-token-file-stops-a-failover.md) | fixed | A blocked read of `--token-file` stops a failover | `TestBlockedTokenFileDoesNotStopADial` |
-| [XGR-3](bug-XGR-3-stalled-queues-fill-a-gateway.md) | fixed | Members with a slow gap notice fill their gateway | `TestStalledQueuesShareAPartOfTheGatewaysMemory` |
-| [XGR-4](bug-XGR-4-exec-fails-under-a-low-file-limit.md) | fixed | `sub --exec` fails under a limit of 100 open files | `TestCommandRunsUnderALowLimitOfOpenFiles` |
-| [XGR-5](bug-XGR-5-early-watchdogs-starve-the-others.md) | fixed | A few handlers of a killed `sub` still overlap the next member | `TestWatchdogSearchesOnlyAfterTheOthersHaveSignaled` |
-| [XGR-5b](bug-XGR-5b-handover-races-with-the-kill.md) | fixed | The topics of a killed `sub` move before its handlers are killed | `TestConnectionOfAKilledMemberOutlastsItsHandler` |
-| [XMQ-1](bug-XMQ-1-absent-session-drops-qos2.md) | fixed | An unconfirmed session lost the QoS 2 messages of its dead connection | `TestQoS2DeliveryConfirmsANewSession` |
-| [XMQ-2](bug-XMQ-2-qos2-refresh-loops.md) | fixed | Paho repeated an expired QoS 2 token refresh on every connection | `TestQoS2TokenRefreshIsCompletedBeforeTheClose` |
-| [XMQ-3](bug-XMQ-3-acknowledged-retained-lacks-dup.md) | fixed | A retained message that was repeated behind a QoS 2 delivery lacked the DUP flag | `TestRetainedMessageRepeatedBehindAnUnreleasedOneHasDUP` |
-| [XMQ-4](bug-XMQ-4-final-save-of-a-moved-client.md) | fixed | A moved client's session was not saved after an outage | `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
-| [XMQ-5](bug-XMQ-5-resubscribe-drops-queued.md) | fixed | A repeated SUBSCRIBE dropped queued messages that had left the window | `TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow` |
-| [XMQ-6](bug-XMQ-6-will-refused-at-the-share.md) | fixed | A subject at its share could not connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
-| [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md) | fixed | A program's retry of a counter was refused, and its first copy stored | `TestRefusalOfACounterFencesItsFirstCopy` |
-| [XMQ-7b](bug-XMQ-7b-retry-under-another-client-id.md) | open | A refusal under another client ID does not fence the first copy | `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` |
-| [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestPublishBeforeADisconnectIsRetriedForTwoMinutes`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
-| [XMQ-8b](bug-XMQ-8b-long-outage-drops-last-publish.md) | open | A long outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsALongOutage` |
-| [YCO-1](bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
-| [YCO-2](bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
-| [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
-| [YCO-3b](bug-YCO-3b-isolated-replica-misses-a-purge.md) | open | A replica that reaches no member with a purge serves the purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
-| [YMQ-1](bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
-| [YMQ-2](bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway | `TestLatePublishesDoNotFillTheGateway` |
-| [YMQ-3](bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end | `TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill` |
-| [YMQ-4](bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills | `TestWillsOfASubjectAboveItsShareDoNotFillTheBrokers` |
-| [YMQ-5](bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | fixed | A backlog on another gateway locked out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill`, `TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish` |
-| [YMQ-6](bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
-| [YMQ-7](bug-YMQ-7-waiting-connections-starve-the-sdk.md) | fixed | A subject's throttled MQTT connections starved its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
-| [YMQ-8](bug-YMQ-8-takeover-publishes-a-handshakes-will.md) | fixed | A takeover published the will of a connection without a CONNACK | `TestTakeoverDuringAHandshakePublishesNoWill` |
-| [ZCO-1](bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
-| [ZCO-2](bug-ZCO-2-previous-survivor-undoes-a-purge.md) | fixed | A lagging survivor of the previous release served purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
-| [ZCO-3](bug-ZCO-3-previous-survivor-ignores-rules.md) | fixed | A survivor of the previous release served messages for the whole window, whatever their rule | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
-| [ZCO-3b](bug-ZCO-3b-previous-survivor-has-no-ages.md) | open | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
-| [ZCO-4](bug-ZCO-4-cross-signed-issuer-stops-a-node.md) | fixed | A node did not start with an expired cross-signed copy of its issuer | `TestServerCertificateWithAnUnneededIssuerIsLoaded` |
-| [ZCO-5](bug-ZCO-5-stop-refused-beside-two-broken-links.md) | fixed | A stop was refused although a linked majority remained | `TestTwoBrokenLinksOfOneBrokerCountAsOneFailure` |
-| [ZGR-1](bug-ZGR-1-slow-upload-passes-for-a-stall.md) | fixed | A slow upload passes for a stall | `TestSlowUploadIsNoStall` |
-| [ZGR-2](bug-ZGR-2-refused-connections-starve-new-ones.md) | fixed | Refused SDK connections starved their subject's new connections | `TestRefusedConnectionsDoNotStarveANewOne` |
-| [ZGR-3](bug-ZGR-3-signal-abandons-a-socket-reader.md) | fixed | After a signal, `sub` abandons a slow reader of a socket | `TestBatchWriterWaitsForASlowReaderOfASocket` |
-| [ZGR-4](bug-ZGR-4-late-saves-idle-the-handler.md) | fixed | Late saves idle a handler | `TestLateAnswersIdleNoHandler` |
-| [ZGR-5](bug-ZGR-5-busy-member-keeps-an-isolated-ingress.md) | fixed | A busy member never leaves an isolated ingress node | `TestRunningCallDoesNotKeepAnIsolatedIngress` |
-| [ZGR-6](bug-ZGR-6-late-pong-passes-for-a-stall.md) | fixed | A pong that is read late passes for a stall | `TestStepOfTheClientsClockEstimateIsNoStall` |
-| [ZGR-7](bug-ZGR-7-slow-provider-pauses-refreshing-clients.md) | fixed | A slow identity provider pauses every connection that refreshes | `TestSlowFetchDelaysOnlyWhatNeedsTheNewToken` |
-| [ZGR-8](bug-ZGR-8-long-call-stops-finished-shards.md) | fixed | One long call stops the shards of its member's finished calls | `TestFinishedCallsDoNotWaitForALongOne` |
-| [ZGR-9](bug-ZGR-9-paused-gateway-counts-a-crash.md) | fixed | A gateway that resumes takes a member's failover for a crash | `TestRunningCallKeepsItsShardThroughAFault` |
-| [ZGR-10](bug-ZGR-10-backlogged-handler-has-publishes-refused.md) | fixed | A handler with a backlog has its own publishes refused | `TestHandlerWithABacklogPublishesEveryResult`, `TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler`, `TestManyHandlersWithLargeMessagesShareTheQueue` |
-| [ZMQ-1](bug-ZMQ-1-ping-resets-a-closed-publisher.md) | fixed | An unsolicited PINGRESP reset a closed publisher | `TestThrottledConnectionGetsOneResponsePerPing` |
-| [ZMQ-2](bug-ZMQ-2-unread-ping-resets-a-publisher.md) | fixed | An unread PINGRESP turned a normal close into a reset | `TestThrottledConnectionGetsOneResponsePerPing` |
-| [ZMQ-3](bug-ZMQ-3-burst-of-wills-refused.md) | fixed | Simultaneous CONNECTs with a will were closed beside a backlog | `TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog` |
-| [ZMQ-4](bug-ZMQ-4-removed-subscription-withholds-messages.md) | fixed | A removed subscription's queued messages stayed in memory | `TestSubscriptionThatIsRemovedInItsBatchWithholdsNothing` |
-| [ZMQ-5](bug-ZMQ-5-outage-drops-the-save-of-a-last-publish.md) | fixed | An outage dropped a persistent session's QoS 2 publish before a DISCONNECT | `TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession` |
-| [ZMQ-6](bug-ZMQ-6-forgotten-counter-is-refused.md) | fixed | A delivered publish got a definite refusal once its shard had forgotten the counter | `TestRepetitionOfAForgottenCounterGetsNoDefiniteRefusal` |
-| [ZMQ-7](bug-ZMQ-7-forbidden-repetition-drops-its-receipt.md) | fixed | A forbidden MQTT 3.1.1 repetition dropped its receipt | `TestForbiddenRepetitionInVersion311KeepsItsReceipt` |
-| [ZRE-1](bug-ZRE-1-retained-message-precedes-the-gap-notice.md) | open | A resumed wildcard gets a retained message before the notice of an earlier gap | `TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap` |
+| [ADM-1](bugs/bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
+| [ADM-2](bugs/bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne`, `TestFinalizedLeaderAnnouncesARebuildOfTheCatalog`, `TestOnlyTheFirstRollbackDeliversAnError` |
+| [ADM-2b](bugs/bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
+| [ADM-3](bugs/bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
+| [ADM-3b](bugs/bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | A restored volume snapshot keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
+| [ADM-3c](bugs/bug-ADM-3c-restored-files-keep-their-vote.md) | fixed | A directory that `rsync --delete` had restored kept its catalog vote | `TestBackupThatReplacesTheFilesOfItsDirectoryHasNoVote` |
+| [ADM-4](bugs/bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
+| [ADM-5](bugs/bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand`, `TestBrokerPurgesNothingForAnExpiredTicket` |
+| [ADM-5b](bugs/bug-ADM-5b-ticket-outlives-its-caller.md) | fixed | A purge request stayed valid for up to 10 s after its command had ended | `TestPurgeOutlastsTheTicketOfAnUnansweredRequest`, `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
+| [ADM-6](bugs/bug-ADM-6-stop-beside-a-broken-link.md) | fixed | Beside one broken link, the only host that reached both others was safe to stop | `TestBrokenLinkBetweenFollowersCountsAsOneFailure` |
+| [ADM-7](bugs/bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
+| [ADM-8](bugs/bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
+| [ADM-9](bugs/bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks delays repairs | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9c](bugs/bug-ADM-9c-slow-votes-repeat-the-election.md) | fixed | An election of the catalog on slow disks took many rounds | `TestElectionWaitsForTheSlowVoteOfASupporter` |
+| [ADM-10](bugs/bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
+| [ADM-11](bugs/bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |
+| [ADM-11b](bugs/bug-ADM-11b-leader-without-the-age-of-a-message.md) | open | Some messages still outlive their retention rule after an outage | `TestRetentionRuleCountsAnOutageBeforeFinalization` |
+| [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
+| [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
+| [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
+| [APP-3](bugs/bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
+| [APP-4](bugs/bug-APP-4-unfinished-handshakes.md) | fixed | Unfinished TLS handshakes take a gateway to 1.9 times its memory limit | `TestLargeUnfinishedHandshakesAreLimited`, `TestReadBeneathTLSEndsWithItsRecord` |
+| [APP-5](bugs/bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
+| [APP-6](bugs/bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
+| [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
+| [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
+| [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
+| [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
+| [CLI-4](bugs/bug-CLI-4-overlapping-notices.md) | fixed | Completed QoS 2 deliveries repeat if two gap notices overlap | `TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending` |
+| [CLI-5](bugs/bug-CLI-5-refusal-reorders-qos2.md) | fixed | A refusal for memory reordered an MQTT 3.1.1 session's QoS 2 publishes | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [CLI-6](bugs/bug-CLI-6-retained-will-at-quota.md) | fixed | A retained will left the old status at the retained quota | `TestRetainedWillReplacesTheStateOfAFullShard` |
+| [CLI-7](bugs/bug-CLI-7-lost-membership.md) | fixed | Beyond f, an MQTT member's group skips messages from after the recovery | `TestGroupThatLostItsMembershipRecordSkipsNoLaterMessage` |
+| [CLI-8](bugs/bug-CLI-8-retained-scan-restarts.md) | fixed | A wildcard session with short connections never finishes its retained messages | `TestShortConnectionsReceiveAllRetainedMessages` |
+| [CLI-9](bugs/bug-CLI-9-evicted-backlog.md) | fixed | `groups` reported an evicted group's acknowledged messages as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [CLI-10](bugs/bug-CLI-10-sub-ignores-sigterm.md) | fixed | `sub` does not exit at SIGTERM while its stdout is blocked | `TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead` |
+| [CLI-11](bugs/bug-CLI-11-answered-subscribe-charged.md) | fixed | An answered SUBSCRIBE stayed charged, so idle clients were evicted | `TestAnsweredSubscribeIsNotChargedAsABuffer` |
+| [CLI-12](bugs/bug-CLI-12-ended-wills-fill-a-shard.md) | fixed | The records of ended wills filled their shard | `TestEndedWillsLeaveNoRecords` |
+| [CLI-13](bugs/bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
+| [CLI-14](bugs/bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [CON-1](bugs/bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
+| [CON-2](bugs/bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
+| [CON-3](bugs/bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
+| [CON-4](bugs/bug-CON-4-paused-sub-uses-an-expired-token.md) | fixed | A `sub` that is paused across its token's expiry exits | `TestTokenIsReloadedBeforeEachDial` |
+| [CON-5](bugs/bug-CON-5-orphaned-handler-outlives-sub.md) | fixed | A handler whose parent has exited outlives a killed `sub` | `TestOrphanedHandlerEndsWithAKilledSub` |
+| [CON-6](bugs/bug-CON-6-count-omits-cursors.md) | fixed | `sub --count` with several filters omits cursors | `TestSubPrintsTheCursorOfEveryFilterAtItsCount` |
+| [CON-7](bugs/bug-CON-7-source-replaces-a-refreshed-token.md) | fixed | A running call of a token source replaces the token of `RefreshToken` | `TestRunningSourceCallDoesNotReplaceARefreshedToken` |
+| [CON-8](bugs/bug-CON-8-waiting-shard-stops-its-member.md) | fixed | One waiting shard with a backlog stops its member's other shards | `TestWaitingShardsBacklogDelaysNoOtherShard` |
+| [CON-8b](bugs/bug-CON-8b-many-waiting-shards.md) | open | Many waiting shards with large messages stop their member's other shards | `TestSlowCallsWithLargeMessagesDelayNoOtherShard` |
+| [CON-9](bugs/bug-CON-9-concurrent-call-outlasts-its-timeout.md) | fixed | A hung concurrent call keeps its topics for almost twice the timeout | `TestConcurrentCallTimesOutFromItsOwnStart` |
+| [CON-10](bugs/bug-CON-10-slow-instance-moves-a-checkpoint-back.md) | fixed | In a repartitioning, a slow old instance moves the whole checkpoint back | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
+| [COP-1](bugs/bug-COP-1-checkpoint-backlog-of-a-lost-shard.md) | fixed | `groups` omitted a lost shard's new messages from a checkpoint's backlog | `TestCheckpointBacklogIncludesALostShardOfItsPartition`, `TestUnmeasuredBacklogIsNullInJSON` |
+| [COP-2](bugs/bug-COP-2-latest-of-an-older-survivor.md) | fixed | `WithLatest` started at the oldest survivor's last message | `TestLatestReaderStartsAtTheNewestMessageOfAllSurvivors` |
+| [COP-3](bugs/bug-COP-3-failover-after-a-recreation.md) | fixed | A failover within 10 s of a re-creation ended publishes as unknown | `TestFailoverSoonAfterARecreationAcknowledgesItsPublishes`, `TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks` |
+| [COP-4](bugs/bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
+| [COP-5](bugs/bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
+| [COP-6](bugs/bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease`, `TestSurvivorOfThePreviousReleaseIsNotSafeToStop`, `TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete` |
+| [COP-6b](bugs/bug-COP-6b-survivor-of-the-previous-release.md) | fixed | A survivor of the previous release hid its messages from new readers | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease`, `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` |
+| [COP-6c](bugs/bug-COP-6c-previous-release-admits-its-own-stop.md) | open | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
+| [COP-7](bugs/bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
+| [COP-8](bugs/bug-COP-8-slow-link-and-broken-link.md) | fixed | A host with one slow link paused its clients when its other link broke | `TestHostWithASlowLinkLosesItsOtherLink` |
+| [CORE-1](bugs/bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
+| [CORE-2](bugs/bug-CORE-2-earliest-cursor.md) | fixed | An earliest filter has no cursor for unscanned shards | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
+| [CORE-3](bugs/bug-CORE-3-archive-fills-survivor.md) | fixed | The survivor of a re-creation kept a whole window beside the new generation | `TestArchivedMessagesExpireOneWindowAfterTheirPublish` |
+| [CORE-4](bugs/bug-CORE-4-purge-skips-archives.md) | fixed | A purge skipped the messages that survived a re-creation | `TestPurgeAndUsageCoverArchives`, `TestRetentionRuleCoversArchives`, `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
+| [CORE-5](bugs/bug-CORE-5-purge-ends-idle-epoch.md) | fixed | A purge ended the epoch of idle topics | `TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages` |
+| [CORE-6](bugs/bug-CORE-6-full-disk-start-blocks-recreation.md) | fixed | A start on a full disk blocks a later re-creation | `TestStartOnAFailedDiskLeavesItsSuccessorAProof` |
+| [CORE-7](bugs/bug-CORE-7-unavailable-shard-slows-catch-up.md) | fixed | One unavailable shard slowed a filter's catch-up of the others | `TestUnavailableShardDoesNotSlowACatchUpUnderARule` |
+| [CORE-8](bugs/bug-CORE-8-filter-keeps-no-epoch.md) | fixed | An idle topic gets a new epoch beside a filter | `TestFilterKeepsTheEpochOfAnIdleTopic` |
+| [CORE-8b](bugs/bug-CORE-8b-many-idle-topics-of-a-filter.md) | open | A filter keeps the epochs of a limited number of idle topics | `TestFilterKeepsTheEpochsOfManyIdleTopics` |
+| [DES-1](bugs/bug-DES-1-retained-page-depends-on-erasure.md) | fixed | A page of retained messages depended on how far a replica had erased | `TestRestoredReplicasApplyIdentically` |
+| [DES-2](bugs/bug-DES-2-busy-during-backfill.md) | no bug | A replica with missing ranges answers "busy" where a complete one acknowledges | `TestRestoredReplicasApplyIdentically` |
+| [DES-3](bugs/bug-DES-3-stale-pin-deadline.md) | fixed | Replicas diverged without any expiring retained message | `TestRestoredReplicasApplyIdentically` |
+| [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
+| [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
+| [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
+| [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
+| [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
+| [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
+| [FLD-4](bugs/bug-FLD-4-binary-headers-in-json.md) | fixed | `sub --json` corrupts binary headers | `TestPubAndSub` |
+| [FLD-5](bugs/bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
+| [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
+| [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
+| [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
+| [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | open | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
+| [FMQ-3](bugs/bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
+| [FMQ-4](bugs/bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
+| [FMQ-4b](bugs/bug-FMQ-4b-no-room-for-one-delivery.md) | open | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
+| [FOP-1](bugs/bug-FOP-1-drained-host-gains-brokers.md) | fixed | A drained host took replicas after a restart with more cores | `TestNewBrokerOfADrainedHostIsDrained` |
+| [FOP-2](bugs/bug-FOP-2-finished-copy-delays-an-alert.md) | fixed | After a restart, `HivelaneRedundancyLost` took three minutes instead of one |  |
+| [FOP-3](bugs/bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |
+| [FOP-4](bugs/bug-FOP-4-lag-ratio-ignores-a-short-rule.md) | fixed | A consumer's share of the window ignored its messages under a shorter rule | `TestWindowRatioIsThatOfTheMessageClosestToItsExpiry` |
+| [FSD-1](bugs/bug-FSD-1-first-cursor-of-a-checkpoint.md) | fixed | The first cursor of a checkpoint subscription was empty | `TestFirstCursorOfACheckpointIsItsStart` |
+| [FSD-2](bugs/bug-FSD-2-discarded-tab-loses-its-route.md) | fixed | The rider page lost the locations of a discarded tab | `TestDiscardedTabKeepsItsRoute` |
+| [FSD-3](bugs/bug-FSD-3-early-revocation-skips-the-wait.md) | fixed | A join during a takeover skips the wait for a running call | `TestTakeoverThatEndsEarlyLeavesItsWaitToTheNextHolder` |
+| [FSD-4](bugs/bug-FSD-4-running-notice-is-not-announced.md) | fixed | The shards of a running gap notice move without waiting for it | `TestCallWithAGapNoticeAnnouncesItsShards`, `TestMovedWorkerKeepsTheShardsOfItsGapNotice` |
+| [FSD-5](bugs/bug-FSD-5-replacement-in-a-full-group.md) | fixed | A group of 512 refused the replacement of a member that had left | `TestFullGroupAdmitsOnlyTheReplacementOfAMember` |
+| [FSD-6](bugs/bug-FSD-6-checkpoint-refused-during-a-refresh.md) | fixed | A checkpoint's write is refused during a pending token refresh | `TestSaveThatNeedsAPendingTokenIsNotRefused` |
+| [FSD-7](bugs/bug-FSD-7-presence-after-a-ban.md) | no bug | The presence recipe lacked the step after a ban |  |
+| [FSD-8](bugs/bug-FSD-8-refusal-outlives-its-token.md) | fixed | The refusal of a replaced token could close a Conn | `TestRefusalOfAReplacedTokenDoesNotCloseTheCore` |
+| [GCO-1](bugs/bug-GCO-1-rule-set-again-expires-early.md) | fixed | A broker that missed a rule's removal expired messages early | `TestRuleThatWasSetAgainUnnoticedStartsAgain` |
+| [GCO-2](bugs/bug-GCO-2-archive-ignores-the-outage.md) | fixed | A rule did not count an outage that ended with a re-creation | `TestArchiveCountsTheOutageBeforeItsRecreation` |
+| [GCO-3](bugs/bug-GCO-3-isolated-host-raises-an-outage-alert.md) | fixed | A host that was cut off raised `HivelaneShardsUnavailable` |  |
+| [GCO-4](bugs/bug-GCO-4-drained-host-changes-its-address.md) | fixed | A drained host with a new address and more cores took replicas | `TestNewBrokerOfADrainedHostIsDrained` |
+| [GCO-5](bugs/bug-GCO-5-previous-survivors-messages-return.md) | open | The expired messages of a survivor of the previous release can return | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [GDE-1](bugs/bug-GDE-1-endless-notice-under-a-rule.md) | fixed | A wildcard that subscribed again at each gap notice got the same notice forever | `TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule` |
+| [GDE-2](bugs/bug-GDE-2-wildcard-stays-at-the-windows-edge.md) | fixed | A wildcard that subscribed again at each gap notice stayed at the window's edge | `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` |
+| [GIN-1](bugs/bug-GIN-1-backlog-searches-stall-a-gateway.md) | fixed | The searches of throttled MQTT backlogs stalled a gateway | `TestBacklogSearchesTakeTurnsWithOtherWork` |
+| [GIN-2](bugs/bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
+| [GIN-3](bugs/bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
+| [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
+| [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
+| [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
+| [GRP-3b](bugs/bug-GRP-3b-delayed-creation.md) | fixed | A write on a throttled link leaves records of a deleted group | `TestDelayedCreationLeavesNoRecordAfterADeletion`, `TestCreationOutlastsAConcurrentDeletion` |
+| [GRP-4](bugs/bug-GRP-4-needless-too-large.md) | fixed | One retry made a large message a dead letter | `TestRetryOfALargeMessageMakesNoDeadLetterWhileAMemberAcceptsItsSize` |
+| [GRP-5](bugs/bug-GRP-5-starved-member.md) | fixed | One group starves another on a connection, and the healthy worker is ended as hung | `TestMemberSharesTheReceiveMaximumWithOtherSubscriptions`, `TestTimeoutExcludesTheCallsOfOtherSubscriptions` |
+| [GRP-6](bugs/bug-GRP-6-redelivery-to-no-group.md) | fixed | `group redeliver` succeeded for a group that does not exist | `TestRedeliveryToAnAbsentGroupFails` |
+| [GRP-7](bugs/bug-GRP-7-leave-holds-shards.md) | fixed | A leaving member stopped all of its shards until its slowest call returned | `TestConsumerGroups` |
+| [GRP-8](bugs/bug-GRP-8-dead-letters-of-another-group.md) | fixed | A group was shown and redelivered another group's dead letters | `TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName`, `TestDeadLettersAreCountedByTheirGroupInSteps` |
+| [GRP-L1](bugs/bug-GRP-L1-seek-keeps-backlog.md) | fixed | `seek --to latest` keeps more than 100 ms of backlog after a wait | `TestSeekToLatestKeepsNoBacklogAfterAWait` |
+| [GRP-L2](bugs/bug-GRP-L2-messages-before-the-notice.md) | fixed | A group that has lost all its records delivers new messages before its gap notice | `TestNewGroupGetsOneNoticeForAllRemovedMessages` |
+| [GSD-1](bugs/bug-GSD-1-early-cursor-passes-a-notice.md) | fixed | The save of an early cursor passes a notice | `TestSaveOfTheFirstCursorKeepsTheNoticeOfANewCheckpoint` |
+| [GSD-2](bugs/bug-GSD-2-queue-discards-a-burst.md) | fixed | A handler's queue discards a burst that fitted into the socket | `TestBurstThatFitsIntoASocketPausesNoHandler` |
+| [GSD-3](bugs/bug-GSD-3-queued-backlog-delays-other-subscriptions.md) | fixed | A handler's queued backlog delays the other subscriptions | `TestQueuedBacklogDelaysNoOtherSubscription` |
+| [GSD-4](bugs/bug-GSD-4-fast-handler-gets-one-message-per-turn.md) | fixed | A fast handler gets one message for each call of a slow one | `TestFastHandlerKeepsItsPaceBesideASlowOne`, `TestQueuedEventsCountTowardTheLag` |
+| [HIST-1](bugs/bug-HIST-1-qos2-reordering.md) | fixed | One client's QoS 2 publishes were stored out of order | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [HIST-2](bugs/bug-HIST-2-checkpoint-moves-back.md) | fixed | A late save moves a checkpoint back | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [HIST-3](bugs/bug-HIST-3-stale-latest.md) | fixed | `WithLatest` starts with a message that is not the newest | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
+| [HIST-4](bugs/bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
+| [HIST-5](bugs/bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
+| [HMQ-1](bugs/bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | open | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
+| [K1](bugs/bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
+| [K2](bugs/bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
+| [K3](bugs/bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
+| [K4](bugs/bug-K4-libmosquitto-loses-qos2.md) | open | libmosquitto loses a QoS 2 delivery when its connection breaks | `TestLibmosquittoKeepsAMessageWhosePubcompFails` |
+| [K5](bugs/bug-K5-qos0-skipped-after-a-resume.md) | fixed | A persistent session skipped QoS 0 messages after a gateway's death | `TestQoS0MessagesFollowAResumeAfterTheGatewayDies`, `TestQoS0IsRepeatedOnceAfterTheGatewayDies` |
+| [K5b](bugs/bug-K5b-unread-qos0.md) | open | A QoS 0 message that its client never reads is lost without a notice | `TestUnreadQoS0MessageFollowsAResume` |
+| [K6](bugs/bug-K6-valid-dead-letter.md) | open | A valid message can become a dead letter | `TestValidMessageOutlastsALongOutage` |
+| [K7](bugs/bug-K7-acknowledgment-before-work.md) | open | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestMessageOfACrashedMemberReachesTheNext` |
+| [K8](bugs/bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
+| [K9](bugs/bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
+| [K9b](bugs/bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
+| [K9c](bugs/bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
+| [K9d](bugs/bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
+| [K10](bugs/bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
+| [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
+| [K11](bugs/bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
+| [K12](bugs/bug-K12-repeats-by-client-libraries.md) | open | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect`, `TestLibmosquittoReceivesOnceAfterALostPubrec`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [K13](bugs/bug-K13-repeated-publish-stored-twice.md) | open | A repeated MQTT publish can be stored twice | `TestRepeatedPublishIsStoredOnce`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
+| [K14](bugs/bug-K14-keys-lost-in-recreation.md) | fixed | A retry was stored twice after its shard was re-created | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfItsTopicsShard` |
+| [K14b](bugs/bug-K14b-qos2-with-an-inherited-session.md) | fixed | A QoS 2 publish was stored twice after its session's shard was re-created | `TestQoS2RepetitionIsRecognizedWithAnInheritedSession`, `TestQoS2PublishIsStoredOnceAcrossTheRecreationOfBothShards` |
+| [K15](bugs/bug-K15-shared-subscription-outlives-sessions.md) | open | A shared subscription outlives its last session | `TestSharedSubscriptionEndsWithItsLastMember` |
+| [K16](bugs/bug-K16-repeated-deliveries.md) | open | A QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier | `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated`, `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
+| [K17](bugs/bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
+| [K18](bugs/bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
+| [K18b](bugs/bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
+| [K18c](bugs/bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
+| [K18d](bugs/bug-K18d-long-call-overlaps-its-repeat.md) | fixed | A call that outlasts its gateway by 30 s overlaps its repeat | `TestCallThatOutlastsItsGatewayByMinutesIsNotRepeated`, `TestInterruptedCallEndsWithItsWorkerOrTimeout` |
+| [K19](bugs/bug-K19-false-gap-notices.md) | open | A session without a pin gets a false gap | `TestSessionAtTheLimitsOfPinsAndTopicsHasNoFalseGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
+| [K20](bugs/bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
+| [K21](bugs/bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
+| [K22](bugs/bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
+| [K23](bugs/bug-K23-headers-outside-byte-rate.md) | fixed | `bytes_per_second` omitted the headers | `TestPropertiesCountAgainstTheByteRateOfTheToken` |
+| [K24](bugs/bug-K24-no-limit-per-address.md) | no bug | No limit applies per address |  |
+| [K25](bugs/bug-K25-no-revocation.md) | no bug | A peer certificate or a single token cannot be revoked |  |
+| [K26](bugs/bug-K26-small-broker-falls-behind.md) | fixed | A small broker that was paused while the others filled up left its shards without redundancy | `TestHostFailsBesideReplicasWithoutTheMemoryToCatchUp` |
+| [K26b](bugs/bug-K26b-restart-with-less-memory.md) | open | A broker that restarts with too little memory leaves shards without redundancy | `TestBrokerThatRestartsWithLessMemoryLeavesNoShardUnderReplicated` |
+| [K27](bugs/bug-K27-broken-link-on-a-slow-network.md) | fixed | A broken link on a slow network and a crash stopped shards | `TestBrokerCrashesAfterALinkHasBrokenOnASlowNetwork` |
+| [K28](bugs/bug-K28-no-catch-up-under-a-cap.md) | fixed | A restarted host may not catch up under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K29](bugs/bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
+| [K30](bugs/bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
+| [K31](bugs/bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
+| [K32](bugs/bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
+| [K33](bugs/bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath`, `TestStockClientsReconnectWithTLSAfterADrain` |
+| [K34](bugs/bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
+| [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
+| [K36](bugs/bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
+| [K37](bugs/bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
+| [K38](bugs/bug-K38-second-slow-broker.md) | fixed | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |
+| [K39](bugs/bug-K39-delayed-gateway-and-kill.md) | not reproduced | A gateway's delay and a kill paused for 2.32 s | `TestGatewayIsDelayedAndABrokerIsKilled` |
+| [K40](bugs/bug-K40-clients-stay-on-isolated-gateway.md) | fixed | Clients move from a degraded gateway to an isolated one, and stay there | `TestClientsPreferADegradedGatewayToAnIsolatedOne` |
+| [K41](bugs/bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestSuspectedConnectionPassesAWholeLostZone`, `TestPhonesLoseAZoneBelowTheCapacity` |
+| [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestPhonesLoseAZoneBelowTheCapacity`, `TestListeningPhoneLeavesASilentGateway` |
+| [K43](bugs/bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
+| [K44](bugs/bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
+| [K45](bugs/bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
+| [K46](bugs/bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
+| [K47](bugs/bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
+| [K48](bugs/bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps`, `TestNewDelayWithARisingDemandHoldsNoPhone` |
+| [K49](bugs/bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
+| [K50](bugs/bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
+| [K51](bugs/bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
+| [K52](bugs/bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
+| [K53](bugs/bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
+| [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |
+| [K55](bugs/bug-K55-resident-memory.md) | no bug | Resident memory exceeds `--memory-limit` | `TestLargeResultsAreLimitedByTheSendQueue` |
+| [K56](bugs/bug-K56-first-overview-waits.md) | fixed | The first overview waited for a hung catalog leader | `TestFirstOverviewWaitsForAHungCatalogLeaderOnlyInTheInspection`, `TestFirstOverviewDoesNotWaitForTheSessionWithAHungCatalogLeader` |
+| [K57](bugs/bug-K57-verify-omits-wills.md) | fixed | `hivelane verify` passed beside diverging replicas | `TestReplicasAgreeOnWillsAfterARestart`, `TestWillsAreChecked` |
+| [K58](bugs/bug-K58-exemptions-of-the-promise-check.md) | fixed | Two exemptions of the promise check had no second review | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestRepeatedPubrelSucceeds` |
+| [K59](bugs/bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
+| [K60](bugs/bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
+| [K61](bugs/bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestWindowDelaysOnlyRetriesAfterBusy` |
+| [K62](bugs/bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
+| [K63](bugs/bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
+| [K64](bugs/bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
+| [K65](bugs/bug-K65-halted-replica-not-replaced.md) | fixed | A replica that halted alone was not replaced | `TestReplicaThatHaltsAloneIsReplaced` |
+| [KIT-1](bugs/bug-KIT-1-handler-backlog-stops-saves.md) | fixed | A handler's backlog stops the saves of its checkpoint | `TestSaveDoesNotWaitForTheBacklogOfAHandler` |
+| [KIT-2](bugs/bug-KIT-2-save-after-close-omits-the-running-call.md) | fixed | A save after `Close` omits the running call | `TestSaveAfterCloseCoversTheRunningCall` |
+| [KIT-3](bugs/bug-KIT-3-refreshed-token-keeps-the-previous-expiry.md) | fixed | A token of `RefreshToken` keeps the previous token's expiry | `TestReconnectWithARefreshedTokenDoesNotWaitForTheSource`, `TestSourceReplacesARefreshedTokenBeforeItsExpiry` |
+| [KIT-4](bugs/bug-KIT-4-pub-outlives-its-conn.md) | fixed | `pub` discards its input after its Conn has ended | `TestPubStopsReadingOnceItsConnHasEnded` |
+| [KIT-5](bugs/bug-KIT-5-signal-abandons-a-slow-reader.md) | fixed | After a signal, `sub` abandons a slow reader | `TestBatchWriterWaitsForASlowReaderAndCutsNoLine` |
+| [KIT-6](bugs/bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
+| [KIT-7](bugs/bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
+| [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
+| [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestPythonWorkerIsInTheSameGroup` |
+| [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | open | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
+| [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
+| [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
+| [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
+| [LOG-2c](bugs/bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage`, `TestFullSessionOmitsNoRequestedRetainedQoS0Message` |
+| [LOG-3](bugs/bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
+| [LOG-4](bugs/bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
+| [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
+| [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
+| [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | open | A library's offline queue can hide the end of a session that expired long ago | `TestExpiredSessionIsReportedAfterManyOthersHaveExpired`, `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
+| [MQTT-3](bugs/bug-MQTT-3-ended-session-returns.md) | fixed | An ended session returned after its gateway's death | `TestEndedSessionDoesNotReturnAfterAGatewaysDeath` |
+| [MQTT-4](bugs/bug-MQTT-4-late-connect.md) | fixed | An abandoned CONNECT took the session from a later connection | `TestLateConnectReplacesNoLaterConnection`, `TestDelayedConnectReplacesAnEarlierConnection` |
+| [MQTT-5](bugs/bug-MQTT-5-aborted-handshake-loses-will.md) | fixed | A reconnect that broke before its CONNACK cancelled both wills | `TestInterruptedResumeLosesNoWill`, `TestWillThatOutlivesItsSessionPrecedesTheNextConnection` |
+| [MQTT-6](bugs/bug-MQTT-6-mixed-qos-reordering.md) | fixed | Repeated publishes at QoS 1, 2 and 1 were stored as 1, 3, 2 | `TestRepeatedPublishesOfBothQoSKeepTheirOrder` |
+| [MQTT-7](bugs/bug-MQTT-7-late-release.md) | fixed | An expired QoS 2 message reaches the program a minute late, after the topic's next message | `TestUnrepeatedQoS2DeliveryIsReleasedBeforeLaterMessages`, `TestQoS2DeliveryOfARemovedSubscriptionIsReleasedBeforeLaterMessages` |
+| [MQTT-8](bugs/bug-MQTT-8-omitted-retained.md) | fixed | A SUBSCRIBE in a resumed session gets no retained message | `TestRetainedMessageIsSentIfItsLiveCopyHasExpired`, `TestRetainedMessageIsSentIfItsLiveCopyIsSkippedAtQoS0` |
+| [MQTT-9](bugs/bug-MQTT-9-late-release-skips-qos0.md) | fixed | A resume during a broker's failover lost QoS 0 deliveries | `TestResumeInAFailoverWaitsForTheRelease` |
+| [MQTT-10](bugs/bug-MQTT-10-publish-after-will.md) | fixed | A paused gateway stored a client's publish after its will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
+| [MQTT-11](bugs/bug-MQTT-11-publish-after-record-expiry.md) | fixed | A paused gateway stored an old publish after the client's newer one | `TestPublishOfAPausedGatewayDoesNotFollowAReturnAfterAnAbsence` |
+| [MQTT-12](bugs/bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
+| [MQTT-13](bugs/bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
+| [MQTT-14](bugs/bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
+| [MQTT-14b](bugs/bug-MQTT-14b-quiet-topic-waits-its-turn.md) | no bug | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
+| [MQTT-15](bugs/bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
+| [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
+| [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
+| [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
+| [OPS-4](bugs/bug-OPS-4-empty-founders-split-cluster.md) | fixed | Founders with empty directories create a second cluster | `TestEmptyFounderJoinsTheExistingCluster`, `TestSecondClusterIsReportedOnBothSides` |
+| [OPS-5](bugs/bug-OPS-5-one-crash-fails-every-readyz.md) | fixed | With `--broker-cores`, one crash takes every host out of the load balancer | `TestHostWithBrokerCoresStaysReadyWithoutTheCatalog` |
+| [OPS-6](bugs/bug-OPS-6-catalog-recovery-reverts-rules.md) | fixed | `recover --catalog` restores outdated retention rules, and counts no re-created shard | `TestRebuildFromASummaryKeepsConfirmedChangesAndCountsItsShards`, `TestConfirmationWaitsForTheBrokersSummaries` |
+| [OPS-7](bugs/bug-OPS-7-purge-misses-earlier-generation.md) | fixed | `purge`, rules and `usage` missed the messages that survived a re-creation | `TestPurgeRemovesTheMessagesThatSurvivedARecreation` |
+| [OPS-7b](bugs/bug-OPS-7b-new-readers-skip-archives.md) | fixed | New readers skipped the messages that survived a re-creation, and their last broker could stop | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning`, `TestLastCopyOfAnArchiveBlocksAStopAndADrain` |
+| [OPS-8](bugs/bug-OPS-8-drained-voter-takes-catalog.md) | fixed | A drained host can still be a necessary catalog voter | `TestVotersConverge`, `TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker`, `TestDrainWaitsForTheCatalogVote` |
+| [OPS-9](bugs/bug-OPS-9-unsaved-start-blocks-recovery.md) | fixed | A start on a full disk makes an intact directory an old copy | `TestStartOnAFailedDiskLeavesItsSuccessorAProof`, `TestBrokerRegistersAgainOnceItHasSavedItsStart` |
+| [OPS-10](bugs/bug-OPS-10-second-broker-never-stops.md) | fixed | A machine's second `hivelane node` broker never stops | `TestRestartDoesNotWaitForReplicasOnItsOwnMachine` |
+| [OPS-11](bugs/bug-OPS-11-remove-refused-after-repair.md) | fixed | `remove` refuses a dead host although its repair has finished | `TestRemovalIsRetriedUntilTheRebuiltReplicasAreDeleted` |
+| [OPS-12](bugs/bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
+| [OPS-13](bugs/bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
+| [OPS-14](bugs/bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
+| [PAU-1](bugs/bug-PAU-1-calls-sustain-a-storm.md) | fixed | Calls to unlinked brokers sustain a reconnect storm | `TestOneBrokerOnEachOfThreeMachinesCallsAnUnlinkedMachine`, `TestUnlinkedMachineThatAnswersGetsOneCallPerRequestTimeout` |
+| [PAU-2](bugs/bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
+| [PAU-3](bugs/bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
+| [PAU-4](bugs/bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
+| [PAU-5](bugs/bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes over 2 s at a round trip above 280 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
+| [PAU-6](bugs/bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
+| [PAU-7](bugs/bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
+| [PAU-7b](bugs/bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
+| [PAU-8](bugs/bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
+| [PAU-9](bugs/bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
+| [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
+| [PER-2](bugs/bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
+| [PER-2b](bugs/bug-PER-2b-ping-behind-a-large-backlog.md) | open | A PINGREQ behind a large backlog is not answered in time | `TestPingBehindALargeBacklogIsAnswered` |
+| [PER-3](bugs/bug-PER-3-refresh-waits-for-the-rate.md) | fixed | An MQTT token refresh waited for the publish rate | `TestTokenRefreshDoesNotWaitForTheRate` |
+| [PER-3b](bugs/bug-PER-3b-refresh-behind-throttled-publishes.md) | open | A token refresh waits behind throttled publishes | `TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry` |
+| [PER-4](bugs/bug-PER-4-refresh-keeps-the-limits.md) | fixed | A refresh to a token without limits keeps the previous limits | `TestRefreshToATokenWithoutLimitsEndsThem` |
+| [PER-5](bugs/bug-PER-5-server-certificate-chain-unchecked.md) | fixed | Only the end date of the server certificate's leaf was checked | `TestServerCertificateIsCheckedWithItsIntermediate` |
+| [PER-6](bugs/bug-PER-6-uncharged-connection-state.md) | fixed | Four kinds of connection state were not charged | `TestStateOfAnIdleConnectionIsCharged`, `TestUnreleasedPublishesCloseAConnectionOfAFullGateway`, `TestLargeHandshakeIsCharged` |
+| [PER-7](bugs/bug-PER-7-https-uploads-count-as-handshakes.md) | fixed | Slow HTTPS uploads count as large handshakes | `TestFirstRecordOfAnHTTPRequestIsNoLargeHandshake` |
+| [PER-8](bugs/bug-PER-8-stale-copies-use-the-rate.md) | fixed | Stale copies use up a token's rate | `TestPublishesFromAStallAreNotChargedToTheToken` |
+| [PER-9](bugs/bug-PER-9-ban-confirmed-before-the-gateways.md) | fixed | After the catalog's leader hung, a confirmed ban took 2 to 3 s to reach the gateways | `TestNewLeaderWaitsForTheGatewaysBeforeItConfirmsABan` |
+| [PER-10](bugs/bug-PER-10-idle-connections-use-the-reserve.md) | fixed | Idle connections used all reserved descriptors under a low file limit | `TestSilentConnectionsFitALowFileLimit` |
+| [PER-11](bugs/bug-PER-11-drain-stops-tls-subscribers.md) | fixed | A drain made busy libmosquitto subscribers with TLS exit | `TestDrainWaitsForThePubackOfADelivery` |
+| [PER-12](bugs/bug-PER-12-ban-misses-inherited-wills.md) | fixed | A ban during a loss beyond f did not cancel the inherited wills | `TestBanDuringAnOutageCancelsTheInheritedWills` |
+| [PER-13](bugs/bug-PER-13-renewal-overwrites-a-foreign-certificate.md) | fixed | `credentials --renew` overwrote a certificate and key from another CA | `TestRenewalKeepsAServerCertificateOfAnotherCA` |
+| [PER-14](bugs/bug-PER-14-refused-shared-filter-is-saved.md) | fixed | A shared filter above the limit of patterns closed every resume of its session | `TestSharedFilterAboveTheLimitOfPatternsIsNotSaved` |
+| [PER-15](bugs/bug-PER-15-folded-framing-field.md) | fixed | An indented Content-Length publishes an empty body | `TestRequestFraming` |
+| [PER-16](bugs/bug-PER-16-not-before-overflows.md) | fixed | A token with a huge `nbf` is valid at once | `TestVerifyTokenChecksSignatureAndClaims` |
+| [PHO-1](bugs/bug-PHO-1-qos2-fan-out-exceeds-memory.md) | fixed | A large fan-out at QoS 2 exceeded the gateway's memory and closed its clients | `TestQoS2FanOutAboveTheMemoryLimitEvictsNobody`, `TestClosedConnectionFreesItsHeldAndQueuedMessages` |
+| [PHO-2](bugs/bug-PHO-2-wildcard-retained-follows-queued.md) | fixed | A repeated wildcard SUBSCRIBE sent a retained message after its successors | `TestRepeatedWildcardSubscribeKeepsTheOrderOfQueuedMessages`, `TestRepeatedWildcardSubscribeOfAPersistentSessionKeepsTheOrder`, `TestWithheldDeliveriesWaitOnlyForTheirOwnShard` |
+| [PHO-2b](bugs/bug-PHO-2b-limit-of-withheld-messages.md) | fixed | Behind 4 MiB of queued messages, a retained message could follow its successors | `TestRetainedMessagePrecedesQueuedOnesAtTheLimitOfWithheldBytes`, `TestLimitOfWithheldBytesBoundsMemoryAndStopsNoOtherShard` |
+| [PHO-3](bugs/bug-PHO-3-expired-refresh-blocks-client.md) | fixed | A token refresh that expired in an outage closed every later connection | `TestInvalidTokenRefreshIsRefusedAndKeepsThePreviousToken`, `TestInvalidTokenRefreshIsAnsweredBeforeTheCloseInVersion311`, `TestNarrowerTokenIsAnsweredBeforeTheClose` |
+| [PHO-4](bugs/bug-PHO-4-medium-message-evicts-clients.md) | fixed | A message of 30 kB closed the clients that were behind on a wildcard | `TestMediumTopicMessageBehindWildcardsEvictsNobody` |
+| [PHO-5](bugs/bug-PHO-5-stored-publish-gets-a-refusal.md) | open | The repetition of a stored QoS 1 publish got a refusal's code | `TestRefusedRepetitionThatMayBeStoredIsUnknown` |
+| [PHO-6](bugs/bug-PHO-6-no-local-delivers-own-messages.md) | fixed | No Local delivered a client's own will and earlier publishes | `TestNoLocalOmitsTheClientsWill`, `TestNoLocalOmitsPublishesBeforeAResumeAfterAPosition` |
+| [PHO-7](bugs/bug-PHO-7-connect-refused-at-the-share.md) | fixed | A subject at its share could not connect to remove its retained messages | `TestSubjectAboveItsShareConnectsToRemoveARetainedMessage` |
+| [PHO-7b](bugs/bug-PHO-7b-many-sessions-at-the-share.md) | open | A subject at its share cannot always connect to nearly full brokers | `TestSubjectWithManySessionsConnectsAboveItsShare` |
+| [PHO-8](bugs/bug-PHO-8-retained-scan-follows-queued.md) | fixed | Behind a full backlog, a topic's retained message followed its successors | `TestRetainedMessagePrecedesQueuedOnesBehindAFullBacklog` |
+| [PHO-9](bugs/bug-PHO-9-refused-counter-follows-successor.md) | fixed | A refused publish with a counter was stored after its QoS 2 successor | `TestRefusedPublishWithACounterIsNotStoredAfterAPlainSuccessor` |
+| [PHO-9b](bugs/bug-PHO-9b-forbidden-publish-follows-its-successor.md) | fixed | A forbidden publish was stored after its successor | `TestForbiddenPublishIsNotStoredAfterItsSuccessor` |
+| [PHO-11](bugs/bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
+| [PHO-12](bugs/bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
+| [PHO-13](bugs/bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
+| [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | open | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
+| [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
+| [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | open | A banned subject's will can precede its cancellation | `TestBanCancelsAWillThatFallsDueInAnOutage` |
+| [QFX-2b](bugs/bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |
+| [QGR-1](bugs/bug-QGR-1-hung-call-is-announced-beyond-its-timeout.md) | fixed | A hung call is announced beyond its timeout | `TestAnnouncementOfACallEndsAtItsOwnTimeout` |
+| [QGR-3](bugs/bug-QGR-3-leave-after-a-move-sends-no-report.md) | fixed | A member that leaves after a move does not report its calls | `TestMemberThatLeavesAfterAMoveJoinsToReportItsCall` |
+| [QGR-4](bugs/bug-QGR-4-many-groups-exceed-the-announcement-budget.md) | fixed | The calls of many groups on one connection exceed its announcements | `TestCallsOfManyGroupsOnOneConnectionAreAnnounced` |
+| [QGR-5](bugs/bug-QGR-5-finished-call-shortens-announcements.md) | fixed | A finished call shortens the announcements of the others | `TestFinishedCallShortensNoOtherAnnouncement` |
+| [QMQ-1](bugs/bug-QMQ-1-saved-refusal-answers-a-stored-retry.md) | fixed | A saved refusal answered the repetition of a stored retry | `TestSavedRefusalDoesNotAnswerTheRepetitionOfAStoredRetry` |
+| [QMQ-2](bugs/bug-QMQ-2-ping-behind-the-tcp-window.md) | fixed | Over a link with a delay, a PINGREQ behind 900 kB was not found in time | `TestPingBehindTheTCPWindowIsAnswered` |
+| [QMQ-3](bugs/bug-QMQ-3-unread-disconnect-drops-a-last-publish.md) | fixed | An outage dropped a QoS 2 publish whose DISCONNECT was unread | `TestQoS2PublishOutlastsAnOutageWithAnUnreadDisconnect` |
+| [QMQ-4](bugs/bug-QMQ-4-released-receipts-stay-charged.md) | fixed | Completed QoS 2 publishes stayed charged to a gateway | `TestReleasedPublishesAreNoLongerCharged` |
+| [QMQ-5](bugs/bug-QMQ-5-short-drain-omits-the-final-save.md) | fixed | A drain's wait for a PUBACK used up a short `--shutdown-timeout` | `TestDrainWithAShortTimeoutSavesTheSession` |
+| [QMQ-6](bugs/bug-QMQ-6-forbidden-publishes-save-the-session.md) | fixed | Each forbidden QoS 2 publish saved its session | `TestForbiddenPublishIsSavedOnlyAtARefresh` |
+| [QMQ-7](bugs/bug-QMQ-7-memory-peak-at-start.md) | fixed | A node sometimes took 512 MiB more memory at its start | `TestHugePageHeapStaysUntouchedAfterACollectedBlock` |
+| [QMQ-7b](bugs/bug-QMQ-7b-ballast-is-cleared.md) | fixed | A broker could take 64 MiB more memory for good | `TestBallastStaysUntouchedAfterACollectedBlock` |
+| [R1](bugs/bug-R1-publisher-order.md) | fixed | An acknowledged publish was stored before its predecessor | `TestRepeatedPublishesOfBothQoSKeepTheirOrder`, `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
+| [R2](bugs/bug-R2-checkpoint-repeat.md) | fixed | Messages repeat after `SaveCheckpoint` | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [R3](bugs/bug-R3-stale-start.md) | fixed | A subscription starts with an older message than one acknowledged before it | `TestLatestIsTheNewestAcknowledgedMessageWhileTheFeedLags` |
+| [R4](bugs/bug-R4-will-after-disconnect.md) | fixed | A will followed a DISCONNECT | `TestDisconnectWhileTheWillsShardIsUnreachable` |
+| [R5](bugs/bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
+| [R6](bugs/bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
+| [RCD-1](bugs/bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
+| [RCD-2](bugs/bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
+| [RCD-2b](bugs/bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` |
+| [RCD-2c](bugs/bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` |
+| [RCD-2d](bugs/bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage` |
+| [RCD-2e](bugs/bug-RCD-2e-qos2-before-a-late-confirmation.md) | open | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
+| [RCD-3](bugs/bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
+| [RCD-4](bugs/bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
+| [RCD-5](bugs/bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
+| [RCD-5b](bugs/bug-RCD-5b-final-save-fails-in-an-outage.md) | fixed | A close during an outage of the session's shard acted like a gateway's death | `TestFinalSaveFollowsAnOutageOfTheSessionsShard`, `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
+| [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
+| [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
+| [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
+| [REC-4](bugs/bug-REC-4-will-after-disconnect-in-outage.md) | fixed | A will followed a DISCONNECT if its shard was unavailable for over 2 minutes | `TestDisconnectInALongOutageCancelsTheWill` |
+| [REC-5](bugs/bug-REC-5-takeover-notice-refused.md) | fixed | A takeover left the first connection open for 50 s if its notice was refused | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable` |
+| [REC-6](bugs/bug-REC-6-expired-retained.md) | fixed | After an outage, the SDK reads expired retained messages | `TestExpiredRetainedMessageIsNotReadAfterAnOutage` |
+| [REC-7](bugs/bug-REC-7-named-and-plain-publishes.md) | fixed | A failover reordered publishes of which only some had a counter | `TestPublishesWithAndWithoutACounterKeepTheirOrder` |
+| [REC-8](bugs/bug-REC-8-reconnect-publishes-discarded-will.md) | fixed | A reconnect in a failover published the will that a DISCONNECT had discarded | `TestDisconnectWhileTheWillsShardIsUnreachable` |
+| [REC-9](bugs/bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
+| [REC-10](bugs/bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
+| [REC-11](bugs/bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
+| [RES-1](bugs/bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
+| [RSM-1](bugs/bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
+| [RSM-2](bugs/bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
+| [RSM-3](bugs/bug-RSM-3-pipelined-resubscribe-repeats.md) | fixed | A pipelined UNSUBSCRIBE and SUBSCRIBE delivered a live message twice | `TestPipelinedUnsubscribeAndSubscribeRepeatNoLiveMessage` |
+| [RST-1](bugs/bug-RST-1-host-name-selects-other-host.md) | fixed | A host's name selects a node of another host | `TestExpandHostNames` |
+| [RST-2](bugs/bug-RST-2-group-in-a-new-cluster.md) | fixed | A group member is not told that its backlog is gone | `TestGroupMemberIsToldOfANewClusterBeforeItsMessages` |
+| [RST-3](bugs/bug-RST-3-catalog-recovery-reverts-bans.md) | fixed | `recover --catalog` overwrites a running gateway's bans with an older list | `TestRebuildTakesNewerPoliciesFromAGateway` |
+| [RST-4](bugs/bug-RST-4-gateway-ignores-ban-after-restore.md) | fixed | A running gateway ignores a new ban after a restore of all directories | `TestGatewayFollowsTheBansOfARestoredCatalog` |
+| [RST-5](bugs/bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
+| [RST-6](bugs/bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
+| [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
+| [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
+| [SDK-2b](bugs/bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |
+| [SDK-3](bugs/bug-SDK-3-close-panics.md) | fixed | `Close` beside `Flush` panics the application | `TestEveryMethodIsSafeBesideClose` |
+| [SDK-4](bugs/bug-SDK-4-oversized-publish.md) | fixed | An oversized publish breaks each new connection | `TestPayloadLimitEndsNoConnection` |
+| [SDK-5](bugs/bug-SDK-5-purge-leaves-caches.md) | fixed | A purge leaves the gateways' caches | `TestCacheServesNoRemovedMessageAfterItsLease` |
+| [SDK-6](bugs/bug-SDK-6-delete-checkpoint-role.md) | fixed | `DeleteCheckpoint` does not dial an egress node | `TestCheckpointWriteDialsAServerWithTheEgressRole` |
+| [SDK-7](bugs/bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
+| [SDK-8](bugs/bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
+| [SDK-8b](bugs/bug-SDK-8b-successors-of-an-idle-topic.md) | fixed | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap`, `TestForgottenSuccessorIsAGapUntilTheReplacement` |
+| [SDK-L1](bugs/bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
+| [SDK-L2](bugs/bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
+| [SDK-L3](bugs/bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
+| [SES-1](bugs/bug-SES-1-pings-hide-gap.md) | fixed | Two PINGREQs behind an unanswered publish hid a gap | `TestPacketsBehindAnUnansweredPublishHideNoGap` |
+| [SES-2](bugs/bug-SES-2-late-publish-of-another-producer.md) | fixed | A paused gateway stored an old publish after the next connection's, if their producers differed | `TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer` |
+| [SES-3](bugs/bug-SES-3-qos2-forgotten-within-the-window.md) | fixed | A QoS 2 publish was stored twice within the retention window | `TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow` |
+| [SES-4](bugs/bug-SES-4-claim-drops-inherited-receipts.md) | fixed | The first CONNECT after a re-creation deleted the inherited QoS 2 receipts | `TestInheritedReceiptOutlastsABrokenConnection` |
+| [SES-5](bugs/bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
+| [SES-6](bugs/bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
+| [SES-6b](bugs/bug-SES-6b-late-connect-from-a-syn-cookie.md) | fixed | An abandoned CONNECT from a SYN cookie took over a later connection | `TestAbandonedConnectOfUnknownAgeReplacesNoConnection` |
+| [SES-6c](bugs/bug-SES-6c-closed-connect-of-unknown-age.md) | open | A closed CONNECT from a SYN cookie cannot be ordered | `TestPipelinedPublishAndCloseOfUnknownAgeIsStored` |
+| [SES-7](bugs/bug-SES-7-disconnect-behind-waiting-publish.md) | fixed | A will followed a DISCONNECT that was unread behind a waiting publish | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
+| [SES-8](bugs/bug-SES-8-live-message-repeated-as-retained.md) | fixed | A resumed wildcard repeated live messages as retained ones | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
+| [SES-9](bugs/bug-SES-9-paho-go-repeats-qos2.md) | open | Paho Go passes a repeated QoS 2 delivery to its program again | `TestPahoGoReceivesOnceAfterALostPubrec` |
+| [SES-10](bugs/bug-SES-10-reconnect-publishes-will-after-outage.md) | fixed | After an outage, a reconnect published the will that a DISCONNECT had discarded | `TestDisconnectInAnOutageOfBothShardsIsSavedBeforeAReconnect` |
+| [SES-11](bugs/bug-SES-11-late-connect-with-tls.md) | fixed | With TLS, an abandoned CONNECT took over a later connection after a short partition | `TestRetransmissionDoesNotRestartTheRequestAge` |
+| [SES-12](bugs/bug-SES-12-start-forgotten-by-restarts.md) | fixed | A wildcard got messages from before its SUBSCRIBE after a shard's replicas had restarted | `TestNewReplicaFindsAnEndFromBeforeItsStart` |
+| [SES-13](bugs/bug-SES-13-ended-session-returns-after-outage.md) | fixed | A session that its DISCONNECT had ended returned after an outage | `TestDisconnectInAnOutageEndsItsSession` |
+| [SES-14](bugs/bug-SES-14-held-qos0-lost.md) | fixed | A QoS 0 delivery behind a QoS 2 one was never sent if its connection closed | `TestQoS0DeliveryBehindAQoS2OneFollowsAResume`, `TestBytesAfterACloseStayUnacknowledged` |
+| [SIM-1](bugs/bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
+| [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
+| [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
+| [STR-2](bugs/bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
+| [STR-3](bugs/bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
+| [STR-4](bugs/bug-STR-4-forged-fencing-token.md) | fixed | A publisher chooses the fencing token that an MQTT member sees | `TestPublisherCannotSetAMembersProperties` |
+| [STR-5](bugs/bug-STR-5-unadmitted-removals.md) | fixed | Removals of retained messages bypassed admission | `TestRemovalsAboveTheShareStoreNoMoreThanTheyFree` |
+| [STR-6](bugs/bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsPinTheirFiltersInTurn` |
+| [STR-7](bugs/bug-STR-7-max-payload-limits-cursors.md) | fixed | `--max-payload` also limits a filter's cursors | `TestPayloadLimitEndsNoConnection` |
+| [STR-8](bugs/bug-STR-8-rate-debt.md) | fixed | A subject's rate debt did not reach its third gateway | `TestDebtReachesEveryLaterGateway` |
+| [STR-9](bugs/bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
+| [STR-10](bugs/bug-STR-10-closed-connections-keep-memory.md) | fixed | One MQTT client's reconnect loop took a gateway above its memory limit | `TestNoTimerKeepsAReleasedConnection` |
+| [STR-11](bugs/bug-STR-11-removal-at-topic-quota.md) | fixed | A topic at its quota refused the removal of its retained message | `TestRemovalPassesAtTheTopicQuota` |
+| [STR-12](bugs/bug-STR-12-garbage-exceeds-gateway-memory.md) | fixed | Garbage took a gateway above its memory bound | `TestGatewayHeapLimitLeavesRoomForTheProgram` |
+| [SYS-1](bugs/bug-SYS-1-survivor-stops-during-inheritance.md) | fixed | The only survivor was admitted to stop before its state was copied | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor`, `TestReplicaReportsItsInheritance` |
+| [SYS-2](bugs/bug-SYS-2-second-recreation-forgets-survivor.md) | fixed | A second re-creation forgot the survivor of the first | `TestRecreationDuringAnInheritanceKeepsTheEarlierSurvivor` |
+| [SYS-3](bugs/bug-SYS-3-healthy-while-inheriting.md) | fixed | `status` was healthy while inheriting shards refused publishes | `TestInheritingShardIsUnavailableAndKeepsItsSurvivor` |
+| [SYS-4](bugs/bug-SYS-4-pause-ends-inheritance.md) | fixed | A short pause ended a slow inheritance | `TestInheritanceOutlastsShortPausesOfItsSourceBeyondTheArchivesLifetime` |
+| [SYS-5](bugs/bug-SYS-5-loss-of-last-copy-unreported.md) | fixed | The loss of the last complete copy was neither predicted nor reported | `TestLossOfTheLastCompleteCopyIsPredictedAndReported`, `TestReplicaReportsMessagesThatNoMemberHas` |
+| [SYS-6](bugs/bug-SYS-6-loss-warning-forgotten.md) | fixed | A change of the catalog's leader erases the warning of a re-creation | `TestLeaderWithoutAHistoryReportsRecreatedShards` |
+| [SYS-7](bugs/bug-SYS-7-inheritance-doubles-memory.md) | fixed | The survivor held its retained messages twice | `TestSurvivorHoldsTheInheritedStateOnce`, `TestSurvivorHoldsFewShardsTwiceAtATime` |
+| [SYS-8](bugs/bug-SYS-8-rules-starve-backfill.md) | fixed | Retention rules starved the backfill on a link with delay | `TestBackfillHoldsAReplyUntilItHasAppliedTheSourcesPurge` |
+| [SYS-9](bugs/bug-SYS-9-more-cores-on-full-host.md) | fixed | A full host that restarts with more cores does not regain its replicas | `TestFullHostThatRestartsWithMoreCoresGetsItsReplicasBack` |
+| [SYS-10](bugs/bug-SYS-10-resume-skips-middle-generation.md) | fixed | A resume skipped the messages of a middle generation | `TestResumeReadsTheArchiveOfEachLaterGeneration` |
+| [SYS-11](bugs/bug-SYS-11-copy-evicts-running-broker.md) | fixed | A started copy of a data directory evicts the running broker | `TestCopyOfARunningBrokersDirectoryDoesNotStart`, `TestCopiesDoNotProveTheirOriginalsGone` |
+| [SYS-12](bugs/bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
+| [SYS-13](bugs/bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
+| [SYS-14](bugs/bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
+| [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
+| [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
+| [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
+| [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
+| [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
+| [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
+| [UPG-1d](bugs/bug-UPG-1d-stale-inherited-deadline.md) | open | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | `TestStaleInheritedDeadlineDuringTheResetChangesNothing` |
+| [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
+| [VCO-2](bugs/bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
+| [VCO-3](bugs/bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
+| [VCO-4](bugs/bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | `TestCopyWithoutAFingerprintIsFoundByItsTimes` |
+| [VGR-1](bugs/bug-VGR-1-simultaneous-saves-livelock.md) | fixed | Simultaneous explicit saves of one checkpoint livelock | `TestSimultaneousSavesOfOneCheckpointAllSucceed` |
+| [VGR-2](bugs/bug-VGR-2-exit-saves-eight-filters.md) | fixed | Beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` |
+| [VGR-3](bugs/bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
+| [VGR-4](bugs/bug-VGR-4-handover-drops-late-acknowledgment.md) | fixed | A handover discards most of a late acknowledgment | `TestLateAcknowledgmentOutlastsAHandover` |
+| [VGR-5](bugs/bug-VGR-5-watchdog-read-timeout.md) | fixed | With `TMOUT` and bash as `/bin/sh`, the watchdog kills a healthy command | `TestWatchdogIgnoresTheShellsReadTimeout` |
+| [VGR-6](bugs/bug-VGR-6-notice-for-a-reported-message.md) | fixed | A message that is removed during an interrupted call gives a false gap notice | `TestLateAcknowledgmentCoversARemovedMessage` |
+| [VGR-7](bugs/bug-VGR-7-removal-of-an-invalid-name.md) | fixed | A client cannot remove a retained message whose topic is no longer valid | `TestRemovalPassesForANameThatIsNoLongerValid`, `TestPublishOverHTTP` |
+| [VGR-8](bugs/bug-VGR-8-acknowledgment-crosses-interruption.md) | fixed | A call that succeeds just as its stopping gateway ends the member is repeated | `TestInterruptedCallIsReportedAfterTheNextJoin`, `TestLateAcknowledgmentWaitsForTheStoppingGatewaysWrite` |
+| [VMQ-1](bugs/bug-VMQ-1-stale-copy-after-a-gap.md) | fixed | After a gap, libmosquitto delivers an old QoS 2 message in place of a new one | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [VMQ-2](bugs/bug-VMQ-2-closed-connect-dropped.md) | fixed | A client that closed before its CONNACK lost its publishes | `TestClientThatClosesBeforeItsConnackPublishes` |
+| [VMQ-3](bugs/bug-VMQ-3-publish-hides-expiry.md) | fixed | A PUBLISH hid the end of an expired session | `TestExpiredSessionIsReportedAfterQueuedPublishes` |
+| [VMQ-4](bugs/bug-VMQ-4-counter-after-will.md) | fixed | A publish with a counter still followed its connection's will | `TestPublishOfAPausedGatewayDoesNotFollowTheWill` |
+| [VMQ-5](bugs/bug-VMQ-5-copies-exceed-receive-maximum.md) | fixed | `mosquitto_sub -V 5 -q 2` exits with a protocol error after four broken connections | `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
+| [VMQ-6](bugs/bug-VMQ-6-two-late-connects.md) | fixed | The refusal of one late CONNECT admitted a second | `TestRefusedLateConnectAdmitsNoSecondOne` |
+| [VMQ-7](bugs/bug-VMQ-7-session-absent-for-ever.md) | fixed | A client that no longer subscribed got Session Present = 0 for ever | `TestClientThatNoLongerSubscribesGetsItsSessionBack` |
+| [VMQ-8](bugs/bug-VMQ-8-reset-stops-paho-publisher.md) | fixed | With TLS, a Paho Python publisher dies when its gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath` |
+| [VMQ-9](bugs/bug-VMQ-9-will-check-blocks-other-topics.md) | fixed | The check of a will blocked a connection's publishes to healthy shards | `TestPublishToAnUnavailableWillTopicDelaysNoOtherTopic` |
+| [VPA-1](bugs/bug-VPA-1-isolated-gateways-reject-for-too-long.md) | fixed | Isolated gateways pause the shards that keep their majority | `TestIsolatedGatewaysServeTheShardsThatKeepTheirMajority` |
+| [VPA-2](bugs/bug-VPA-2-isolated-gateways-never-admit.md) | fixed | Isolated gateways never admit a service that also lists silent ones | `TestIsolatedGatewayAdmitsAClientThatReturnsRarely` |
+| [VPA-2b](bugs/bug-VPA-2b-isolated-gateway-admits-a-client-that-moves-often.md) | fixed | An isolated gateway admits a client that has moved several times | `TestClientsLeaveAnIsolatedGatewayOnceAnotherReturns`, `TestClientsThatMoveTwicePreferADegradedGatewayToAnIsolatedOne` |
+| [VSD-1](bugs/bug-VSD-1-expired-successor.md) | fixed | `WithRetained` drops a successor that has a Message Expiry Interval | `TestMessageExpiryOmitsNoSuccessorOfARetainedMessage` |
+| [VSD-2](bugs/bug-VSD-2-late-forward-save.md) | fixed | A late save still undoes a later deletion or backward save | `TestLateCheckpointWriteUndoesNoLaterOne` |
+| [VSD-2b](bugs/bug-VSD-2b-late-first-save.md) | fixed | A late repetition of a checkpoint's very first save restores it after a deletion | `TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint`, `TestFenceRefusesACreationOnlyAfterADeletion`, `TestCheckpointWithoutACursorIsNotListed` |
+| [VSE-1](bugs/bug-VSE-1-wildcards-starve-retained.md) | fixed | Many wildcards' backlog starved a topic's retained message | `TestBacklogOfManyWildcardsStarvesNoRetainedMessage` |
+| [VSE-2](bugs/bug-VSE-2-unread-disconnect-at-any-close.md) | fixed | A will followed an unread DISCONNECT at a drain or a publish timeout | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
+| [VSE-3](bugs/bug-VSE-3-unread-disconnect-keeps-expiry.md) | fixed | The session expiry of an unread DISCONNECT was ignored | `TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose` |
+| [VSE-4](bugs/bug-VSE-4-retained-follows-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed the topic's later queued ones | `TestRepeatedSubscribeOmitsARetainedMessageThatIsQueued` |
+| [VSE-5](bugs/bug-VSE-5-arrived-qos0-repeated-as-retained.md) | fixed | A resume repeated received QoS 0 messages as retained ones | `TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained` |
+| [VSE-6](bugs/bug-VSE-6-queued-topic-message-evicts-clients.md) | fixed | One large message closed the clients that were behind on a wildcard | `TestLargeTopicMessageBehindWildcardsEvictsAndStarvesNobody` |
+| [VSE-6b](bugs/bug-VSE-6b-large-message-starves.md) | fixed | A topic's large messages starved behind a wildcard while memory was in use | `TestLargeTopicMessageDoesNotStarveWithoutSpareMemory`, `TestWildcardContinuesIfTheAwaitedTopicSendsNothing` |
+| [VUP-1](bugs/bug-VUP-1-readers-skip-a-paused-survivor.md) | fixed | Readers skipped the messages of a survivor that paused for 7 s | `TestEarliestReaderWaitsOnlyForAPausedSurvivor` |
+| [VUP-2](bugs/bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
+| [VUP-3](bugs/bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
+| [VUP-4](bugs/bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
+| [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
+| [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
+| [WGR-3](bugs/bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |
+| [WMQ-1](bugs/bug-WMQ-1-retained-follows-later-queued-messages.md) | fixed | A repeated SUBSCRIBE's retained message followed later queued messages | `TestRepeatedSubscribeSendsTheRetainedMessageBeforeLaterQueuedOnes` |
+| [WMQ-2](bugs/bug-WMQ-2-replaced-qos0-repeated-as-retained.md) | fixed | A resume with a SUBSCRIBE repeated replaced QoS 0 messages as retained ones | `TestRepeatedSubscribeGetsNoReplacedQoS0MessageAsRetained`, `TestRepeatedSubscribeGetsEachArrivedQoS0MessageOfManyPagesOnce` |
+| [WMQ-3](bugs/bug-WMQ-3-large-message-leaves-no-memory.md) | fixed | One large message closed clients whose wildcard backlog grew afterwards | `TestLargeTopicMessageLeavesMemoryForTheWildcards` |
+| [WPA-1](bugs/bug-WPA-1-constant-delay-collapses-admission.md) | fixed | A long constant delay collapsed admission | `TestLongConstantDelayKeepsTheGoodput` |
+| [WPA-1b](bugs/bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
+| [WPA-1c](bugs/bug-WPA-1c-varying-delay-passes-for-a-queue.md) | open | Gateways refuse publishes while a long round trip varies | `TestOnsetOfALongDelayKeepsTheGoodput` |
+| [WPA-2](bugs/bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
+| [XCO-1](bugs/bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | `TestInheritingShardIsNotBlockedAfterAnAlignedTick` |
+| [XCO-2](bugs/bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease` |
+| [XGR-1](bugs/bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
+| [XGR-2](bugs/bug-XGR-2-blocked-token-file-stops-a-failover.md) | fixed | A blocked read of `--token-file` stops a failover | `TestBlockedTokenFileDoesNotStopADial` |
+| [XGR-3](bugs/bug-XGR-3-stalled-queues-fill-a-gateway.md) | fixed | Members with a slow gap notice fill their gateway | `TestStalledQueuesShareAPartOfTheGatewaysMemory` |
+| [XGR-4](bugs/bug-XGR-4-exec-fails-under-a-low-file-limit.md) | fixed | `sub --exec` fails under a limit of 100 open files | `TestCommandRunsUnderALowLimitOfOpenFiles` |
+| [XGR-5](bugs/bug-XGR-5-early-watchdogs-starve-the-others.md) | fixed | A few handlers of a killed `sub` still overlap the next member | `TestWatchdogSearchesOnlyAfterTheOthersHaveSignaled` |
+| [XGR-5b](bugs/bug-XGR-5b-handover-races-with-the-kill.md) | fixed | The topics of a killed `sub` move before its handlers are killed | `TestConnectionOfAKilledMemberOutlastsItsHandler` |
+| [XMQ-1](bugs/bug-XMQ-1-absent-session-drops-qos2.md) | fixed | An unconfirmed session lost the QoS 2 messages of its dead connection | `TestQoS2DeliveryConfirmsANewSession` |
+| [XMQ-2](bugs/bug-XMQ-2-qos2-refresh-loops.md) | fixed | Paho repeated an expired QoS 2 token refresh on every connection | `TestQoS2TokenRefreshIsCompletedBeforeTheClose` |
+| [XMQ-3](bugs/bug-XMQ-3-acknowledged-retained-lacks-dup.md) | fixed | A retained message that was repeated behind a QoS 2 delivery lacked the DUP flag | `TestRetainedMessageRepeatedBehindAnUnreleasedOneHasDUP` |
+| [XMQ-4](bugs/bug-XMQ-4-final-save-of-a-moved-client.md) | fixed | A moved client's session was not saved after an outage | `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
+| [XMQ-5](bugs/bug-XMQ-5-resubscribe-drops-queued.md) | fixed | A repeated SUBSCRIBE dropped queued messages that had left the window | `TestRepeatedSubscribeKeepsQueuedMessagesThatHaveLeftTheWindow` |
+| [XMQ-6](bugs/bug-XMQ-6-will-refused-at-the-share.md) | fixed | A subject at its share could not connect with a will | `TestSubjectAboveItsShareConnectsWithAWill` |
+| [XMQ-7](bugs/bug-XMQ-7-own-retry-refused-and-stored.md) | fixed | A program's retry of a counter was refused, and its first copy stored | `TestRefusalOfACounterFencesItsFirstCopy` |
+| [XMQ-7b](bugs/bug-XMQ-7b-retry-under-another-client-id.md) | open | A refusal under another client ID does not fence the first copy | `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` |
+| [XMQ-8](bugs/bug-XMQ-8-outage-drops-last-publish.md) | fixed | An outage dropped the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsAnOutage`, `TestPublishBeforeADisconnectIsRetriedForTwoMinutes`, `TestLatePublishDoesNotFollowTheNextConnection`, `TestRepetitionOfALateQoS2PublishIsStoredOnce` |
+| [XMQ-8b](bugs/bug-XMQ-8b-long-outage-drops-last-publish.md) | open | A long outage drops the unacknowledged publish before a DISCONNECT | `TestPublishBeforeADisconnectOutlastsALongOutage` |
+| [YCO-1](bugs/bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
+| [YCO-2](bugs/bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
+| [YCO-3](bugs/bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
+| [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | open | A replica that reaches no member with a purge serves the purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
+| [YMQ-1](bugs/bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
+| [YMQ-2](bugs/bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway | `TestLatePublishesDoNotFillTheGateway` |
+| [YMQ-3](bugs/bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end | `TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill` |
+| [YMQ-4](bugs/bug-YMQ-4-wills-exceed-the-share.md) | fixed | A subject at its share filled the brokers through its wills | `TestWillsOfASubjectAboveItsShareDoNotFillTheBrokers` |
+| [YMQ-5](bugs/bug-YMQ-5-backlog-on-another-gateway-blocks-wills.md) | fixed | A backlog on another gateway locked out connections with a will | `TestBacklogOnAnotherGatewayDoesNotLockOutAConnectWithAWill`, `TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish` |
+| [YMQ-6](bugs/bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
+| [YMQ-7](bugs/bug-YMQ-7-waiting-connections-starve-the-sdk.md) | fixed | A subject's throttled MQTT connections starved its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
+| [YMQ-8](bugs/bug-YMQ-8-takeover-publishes-a-handshakes-will.md) | fixed | A takeover published the will of a connection without a CONNACK | `TestTakeoverDuringAHandshakePublishesNoWill` |
+| [ZCO-1](bugs/bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
+| [ZCO-2](bugs/bug-ZCO-2-previous-survivor-undoes-a-purge.md) | fixed | A lagging survivor of the previous release served purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
+| [ZCO-3](bugs/bug-ZCO-3-previous-survivor-ignores-rules.md) | fixed | A survivor of the previous release served messages for the whole window, whatever their rule | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-3b](bugs/bug-ZCO-3b-previous-survivor-has-no-ages.md) | open | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-4](bugs/bug-ZCO-4-cross-signed-issuer-stops-a-node.md) | fixed | A node did not start with an expired cross-signed copy of its issuer | `TestServerCertificateWithAnUnneededIssuerIsLoaded` |
+| [ZCO-5](bugs/bug-ZCO-5-stop-refused-beside-two-broken-links.md) | fixed | A stop was refused although a linked majority remained | `TestTwoBrokenLinksOfOneBrokerCountAsOneFailure` |
+| [ZGR-1](bugs/bug-ZGR-1-slow-upload-passes-for-a-stall.md) | fixed | A slow upload passes for a stall | `TestSlowUploadIsNoStall` |
+| [ZGR-2](bugs/bug-ZGR-2-refused-connections-starve-new-ones.md) | fixed | Refused SDK connections starved their subject's new connections | `TestRefusedConnectionsDoNotStarveANewOne` |
+| [ZGR-3](bugs/bug-ZGR-3-signal-abandons-a-socket-reader.md) | fixed | After a signal, `sub` abandons a slow reader of a socket | `TestBatchWriterWaitsForASlowReaderOfASocket` |
+| [ZGR-4](bugs/bug-ZGR-4-late-saves-idle-the-handler.md) | fixed | Late saves idle a handler | `TestLateAnswersIdleNoHandler` |
+| [ZGR-5](bugs/bug-ZGR-5-busy-member-keeps-an-isolated-ingress.md) | fixed | A busy member never leaves an isolated ingress node | `TestRunningCallDoesNotKeepAnIsolatedIngress` |
+| [ZGR-6](bugs/bug-ZGR-6-late-pong-passes-for-a-stall.md) | fixed | A pong that is read late passes for a stall | `TestStepOfTheClientsClockEstimateIsNoStall` |
+| [ZGR-7](bugs/bug-ZGR-7-slow-provider-pauses-refreshing-clients.md) | fixed | A slow identity provider pauses every connection that refreshes | `TestSlowFetchDelaysOnlyWhatNeedsTheNewToken` |
+| [ZGR-8](bugs/bug-ZGR-8-long-call-stops-finished-shards.md) | fixed | One long call stops the shards of its member's finished calls | `TestFinishedCallsDoNotWaitForALongOne` |
+| [ZGR-9](bugs/bug-ZGR-9-paused-gateway-counts-a-crash.md) | fixed | A gateway that resumes takes a member's failover for a crash | `TestRunningCallKeepsItsShardThroughAFault` |
+| [ZGR-10](bugs/bug-ZGR-10-backlogged-handler-has-publishes-refused.md) | fixed | A handler with a backlog has its own publishes refused | `TestHandlerWithABacklogPublishesEveryResult`, `TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler`, `TestManyHandlersWithLargeMessagesShareTheQueue` |
+| [ZMQ-1](bugs/bug-ZMQ-1-ping-resets-a-closed-publisher.md) | fixed | An unsolicited PINGRESP reset a closed publisher | `TestThrottledConnectionGetsOneResponsePerPing` |
+| [ZMQ-2](bugs/bug-ZMQ-2-unread-ping-resets-a-publisher.md) | fixed | An unread PINGRESP turned a normal close into a reset | `TestThrottledConnectionGetsOneResponsePerPing` |
+| [ZMQ-3](bugs/bug-ZMQ-3-burst-of-wills-refused.md) | fixed | Simultaneous CONNECTs with a will were closed beside a backlog | `TestBurstOfConnectsWithAWillIsAdmittedBesideABacklog` |
+| [ZMQ-4](bugs/bug-ZMQ-4-removed-subscription-withholds-messages.md) | fixed | A removed subscription's queued messages stayed in memory | `TestSubscriptionThatIsRemovedInItsBatchWithholdsNothing` |
+| [ZMQ-5](bugs/bug-ZMQ-5-outage-drops-the-save-of-a-last-publish.md) | fixed | An outage dropped a persistent session's QoS 2 publish before a DISCONNECT | `TestQoS2PublishBeforeADisconnectOutlastsAnOutageOfItsSession` |
+| [ZMQ-6](bugs/bug-ZMQ-6-forgotten-counter-is-refused.md) | fixed | A delivered publish got a definite refusal once its shard had forgotten the counter | `TestRepetitionOfAForgottenCounterGetsNoDefiniteRefusal` |
+| [ZMQ-7](bugs/bug-ZMQ-7-forbidden-repetition-drops-its-receipt.md) | fixed | A forbidden MQTT 3.1.1 repetition dropped its receipt | `TestForbiddenRepetitionInVersion311KeepsItsReceipt` |
+| [ZRE-1](bugs/bug-ZRE-1-retained-message-precedes-the-gap-notice.md) | open | A resumed wildcard gets a retained message before the notice of an earlier gap | `TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap` |

@@ -64,7 +64,7 @@ Two random seeds with slow links and large messages had livelocks of the same ki
 - Admission limits neither subscriptions nor catch-up, so one link can still queue for 10 s, which ends its session.
 - A sudden cap can stall TCP for over 1 s before any report arrives, so some sessions end at its start.
 - During congestion, a silent failure takes up to 4 s to detect.
-- The thresholds took a long idle round trip for a queue, which was [fixed later](bug-K30-distance-passes-for-congestion.md).
+- The thresholds took a long idle round trip for a queue, which was [fixed later](bugs/bug-K30-distance-passes-for-congestion.md).
 
 ## A restarted host under a lasting cap
 

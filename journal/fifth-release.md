@@ -44,17 +44,17 @@ The difference in the overload did not repeat. These are later comparisons by th
 ## Checks at 18ba587
 
 - **The reproductions of 8b2de0e,** without the soak and the controls: 85 of 86 scripts exit with 0, and `client_library_faults.py` (K12) with 1.
-- **The simulator.** One of 31,000 new seeds above 30,000,000 failed, which is [SIM-2](bug-SIM-2-idle-follower-stays-behind.md).
+- **The simulator.** One of 31,000 new seeds above 30,000,000 failed, which is [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md).
 - **200 seeds of each scenario,** at c1faf43 and for at most 40 s each: 142 tests passed, and 63 did not finish. Three failed in one seed each: `TestCappedBrokerOnABusyMachine` (26, PAU-2),
   `TestHostRestartsOnANetworkThatWasAlwaysDistant` (109, PAU-5), and the precondition of `TestPreemptedGatewayRejectsNoPhone` (186, as on 8b2de0e).
 - **A record of 30 minutes at f = 2,** at 54ced43, with HTTP and a corrected checker: no loss in 6.9 million observations. Its 11 reports are repeated or late deliveries, and the three that were read are
-  [RCD-2c](bug-RCD-2c-retained-after-a-repeated-absence.md). Pauses were not judged. The run at f = 1 was at 847fbe7, and lost nothing either.
+  [RCD-2c](bugs/bug-RCD-2c-retained-after-a-repeated-absence.md). Pauses were not judged. The run at f = 1 was at 847fbe7, and lost nothing either.
 - **An intermittent failure.** `TestIdleConnectionHoldsNoBuffer` failed in 10 of 300 runs on a busy machine, because it measured the heap before the loop had released its last chunk. It now waits for that, with the same limit.
 
 ## Checks at b8ce19a
 
 - **The reproductions of 8b2de0e.** 86 of 87 scripts and all 82 controls exit with 0. `client_library_faults.py` shows K12. Those of STR-9 and RST-6 were adapted as their entries say, the upgrade started from 8b2de0e, and the soak lasted 2 minutes.
-- **The simulator.** One of 28,000 new seeds failed, which is [SIM-1](bug-SIM-1-marker-as-confirmed-position.md).
+- **The simulator.** One of 28,000 new seeds failed, which is [SIM-1](bugs/bug-SIM-1-marker-as-confirmed-position.md).
 - **An independent model tester's record,** for 30 minutes each at f = 1 and f = 2, with 18 kinds of random fault on a busy machine. Each had about 1.7 million publishes from SDK and MQTT clients, with wills, checkpoints and groups.
   Its checker found no loss, duplicate or reordering. Pauses were not judged. It did report the following, which look like its own errors; the runs were not repeated with a corrected checker.
 

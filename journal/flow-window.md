@@ -24,7 +24,7 @@ size = base + best recent rate × (gain × shortest round trip + queue)
 | The current rate, with a clock that stops during probes; gain 1.25; the last probe alone; seed 1 | 69% | 73 ms, after one probe had measured 57 ms |
 | The best rate, and the lower of two probes; seed 1 | 69% | 33 ms |
 | Also gain 1.4, 20 seeds | 72 to 86% | 40 to 57 ms |
-| Gain 1.5 instead (until [SYS-14](bug-SYS-14-backfill-queue.md)), 20 seeds | 85 to 87% | 43 to 57 ms |
+| Gain 1.5 instead (until [SYS-14](bugs/bug-SYS-14-backfill-queue.md)), 20 seeds | 85 to 87% | 43 to 57 ms |
 
 On a fast network both use 98%, with a queue of 16 to 18 ms instead of 19 to 21. With 5 ms of jitter both use 92 to 93%.
 

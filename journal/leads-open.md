@@ -24,17 +24,17 @@ Independent model testers named these, and had no time for them. None is confirm
 
 | Lead | Result |
 |---|---|
-| Beyond f, an HTTP idempotency key got two positions | It is [K9](bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
+| Beyond f, an HTTP idempotency key got two positions | It is [K9](bugs/bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
 | Beyond f, an evicted group | In one run it got `no_checkpoint`, the surviving messages, `lost` and the new ones |
-| `WithRetained` skipped messages in a rolling upgrade | It is [SDK-8](bug-SDK-8-retained-successors.md), whose fix needs `finalize`. 498 subscriptions skipped only on topics that also had other messages, and 120 after `finalize` skipped none |
+| `WithRetained` skipped messages in a rolling upgrade | It is [SDK-8](bugs/bug-SDK-8-retained-successors.md), whose fix needs `finalize`. 498 subscriptions skipped only on topics that also had other messages, and 120 after `finalize` skipped none |
 | Acknowledgments without a position, and a stale latest message, in mixed clusters | The first end at `finalize` (HIST-5). The second showed only beside gateways of 8b2de0e, in four runs |
 | Brokers of 8b2de0e take all three ranks that call an unlinked machine | Not reproduced in 40 trials |
 | A `group delete` that races a join fails, yet causes gap notices | It did in 6 of 46 races, and no message was missed. The manual says that a failed deletion can be partial |
-| WebSocket connections skip the wait of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md) | They need none: their age counts from the gateway's answer to the upgrade, which a client awaits. With SYN cookies and no timestamps, no late CONNECT won at any of four points of failure |
-| A will waits for its subject's rate | It follows a publish that its client sent before the close, and that one waited for 28 s. That delay is the cost of their order ([PHO-11](bug-PHO-11-will-waits-for-rate-debt.md)) |
+| WebSocket connections skip the wait of [SES-6b](bugs/bug-SES-6b-late-connect-from-a-syn-cookie.md) | They need none: their age counts from the gateway's answer to the upgrade, which a client awaits. With SYN cookies and no timestamps, no late CONNECT won at any of four points of failure |
+| A will waits for its subject's rate | It follows a publish that its client sent before the close, and that one waited for 28 s. That delay is the cost of their order ([PHO-11](bugs/bug-PHO-11-will-waits-for-rate-debt.md)) |
 | Under faults, one session had Session Present = 0 after its SUBACKs | Not reproduced: two records of 8 minutes with random faults checked that rule for about 48,000 subscriptions. The manual permits it if the SUBSCRIBE preceded the CONNACK |
-| Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, which is a cost of fencing late CONNECTs, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
-| A wildcard's retained message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused, cut off or delayed before its final save. At QoS 0, that is [K16](bug-K16-repeated-deliveries.md) |
+| Beyond f, 14 to 19 of 60 resuming MQTT connections were closed, and their wills published | Their CONNECT had waited for its shard, whose time stood still, so the session's last connection might have been the later one. They got no CONNACK, which is a cost of fencing late CONNECTs, and the wills were the previous connections' delayed ones. Clients that connect again have none. Other runs showed [RSM-2](bugs/bug-RSM-2-returning-brokers-isolate-a-gateway.md) |
+| A wildcard's retained message is repeated after its successors | In all six traced cases, the previous gateway was killed, paused, cut off or delayed before its final save. At QoS 0, that is [K16](bugs/bug-K16-repeated-deliveries.md) |
 | A JWKS whose only key is `null` removes all keys | An invalid key is skipped and an unlisted one is removed, as the manual says; `status` names the cause |
 | A slow `WithRetained` consumer lacked its end marker | Not reproduced: all 260 subscriptions got it, after at most 34 s |
 | A second gateway's death skips the wait for a running call | Not reproduced in three runs, with the fixes of FSD-3 and FSD-4 |

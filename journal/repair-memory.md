@@ -50,7 +50,7 @@ With these, the runaway seeds again include brokers that never return. 4 of 300 
 - Leaders could refuse for an absent member, from its last credit or its replica count. With uneven shards that refuses publishes during a tolerated fault.
 - Kept: a broker discards snapshots from 94% on. Such a replica counts as failed and serves no feed, and its leader tries again every 5 s.
 
-[K26](bug-K26-small-broker-falls-behind.md) later added the refusal, from the sizes of the shards. Until then, that broker was above 80%, so its shards refused publishes until an expiry, a purge or its restart, unless one principal held the excess.
+[K26](bugs/bug-K26-small-broker-falls-behind.md) later added the refusal, from the sizes of the shards. Until then, that broker was above 80%, so its shards refused publishes until an expiry, a purge or its restart, unless one principal held the excess.
 The catalog has no way to take a replica from a live broker without a replacement.
 
 ## A failure beside a voter without memory

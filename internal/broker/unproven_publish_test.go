@@ -9,7 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// This is the premise of the proof in journal/bug-K9-state-reverts-beyond-f.md.
+// This is the premise of the proof in journal/bugs/bug-K9-state-reverts-beyond-f.md.
 func TestSurvivingLeaderCannotTellAnAcknowledgedPublishFromAReplacedOne(t *testing.T) {
 	runHistory := func(isReplicated bool) (survivorState []byte, firstContent string) {
 		f := newFixture(t, 1, Config{})

@@ -13,7 +13,7 @@ var (
 	// Each of these captures the ID of an open bug.
 	openJournalPattern     = regexp.MustCompile(`^# (\S+): .*\n\n- \*\*State:\*\* open\n`)
 	openIndexRowPattern    = regexp.MustCompile(`(?m)^\| \[([^]]+)\]\(\S+\) \| open \|`)
-	knownIssuePattern      = regexp.MustCompile(`(?m)^\| \[([^]]+)\]\(journal/bug-`)
+	knownIssuePattern      = regexp.MustCompile(`(?m)^\| \[([^]]+)\]\(\.\./journal/bugs/`)
 	expectedFailurePattern = regexp.MustCompile(`(?:knownbug\.Expect|expectKnownPause)(?:AtTimes)?\(t, "([^"]+)"`)
 
 	testDeclarationPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
@@ -45,9 +45,9 @@ func TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures(t *testing.T) {
 	index := pages["journal/bugs.md"]
 	var journals []string
 	for pagePath, page := range pages {
-		if name, isBug := strings.CutPrefix(pagePath, "journal/bug-"); isBug {
+		if name, isBug := strings.CutPrefix(pagePath, "journal/bugs/"); isBug {
 			journals = append(journals, page)
-			if !strings.Contains(index, "(bug-"+name+")") {
+			if !strings.Contains(index, "(bugs/"+name+")") {
 				t.Errorf("journal/bugs.md omits %s", pagePath)
 			}
 		}
@@ -56,7 +56,7 @@ func TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures(t *testing.T) {
 	openIDs := findCaptures(openJournalPattern, journals...)
 	for list, ids := range map[string][]string{
 		"open bugs of journal/bugs.md": findCaptures(openIndexRowPattern, index),
-		"known issues of README.md":    findCaptures(knownIssuePattern, pages["README.md"]),
+		"rows of docs/known-issues.md": findCaptures(knownIssuePattern, pages["docs/known-issues.md"]),
 		"expected failures":            findCaptures(expectedFailurePattern, sources...),
 	} {
 		if !slices.Equal(ids, openIDs) {
@@ -65,9 +65,9 @@ func TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures(t *testing.T) {
 	}
 
 	declaredTests := findCaptures(testDeclarationPattern, sources...)
-	for _, name := range findCaptures(testReferencePattern, index, pages["README.md"]) {
+	for _, name := range findCaptures(testReferencePattern, index, pages["docs/known-issues.md"]) {
 		if !slices.Contains(declaredTests, name) {
-			t.Errorf("README.md or journal/bugs.md names %s, which does not exist", name)
+			t.Errorf("docs/known-issues.md or journal/bugs.md names %s, which does not exist", name)
 		}
 	}
 }

@@ -19,7 +19,7 @@ Nine true overloads of nine hosts, with one of them up to twice as slow, had no 
 **Cost.** The rule has no hysteresis. An independent model tester overloaded nine hosts of real processes, one with 73% of the bandwidth of the others (WPA-2). Each node changed its congestion state 13 to 18 times instead of twice,
 the goodput was about 8% lower than on 8b2de0e, and a gateway became degraded in two of three runs. No promise was broken, and no test covers this. With half of the bandwidth, the goodput doubled.
 
-**Smaller clusters.** There a [mistaken quarantine](slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity, so the one slow host must also report that it is starved.
+**Smaller clusters.** There a [mistaken quarantine](../slow-host-pauses.md#what-was-merged-and-what-could-not-be-removed) costs much of the capacity, so the one slow host must also report that it is starved.
 
 | Longest delivery in a run | Before, five seeds | After, ten seeds |
 |---|---|---|

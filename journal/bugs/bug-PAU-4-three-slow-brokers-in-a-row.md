@@ -11,6 +11,6 @@ Only 1034 still fails.
 The third broker's input was delayed from that moment, so their common shards had no reachable majority. They elected leaders 50 ms after the queue had drained.
 
 **Failed attempt.** To keep that queue short, catch-up to a quarantined host was limited by the link's window, as in a congestion. Seed 1034 still paused for 3.2 s, and 9 of 400 seeds failed instead of 1.
-[slow-host-pauses.md](slow-host-pauses.md#what-remains) has the earlier attempts.
+[slow-host-pauses.md](../slow-host-pauses.md#what-remains) has the earlier attempts.
 
 At 9cc17c9, seed 162 of that scenario paused for 2.25 s. It was not traced.

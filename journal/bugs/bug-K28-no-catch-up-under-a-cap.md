@@ -4,7 +4,7 @@
 - **Test:** `TestRestartedHostCatchesUpUnderALastingCap` in `internal/testing/sim`
 - **Change:** While a congested network queues for over 1 s, gateways admit only what it acknowledges in 500 ms. It then keeps most of its sessions, and a restarted host catches up. This was shown only in the simulator.
 
-From the project's earlier records. [congestion.md](congestion.md#a-restarted-host-under-a-lasting-cap) has the earlier attempts.
+From the project's earlier records. [congestion.md](../congestion.md#a-restarted-host-under-a-lasting-cap) has the earlier attempts.
 The test restarts one of four simulated hosts while the network carries an eighth of the load. After 90 s, 37 to 64 of 64 shards were incomplete in four seeds.
 
 **Cause.** A congestion collapse: the cluster acknowledged 10 publishes in 80 s. Each gateway admitted at least its window's floor and the usual rate's burst, and a period without results did not lower its rate.

@@ -4,7 +4,7 @@
 - **Test:** `TestSuspectedConnectionPassesAWholeLostZone` in `internal/sdk/clientcore`, and `TestPhonesLoseAZoneBelowTheCapacity` in `internal/testing/sim`
 - **Known issue:** After the silent loss of one of three zones, up to 1.2% of its publishing phones dial four more silent gateways, and need about 3 s to reach a live one. The pauses of up to 5.5 s on a fleet at its peak were not measured again.
 
-From the project's earlier records. The peak paused for 3.4 and 4.3 s without a fault, and for 5.5 s after a zone's loss ([fleet.md](fleet.md)). Admission and dials have changed since, and no fleet was available.
+From the project's earlier records. The peak paused for 3.4 and 4.3 s without a fault, and for 5.5 s after a zone's loss ([fleet.md](../fleet.md)). Admission and dials have changed since, and no fleet was available.
 The simulator has 300 phones on six hosts in three zones. After one zone lost its power, an acknowledgment took 2.13 s and a delivery 2.6 s.
 
 **Causes.** A phone suspects its connection 1.1 s after a publish. It then dialed every 500 ms, so only two dials fitted into 2 s, and both are to the lost zone for one phone in nine.

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations` in `internal/broker/topic`, and `TestRepeatedPubrelSucceeds` in `internal/gateway/mqtt`
 
-From the project's earlier records. An independent model reviewer judged both from their [description](promise-check.md#failures), since that checker's source was not kept.
+From the project's earlier records. An independent model reviewer judged both from their [description](../promise-check.md#failures), since that checker's source was not kept.
 
 | Exemption | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ From the project's earlier records. In the simulator, at a round trip of 140 ms,
 The catalog replaces one end of a broken link after 2 s, but waits 30 s if queues may explain the break. A broker took every round trip above 100 ms for a queue. It now subtracts the host's shortest round trip,
 as the detection of congestion does. The test passes with 40 seeds.
 
-An earlier attempt used the short delay regardless of round trips. It was not kept, because an overloaded fleet of 24 machines had marked live brokers down ([repair-memory.md](repair-memory.md)). Hosts of one region have almost no distance, so
+An earlier attempt used the short delay regardless of round trips. It was not kept, because an overloaded fleet of 24 machines had marked live brokers down ([repair-memory.md](../repair-memory.md)). Hosts of one region have almost no distance, so
 this fix leaves that case as it is.
 
 Until its repair, a broken link still counts as one of the f failures, as the guarantees say. A replica without room is [K26](bug-K26-small-broker-falls-behind.md).

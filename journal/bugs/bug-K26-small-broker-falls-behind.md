@@ -9,7 +9,7 @@ From the project's earlier records. In the simulator, 12 of 32 topics accepted n
 **Cause.** The fullest member refuses for its group, but its credit was forgotten with its link. The others then stored more than it could hold.
 
 **Fix.** Each broker computes the credit of an unreachable one, from its last limit and the sizes of its shards. Leaders announce those sizes during the fault.
-[repair-memory.md](repair-memory.md) had rejected an estimate from the last credit or the count of replicas, which refuses too much with uneven shards. The sum of the sizes refuses what the broker itself would.
+[repair-memory.md](../repair-memory.md) had rejected an estimate from the last credit or the count of replicas, which refuses too much with uneven shards. The sum of the sizes refuses what the broker itself would.
 
 **Results.** On real processes, `pub` offered 307 MB to two hosts of 1 GiB and one of 256 MiB, in one run each:
 

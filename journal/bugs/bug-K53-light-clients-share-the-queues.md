@@ -6,7 +6,7 @@
 
 From the project's earlier records. The light client passes the gateway within 20 ms, but its acknowledgment took 103 ms in the test. At twice the capacity of five simulated hosts, its p99 was 0.4 to 0.5 s, and its longest wait at the onset 1.5 s.
 
-**Cause.** Admission keeps a queue of 100 ms so that no broker idles, and a link is one ordered stream. A shorter queue [idled the nodes](overload.md), and priority for light clients needs a second stream per link.
+**Cause.** Admission keeps a queue of 100 ms so that no broker idles, and a link is one ordered stream. A shorter queue [idled the nodes](../overload.md), and priority for light clients needs a second stream per link.
 
 **Failed attempt.** A queue of 15 ms passes the test, with 18 ms. But at three times the capacity of five simulated hosts, the light p99 was still 0.22 s, and the goodput fell to 89% of the capacity in both seeds, below the promised 90%.
 

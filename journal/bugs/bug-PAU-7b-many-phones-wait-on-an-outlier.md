@@ -11,5 +11,5 @@ This remains of [PAU-7](bug-PAU-7-few-phones-wait-on-an-outlier.md). The moves t
 | Change | Result |
 |---|---|
 | All moves within 1 s | 3.18 s |
-| All moves at once | 0.70 s. Left out: any 300 ms of slowness would then reconnect all of a gateway's phones. The simulator has no cost for that, but a real gateway needs [about 10 s for 17,000 handshakes](handshakes.md), so a short fault would become a long pause |
+| All moves at once | 0.70 s. Left out: any 300 ms of slowness would then reconnect all of a gateway's phones. The simulator has no cost for that, but a real gateway needs [about 10 s for 17,000 handshakes](../handshakes.md), so a short fault would become a long pause |
 | Also no trial of pacing first | 0.70 s, and `TestPhonesThatSaturateTheirGatewaysNetworkArePaced` failed |

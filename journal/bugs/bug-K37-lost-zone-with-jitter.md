@@ -14,7 +14,7 @@ From the project's earlier records. These are seeds 3001 to 3200.
 | With both partial fixes | 104 | 0 | 2.01 s | 2.98 s |
 
 **Partial fixes.** Admission caused the pauses above 3 s. It passes a failover's backlog unless clients have waited for 2 s, and counted their wait during the leader's silence.
-It no longer does (`TestAdmissionPassesTheBacklogOfASilentLeader`). Permitting 4 s in every case caused unknown outcomes in an overload. [Five earlier trials](slow-host-pauses.md#what-remains) had failed too.
+It no longer does (`TestAdmissionPassesTheBacklogOfASilentLeader`). Permitting 4 s in every case caused unknown outcomes in an overload. [Five earlier trials](../slow-host-pauses.md#what-remains) had failed too.
 The election also starts about 0.5 s sooner, as in [PAU-5](bug-PAU-5-failover-on-a-distant-network.md).
 
 **What remains.** The detection, the election, the route, the client's retry and the delivery each cross such hops in turn.

@@ -4,7 +4,7 @@
 - **Test:** `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` in `internal/testing/sim`
 - **Known issue:** On saturated links of about 100 kB/s, one failover can take several elections. A snapshot never ends over a link that is slower than its shard.
 
-From the project's earlier records. A new leader must send its log, which makes it look slow, so its followers replace it ([congestion.md](congestion.md#seeds-that-did-not-settle)).
+From the project's earlier records. A new leader must send its log, which makes it look slow, so its followers replace it ([congestion.md](../congestion.md#seeds-that-did-not-settle)).
 
 One reset of the leader's connections caused 1, 4 and 2 elections in the first three seeds of the test, and up to 24 in 60 seeds. With three replicas, no stalls and no fault there was none.
 After their faults, seeds 7001934 and 7003843 of `TestSeeds` had 7 and 17 elections, and settled in 118 and 93 s. The grace period in `replica/slow_leader.go` ends the rotation, but only by doubling.
