@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -24,6 +25,16 @@ const (
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
+
+// getExclusiveAddress is anyPort on a loopback address that is derived from the process ID, for a test that binds a
+// port again after its release. On 127.0.0.1, any process can take the port in between. Only Linux has such addresses.
+func getExclusiveAddress() string {
+	if runtime.GOOS != "linux" {
+		return anyPort
+	}
+	id := os.Getpid()
+	return net.JoinHostPort(net.IPv4(127, byte(128|id>>16), byte(id>>8), byte(id)).String(), "0")
+}
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

@@ -150,11 +150,12 @@ func (h *handshake) endStep() {
 	}
 }
 
-// suspend runs when a step has ended because the socket was not ready.
-func (h *handshake) suspend() {
+// suspend runs when a step has ended because the socket was not ready. countedBytes is what the handshake has read
+// toward largeHandshakeBytes. It is a copy, since the goroutine continues without a step when the loop closes.
+func (h *handshake) suspend(countedBytes int) {
 	h.endStep()
 	s := &h.loop.handshakes
-	if !h.finished && !h.isLarge && h.socket.readBytes-h.socket.exemptBytes > largeHandshakeBytes {
+	if !h.finished && !h.isLarge && countedBytes > largeHandshakeBytes {
 		h.isLarge = true
 		s.largeCount++
 	}
@@ -228,7 +229,8 @@ var errHandshakeAborted = errors.New("handshake aborted")
 
 func (s *handshakeSocket) waitForStep() {
 	loop := s.handshake.loop
-	loop.Post(s.handshake.suspend)
+	countedBytes := s.readBytes - s.exemptBytes
+	loop.Post(func() { s.handshake.suspend(countedBytes) })
 	select {
 	case _, granted := <-s.steps:
 		s.aborted = !granted

@@ -95,7 +95,8 @@ func TestStopClosesConnectionsListenersAndHandshakes(t *testing.T) {
 		established := protocolStack{}.connect(t, loop, func(stream.Conn) stream.Handler {
 			return &testHandler{onClose: func(err error) { closed <- err }}
 		})
-		address := serveClients(t, loop, ListenerConfig{WebSocket: &WebSocketConfig{}}, acceptEcho)
+		listenerConfig := ListenerConfig{Address: getExclusiveAddress(), WebSocket: &WebSocketConfig{}}
+		address := serveClients(t, loop, listenerConfig, acceptEcho)
 		negotiating := dialTCP(t, address)
 		sendBytes(t, negotiating, "GET /mq")
 		waitUntil(t, loop, func() bool { return loop.statistics.ClientConnectionCount == 2 })
