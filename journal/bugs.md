@@ -23,7 +23,7 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [ADM-9c](bugs/bug-ADM-9c-slow-votes-repeat-the-election.md) | fixed | An election of the catalog on slow disks took many rounds | `TestElectionWaitsForTheSlowVoteOfASupporter` |
 | [ADM-10](bugs/bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
 | [ADM-11](bugs/bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |
-| [ADM-11b](bugs/bug-ADM-11b-leader-without-the-age-of-a-message.md) | open | Some messages still outlive their retention rule after an outage | `TestRetentionRuleCountsAnOutageBeforeFinalization` |
+| [ADM-11b](bugs/bug-ADM-11b-leader-without-the-age-of-a-message.md) | fixed | Some messages still outlive their retention rule after an outage | Deleted with the support for 8b2de0e |
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
 | [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
@@ -62,9 +62,9 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [COP-3](bugs/bug-COP-3-failover-after-a-recreation.md) | fixed | A failover within 10 s of a re-creation ended publishes as unknown | `TestFailoverSoonAfterARecreationAcknowledgesItsPublishes`, `TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks` |
 | [COP-4](bugs/bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
 | [COP-5](bugs/bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
-| [COP-6](bugs/bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease`, `TestSurvivorOfThePreviousReleaseIsNotSafeToStop`, `TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete` |
+| [COP-6](bugs/bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestSurvivorOfThePreviousReleaseIsNotSafeToStop` |
 | [COP-6b](bugs/bug-COP-6b-survivor-of-the-previous-release.md) | fixed | A survivor of the previous release hid its messages from new readers | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease`, `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` |
-| [COP-6c](bugs/bug-COP-6c-previous-release-admits-its-own-stop.md) | open | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
+| [COP-6c](bugs/bug-COP-6c-previous-release-admits-its-own-stop.md) | fixed | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
 | [COP-7](bugs/bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
 | [COP-8](bugs/bug-COP-8-slow-link-and-broken-link.md) | fixed | A host with one slow link paused its clients when its other link broke | `TestHostWithASlowLinkLosesItsOtherLink` |
 | [CORE-1](bugs/bug-CORE-1-will-divergence.md) | fixed | Replicas published a will at different log entries | `TestRestoredReplicasApplyIdentically`, `TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot`, `TestBackfillCopiesNothingFromADivergedReplica`, `TestSnapshotDiscardsTheMessagesOfADivergedReplica`, `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt` |
@@ -110,7 +110,7 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [GCO-2](bugs/bug-GCO-2-archive-ignores-the-outage.md) | fixed | A rule did not count an outage that ended with a re-creation | `TestArchiveCountsTheOutageBeforeItsRecreation` |
 | [GCO-3](bugs/bug-GCO-3-isolated-host-raises-an-outage-alert.md) | fixed | A host that was cut off raised `HivelaneShardsUnavailable` |  |
 | [GCO-4](bugs/bug-GCO-4-drained-host-changes-its-address.md) | fixed | A drained host with a new address and more cores took replicas | `TestNewBrokerOfADrainedHostIsDrained` |
-| [GCO-5](bugs/bug-GCO-5-previous-survivors-messages-return.md) | open | The expired messages of a survivor of the previous release can return | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [GCO-5](bugs/bug-GCO-5-previous-survivors-messages-return.md) | fixed | The expired messages of a survivor of the previous release can return | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
 | [GDE-1](bugs/bug-GDE-1-endless-notice-under-a-rule.md) | fixed | A wildcard that subscribed again at each gap notice got the same notice forever | `TestSubscribeAtEachGapNoticeGetsTheSurvivorsOfARetentionRule` |
 | [GDE-2](bugs/bug-GDE-2-wildcard-stays-at-the-windows-edge.md) | fixed | A wildcard that subscribed again at each gap notice stayed at the window's edge | `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` |
 | [GIN-1](bugs/bug-GIN-1-backlog-searches-stall-a-gateway.md) | fixed | The searches of throttled MQTT backlogs stalled a gateway | `TestBacklogSearchesTakeTurnsWithOtherWork` |
@@ -417,10 +417,10 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
-| [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedBrokerReplacesALeaderOfThePreviousVersion`, `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
-| [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader`, `TestLearnerGetsAnotherSnapshotIfItsDeadlineResetIsTooLate`, `TestFollowerAppliesOnlyEntriesThatNoHiddenDeadlineAffects`, `TestBlockedMemberGetsASnapshot` |
-| [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | open | Brokers of the previous release diverge from each other while no upgraded replica runs | `TestFollowerOfThePreviousReleaseEqualsItsLeader` |
-| [UPG-1d](bugs/bug-UPG-1d-stale-inherited-deadline.md) | open | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | `TestStaleInheritedDeadlineDuringTheResetChangesNothing` |
+| [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
+| [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestBlockedMemberGetsASnapshot` |
+| [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |
+| [UPG-1d](bugs/bug-UPG-1d-stale-inherited-deadline.md) | fixed | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | Deleted with the support for 8b2de0e |
 | [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bugs/bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bugs/bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
@@ -469,8 +469,8 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [WPA-1b](bugs/bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
 | [WPA-1c](bugs/bug-WPA-1c-varying-delay-passes-for-a-queue.md) | open | Gateways refuse publishes while a long round trip varies | `TestOnsetOfALongDelayKeepsTheGoodput` |
 | [WPA-2](bugs/bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
-| [XCO-1](bugs/bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | `TestInheritingShardIsNotBlockedAfterAnAlignedTick` |
-| [XCO-2](bugs/bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | `TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease` |
+| [XCO-1](bugs/bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | Deleted with the support for 8b2de0e |
+| [XCO-2](bugs/bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | Deleted with the support for 8b2de0e |
 | [XGR-1](bugs/bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
 | [XGR-2](bugs/bug-XGR-2-blocked-token-file-stops-a-failover.md) | fixed | A blocked read of `--token-file` stops a failover | `TestBlockedTokenFileDoesNotStopADial` |
 | [XGR-3](bugs/bug-XGR-3-stalled-queues-fill-a-gateway.md) | fixed | Members with a slow gap notice fill their gateway | `TestStalledQueuesShareAPartOfTheGatewaysMemory` |
@@ -502,7 +502,7 @@ The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesA
 | [ZCO-1](bugs/bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
 | [ZCO-2](bugs/bug-ZCO-2-previous-survivor-undoes-a-purge.md) | fixed | A lagging survivor of the previous release served purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
 | [ZCO-3](bugs/bug-ZCO-3-previous-survivor-ignores-rules.md) | fixed | A survivor of the previous release served messages for the whole window, whatever their rule | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
-| [ZCO-3b](bugs/bug-ZCO-3b-previous-survivor-has-no-ages.md) | open | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
+| [ZCO-3b](bugs/bug-ZCO-3b-previous-survivor-has-no-ages.md) | fixed | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
 | [ZCO-4](bugs/bug-ZCO-4-cross-signed-issuer-stops-a-node.md) | fixed | A node did not start with an expired cross-signed copy of its issuer | `TestServerCertificateWithAnUnneededIssuerIsLoaded` |
 | [ZCO-5](bugs/bug-ZCO-5-stop-refused-beside-two-broken-links.md) | fixed | A stop was refused although a linked majority remained | `TestTwoBrokenLinksOfOneBrokerCountAsOneFailure` |
 | [ZGR-1](bugs/bug-ZGR-1-slow-upload-passes-for-a-stall.md) | fixed | A slow upload passes for a stall | `TestSlowUploadIsNoStall` |

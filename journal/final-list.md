@@ -1,6 +1,6 @@
 # What was fixed since 8b2de0e, and what was not
 
-[bugs.md](bugs.md) has every ID: 434 are fixed, 11 are no bug, 6 were not reproduced, and 66 are open. The fixed ones include regressions of other fixes, and a suffix such as `b` usually marks a part of one bug.
+[bugs.md](bugs.md) has every ID. At d4d5e483, 434 were fixed, 11 were no bug, 6 were not reproduced, and 66 were open. The fixed ones include regressions of other fixes, and a suffix such as `b` usually marks a part of one bug.
 The latest testers still found new bugs, so expect more; [leads-open.md](leads-open.md) has their untraced leads.
 
 An independent model reviewer classified the open bugs, except the last ones found: HMQ-1, LEA-3. Each table has the worst first, and the [known issues](../docs/known-issues.md) have the triggers and tests.
@@ -14,9 +14,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | Proof covers only entries already appended, not the next term's first entry |
 | [LOG-2c](bugs/bug-LOG-2c-progress-of-many-wildcards.md) | Argument excludes only a single record; further records were never tried |
 | [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | Proof assumes only replicas know a purge; the catalog could inform lone survivors |
-| [ZCO-3b](bugs/bug-ZCO-3b-previous-survivor-has-no-ages.md) | Ages are unknowable, but dropping matches for wider filters was never built |
-| [GCO-5](bugs/bug-GCO-5-previous-survivors-messages-return.md) | No time; remembering expired filters per replica was never built |
-| [ADM-11b](bugs/bug-ADM-11b-leader-without-the-age-of-a-message.md) | Only reasoned; a follower's proposal of the expiry was never built |
 | [K18b](bugs/bug-K18b-unreported-call-repeats.md) | File admits that the third case is fixable; nothing was built |
 | [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | Partial fix only; one transaction for term and vote was never built |
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | Partial fixes only; the trial for the rest changed the simulator, not Hivelane |
@@ -28,7 +25,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 
 | ID | Reason |
 |---|---|
-| [UPG-1d](bugs/bug-UPG-1d-stale-inherited-deadline.md) | Two guards ran: a snapshot loop, then 86 needless snapshots |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | Marking every key broke new clients' Session Present; undone |
 | [K9](bugs/bug-K9-state-reverts-beyond-f.md) | Leader-only acknowledgments ran: 21 ms instead of 1 ms, and still incomplete |
 | [PER-2b](bugs/bug-PER-2b-ping-behind-a-large-backlog.md) | Unsolicited PINGRESPs reset clients (ZMQ-1, ZMQ-2); undone |
@@ -69,8 +65,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 |---|---|
 | [K3](bugs/bug-K3-recover-of-running-brokers.md) | Partition is indistinguishable from a crash; fencing conflicts with O5 and O15 |
 | [ADM-2b](bugs/bug-ADM-2b-old-voters-acknowledge-publishes.md) | Indistinguishable from a power loss, after which O13 requires unaided re-creation |
-| [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | Only processes of the previous release take part |
-| [COP-6c](bugs/bug-COP-6c-previous-release-admits-its-own-stop.md) | Two processes of the previous release decide the stop alone |
 | [K4](bugs/bug-K4-libmosquitto-loses-qos2.md) | Same packets as from a correct client whose PUBCOMP was lost |
 | [K7](bugs/bug-K7-acknowledgment-before-work.md) | A worker that finished before its crash sends the same bytes |
 | [K5b](bugs/bug-K5b-unread-qos0.md) | Read and unread QoS 0 messages give the server identical input |

@@ -157,12 +157,3 @@ func TestArchiveWithOnlyInternalMessagesIsNotReported(t *testing.T) {
 		}
 	}
 }
-
-func TestSurvivorOfThePreviousReleaseMakesTheBacklogsIncomplete(t *testing.T) {
-	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion), func(f *fixture) { f.maxVersions = map[int]int{2: wire.MinPeerProtocolVersion} })
-	f.recreateShard([]wire.NodeID{2}, 1, 2, 3)
-	f.publishTable()
-	if shardCount := f.brokers[0].broker.CountShardsWithSilentSurvivor(); shardCount != 1 {
-		t.Fatalf("CountShardsWithSilentSurvivor() = %d, expected 1", shardCount)
-	}
-}

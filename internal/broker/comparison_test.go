@@ -85,24 +85,6 @@ func TestWillsHaveTheSameOffsetsOnAReplicaFromASnapshot(t *testing.T) {
 	})
 }
 
-func TestUpgradedBrokerReplacesALeaderOfThePreviousVersion(t *testing.T) {
-	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion), func(f *fixture) {
-		f.maxVersions = map[int]int{1: wire.MinPeerProtocolVersion, 2: wire.MinPeerProtocolVersion}
-	})
-	if leader := f.routes[0].Leader; leader != 3 {
-		t.Fatalf("broker %d leads, expected the upgraded broker 3", leader)
-	}
-}
-
-func TestWillsHaveTheSameOffsetsOnALearnerOfAnOutdatedLeader(t *testing.T) {
-	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion))
-	// The previous release aligns no ticks.
-	f.brokers[0].broker.shards[0].group.SetTickAlignment(0)
-	if !f.compareWillOffsets() {
-		t.Fatal("the stream of broker 4 differs from the leader's")
-	}
-}
-
 func TestOnlyTheDivergedReplicaReportsADifference(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, f *fixture) {
 		f.brokers[1].diverge()
@@ -112,19 +94,6 @@ func TestOnlyTheDivergedReplicaReportsADifference(t *testing.T) {
 			t.Fatalf("diverged brokers = %v, expected broker 2", diverged)
 		}
 	})
-}
-
-func TestFinalizationFindsADifferenceThatKeepsAllSizes(t *testing.T) {
-	f := newFixture(t, 1, Config{}, withVersion(wire.MinPeerProtocolVersion))
-	for index, n := range f.brokers {
-		command := wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("session"), Value: []byte{byte(index / 2)}}
-		n.broker.shards[0].state.Apply(0, command.Append(nil))
-	}
-	f.table.FinalizedVersion = wire.PeerProtocolVersion
-	f.publishTable()
-	if diverged := f.listDivergedBrokers(); !slices.Equal(diverged, []int{3}) {
-		t.Fatalf("diverged brokers = %v, expected broker 3", diverged)
-	}
 }
 
 func TestBackfillCopiesNothingFromADivergedReplica(t *testing.T) {

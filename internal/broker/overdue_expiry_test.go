@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -129,19 +128,6 @@ func TestUnsetRulesMakeRoomAfterAnOutage(t *testing.T) {
 		t.Fatalf("GetRetentionVersion() = %d, expected %d", actual, expected)
 	}
 	f.expectServed("kept", true)
-}
-
-func TestRetentionRuleCountsAnOutageBeforeFinalization(t *testing.T) {
-	f := newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion = wire.MinPeerProtocolVersion })
-	f.setRules(10*time.Second, "old")
-	f.publish("old", 10)
-	f.setOutage(true)
-	f.run(20 * time.Second)
-	f.setOutage(false)
-	f.run(5 * time.Second)
-	knownbug.Expect(t, "ADM-11b", f.isMessageServed(1, "old"), "the message is served after 25 s under a rule of 10 s")
-	f.run(10 * time.Second)
-	f.expectServed("old", false)
 }
 
 func TestRuleThatWasSetAgainUnnoticedStartsAgain(t *testing.T) {

@@ -2,12 +2,10 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -115,32 +113,4 @@ func TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker(t *testing.T) {
 	other.waitForVoters("other")
 	founder.kill()
 	other.runQuery(query{Operation: operationRemove, Names: []string{"broker-0"}})
-}
-
-func TestBrokerAddsTheArchivesToAVerdictOfThePreviousRelease(t *testing.T) {
-	survivor := startTestCluster(t, 3).brokers[0]
-	id, world := survivor.config.Self.ID, survivor.cluster.world
-	for _, other := range survivor.cluster.brokers[1:] {
-		other.kill()
-	}
-	survivor.cluster.startAll(survivor.cluster.brokers[1:])
-	survivor.waitForStatus(func(status *control.Status) bool { return status.Settled && survivor.getState().Shards[0].Recreated })
-	survivor.AttachBroker(func(context.Context) (assignment.Report, error) {
-		report := world.BuildReport(id)
-		report.Archives = []assignment.ArchiveReport{{EndOffset: 1}}
-		return report, nil
-	}, func(table *assignment.Table) { world.ApplyTable(id, table) })
-	waitUntil(t, func() error {
-		// Each update of the catalog raises the version again.
-		survivor.finalizedVersion.Store(wire.MinPeerProtocolVersion)
-		isReserved := false
-		err := survivor.reserveStop(t.Context(), func(_ context.Context, q query, body any) error {
-			isReserved, *body.(*control.StopVerdict) = true, control.StopVerdict{Safe: true, Nodes: q.Names}
-			return nil
-		}, survivor.config.Self.Name)
-		if isReserved {
-			return errors.New("the survivor holds the leader's reservation")
-		}
-		return matchError(err, "last copy of their surviving messages")
-	})
 }

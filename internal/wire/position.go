@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -75,12 +76,18 @@ const (
 	GapNoCheckpoint
 	// GapPurged means that an operator removed the messages.
 	GapPurged
+	// GapRestart means that a planned stop has ended the generation, and that no message is missing. It needs Version6.
+	GapRestart
 )
 
 // Merge returns the reason for two adjacent gaps. A loss prevails, since another replica may not have it.
+// A restart yields to every reason that stands for missing messages.
 func (r GapReason) Merge(other GapReason) GapReason {
-	if r == GapLost || other == GapLost {
+	switch {
+	case r == GapLost || other == GapLost:
 		return GapLost
+	case max(r, other) == GapRestart:
+		return cmp.Or(min(r, other), GapRestart)
 	}
 	return max(r, other)
 }
@@ -97,6 +104,8 @@ func (r GapReason) String() string {
 		return "no_checkpoint"
 	case GapPurged:
 		return "purged"
+	case GapRestart:
+		return "restart"
 	}
 	return "reason_" + strconv.Itoa(int(r))
 }

@@ -8,21 +8,23 @@ import "fmt"
 // A cluster's finalized version is the one that its catalog has recorded for every node. Nodes refuse
 // earlier versions, and this build refuses a cluster that is not finalized at MinPeerProtocolVersion.
 const (
-	MinPeerProtocolVersion = 4
-	PeerProtocolVersion    = 5
+	MinPeerProtocolVersion = 5
+	PeerProtocolVersion    = 6
 )
 
 // InitialShardVersion is the version at which each generation of a shard starts, as in the previous release.
 // Its leader raises it to the finalized version before it appends a command that stores anything.
 const InitialShardVersion = 2
 
-// Each feature has a constant, declared beside its frame or command, for the version that introduced it.
-// Code compares that constant, never PeerProtocolVersion, with one of three versions:
+// Version6 gates every frame, command, record, snapshot section and result that the previous release lacks.
+// Code compares it, never PeerProtocolVersion, with one of three versions:
 //
 //   - link.Session.GetVersion, before it sends a new frame or field;
 //   - the GetFinalizedVersion of link.Manager, route.Table or control.State, before it proposes a new
 //     command or stores a new field;
 //   - topic.Shard.GetVersion, wherever the result of applying a command or a snapshot changes.
+const Version6 = 6
+
 const (
 	// VersionFinalization is the version that the messages without a number stand for: an empty Finalized
 	// frame, CommandUpgrade, and the catalog's is_finalized fields.

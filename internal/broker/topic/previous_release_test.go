@@ -17,7 +17,7 @@ import (
 
 // TestShardEqualsThePreviousReleaseUntilItIsUpgraded compares digests of everything that a replica
 // computes. The expected ones come from this file, run unchanged in a checkout of the previous release
-// (commit 8b2de0e). A failure means that a mixed group would diverge: make the change depend on
+// (commit d4d5e483). A failure means that a mixed group would diverge: make the change depend on
 // Shard.GetVersion, and never take the digests from this build.
 func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 	for _, test := range []struct {
@@ -26,10 +26,22 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 		run                                func(*transcript)
 		expectedResults, expectedSnapshots string
 	}{
-		{"short window", topic.Config{Generation: 7, Retention: 2 * time.Second}, (*transcript).runRandomCommands, "a0507d1e6d9f07a9", "ed07638275cd8e7d"},
-		{"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute}, (*transcript).runRandomCommands, "335c38add5c95a95", "9ab15ee135083d3f"},
-		{"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true}, (*transcript).runRandomCommands, "21a3fe3d488cc967", "fdccea01e2e9d8c5"},
-		{"limits", topic.Config{Generation: 10, Retention: time.Minute}, (*transcript).runIntoLimits, "49ab0fcf0ac64bb5", "131a5551485fd419"},
+		{
+			"short window", topic.Config{Generation: 7, Retention: 2 * time.Second},
+			(*transcript).runRandomCommands, "96b216880fe455d0", "1601e1f30c431942",
+		},
+		{
+			"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute},
+			(*transcript).runRandomCommands, "d5d9eacb1f82e5ec", "4f5c58d64483075f",
+		},
+		{
+			"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true},
+			(*transcript).runRandomCommands, "54c6a3838abd8c8e", "99edb5e62460ef46",
+		},
+		{
+			"limits", topic.Config{Generation: 10, Retention: time.Minute},
+			(*transcript).runIntoLimits, "9a24fa028994c5e4", "8189baefafc689cf",
+		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			tr := &transcript{t: t, random: rand.New(rand.NewPCG(uint64(test.config.Generation), 0)), results: sha256.New(), snapshots: sha256.New()}
@@ -38,7 +50,7 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 			// Each generation starts with a leader's tick, which a snapshot can follow, and then this command.
 			tr.apply(wire.TickCommand)
 			tr.cycleSnapshot()
-			tr.apply(wire.AppendVersionCommand(nil, 4))
+			tr.apply(wire.AppendVersionCommand(nil, 5))
 			test.run(tr)
 			results, snapshots := fmt.Sprintf("%.8x", tr.results.Sum(nil)), fmt.Sprintf("%.8x", tr.snapshots.Sum(nil))
 			if results != test.expectedResults || snapshots != test.expectedSnapshots {
@@ -74,6 +86,7 @@ type recordVersion = struct{ Epoch, Sequence uint64 }
 func (tr *transcript) apply(command []byte) (wire.Status, wire.Position) {
 	status, position, value := tr.shard.Apply(tr.now, command)
 	fmt.Fprintln(tr.results, uint8(status), position.Epoch, position.Sequence, int64(tr.shard.NextDeadline()), tr.shard.StartOffset())
+	fmt.Fprintln(tr.results, tr.shard.ComputeDigest())
 	tr.results.Write(value)
 	return status, position
 }
@@ -126,9 +139,11 @@ func (tr *transcript) drawPublish() []byte {
 func (tr *transcript) applyRandomRecord() {
 	keyIndex := tr.random.IntN(len(tr.versions))
 	command := wire.RecordCommand{
-		// The previous release has 12 operations, and must stay the only meaning of the others.
-		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(12), tr.random.IntN(32))),
-		Request:   tr.random.Uint64N(20), Expected: drawValue(tr.random, recordVersion{}, tr.versions[keyIndex], tr.versions[keyIndex]),
+		// The previous release has 16 operations, and must stay the only meaning of the others.
+		Operation: wire.RecordOperation(drawValue(tr.random, 1, 2, tr.random.IntN(8), tr.random.IntN(16),
+			tr.random.IntN(16), tr.random.IntN(256))),
+		Request:          tr.random.Uint64N(20),
+		Expected:         drawValue(tr.random, recordVersion{}, tr.versions[keyIndex], tr.versions[keyIndex]),
 		TimeToLiveMillis: drawValue[uint64](tr.random, 0, 50, 3000, 600_000, 1<<50),
 		Key:              fmt.Appendf(nil, "%s/%d", []string{"mqtt/session", "mqtt/will", "checkpoint"}[keyIndex%3], keyIndex),
 		Owner:            []byte([]string{"", "mqtt/alice"}[keyIndex%2]), MaxOwnedCount: drawValue[uint32](tr.random, 0, 0, 3),
@@ -176,8 +191,8 @@ func (tr *transcript) readErasedStream() {
 }
 
 func (tr *transcript) runRandomCommands() {
-	// The kinds from firstMalformedKind on also get the body of a publish. The previous release has 12 kinds.
-	const stepCount, firstMalformedKind = 20_000, 6
+	// The kinds from firstMalformedKind on also get the body of a publish. The previous release has 14 kinds.
+	const stepCount, firstMalformedKind = 20_000, 7
 	for step := range stepCount {
 		tr.now += drawValue(tr.random, 0, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond)
 		switch choice := tr.random.IntN(100); {
@@ -185,6 +200,8 @@ func (tr *transcript) runRandomCommands() {
 			tr.now += drawValue(tr.random, time.Minute, 20*time.Minute, 400*24*time.Hour)
 		case step%100 == 50:
 			tr.applyRandomRemoval(step)
+		case step%100 == 70:
+			tr.apply(wire.AppendUint64([]byte{byte(wire.CommandSetWallClock)}, uint64(1.7e15+tr.now.Microseconds())))
 		case step%100 == 90:
 			tr.readErasedStream()
 		case choice < 45:
@@ -204,7 +221,7 @@ func (tr *transcript) runRandomCommands() {
 			tr.apply(command[:tr.random.IntN(len(command))])
 		case choice < 93:
 			command := tr.drawPublish()
-			command[0] = byte(firstMalformedKind + tr.random.IntN(16))
+			command[0] = byte(firstMalformedKind + tr.random.IntN(drawValue(tr.random, 7, 256-firstMalformedKind)))
 			tr.apply(command[:drawValue(tr.random, 1, 9, len(command))])
 		case choice < 99:
 			tr.readRandomTopic()

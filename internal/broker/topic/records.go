@@ -190,20 +190,7 @@ func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
 	if len(command.Filter) > 0 && !s.tracksForgottenTopics() {
 		return false
 	}
-	lastOperation := wire.RecordPin
-	if s.GetVersion() >= wire.VersionLeaseEviction {
-		lastOperation = wire.RecordEvictLease
-	}
-	if s.GetVersion() >= wire.VersionRecordAge {
-		lastOperation = wire.RecordGetWithAge
-	}
-	if s.GetVersion() >= wire.VersionDeletionFence {
-		lastOperation = wire.RecordDeleteFenced
-	}
-	if s.GetVersion() >= wire.VersionRemembered {
-		lastOperation = wire.RecordSettlePublishes
-	}
-	return command.Operation <= lastOperation && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
+	return s.isKnownOperation(command.Operation) && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
 

@@ -159,7 +159,7 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 	if s.now >= s.deadline {
 		s.expire()
 	}
-	if len(command) == 0 {
+	if len(command) == 0 || !s.isKnownKind(wire.CommandKind(command[0])) {
 		return wire.StatusInvalid, position, nil
 	}
 	switch wire.CommandKind(command[0]) {

@@ -22,6 +22,9 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
+// version6SnapshotSections is the format of wire.Version6: that of version 5, and then one section per line.
+var version6SnapshotSections = slices.Concat(digestSnapshotSections, []snapshotSection{})
+
 // digestSnapshotSections is the format from wire.VersionStateDigest on.
 var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
 	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
@@ -71,6 +74,8 @@ var initialSnapshotSections = []snapshotSection{{
 
 func (s *Shard) getSnapshotSections() []snapshotSection {
 	switch {
+	case s.version >= wire.Version6:
+		return version6SnapshotSections
 	case s.hasHistoryDigest():
 		return digestSnapshotSections
 	case s.tracksForgottenTopics():

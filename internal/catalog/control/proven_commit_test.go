@@ -36,11 +36,8 @@ func TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm(t *testing.T) {
 				view.nodes[members[index].Node] = nodeView{report: assignment.Report{Replicas: reports[index : index+1]}}
 			}
 			test.edit(&reports[0], &reports[1])
-			for version, expectedIndex := range map[int]uint64{wire.MinPeerProtocolVersion: 0, assignment.VersionProvenCommit: test.expectedIndex} {
-				c.state.FinalizedVersion = version
-				_, index := view.findProvenCommit(0)
-				checkEqual(t, "index", index, expectedIndex)
-			}
+			_, index := view.findProvenCommit(0)
+			checkEqual(t, "index", index, test.expectedIndex)
 		})
 	}
 }

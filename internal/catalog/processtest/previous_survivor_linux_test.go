@@ -9,7 +9,6 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // startPreviousBrokers returns three brokers of the previous release, and an upgraded gateway.
@@ -95,8 +94,9 @@ func TestSurvivorOfThePreviousReleaseRefusesItsOwnStop(t *testing.T) {
 	c := startPreviousBrokers(t)
 	survivor := c.brokers[0]
 	c.loseMajority(survivor.Command[0])
-	err := tryCommand(t, "safe-to-stop", survivor.Name, "--admin", survivor.AdminAddress)
-	knownbug.Expect(t, "COP-6c", err == nil, "the survivor's own check of its stop ends with %v", err)
+	if tryCommand(t, "safe-to-stop", survivor.Name, "--admin", survivor.AdminAddress) == nil {
+		t.Error("the survivor's own check admits its stop")
+	}
 }
 
 func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
@@ -111,11 +111,14 @@ func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
 	if c.readsFirstMessage(formatTopic(0)) || c.readsFirstMessage(formatTopic(0)+"/#") {
 		t.Errorf("the survivor's first message is served, although that at %s has expired", expired)
 	}
-	knownbug.Expect(t, "ZCO-3b", c.readsFirstMessage("#"), "a filter that is wider than the rule gets the survivor's first message")
+	if c.readsFirstMessage("#") {
+		t.Error("a filter that is wider than the rule gets the survivor's first message")
+	}
 	c.run(0, "", "retention", "unset", formatTopic(0)+"/#")
 	c.waitUntilSettled()
-	// The brokers may have yet to learn of the change.
-	knownbug.ExpectAtTimes(t, "GCO-5", c.readsFirstMessage(formatTopic(0)), "the expired message is served once its rule is unset")
+	if c.readsFirstMessage(formatTopic(0)) {
+		t.Error("the expired message is served once its rule is unset")
+	}
 }
 
 // readsFirstMessage reports whether a start at the earliest message, or a resume, gets the first message of the first topic.

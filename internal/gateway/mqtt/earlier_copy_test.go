@@ -165,14 +165,3 @@ func TestRefusalFencesTheUnansweredCopyOfAReleasedConnection(t *testing.T) {
 	c.run(5 * time.Second)
 	rider.expectPayloads()
 }
-
-func TestRefusedRetryIsUnknownBeforeFinalization(t *testing.T) {
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
-	fare := packets.Publish{Topic: "trip", Payload: make([]byte, testTopicQuotaBytes/16), Properties: makeUser("producer_id", "driver", "counter", "1")}
-	c.connect(1, "filler").fillUntilRefused(len(fare.Payload), func() string { return "trip" })
-	driver := c.connect(0, "driver", withSession(600))
-	driver.subscribe("offers")
-	checkEqual(t, "reason without an earlier connection", driver.tryPublish(fare).ReasonCode, packets.PubackQuotaExceeded)
-	c.gateways[0].Pause()
-	checkEqual(t, "reason of the retry", c.resume(1, "driver", withSession(600)).tryPublish(fare).ReasonCode, packets.PubackUnspecifiedError)
-}

@@ -14,8 +14,12 @@ import (
 var errNoHistory = errors.New("the Git history lacks an earlier release; run `git fetch --unshallow`")
 
 var (
-	buildPreviousReleaseOnce = sync.OnceValues(func() (string, error) { return buildCommit("8b2de0e4c65fac9bc68972930c82d52fb921de61") })
-	buildThirdReleaseOnce    = sync.OnceValues(func() (string, error) { return buildCommit("4feb3439c7bd672fa60ca5f0a665e9db48802bcd") })
+	buildPreviousReleaseOnce = sync.OnceValues(func() (string, error) {
+		return buildCommit("d4d5e483e16a1356832a185f104c91a3918945b6")
+	})
+	buildThirdReleaseOnce = sync.OnceValues(func() (string, error) {
+		return buildCommit("4feb3439c7bd672fa60ca5f0a665e9db48802bcd")
+	})
 )
 
 // BuildPreviousRelease returns the path of the binary from which this release must upgrade, built from the Git
