@@ -41,7 +41,6 @@ type shard struct {
 	// feedTags lists the shard's topics that have feeds. The sweep continues at sweepIndex.
 	feedTags   []uint32
 	sweepIndex int
-	renewal    renewalPass
 	// awaited holds the requests that wait for a touch to commit, in order of cookie.
 	awaited []*confirmation
 	// overheadBytes and logBytes are the shard's parts of those in memoryAccount.

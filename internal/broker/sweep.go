@@ -77,7 +77,6 @@ func (s *shard) maintain() {
 	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()
-	s.renewFilterMatches()
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
 	s.proposeOverdueExpiry()

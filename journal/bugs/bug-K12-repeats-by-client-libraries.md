@@ -1,8 +1,8 @@
 # K12: Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries
 
-- **State:** open
-- **Test:** `TestPahoStoresOnceAfterALostPubcompAndAFailedReconnect` and `TestLibmosquittoReceivesOnceAfterALostPubrec` (expected failures), and `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease`, in `internal/gateway/mqtt`
-- **Known issue:** Paho stores a QoS 2 publish twice if its PUBCOMP is lost (Python: and a reconnect fails), also with Mosquitto. libmosquitto repeats a QoS 2 delivery whose connection broke before its PUBREL; the gateway makes it do so, because the library would otherwise lose a later message.
+- **State:** documented, and no fault of the server: Paho breaks MQTT-4.3.3-6, and the second PUBREL for libmosquitto is an intended deviation that prevents a loss.
+- **Test:** `TestPublishAfterItsPubrelIsANewMessage` and `TestEachRepeatedPublishGetsAPubrel`, and `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease`, in `internal/gateway/mqtt`
+- **Behavior:** Paho stores a QoS 2 publish twice if its PUBCOMP is lost (Python: and a reconnect fails), also with Mosquitto. libmosquitto repeats a QoS 2 delivery whose connection broke before its PUBREL; the gateway makes it do so, because the library would otherwise lose a later message.
 
 From the project's earlier records. An independent model tester showed that the repeated delivery needs the gateway's second PUBREL: it showed in 3 of 3 runs, and in 0 of 3 with Mosquitto 2.0.11.
 

@@ -1,8 +1,8 @@
 # K13: a repeated MQTT publish can be stored twice
 
-- **State:** open
-- **Test:** `TestRepeatedPublishIsStoredOnce` (expected failures), `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession` and `TestSavedQoS2OutcomesFreeTheirProducerRecords` in `internal/gateway/mqtt`
-- **Known issue:** A QoS 1 publish that a client repeats after a reconnect can be stored twice, under two positions; use QoS 2 or `producer_id`. At QoS 2 that remains only if the gateway dies within 0.2 s of the publish, the repetition first arrives more than the session's expiry later, and a further fault has extended the session; before `finalize`, 3 minutes suffice.
+- **State:** documented, and no fault of the server: MQTT-4.3.2-5 makes the repetition a new message; the case at QoS 2 needs an outage beyond f.
+- **Test:** `TestUnrecognizableRepetitionIsANewMessage`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession` and `TestSavedQoS2OutcomesFreeTheirProducerRecords` in `internal/gateway/mqtt`
+- **Behavior:** A QoS 1 publish that a client repeats after a reconnect can be stored twice, under two positions; use QoS 2 or `producer_id`. At QoS 2 that remains only if the gateway dies within 0.2 s of the publish, the repetition first arrives more than the session's expiry later, and a further fault has extended the session; before `finalize`, 3 minutes suffice.
 
 From the project's earlier records. QoS 1 was reproduced on real processes, and both cases in the simulator, with a gateway that dies between the store and its answer.
 
@@ -21,7 +21,7 @@ The shard forgot a publish after 3 minutes, and the session learned of its outco
 - Once the session has the outcome, the gateway shortens that to the window again (`remembered_topics.go`). Otherwise a client with ever new topics would hold twelve times as many
   records as messages at the defaults.
 - A later connection extends the session, even if it breaks before the repetition. So its saves renew the shard's record while the outcome is unknown. For that, a receipt has its topic's hash, in 8 bytes.
-  That case was an expected failure, and is now an assertion. The outage below has replaced it in `TestRepeatedPublishIsStoredOnce`.
+  That case was an expected failure, and is now an assertion. The outage below has replaced it in `TestUnrecognizableRepetitionIsANewMessage`.
 
 It costs one more log entry per connection and QoS 2 topic, at the close or beyond a connection's 64 latest topics. A dead gateway leaves those records for the session's expiry.
 

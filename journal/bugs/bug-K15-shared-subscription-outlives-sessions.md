@@ -1,8 +1,8 @@
 # K15: a shared subscription outlives its last session
 
-- **State:** open
-- **Test:** `TestSharedSubscriptionEndsWithItsLastMember` in `internal/gateway/group`
-- **Known issue:** A `$share` group keeps its position for 7 days after its last session, unlike MQTT 5, 4.8.2, so a new member gets the backlog. Ending it would lose the messages of every deploy.
+- **State:** documented, and no fault of the server: an intended deviation, without which every deploy would lose messages.
+- **Test:** `TestSharedSubscriptionKeepsItsBacklog` in `internal/gateway/group`
+- **Behavior:** A `$share` group keeps its position for 7 days after its last session, unlike MQTT 5, 4.8.2, so a new member gets the backlog. Ending it would lose the messages of every deploy.
 
 From the project's earlier records.
 

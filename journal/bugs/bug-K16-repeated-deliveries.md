@@ -1,8 +1,8 @@
 # K16: a QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier
 
-- **State:** open
-- **Test:** `TestQoS0DeliveryAfterTheLastSaveIsNotRepeated` and `TestWildcardDeliveryKeepsItsPacketIDAfterTheGatewayDies` (expected failures), and `TestNextConnectionsNeverUseAnUnacknowledgedPacketID`, in `internal/gateway/mqtt`
-- **Known issue:** After a gateway's death, or a pause or delay that outlasts its client's reconnect, a persistent session repeats its QoS 0 messages since the last save, and a wildcard's repeated QoS 1 deliveries have new packet identifiers. A broken connection, or a move from a degraded gateway, repeats the QoS 0 messages that TCP has yet to acknowledge. These deviate from MQTT, and lose no message.
+- **State:** documented, and no fault of the server: an intended deviation, which repeats instead of losing.
+- **Test:** `TestGatewayDeathRepeatsDeliveriesSinceTheSave` and `TestGatewayDeathRepeatsAWildcardDeliveryWithANewPacketID`, and `TestNextConnectionsNeverUseAnUnacknowledgedPacketID`, in `internal/gateway/mqtt`
+- **Behavior:** After a gateway's death, or a pause or delay that outlasts its client's reconnect, a persistent session repeats its QoS 0 messages since the last save, and a wildcard's repeated QoS 1 deliveries have new packet identifiers. A broken connection, or a move from a degraded gateway, repeats the QoS 0 messages that TCP has yet to acknowledge. These deviate from MQTT, and lose no message.
 
 From the project's earlier records. It had three parts, of which the one that could lose data is fixed.
 

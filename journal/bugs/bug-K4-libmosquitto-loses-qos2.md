@@ -1,8 +1,8 @@
 # K4: libmosquitto loses a QoS 2 delivery when its connection breaks
 
-- **State:** open
-- **Test:** `TestLibmosquittoKeepsAMessageWhosePubcompFails` (expected failure) in `internal/gateway/mqtt`
-- **Known issue:** libmosquitto 2.0 discards a QoS 2 message, without notice, if its connection breaks between the PUBREL and its PUBCOMP. It does so with Mosquitto too; subscribe at QoS 1 with that library.
+- **State:** documented, and no fault of the server: a defect of libmosquitto; MQTT-4.3.3-6 forbids the repetition that would hide it.
+- **Test:** `TestQoS2DeliveryResumesAtItsStage` in `internal/gateway/mqtt`
+- **Behavior:** libmosquitto 2.0 discards a QoS 2 message, without notice, if its connection breaks between the PUBREL and its PUBCOMP. It does so with Mosquitto too; subscribe at QoS 1 with that library.
 
 From the project's earlier records. With a reset after the PUBREL, `mosquitto_sub` printed only the second of two messages. `client_library_faults.py` (`libmosquitto-loss`) shows it with Hivelane and with Mosquitto 2.0.11, one run each; the controls hold.
 

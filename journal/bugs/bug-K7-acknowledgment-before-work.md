@@ -1,8 +1,8 @@
 # K7: a group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash
 
-- **State:** open
-- **Test:** `TestMessageOfACrashedMemberReachesTheNext` (expected failure) in `internal/gateway/mqtt`
-- **Known issue:** An MQTT member that subscribes at QoS 0, or acknowledges before its work as an `async` listener of MQTT.js does, loses those messages if it crashes. The same holds with Mosquitto; use QoS 1 and `handleMessage`.
+- **State:** documented, and no fault of the server: a PUBACK passes the ownership of the message, and QoS 0 has none.
+- **Test:** `TestAcknowledgedMessageIsNotRedelivered` in `internal/gateway/mqtt`
+- **Behavior:** An MQTT member that subscribes at QoS 0, or acknowledges before its work as an `async` listener of MQTT.js does, loses those messages if it crashes. The same holds with Mosquitto; use QoS 1 and `handleMessage`.
 
 From the project's earlier records. An MQTT.js worker with a persistent session and an `async` listener crashed after it had received 100 messages. None reached the restarted worker, at QoS 0 or 1, with Hivelane or with Mosquitto 2.0.11 (one run each).
 

@@ -1,8 +1,8 @@
 # MQTT-2b: a library's offline queue can hide the end of a session that expired long ago
 
-- **State:** open
-- **Test:** `TestExpiredSessionIsReportedAfterManyOthersHaveExpired` and `TestSessionThatNoReplicaHasKeptIsReportedAfterQueuedPublishes` (expected failures), and `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard`, in `internal/gateway/mqtt`
-- **Known issue:** If 2,048 other sessions of its shard have expired since a client's own, or the shard has lost all of its replicas, a connection that breaks after a publish and before the SUBSCRIBE makes the next CONNACK have Session Present = 1. A program that reads the flag only in MQTT.js's `connect` event then stays without subscriptions; the example in docs/mqtt.md is safe.
+- **State:** documented, and no fault of the server: the first CONNACK had the flag, and MQTT-3.2.2-3 requires Session Present = 1 in the second.
+- **Test:** `TestPublishConfirmsASessionWithoutAMark` and `TestPublishConfirmsASessionThatNoReplicaHasKept`, and `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard`, in `internal/gateway/mqtt`
+- **Behavior:** If 2,048 other sessions of its shard have expired since a client's own, or the shard has lost all of its replicas, a connection that breaks after a publish and before the SUBSCRIBE makes the next CONNACK have Session Present = 1. A program that reads the flag only in MQTT.js's `connect` event then stays without subscriptions; the example in docs/mqtt.md is safe.
 
 The rest of [VMQ-3](bug-VMQ-3-publish-hides-expiry.md), reproduced on a simulated node.
 

@@ -1,8 +1,8 @@
 # PHO-5: the repetition of a stored QoS 1 publish got a refusal's code
 
-- **State:** open
-- **Test:** `TestRefusedRepetitionThatMayBeStoredIsUnknown` in `internal/gateway/mqtt`
-- **Known issue:** A quota or a new token can refuse the repetition of a delivered MQTT 5 publish: at QoS 1 without a `counter`, after 2 minutes, after a loss beyond f, or before `finalize`. With the DUP flag it gets 0x80, which means unknown; a program's own retry can get 0x87 or 0x97.
+- **State:** documented, and no fault of the server: a reason code answers only its own packet, and 0x80 means unknown.
+- **Test:** `TestRefusedRepetitionGetsUnspecifiedError` in `internal/gateway/mqtt`
+- **Behavior:** A quota or a new token can refuse the repetition of a delivered MQTT 5 publish: at QoS 1 without a `counter`, after 2 minutes, after a loss beyond f, or before `finalize`. With the DUP flag it gets 0x80, which means unknown; a program's own retry can get 0x87 or 0x97.
 
 Found by an independent model tester. The PUBACK was lost with the connection, a quota filled, and the repetition got 0x97 although the message was delivered.
 

@@ -1,8 +1,8 @@
 # QFX-2: a banned subject's will can precede its cancellation
 
-- **State:** open
-- **Test:** `TestBanCancelsAWillThatFallsDueInAnOutage` in `internal/broker`
-- **Known issue:** If a subject is banned during a shard's outage, its wills that fell due in the outage's first 0.5 s can still be published afterwards. So can those that fall due before the shard's next leader has the ban.
+- **State:** documented, and no fault of the server: those wills were due before their shard had the ban, like a publish in flight.
+- **Test:** `TestWillThatWasDueBeforeABanIsPublished` in `internal/broker`
+- **Behavior:** If a subject is banned during a shard's outage, its wills that fell due in the outage's first 0.5 s can still be published afterwards. So can those that fall due before the shard's next leader has the ban.
 
 Found by an independent model tester: 9 and 11 of 300 wills followed a confirmed ban when two paused brokers continued. A trace showed two causes, of which [QFX-2b](bug-QFX-2b-new-leader-awaits-the-sweep.md) is fixed.
 

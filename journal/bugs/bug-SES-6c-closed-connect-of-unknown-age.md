@@ -1,8 +1,8 @@
 # SES-6c: a closed CONNECT from a SYN cookie cannot be ordered
 
-- **State:** open
-- **Test:** `TestPipelinedPublishAndCloseOfUnknownAgeIsStored` in `internal/gateway/mqtt`
-- **Known issue:** Under SYN cookies without TCP timestamps, an MQTT client that publishes and closes before its CONNACK loses those unacknowledged publishes if its session's record shows a connection of the last 2 minutes. Without a record they are stored, even if they are late.
+- **State:** documented, and no fault of the server: the publish was never acknowledged, and MQTT-3.1.4-6 forbids processing what follows a rejected CONNECT.
+- **Test:** `TestClosedConnectOfUnknownAgeIsRejected` in `internal/gateway/mqtt`
+- **Behavior:** Under SYN cookies without TCP timestamps, an MQTT client that publishes and closes before its CONNACK loses those unacknowledged publishes if its session's record shows a connection of the last 2 minutes. Without a record they are stored, even if they are late.
 
 The cost of [SES-6b](bug-SES-6b-late-connect-from-a-syn-cookie.md), found by an independent model tester. At first every such connection was dropped; now only one that a recorded connection may have followed is.
 

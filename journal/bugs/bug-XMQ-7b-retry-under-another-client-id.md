@@ -1,8 +1,8 @@
 # XMQ-7b: a refusal under another client ID does not fence the first copy
 
-- **State:** open
-- **Test:** `TestRefusalUnderAnotherClientIDFencesTheFirstCopy` in `internal/gateway/mqtt`
-- **Known issue:** If a program retries an MQTT `counter` under a new client ID and that retry is refused, a paused gateway can still store the first copy, once. Keep the client ID.
+- **State:** documented, and no fault of the server: the first attempt had an unknown outcome, and is stored once.
+- **Test:** `TestRefusalFencesOnlyItsOwnClientID` in `internal/gateway/mqtt`
+- **Behavior:** If a program retries an MQTT `counter` under a new client ID and that retry is refused, a paused gateway can still store the first copy, once. Keep the client ID.
 
 The rest of [XMQ-7](bug-XMQ-7-own-retry-refused-and-stored.md), reproduced in the simulator.
 

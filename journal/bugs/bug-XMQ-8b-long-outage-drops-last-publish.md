@@ -1,8 +1,8 @@
 # XMQ-8b: a long outage drops the unacknowledged publish before a DISCONNECT
 
-- **State:** open
-- **Test:** `TestPublishBeforeADisconnectOutlastsALongOutage` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT client sends a DISCONNECT without awaiting its PUBACK, an outage of 2 minutes drops that publish, and the will is still cancelled. 75 s can suffice if the session's shard is unavailable too, and 30 s at QoS 2 in a persistent session. Before `finalize`, behind a QoS 2 publish that awaits its save, or beyond a sixteenth of the gateway's buffers, 3 s do. Await the PUBACK.
+- **State:** documented, and no fault of the server: the publish was never acknowledged, and its shard had no majority.
+- **Test:** `TestUnacknowledgedPublishIsDroppedAfterTheRetries` in `internal/gateway/mqtt`
+- **Behavior:** If an MQTT client sends a DISCONNECT without awaiting its PUBACK, an outage of 2 minutes drops that publish, and the will is still cancelled. 75 s can suffice if the session's shard is unavailable too, and 30 s at QoS 2 in a persistent session. Before `finalize`, behind a QoS 2 publish that awaits its save, or beyond a sixteenth of the gateway's buffers, 3 s do. Await the PUBACK.
 
 The rest of [XMQ-8](bug-XMQ-8-outage-drops-last-publish.md), reproduced in the simulator. The publish was never acknowledged.
 

@@ -1,8 +1,8 @@
 # ZRE-1: a resumed wildcard gets a retained message before the notice of an earlier gap
 
-- **State:** open
-- **Test:** `TestGapNoticePrecedesTheRetainedMessageThatFollowsTheGap` in `internal/gateway/mqtt`
-- **Known issue:** An MQTT wildcard that reads its retained messages while it is behind the window gets them before the gap notice, even those that are newer than a missed message. The notice follows unless the client unsubscribes first.
+- **State:** documented, and no fault of the server: the notice arrives, and each topic stays in order.
+- **Test:** `TestGapNoticeFollowsTheRetainedMessages` in `internal/gateway/mqtt`
+- **Behavior:** An MQTT wildcard that reads its retained messages while it is behind the window gets them before the gap notice, even those that are newer than a missed message. The notice follows unless the client unsubscribes first.
 
 Found by an independent model tester, with `zre1_retained_precedes_gap_notice.py`.
 

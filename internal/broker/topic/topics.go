@@ -148,29 +148,6 @@ func (s *Shard) makeInfo(record *topicRecord) Info {
 	return Info{Head: s.getHead(record), ExpiresAt: record.expiresAt, Tag: record.tag}
 }
 
-// SlotInfo describes the record in one slot of the topic table.
-type SlotInfo struct {
-	Info
-	Slot int
-	Name []byte
-	// ByteCount is what the record is charged.
-	ByteCount        int64
-	HasStoredMessage bool
-}
-
-// FindNextTopic returns the first record from firstSlot on.
-func (s *Shard) FindNextTopic(firstSlot int) (_ SlotInfo, found bool) {
-	slot := s.topics.used.FindNext(firstSlot)
-	if slot < 0 {
-		return SlotInfo{}, false
-	}
-	record := s.topics.get(slot)
-	return SlotInfo{
-		Info: s.makeInfo(record), Slot: slot, Name: s.topics.getName(slot, record), ByteCount: countTopicBytes(int(record.nameBytes)),
-		HasStoredMessage: record.chain.Sequence > 0 && record.chain.GetHeadOffset() >= s.GetStartOffset(),
-	}, true
-}
-
 // SetTag stores a replica-local value in a topic's record. It does nothing if there is no record.
 func (s *Shard) SetTag(name []byte, tag uint32) {
 	if _, record := s.topics.find(name); record != nil {

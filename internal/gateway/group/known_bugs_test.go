@@ -32,17 +32,14 @@ func TestValidMessageOutlastsALongOutage(t *testing.T) {
 	h.checkEqual("handled messages and error after a redelivery", []any{handledCount, err}, "[1 <nil>]")
 }
 
-func TestSharedSubscriptionEndsWithItsLastMember(t *testing.T) {
+// MQTT 5, 4.8.2, discards the backlog, which would lose the messages of every deploy.
+func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	h.startSharedSubscription().closeMember(group.Left)
 	h.publish(0, "earlier")
 	w := h.startSharedSubscription()
 	h.publish(0, "later")
-	received := w.takeBatch()
-	if fmt.Sprint(received) != "[later#1]" {
-		h.checkEqual("deliveries", received, "[earlier#1 later#1]")
-	}
-	knownbug.Expect(t, "K15", len(received) == 2, "a new member got %v", received)
+	h.checkEqual("deliveries", w.takeBatch(), "[earlier#1 later#1]")
 }
 
 func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -245,7 +244,8 @@ func TestAbandonedConnectOfUnknownAgeReplacesNoConnection(t *testing.T) {
 	}
 }
 
-func TestPipelinedPublishAndCloseOfUnknownAgeIsStored(t *testing.T) {
+// Such a CONNECT may precede the session's last connection, and MQTT-3.1.4-6 forbids processing what follows it.
+func TestClosedConnectOfUnknownAgeIsRejected(t *testing.T) {
 	n := newSingleNode(gateway.Config{})
 	dispatch := n.open()
 	dispatch.deliver(t, encodePackets(makeConnect("dispatch"), &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "meter"}}}))
@@ -259,8 +259,7 @@ func TestPipelinedPublishAndCloseOfUnknownAgeIsStored(t *testing.T) {
 	}
 	checkEqual(t, "the first publish is stored", publishAndClose(), true)
 	n.run(5 * time.Second)
-	isStored := publishAndClose()
-	knownbug.Expect(t, "SES-6c", !isStored, "the publish after a recent connection is stored: %t", isStored)
+	checkEqual(t, "the publish after a recent connection is stored", publishAndClose(), false)
 }
 
 func TestReconnectInAFailoverIsNotTakenForALateConnect(t *testing.T) {

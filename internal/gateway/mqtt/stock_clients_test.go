@@ -62,7 +62,6 @@ func (l stockLibrary) formatCommand(gateway *devcluster.Node, role, topic string
 // stockProcess is a running client.
 type stockProcess struct {
 	name    string
-	pid     int
 	input   io.WriteCloser
 	exited  chan struct{}
 	exitErr error
@@ -82,7 +81,6 @@ func startStockProcess(t *testing.T, arguments []string) *stockProcess {
 	requireNoError(t, err)
 	command.Stderr = io.MultiWriter(t.Output(), &p.errorOutput)
 	requireNoError(t, command.Start())
-	p.pid = command.Process.Pid
 	go func() {
 		defer close(p.exited)
 		for scanner := bufio.NewScanner(output); scanner.Scan(); {
