@@ -7,7 +7,7 @@ build:
 	CGO_ENABLED=0 go build -o bin/hivelane ./cmd/hivelane
 
 # The simulations and the model checker share nothing between goroutines, so the race detector would only slow them down.
-SINGLE_THREADED := /internal/(testing/sim|broker/replica/model|peer/trunk|peer/diversion)$$
+SINGLE_THREADED := /internal/(testing/sim|broker/replica/model|peer/trunk)$$
 
 # cmd/hivelane/default.pgo would make these compile every dependency a second time.
 test lint: export GOFLAGS += -pgo=off

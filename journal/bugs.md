@@ -63,7 +63,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [COP-3](bugs/bug-COP-3-failover-after-a-recreation.md) | fixed | A failover within 10 s of a re-creation ended publishes as unknown | `TestFailoverSoonAfterARecreationAcknowledgesItsPublishes`, `TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks` |
 | [COP-4](bugs/bug-COP-4-silent-survivor-is-killed.md) | fixed | A survivor that hung across a change of the catalog's leader was killed | `TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop` |
 | [COP-5](bugs/bug-COP-5-lagging-survivor-undoes-a-purge.md) | fixed | A lagging survivor served purged messages, and was counted instead of the advanced one | `TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted` |
-| [COP-6](bugs/bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestSurvivorOfThePreviousReleaseIsNotSafeToStop` |
+| [COP-6](bugs/bug-COP-6-previous-release-admits-a-survivor.md) | fixed | In a mixed cluster, the last survivor of a re-creation was safe to stop | `TestSurvivorWithoutAReportIsNotSafeToStop` |
 | [COP-6b](bugs/bug-COP-6b-survivor-of-the-previous-release.md) | fixed | A survivor of the previous release hid its messages from new readers | `TestEarliestStartIncludesTheMessagesOfASurvivorOfThePreviousRelease`, `TestLatestStartFindsTheMessageOfASurvivorOfThePreviousRelease` |
 | [COP-6c](bugs/bug-COP-6c-previous-release-admits-its-own-stop.md) | fixed | A survivor of the previous release can admit its own stop | `TestSurvivorOfThePreviousReleaseRefusesItsOwnStop` |
 | [COP-7](bugs/bug-COP-7-internal-messages-keep-a-survivor.md) | fixed | No purge released a survivor once a consumer group had run | `TestArchiveWithOnlyInternalMessagesIsNotReported` |
@@ -418,8 +418,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
-| [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | `TestUpgradedMemberLeadsFromItsPromotionUntilItLeaves` |
-| [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | `TestBlockedMemberGetsASnapshot` |
+| [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
+| [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |
 | [UPG-1d](bugs/bug-UPG-1d-stale-inherited-deadline.md) | fixed | Before `finalize`, the deadline of a replaced inherited message can make a new replica diverge | Deleted with the support for 8b2de0e |
 | [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
@@ -458,7 +458,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [VSE-6b](bugs/bug-VSE-6b-large-message-starves.md) | fixed | A topic's large messages starved behind a wildcard while memory was in use | `TestLargeTopicMessageDoesNotStarveWithoutSpareMemory`, `TestWildcardContinuesIfTheAwaitedTopicSendsNothing` |
 | [VUP-1](bugs/bug-VUP-1-readers-skip-a-paused-survivor.md) | fixed | Readers skipped the messages of a survivor that paused for 7 s | `TestEarliestReaderWaitsOnlyForAPausedSurvivor` |
 | [VUP-2](bugs/bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
-| [VUP-3](bugs/bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | `TestOnlyASlowMemberDelaysItsTakeoversFurther` |
+| [VUP-3](bugs/bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | Deleted with the support for 8b2de0e |
 | [VUP-4](bugs/bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
 | [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |

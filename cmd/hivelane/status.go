@@ -85,7 +85,6 @@ func fetchStatus(ctx context.Context, admin *adminFlags) (*control.Status, error
 	if err := admin.call(ctx, http.MethodGet, catalog.StatusPath, nil, status); err != nil {
 		return nil, err
 	}
-	status.ClassifyLegacyProblems()
 	return status, nil
 }
 

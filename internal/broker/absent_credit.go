@@ -96,9 +96,7 @@ func (b *Broker) handleReplicaSizes(sender link.Session, body []byte) error {
 		// This broker may have started after that one's failure.
 		b.addAbsentBroker(frame.Node, frame.LimitBytes)
 	default:
-		if peer.GetVersion() >= wire.VersionReplicaSizes {
-			peer.Send(&frame)
-		}
+		peer.Send(&frame)
 		sender.Send(&wire.RelayedCredit{Node: frame.Node, Credit: b.memory.credits[frame.Node]})
 	}
 	return nil
@@ -168,7 +166,7 @@ func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 	}
 	b.setCredit(node, credit)
 	for _, peer := range b.brokers {
-		if len(frame.Sizes) > 0 && peer.GetVersion() >= wire.VersionReplicaSizes {
+		if len(frame.Sizes) > 0 {
 			peer.Send(&frame)
 		}
 	}

@@ -87,7 +87,7 @@ func TestBackfillSourceWithholdsWhatTheRequesterHasNotPurged(t *testing.T) {
 	var replies []string
 	f.gateway.links.Handle(wire.TypeBackfillReply, func(_ link.Session, body []byte) error {
 		var reply wire.BackfillReply
-		err := reply.Decode(body, wire.PeerProtocolVersion)
+		err := reply.Decode(body)
 		replies = append(replies, fmt.Sprint(reply.IsLagging, len(reply.Data)))
 		return err
 	})

@@ -171,12 +171,12 @@ func (s *shard) hasArchives() bool {
 	return len(s.listArchiveHolders()) > 0 && s.group.GetLogTime() < s.broker.cluster.Retention
 }
 
-// CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no link to this broker,
-// or runs the previous release, which counts no archive.
+// CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no
+// link to this broker.
 func (b *Broker) CountShardsWithSilentSurvivor() (shardCount int) {
 	isSilent := func(holder wire.NodeInfo) bool {
 		peer := b.links.GetPeer(holder.ID)
-		return holder.ID != b.self && (peer == nil || peer.GetVersion() < wire.VersionArchiveSummary)
+		return holder.ID != b.self && peer == nil
 	}
 	for _, s := range b.shards {
 		if s != nil && s.group.IsLeader() && s.hasArchives() && slices.ContainsFunc(s.listArchiveHolders(), isSilent) {

@@ -14,7 +14,7 @@ import (
 func (a *archive) requestSummaries() {
 	for _, node := range a.survivors {
 		_, isKnown := a.completeness[node]
-		if peer := a.broker.links.GetPeer(node); !isKnown && peer != nil && peer.GetVersion() >= wire.VersionArchiveSummary {
+		if peer := a.broker.links.GetPeer(node); !isKnown && peer != nil {
 			a.sendSummary(peer, false)
 		}
 	}
@@ -52,8 +52,7 @@ func (a *archive) isCounted() bool {
 	own, ownIndex := a.completeness[b.self], slices.Index(a.survivors, b.self)
 	for index, node := range a.survivors {
 		peer := b.links.GetPeer(node)
-		// The previous release counts no archive.
-		if node == b.self || peer == nil || peer.GetVersion() < wire.VersionArchiveSummary {
+		if node == b.self || peer == nil {
 			continue
 		}
 		if other, isKnown := a.completeness[node]; other > own || (other == own || !isKnown) && index < ownIndex {

@@ -67,7 +67,6 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger, Observer: s,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
-	s.group.SetTickAlignment(s.state.GetTickAlignment())
 	b.shards[id] = s
 	b.statistics.ReplicaCount++
 	if record.Inherits && len(b.archives[id]) > 0 {
@@ -136,8 +135,8 @@ func (b *Broker) beginReport() assignment.Report {
 	report := assignment.Report{
 		Node: b.self, TableVersion: b.tableVersion, MemoryBytes: b.getMemoryBytes(), MemoryLimitBytes: b.config.MemoryLimitBytes,
 		CompleteBytes: b.getCompleteBytes(), ReplicaBytes: make([]int64, 0, b.statistics.ReplicaCount),
-		Replicas:    make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
-		IsFinalized: true, FinalizedVersion: b.links.GetFinalizedVersion(),
+		Replicas:         make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
+		FinalizedVersion: b.links.GetFinalizedVersion(),
 	}
 	for _, peer := range b.links.GetDirectory().Brokers {
 		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {

@@ -230,10 +230,10 @@ func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
 	task.source, task.sentAt = source, b.clock.Now
 	s := task.shard
 	task.request = wire.BackfillRequest{RetentionRange: task.request.RetentionRange, PurgeCount: s.state.CountRemovals()}
-	task.request.CanHoldReply = source.GetVersion() >= wire.VersionHeldBackfillReply && s.isLive()
+	task.request.CanHoldReply = s.isLive()
 	isSnapshotSource := source.GetInfo().ID == s.comparison.snapshotSource.Node && slices.Contains(task.members, s.comparison.snapshotSource)
-	if !isSnapshotSource && source.GetVersion() >= wire.VersionStateDigest {
-		task.request.Digest, task.request.RequiresDigest = s.comparison.latest, s.expectsComparison()
+	if !isSnapshotSource {
+		task.request.Digest, task.request.RequiresDigest = s.comparison.latest, s.isLive()
 	}
 	task.isProbe = isBackfillProbing(b.clock)
 	f.window.recordRequest(int64(task.request.Length))
@@ -261,7 +261,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 	if heldBytes > 0 {
 		reply.ZeroBytesBefore, reply.ZeroBytesAfter = s.state.CountAdjoiningZeros(reply.DataOffset, heldBytes)
 	}
-	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)), peer.GetVersion())
+	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
 	if heldBytes > 0 {
 		buffer, _ = s.state.AppendRaw(buffer, reply.DataOffset, int(heldBytes))
 	}
@@ -271,7 +271,7 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 
 func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 	var reply wire.BackfillReply
-	if err := reply.Decode(body, peer.GetVersion()); err != nil {
+	if err := reply.Decode(body); err != nil {
 		return err
 	}
 	for _, task := range b.backfill.tasks {

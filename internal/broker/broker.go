@@ -33,7 +33,7 @@ type Config struct {
 	RelayFanOut int
 	// OnHeap keeps stored messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
-	// IgnoresAbsentBrokers lets no unreachable member limit its groups, so that a simulation can fill them as the previous release does.
+	// IgnoresAbsentBrokers lets no unreachable member limit its groups, so that a simulation can fill them.
 	IgnoresAbsentBrokers bool
 	// LimitHeap, if set, receives the part of MemoryLimitBytes that is left for the Go heap whenever that changes.
 	LimitHeap func(limitBytes int64)
@@ -123,7 +123,6 @@ func New(dependencies Dependencies, config Config) *Broker {
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
 		sweep:           sweep{refreshInterval: topic.GetRefreshInterval(cluster.Retention)},
 	}
-	b.groups.SetMinLeaderVersion(wire.VersionDeterministicApply)
 	b.memory.absent = absentCredits{sizes: make([]announcedSize, cluster.ShardCount), relayed: make(map[wire.NodeID]relayedCredit)}
 	b.updateBacklog()
 	if config.LimitHeap != nil {

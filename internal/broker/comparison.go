@@ -64,12 +64,6 @@ func (b *Broker) InspectReplica(id wire.ShardID, inspect func(index uint64, stat
 	}
 }
 
-// expectsComparison reports whether the group has, or is about to elect, a leader that appends comparison commands.
-func (s *shard) expectsComparison() bool {
-	leader := s.broker.links.GetPeer(s.group.GetLeader().Node)
-	return s.isLive() && (leader == nil || leader.GetVersion() >= wire.VersionStateDigest)
-}
-
 // listTrustedSources returns those of the members from which a backfill may request the range at offset now. lacking have
 // answered that they do not hold it. While digests cannot prove another member equal, only the snapshot's source is used.
 func (s *shard) listTrustedSources(members []wire.Member, offset uint64, lacking []wire.NodeID) []wire.Member {
@@ -79,7 +73,7 @@ func (s *shard) listTrustedSources(members []wire.Member, offset uint64, lacking
 	switch hasDigest := c.latest.Index != 0; {
 	case hasSource && (!hasDigest || !s.state.IsCoveredByDigest(offset)):
 		return members[index : index+1]
-	case !hasDigest && s.expectsComparison():
+	case !hasDigest && s.isLive():
 		return nil
 	}
 	return members

@@ -13,8 +13,6 @@ import (
 // place of times. The time in transit makes each sample later than it was, which only gives an earlier start.
 
 const (
-	// versionEndHistory is the shard version from which a snapshot has the history.
-	versionEndHistory = 5
 	// endHistoryTag is no format of a state. The number of samples follows it in one byte.
 	endHistoryTag         = 0
 	endHistoryHeaderBytes = 2

@@ -51,16 +51,11 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	id, generation := wire.FindShard(request.Topic, len(b.shards)), wire.GetGeneration(request.After)
 	s, maxBytes := b.shards[id], min(int(request.MaxBytes), maxFetchBytes)
 	isOfEarlierGeneration := !request.After.IsZero() && (s == nil || generation < s.generation)
-	// Its Gap and Cursor name the removed messages, which a survivor of the previous release may still have.
-	notHere := wire.FetchResult{Request: request.Request, Status: wire.FetchNotHere}
 	if archived := b.findState(id, generation); archived != nil && isOfEarlierGeneration {
 		result := b.readTopic(archived, request.Topic, request.After, maxBytes, request.AcceptLoss)
 		if len(result.Contents) > 0 {
 			sendFetchResult(peer, request, &result)
 			return
-		}
-		if result.Gap != wire.GapNone {
-			notHere.Gap, notHere.Cursor = result.Gap, result.Cursor
 		}
 	}
 	switch {
@@ -78,15 +73,12 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 			}
 		}
 	}
-	if s != nil && isOfEarlierGeneration && !request.AcceptLoss && s.hasRuleOutlastedArchives(request.Topic) {
-		notHere.Gap, notHere.Cursor = wire.GapExpired, wire.Position{Epoch: wire.MakeEpoch(s.generation, 0) - 1, Sequence: 1}
-	}
 	if s == nil || !s.group.HasState() || isOfEarlierGeneration && !request.AcceptLoss {
-		peer.Commit(notHere.Append(peer.Buffer(0)), stream.Immediate)
+		sendFetchStatus(peer, request, wire.FetchNotHere)
 		return
 	}
 	// The gateway's route is older than the re-creation. With the current one, it starts in the archives.
-	if request.After.IsZero() && peer.GetVersion() >= wire.VersionArchiveRoutes && s.hasArchives() {
+	if request.After.IsZero() && s.hasArchives() {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}

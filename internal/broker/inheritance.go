@@ -49,7 +49,6 @@ type inheritance struct {
 
 type inheritances struct {
 	attempts      []*inheritance
-	queries       []*generationQuery
 	lastRequestID uint64
 	// heirs are the inheriting replicas of whose shards this broker has an archive.
 	heirs []*shard
@@ -168,7 +167,6 @@ func (b *Broker) handleInheritanceReply(peer link.Session, body []byte) error {
 	if err := reply.Decode(body); err != nil {
 		return err
 	}
-	b.recordGenerationReply(peer, &reply)
 	index := slices.IndexFunc(b.inheritances.attempts, func(a *inheritance) bool { return a.peer == peer && a.requestID == reply.ID })
 	if index < 0 || b.inheritances.attempts[index].isObsolete() {
 		return nil

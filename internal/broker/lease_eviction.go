@@ -77,9 +77,6 @@ func (s *shard) computeEvictionTime(record topic.RecordInfo, level evictionLevel
 // requestEviction returns false if level selects no record of the shard within minVacancy.
 func (s *shard) requestEviction(level evictionLevel) bool {
 	b, now := s.broker, s.group.GetLogTime()
-	if s.state.GetVersion() < wire.VersionLeaseEviction {
-		return false
-	}
 	for record := range s.state.ListRecords(wire.GroupLeasePrefix) {
 		if s.computeEvictionTime(record, level) > now+minVacancy {
 			continue
@@ -113,7 +110,7 @@ func computeVacancyRatio(record topic.RecordInfo, now time.Duration) float64 {
 
 // evictAbandonedLeases deletes some of the records that the pressure selects, unless a member writes them first.
 func (s *shard) evictAbandonedLeases() {
-	if !s.group.IsLeader() || s.state.GetVersion() < wire.VersionLeaseEviction {
+	if !s.group.IsLeader() {
 		return
 	}
 	s.deleteEvictedGroup()

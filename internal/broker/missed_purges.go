@@ -28,7 +28,7 @@ func (s *shard) requestPurges() {
 	m.askedPeers = slices.DeleteFunc(m.askedPeers, link.Session.IsClosed)
 	for _, member := range s.group.GetRecord().Members {
 		peer := s.broker.links.GetPeer(member.Node)
-		if member.Node != s.broker.self && peer != nil && peer.GetVersion() >= wire.VersionArchiveSummary && !slices.Contains(m.askedPeers, peer) {
+		if member.Node != s.broker.self && peer != nil && !slices.Contains(m.askedPeers, peer) {
 			m.askedPeers = append(m.askedPeers, peer)
 			peer.Send(&wire.PurgeList{Shard: s.id, Generation: s.generation, IsRequest: true})
 		}

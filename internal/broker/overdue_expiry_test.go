@@ -9,8 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func newFinalizedRuleFixture(t *testing.T) *fixture {
-	return newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion, f.cluster.Retention = wire.VersionOverdueExpiry, 3*time.Minute })
+func newRuleFixture(t *testing.T) *fixture {
+	return newFixture(t, 1, Config{}, func(f *fixture) { f.cluster.Retention = 3 * time.Minute })
 }
 
 // setRules replaces all rules, and takes 5 s.
@@ -59,7 +59,7 @@ func TestRetentionRuleExpiresMessagesDuringAnOutage(t *testing.T) {
 }
 
 func TestRetentionRuleCountsAnOutageThatHasEnded(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.setRules(30*time.Second, "rule/#")
 	f.publish("rule/old", 10)
 	f.publish("kept", 10)
@@ -78,7 +78,7 @@ func TestRetentionRuleCountsAnOutageThatHasEnded(t *testing.T) {
 }
 
 func TestMessagesFromBeforeARuleAreNotOverdue(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.publish("old", 10)
 	f.run(time.Minute)
 	f.setRules(10*time.Second, "old")
@@ -89,7 +89,7 @@ func TestMessagesFromBeforeARuleAreNotOverdue(t *testing.T) {
 }
 
 func TestRuleThatIsUnsetDuringAnOutageExpiresNothing(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.setRules(10*time.Second, "old")
 	f.publish("old", 10)
 	f.setOutage(true)
@@ -103,7 +103,7 @@ func TestRuleThatIsUnsetDuringAnOutageExpiresNothing(t *testing.T) {
 
 // The catalog accepts a further rule 1.25 windows after one was unset.
 func TestUnsetRulesMakeRoomAfterAnOutage(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	for round := range wire.MaxStoredRuleCount / wire.MaxRetentionRuleCount {
 		f.publish("old", 10)
 		var filters []string
@@ -131,7 +131,7 @@ func TestUnsetRulesMakeRoomAfterAnOutage(t *testing.T) {
 }
 
 func TestRuleThatWasSetAgainUnnoticedStartsAgain(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.setRules(10*time.Second, "old")
 	f.publish("old", 10)
 	leader := f.brokers[0]
@@ -151,7 +151,7 @@ func TestRuleThatWasSetAgainUnnoticedStartsAgain(t *testing.T) {
 }
 
 func TestArchiveCountsTheOutageBeforeItsRecreation(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.setRules(40*time.Second, "old")
 	f.publish("old", 10)
 	f.publish("kept", 10)
@@ -168,7 +168,7 @@ func TestArchiveCountsTheOutageBeforeItsRecreation(t *testing.T) {
 }
 
 func TestRuleWhoseRemovalArrivesJustAfterAnOutageExpiresNothing(t *testing.T) {
-	f := newFinalizedRuleFixture(t)
+	f := newRuleFixture(t)
 	f.setRules(15*time.Second, "old")
 	f.publish("old", 10)
 	f.setOutage(true)

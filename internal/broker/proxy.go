@@ -31,7 +31,7 @@ func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
 
 func (s *shard) sendOffer(gateway link.Session) {
 	s.isOfferSent = true
-	gateway.Send(&wire.ProxyRoute{Route: adaptRoute(s.offer.Route, gateway)})
+	gateway.Send(&wire.ProxyRoute{Route: s.offer.Route})
 }
 
 func (b *Broker) needsProxy(gateway link.Session, leader wire.NodeID) bool {

@@ -13,18 +13,16 @@ func TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks(t *testing.T) {
 	// The generation is 5 s old when the retry is sent, and at least 150 ms older when it arrives.
 	for _, test := range []struct {
 		name      string
-		version   int
 		retryAge  time.Duration
 		isProxied bool
 		expected  wire.Status
 	}{
-		{"first attempt after the re-creation", wire.VersionLinkRetryAge, time.Second, false, wire.StatusAcknowledged},
-		{"first attempt before it", wire.VersionLinkRetryAge, 5 * time.Second, false, wire.StatusUnknown},
-		{"proxied, after it", wire.VersionLinkRetryAge, time.Second, true, wire.StatusAcknowledged},
-		{"proxied, before it", wire.VersionLinkRetryAge, 5 * time.Second, true, wire.StatusUnknown},
-		{"before the finalization", wire.VersionLinkRetryAge - 1, time.Second, false, wire.StatusUnknown},
+		{"first attempt after the re-creation", time.Second, false, wire.StatusAcknowledged},
+		{"first attempt before it", 5 * time.Second, false, wire.StatusUnknown},
+		{"proxied, after it", time.Second, true, wire.StatusAcknowledged},
+		{"proxied, before it", 5 * time.Second, true, wire.StatusUnknown},
 	} {
-		f := newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion = test.version })
+		f := newFixture(t, 1, Config{})
 		members := []wire.Member{{ID: 11, Node: 1}, {ID: 12, Node: 2}, {ID: 13, Node: 3}}
 		f.table.Shards[0] = assignment.Shard{Generation: 2, Recreated: true, Founders: members, Members: members, Target: members}
 		f.publishTable()

@@ -32,35 +32,14 @@ func (s *shard) updateRoute() {
 	}
 	s.route = route
 	for _, gateway := range s.broker.gateways {
-		s.sendRoute(gateway)
+		gateway.Send(&s.route)
 	}
-}
-
-func (s *shard) sendRoute(gateway link.Session) {
-	route := adaptRoute(s.route, gateway)
-	gateway.Send(&route)
-}
-
-// adaptRoute clears what the gateway's version cannot decode.
-func adaptRoute(route wire.Route, gateway link.Session) wire.Route {
-	if gateway.GetVersion() < wire.VersionArchiveRoutes {
-		route.ArchiveHolders, route.OutdatedGenerations, route.CatalogEpoch = nil, nil, 0
-	}
-	return route
 }
 
 // setSources sets the fields that wire.Route.HasSameSources compares.
 func (s *shard) setSources(route *wire.Route) {
 	route.Replicas, route.ArchiveHolders = s.listReplicas()
-	route.OutdatedGenerations, route.CatalogEpoch = s.listOutdatedGenerations(route.ArchiveHolders), s.broker.getAnnouncedEpoch()
-}
-
-// getAnnouncedEpoch returns wire.Route.CatalogEpoch. The previous release announces none, so its routes would be ignored.
-func (b *Broker) getAnnouncedEpoch() uint32 {
-	if b.links.GetFinalizedVersion() < wire.VersionArchiveRoutes {
-		return 0
-	}
-	return uint32(b.tableVersion >> assignment.EpochShift)
+	route.CatalogEpoch = s.broker.getCatalogEpoch()
 }
 
 // listReplicas returns the brokers that may hold the shard's messages, sorted, and wire.Route.ArchiveHolders.
@@ -81,7 +60,10 @@ func (s *shard) listReplicas() (nodes, archiveHolders []wire.NodeID) {
 func (b *Broker) sendAllRoutes(gateway link.Session) {
 	for _, s := range b.shards {
 		if s != nil && s.route.Generation != 0 {
-			s.sendRoute(gateway)
+			gateway.Send(&s.route)
 		}
 	}
 }
+
+// getCatalogEpoch returns wire.Route.CatalogEpoch.
+func (b *Broker) getCatalogEpoch() uint32 { return uint32(b.tableVersion >> assignment.EpochShift) }

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -71,9 +70,6 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 			result.Gap = wire.GapLost
 		}
 		return result
-	case s.hasRuleOutlastedArchives(request.Filter):
-		end := wire.ShardCursor{Generation: s.generation - 1, Offset: math.MaxInt64}
-		return wire.ScanResult{Status: wire.FetchNotHere, Gap: wire.GapExpired, Range: wire.MakeEmptySpan(s.id, end)}
 	}
 	return wire.ScanResult{Status: wire.FetchNotHere}
 }

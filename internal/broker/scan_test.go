@@ -14,7 +14,7 @@ import (
 
 func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 	state := topic.New(topic.Config{Generation: 1, Retention: time.Minute, Pool: retention.NewPool(false)})
-	state.Apply(0, wire.AppendVersionCommand(nil, wire.VersionCompleteErasure))
+	state.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	var offsets []uint64
 	publish := func(names ...string) {
 		for _, name := range names {
@@ -75,7 +75,7 @@ type purgedShard struct{ *topic.Shard }
 
 func newPurgedShard() purgedShard {
 	state := topic.New(topic.Config{Generation: 1, Retention: time.Minute, Pool: retention.NewPool(false)})
-	state.Apply(0, wire.AppendVersionCommand(nil, wire.VersionCompleteErasure))
+	state.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	return purgedShard{state}
 }
 

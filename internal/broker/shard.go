@@ -51,7 +51,6 @@ type shard struct {
 	missedPurges            missedPurges
 	timeBound               logTimeBound
 	comparison              comparison
-	deadlineReset           deadlineReset
 	// purgeRequesters have asked for the purges, and get the later ones too.
 	purgeRequesters []link.Session
 	// lastUpgrade is the latest one that this replica has appended.
@@ -59,8 +58,7 @@ type shard struct {
 	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
 	proposedStartUnixMicro int64
 	// inheritanceTerm is the term in which this replica last started an inheritance.
-	inheritanceTerm   uint64
-	generationQueries map[wire.NodeID]*generationQuery
+	inheritanceTerm uint64
 	// nextEvictionAt is a log time before which no lease record is abandoned.
 	nextEvictionAt time.Duration
 }
@@ -82,10 +80,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	case kind == wire.CommandTick:
 		s.applyComparison(entry.Command)
 	case kind == wire.CommandSetVersion:
-		s.group.SetTickAlignment(s.state.GetTickAlignment())
 		s.scheduleComparison()
-	case kind == wire.CommandConfiguration:
-		s.requestDeadlineReset()
 	case entry.Cookie == 0:
 	case kind == wire.CommandPurge:
 		s.completePurge(entry, status, position)
@@ -115,9 +110,8 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 func (s *shard) NewSnapshotWriter() replica.SnapshotWriter {
 	// The receiver needs a digest before it can copy from other members.
 	s.scheduleComparison()
-	s.requestDeadlineReset()
 	writer := &snapshotWriter{state: s.state.NewSnapshotWriter()}
-	if s.state.GetVersion() >= versionEndHistory && s.state.GetEndOffset() > 0 {
+	if s.state.GetEndOffset() > 0 {
 		writer.prefix = s.endHistory.encode(s.broker.clock.Now)
 	}
 	return writer
@@ -161,11 +155,6 @@ func (r snapshotReader) Install() error {
 	}
 	sendPurges(s.id, &s.state, s.purgeRequesters...)
 	s.comparison = comparison{snapshotSource: s.group.GetLeader()}
-	s.group.SetTickAlignment(s.state.GetTickAlignment())
-	if s.state.HasHiddenDeadlines() {
-		s.group.SetApplyGuard(s.state.CanApply)
-		s.deadlineReset.nextAt = 0
-	}
 	return nil
 }
 
@@ -187,7 +176,7 @@ func (s *shard) CanLead(node wire.NodeID) bool {
 func (s *shard) isLive() bool {
 	hasLeader := s.group.GetLeader().ID != 0
 	isElecting := s.leader.ID != 0 || s.broker.clock.Now-s.leaderlessSince < failover.LeaderlessDelay
-	needsSnapshot := !s.group.HasState() || s.group.IsWaitingForRoom() || s.group.IsBlocked()
+	needsSnapshot := !s.group.HasState() || s.group.IsWaitingForRoom()
 	return !needsSnapshot && !s.group.GetRecord().Fenced && (hasLeader || isElecting)
 }
 
@@ -211,7 +200,6 @@ func (s *shard) reconcile() {
 	s.requestPurges()
 	s.proposeUpgrade()
 	s.startInheritance()
-	s.proposeDeadlineReset()
 	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()

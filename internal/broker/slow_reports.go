@@ -28,7 +28,7 @@ func (b *Broker) handleSlowBrokers(gateway link.Session, body []byte) error {
 // awaitSlowReport takes a new session for slow until the gateway's first report. This broker's handshake may wait in
 // a queue for seconds, while the gateway publishes through a proxy and awaits the results.
 func (b *Broker) awaitSlowReport(gateway link.Session) {
-	if !gateway.IsLocal() && gateway.GetVersion() >= wire.VersionInitialSlowBrokers {
+	if !gateway.IsLocal() {
 		b.setSlowReport(gateway, []wire.NodeID{b.self})
 	}
 }

@@ -38,9 +38,6 @@ func (b *Broker) continueSweep() {
 	w.policyBytes = 0
 	b.updateBacklog()
 	b.updateAbsentCredits()
-	if b.links.GetFinalizedVersion() < wire.VersionDeterministicApply {
-		b.groups.SetHasFastLinks(b.hasFastLinks())
-	}
 	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
 	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)
 	const stepCount = int(sweepPeriod / sweepStepInterval)
@@ -69,7 +66,8 @@ func (s *shard) maintain() {
 		return
 	}
 	// The end of a survivor or of its messages is no change of the group, and neither is a rebuild of the catalog.
-	if s.route.HasArchives() || s.offer.HasArchives() || max(s.route.CatalogEpoch, s.offer.CatalogEpoch) != b.getAnnouncedEpoch() {
+	hasNewEpoch := max(s.route.CatalogEpoch, s.offer.CatalogEpoch) != b.getCatalogEpoch()
+	if s.route.HasArchives() || s.offer.HasArchives() || hasNewEpoch {
 		s.updateRoute()
 		s.updateOffer()
 	}
@@ -83,10 +81,6 @@ func (s *shard) maintain() {
 	s.evictAbandonedLeases()
 	s.cancelBannedWills()
 	s.proposeComparison()
-	s.proposeDeadlineReset()
-	if s.group.IsBlocked() {
-		s.proposeTouch(nil, nil) // Its snapshot needs a further entry.
-	}
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {
 		s.proposeControl(0, wire.TickCommand)
 	}

@@ -44,7 +44,7 @@ func (s *shard) proposeUpgrade() {
 // the previous release would apply by other rules.
 func (s *shard) checkInitialEntry(entry *wire.Entry) {
 	switch kind := wire.CommandKind(entry.Command[0]); kind {
-	case wire.CommandTick, wire.CommandConfiguration, wire.CommandUpgrade, wire.CommandSetVersion:
+	case wire.CommandTick, wire.CommandConfiguration, wire.CommandSetVersion:
 	default:
 		invariant.Panicf("shard %d: a command of kind %d precedes the one that sets the version", s.id, kind)
 	}

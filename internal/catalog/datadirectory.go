@@ -165,9 +165,6 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 }
 
 func (d *dataDirectory) saveIdentity(value identity) error {
-	if value.FormatVersion < getDirectoryFormat(versionLockFingerprint) {
-		value.Lock = lockFingerprint{}
-	}
 	err := d.writeFile(identityFileName, value)
 	if err == nil {
 		d.savedIdentity.Store(&value)

@@ -15,9 +15,6 @@ import (
 // The lock of a copied data directory says nothing about the original's process, which may still vote and acknowledge
 // publishes. So a copy must neither use that voter's ID nor prove that process gone.
 
-// versionLockFingerprint adds identity.Lock.
-const versionLockFingerprint = 5
-
 // lockFingerprint identifies a lock file. A copy of the file changes both fields. A file system without stable inode
 // numbers, or a change of the owner, changes one. A copy of the whole block device changes none.
 type lockFingerprint struct {
@@ -34,7 +31,7 @@ func readLockFingerprint(path string) (lockFingerprint, error) {
 	return lockFingerprint{Inode: status.Ino, ChangeTime: status.Ctim.Nano()}, nil
 }
 
-// isCopyOf is false if saved is zero, as until the cluster is finalized at versionLockFingerprint.
+// isCopyOf is false if saved is zero, as in a new directory.
 func (f lockFingerprint) isCopyOf(saved lockFingerprint) bool {
 	return saved != lockFingerprint{} && f.Inode != saved.Inode && f.ChangeTime != saved.ChangeTime
 }

@@ -33,10 +33,7 @@ type description struct {
 	PeerAddresses map[uint64]string `json:"peer_addresses,omitempty"`
 	// RecordedStartCount is the StartCount on record for another process in the requester's data directory.
 	RecordedStartCount uint64 `json:"recorded_start_count,omitempty"`
-	// IsFinalized means that the cluster is finalized at wire.VersionFinalization or later. The previous release
-	// enters no cluster without it.
-	IsFinalized bool `json:"is_finalized,omitempty"`
-	// FinalizedVersion is 0 in an answer of a release before wire.VersionNumberedFinalization.
+	// FinalizedVersion is the highest one that the broker knows of.
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// Bans is set if it is more recent than the requester's.
 	Bans *control.BanList `json:"bans,omitempty"`
@@ -57,7 +54,7 @@ func (a *Agent) buildDescription(message *request) description {
 		}
 		return answer
 	}
-	answer := description{Cluster: a.identity.Cluster, IsFinalized: true, FinalizedVersion: a.GetFinalizedVersion()}
+	answer := description{Cluster: a.identity.Cluster, FinalizedVersion: a.GetFinalizedVersion()}
 	switch {
 	case a.leader != nil:
 		answer.LeaderAddress = a.config.Self.Address

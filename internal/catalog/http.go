@@ -148,7 +148,6 @@ func (a *Agent) serveSafeToStop(r *http.Request) (any, error) {
 	}
 	var verdict control.StopVerdict
 	err := a.queryLeaderWithRetry(r.Context(), q, &verdict)
-	a.completeVerdict(r.Context(), &verdict)
 	if errors.Is(err, errNoLeader) {
 		return control.StopVerdict{Nodes: append([]string{}, q.Names...), Reasons: []string{errNoLeader.Error() + ", so a restarted broker could not rejoin"}}, nil
 	}

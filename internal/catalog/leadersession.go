@@ -21,7 +21,7 @@ type leaderSession struct {
 	cancel     context.CancelFunc
 	// answeredPoll is the highest poll number in the broker's reports.
 	answeredPoll uint64
-	// savedVersion is the latest nodeMessage.SavedVersion. canSave is set if the broker reports it, and its disk works.
+	// savedVersion is the latest nodeMessage.SavedVersion. canSave is set if the broker's disk works.
 	savedVersion uint64
 	canSave      bool
 	// settingsError is the result of CheckSettings for the node.
@@ -157,13 +157,11 @@ func (l *leader) handleReport(current *leaderSession, report assignment.Report, 
 	if l.sessions[current.info.ID] != current || broker.Info.ID != current.info.ID || broker.Lost {
 		return false
 	}
-	// A broker of the previous release announces its shutdown only in its node report.
-	report.IsStopping = report.IsStopping || current.nodeReport != nil && current.nodeReport.IsStopping
 	if l.controller.HandleReport(l.agent.getNow(), report) {
 		l.planSignal.Notify()
 	}
 	l.controller.HandleVoterDigest(current.info.ID, message.VoterDigest)
-	current.savedVersion, current.canSave = message.SavedVersion, peerVersion >= versionSavedState && report.DiskError == ""
+	current.savedVersion, current.canSave = message.SavedVersion, report.DiskError == ""
 	if message.PollNumber > current.answeredPoll {
 		current.answeredPoll = message.PollNumber
 		l.pollSignal.Notify()

@@ -141,7 +141,7 @@ func (l *leader) recordGatewayExit(ended *leaderSession) {
 	switch {
 	case isReplaced:
 	case ended.nodeReport == nil || ended.nodeReport.IsStopping:
-		// The previous release sends no report, so its shutdown would look like a crash.
+		// A gateway that stops before its first report would otherwise look like a crash.
 		l.history.RemoveGateway(ended.info.Name)
 	default:
 		l.history.SetGateway(control.GatewayRecord{Info: ended.info, DownSince: time.Now()})

@@ -102,9 +102,8 @@ func (a *Agent) queryStatus(ctx context.Context, q query) (*control.Status, erro
 	if err := a.queryAnyBroker(ctx, q, status); err != nil {
 		return nil, err
 	}
-	// After a rebuild of the catalog, a leader of the previous release briefly reports an earlier version.
+	// After a rebuild of the catalog, its leader briefly reports an earlier version.
 	status.FinalizedVersion = max(status.FinalizedVersion, wire.MinPeerProtocolVersion)
-	status.ClassifyLegacyProblems()
 	if !slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == a.config.Self.Name }) {
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(a.config.Self))
 	}

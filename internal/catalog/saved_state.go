@@ -12,8 +12,6 @@ import (
 // and the leader confirms an operator's change only after that.
 
 const (
-	// versionSavedState adds nodeMessage.SavedVersion.
-	versionSavedState = 5
 	// saveTimeout limits how long a slow or paused broker delays a confirmation.
 	saveTimeout = 2 * time.Second
 	// savePollInterval is below the duration of a durable write.

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -113,45 +112,14 @@ func (a *Agent) claimStop(ctx context.Context, queryLeader func(context.Context,
 
 func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
 	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
-	// The leader is asked last, because its reservation keeps the other hosts from stopping.
-	verdict := control.StopVerdict{Safe: true, Nodes: names}
-	if a.completeVerdict(ctx, &verdict); verdict.Safe {
-		verdict = control.StopVerdict{}
-		if err := queryLeader(ctx, q, &verdict); err != nil {
-			return err
-		}
+	var verdict control.StopVerdict
+	if err := queryLeader(ctx, q, &verdict); err != nil {
+		return err
 	}
 	if !verdict.Safe {
 		return errors.New(strings.Join(verdict.Reasons, "; "))
 	}
 	return nil
-}
-
-// completeVerdict completes a verdict that may be from a leader of the previous release, which ignores archived messages,
-// and broken links between followers.
-func (a *Agent) completeVerdict(ctx context.Context, verdict *control.StopVerdict) {
-	if !verdict.Safe || a.GetFinalizedVersion() >= assignment.VersionEarlierSurvivors {
-		return
-	}
-	isDown := func(broker control.Broker) bool { return broker.Down }
-	if state := a.getState(); state == nil || !state.MayHaveArchives(time.Now().Unix()) && !slices.ContainsFunc(state.Brokers, isDown) {
-		return
-	}
-	var view *control.View
-	result, err := a.inspectBrokers(ctx, 0, false, nil)
-	if err == nil {
-		view, err = result.buildView(result.state)
-	}
-	isPartitioned := func(broker control.Broker) bool { return broker.Down && view.IsLive(broker.Info.ID) }
-	switch {
-	case err != nil:
-		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("inspect the brokers' links and surviving messages: %v", err))
-	case slices.ContainsFunc(result.state.Brokers, isPartitioned):
-		verdict.Reasons = append(verdict.Reasons, view.CheckStop(verdict.Nodes).Reasons...)
-	default:
-		verdict.Reasons = append(verdict.Reasons, view.ListArchiveReasons(verdict.Nodes)...)
-	}
-	verdict.Safe = len(verdict.Reasons) == 0
 }
 
 // reserveStop answers ReserveStop. Once the holders of the reservation have exited, the view shows their absence.

@@ -27,7 +27,7 @@ func TestNewNodeEntersOnlyAFinalizedCluster(t *testing.T) {
 	}{
 		{"founder without a cluster", description{}, false, false},
 		{"finalized by the previous release", description{Cluster: cluster, Directory: directory, FinalizedVersion: wire.MinPeerProtocolVersion}, false, false},
-		{"finalized by an earlier release", description{Cluster: cluster, Directory: directory, IsFinalized: true, FinalizedVersion: wire.MinPeerProtocolVersion - 1}, true, true},
+		{"earlier release", description{Cluster: cluster, Directory: directory, FinalizedVersion: 4}, true, true},
 		{"broker without a catalog state", description{Cluster: cluster}, true, false},
 		{"not finalized", description{Cluster: cluster, Directory: directory}, true, true},
 	} {

@@ -96,10 +96,7 @@ func (n *node) readArchives(
 func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
 	byKey := make(map[string]admin.Consumer)
 	shardCount, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
-		var shard admin.ShardProgression
-		if state.GetVersion() >= admin.VersionCursorShards {
-			shard = admin.ShardProgression{HasMember: true, Member: id}
-		}
+		shard := admin.ShardProgression{HasMember: true, Member: id}
 		for record := range state.ListRecords("") {
 			addConsumerRecord(byKey, record, shard)
 		}

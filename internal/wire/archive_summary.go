@@ -1,8 +1,5 @@
 package wire
 
-// VersionArchiveSummary adds ArchiveSummary and PurgeList.
-const VersionArchiveSummary = 5
-
 // ArchiveSummary tells another survivor of a shard's ended generation how far the sender has applied it.
 type ArchiveSummary struct {
 	Shard      ShardID

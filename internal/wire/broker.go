@@ -81,20 +81,16 @@ func (s *RetentionRange) read(r *Reader) {
 	s.Shard, s.Generation, s.Offset, s.Length = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint32()
 }
 
-// VersionHeldBackfillReply adds BackfillRequest.CanHoldReply and BackfillReply.PurgeCount.
-const VersionHeldBackfillReply = 5
-
 // BackfillRequest asks a replica for a range. It is answered unless the session ends.
 type BackfillRequest struct {
 	RetentionRange
 	// PurgeCount is the number of purges that the sender's replica has applied. It is not encoded if it is 0 and last.
 	PurgeCount uint32
-	// Digest is the latest one of the sender's replica. Unless it is zero, it needs a session of VersionStateDigest.
+	// Digest is the latest one of the sender's replica.
 	Digest StateDigest
 	// RequiresDigest means that the receiver must not serve the range before it has a digest of the same index.
 	RequiresDigest bool
-	// CanHoldReply means that the sender waits until it has applied BackfillReply.PurgeCount purges. It needs a session
-	// of VersionHeldBackfillReply.
+	// CanHoldReply means that the sender waits until it has applied BackfillReply.PurgeCount purges.
 	CanHoldReply bool
 }
 
@@ -136,39 +132,29 @@ type BackfillReply struct {
 	// DataOffset is the offset of Data, which is empty if the replica holds none of the range.
 	DataOffset uint64
 	// ZeroBytesBefore and ZeroBytesAfter are the lengths of the ranges of zeros that adjoin Data in the stream.
-	// They need a session of VersionCompleteErasure.
 	ZeroBytesBefore, ZeroBytesAfter uint64
-	// PurgeCount is the number of purges that may have erased parts of Data. It needs a session of VersionHeldBackfillReply.
+	// PurgeCount is the number of purges that may have erased parts of Data.
 	PurgeCount uint32
 	// Data is last, so an encoder may call Begin, append the data and call EndFrame.
 	Data []byte
 }
 
-// Begin appends the frame up to its data, for a session of version.
-func (f *BackfillReply) Begin(buffer []byte, version int) (extended []byte, start int) {
+// Begin appends the frame up to its data.
+func (f *BackfillReply) Begin(buffer []byte) (extended []byte, start int) {
 	buffer, start = BeginFrame(buffer, TypeBackfillReply)
 	buffer = AppendUint64(AppendBool(f.append(buffer), f.IsLagging), f.DataOffset)
-	if version >= VersionCompleteErasure {
-		buffer = AppendUint64(AppendUint64(buffer, f.ZeroBytesBefore), f.ZeroBytesAfter)
-	}
-	if version >= VersionHeldBackfillReply {
-		buffer = AppendUint32(buffer, f.PurgeCount)
-	}
+	buffer = AppendUint64(AppendUint64(buffer, f.ZeroBytesBefore), f.ZeroBytesAfter)
+	buffer = AppendUint32(buffer, f.PurgeCount)
 	return buffer, start
 }
 
-// Decode parses the frame's body, from a session of version.
-func (f *BackfillReply) Decode(body []byte, version int) error {
+// Decode parses the frame's body.
+func (f *BackfillReply) Decode(body []byte) error {
 	r := NewReader(body)
 	f.read(&r)
 	f.IsLagging, f.DataOffset = r.ReadBool(), r.ReadUint64()
-	f.ZeroBytesBefore, f.ZeroBytesAfter, f.PurgeCount = 0, 0, 0
-	if version >= VersionCompleteErasure {
-		f.ZeroBytesBefore, f.ZeroBytesAfter = r.ReadUint64(), r.ReadUint64()
-	}
-	if version >= VersionHeldBackfillReply {
-		f.PurgeCount = r.ReadUint32()
-	}
+	f.ZeroBytesBefore, f.ZeroBytesAfter = r.ReadUint64(), r.ReadUint64()
+	f.PurgeCount = r.ReadUint32()
 	f.Data = r.ReadRest()
 	return r.Finish("backfill reply frame")
 }

@@ -38,8 +38,7 @@ const (
 	CommandSetQuota
 	// CommandRecord operates on a keyed record, such as a session or a checkpoint.
 	CommandRecord
-	// CommandUpgrade has no body. It raises the shard's version to VersionFinalization.
-	CommandUpgrade
+	_ // Peer protocol 3 used this number.
 	// CommandInherit is an InheritCommand.
 	CommandInherit
 	// CommandChargedTouch is a CommandTouch with the encoded principal that a new record is charged to, as
@@ -79,12 +78,8 @@ const (
 )
 
 const (
-	// VersionFingerprint adds PublishFingerprint.
-	VersionFingerprint = 4
-	// UnknownFingerprint is the Counter of such a publish before VersionFingerprint. Every hash matches it.
+	// UnknownFingerprint is the Counter of such a publish from a gateway of peer protocol 3. Every hash matches it.
 	UnknownFingerprint = 1
-	// VersionRemembered adds PublishExtension and RecordSettlePublishes.
-	VersionRemembered = 5
 )
 
 // PublishHeader holds the fields that make a publish idempotent and ordered.
@@ -164,21 +159,15 @@ var TickCommand = []byte{byte(CommandTick)}
 
 // AppendVersionCommand appends the command that raises a shard's version to version.
 func AppendVersionCommand(buffer []byte, version int) []byte {
-	if version < VersionNumberedFinalization {
-		return append(buffer, byte(CommandUpgrade))
-	}
 	return AppendUint16(append(buffer, byte(CommandSetVersion)), uint16(version))
 }
 
-// DecodeVersionCommand returns the version of a CommandUpgrade or a CommandSetVersion.
+// DecodeVersionCommand returns the version of a CommandSetVersion.
 func DecodeVersionCommand(command []byte) (int, error) {
-	r := NewReader(command)
-	if CommandKind(r.ReadUint8()) == CommandUpgrade {
-		return VersionFinalization, nil
-	}
+	r := NewReader(command[1:])
 	version := int(r.ReadUint16())
-	if version < VersionNumberedFinalization || version > PeerProtocolVersion {
-		return 0, fmt.Errorf("version is %d, expected %d to %d", version, VersionNumberedFinalization, PeerProtocolVersion)
+	if version < MinPeerProtocolVersion || version > PeerProtocolVersion {
+		return 0, fmt.Errorf("version is %d, expected %d to %d", version, MinPeerProtocolVersion, PeerProtocolVersion)
 	}
 	return version, nil
 }

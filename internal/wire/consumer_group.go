@@ -26,9 +26,6 @@ const (
 	TypeGroupRunningCalls
 )
 
-// VersionGroupDelivery adds the topic to the names of dead letters, and lets members lend shards to each other.
-const VersionGroupDelivery = 4
-
 const (
 	// MaxGroupNameBytes limits the name of a consumer group.
 	MaxGroupNameBytes = 128

@@ -2,18 +2,6 @@ package wire
 
 import "time"
 
-// VersionGroupHeartbeats is the version from which every gateway keeps a heartbeat record for its group members.
-const VersionGroupHeartbeats = 4
-
-// VersionSpareHeartbeat is the version from which no gateway removes a member that has either of two heartbeat records.
-const VersionSpareHeartbeat = 5
-
-// VersionLeaseEviction is the version from which every gateway writes its leases several times per retention window.
-const VersionLeaseEviction = 4
-
-// VersionConsumerFilters is the version with RecordCommand.Filter and Scan.GroupID.
-const VersionConsumerFilters = 4
-
 // A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
 const (

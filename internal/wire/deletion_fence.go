@@ -1,14 +1,11 @@
 package wire
 
-// VersionDeletionFence adds RecordGetOrFence, RecordDeleteFenced, and fences as RecordCommand.Expected.
-//
 // An absent record has the zero version both before its creation and after its deletion, so that version cannot keep a
 // delayed creation from undoing the deletion. A fence is a RecordVersion that names a point in a shard's log instead.
 // It is valid for a key until a RecordDeleteFenced of that key follows it. A RecordSwap with a fence needs a valid one and
 // no record, and a RecordPut only a valid one.
 //
 // A shard remembers a limited number of deletions, and none of another generation. Older fences are invalid for every key.
-const VersionDeletionFence = 5
 
 // fenceFlag is set in the Sequence of a fence.
 const fenceFlag = 1 << 62

@@ -1,13 +1,5 @@
 package wire
 
-const (
-	// VersionDeterministicApply expires keyed records only at their ticks, and makes the pages of retained messages
-	// independent of a replica's erasure.
-	VersionDeterministicApply = 5
-	// VersionStateDigest adds the history digest to a shard's snapshot, and the digest to a BackfillRequest.
-	VersionStateDigest = 5
-)
-
 // StateDigest is the hash of a replica's state after the log entry at Index. The zero value is no digest.
 type StateDigest struct {
 	Index, Value uint64

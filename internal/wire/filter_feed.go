@@ -88,8 +88,7 @@ func (f *FilterRefusal) Decode(body []byte) error {
 }
 
 // RemovalCheck is the progress of a search for a filter's removed matches after a cursor. A ScanResult returns it,
-// and the next Scan of the same reader passes it to any replica. Only a shard of VersionCompleteErasure starts one,
-// and the zero value is not encoded.
+// and the next Scan of the same reader passes it to any replica. The zero value is not encoded.
 type RemovalCheck struct {
 	// RuleDigest identifies the removal rules that overlap the filter, and how far each has advanced.
 	RuleDigest uint64
@@ -126,7 +125,7 @@ type Scan struct {
 	Filter     []byte
 	// Check is that of the ScanResult that led to Cursor.
 	Check RemovalCheck
-	// GroupID, from VersionConsumerFilters on, is the consumer group whose redeliveries match too, or empty.
+	// GroupID is the consumer group whose redeliveries match too, or empty.
 	GroupID []byte
 }
 

@@ -16,9 +16,6 @@ const (
 	shortBodyBytes   = shortHeaderBytes + 8
 )
 
-// VersionShortFrames adds TypeShortAppend and TypeShortProgress.
-const VersionShortFrames = 4
-
 func (h *GroupHeader) fitsShortFrame(index uint64) bool {
 	return h.MayBeShort && uint64(h.To|h.From)>>shortMemberBits|h.Term>>shortTermBits|index>>shortIndexBits == 0
 }

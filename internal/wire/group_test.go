@@ -36,7 +36,7 @@ func TestOnlyValuesThatFitUseTheShortFrames(t *testing.T) {
 		{"small values", func(h *GroupHeader, f *Append) {
 			h.To, h.From, h.Term, f.PreviousTerm, f.PreviousIndex, f.CommitIndex, f.CompactIndex = 1, 2, 3, 3, 9, 8, 0
 		}, shortBytes, shortBytes},
-		{"previous release", func(h *GroupHeader, _ *Append) { h.MayBeShort = false }, 69, 43},
+		{"long encoding", func(h *GroupHeader, _ *Append) { h.MayBeShort = false }, 69, 43},
 		{"receiver", func(h *GroupHeader, _ *Append) { h.To++ }, 69, 43},
 		{"sender", func(h *GroupHeader, _ *Append) { h.From++ }, 69, 43},
 		{"term", func(h *GroupHeader, f *Append) { h.Term, f.PreviousTerm = maxTerm+1, maxTerm+1 }, 69, 43},

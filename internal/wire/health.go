@@ -5,9 +5,6 @@ import "math"
 // assumedSlowRoundTripMillis is the HealthReport.SlowRoundTripMillis of a node of peer protocol 3.
 const assumedSlowRoundTripMillis = 300
 
-// VersionInitialSlowBrokers makes a gateway start each session with SlowBrokers, even if the list is empty.
-const VersionInitialSlowBrokers = 4
-
 // HealthReport is the end of a Heartbeat: how its sender sees the cluster. Peer protocol 3 ends after the first
 // field at the latest, and ignores the others.
 type HealthReport struct {

@@ -7,9 +7,6 @@ const (
 	TypeInheritanceReply
 )
 
-// VersionInheritedProducers adds the producer records to an inheritance, so that deduplication outlasts a re-creation.
-const VersionInheritedProducers = 5
-
 // InheritedVersionFlag is set in the Sequence of a record's version from its inheritance until its next write.
 // Such a record can lack writes that were acknowledged just before its generation ended.
 const InheritedVersionFlag = 1 << 63

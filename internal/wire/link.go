@@ -57,19 +57,14 @@ type Finalized struct {
 // Append appends the frame.
 func (f *Finalized) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFinalized)
-	if f.Version >= VersionNumberedFinalization {
-		buffer = AppendUint16(buffer, uint16(f.Version))
-	}
+	buffer = AppendUint16(buffer, uint16(f.Version))
 	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *Finalized) Decode(body []byte) error {
 	r := NewReader(body)
-	f.Version = VersionFinalization
-	if r.HasMore() {
-		f.Version = int(r.ReadUint16())
-	}
+	f.Version = int(r.ReadUint16())
 	return r.Finish("finalized frame")
 }
 

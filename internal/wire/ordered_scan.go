@@ -2,9 +2,6 @@ package wire
 
 import "time"
 
-// VersionOrderedScans adds OrderedScan, and ScanResult.IsDeferred in its answer.
-const VersionOrderedScans = 5
-
 // ScanAgeLimit ends a scan before the first match that is younger than MinAge, unless the result has a gap. An age is
 // in log time, counted from the end of the interval in which a message was appended, so it can be negative.
 type ScanAgeLimit struct {

@@ -2,9 +2,6 @@ package wire
 
 import "time"
 
-// VersionOverdueExpiry adds CommandExpireOverdue.
-const VersionOverdueExpiry = 5
-
 // ExpireOverdueCommand says that the messages before EndOffset are older than Rule.Retention by the leader's monotonic clock.
 type ExpireOverdueCommand struct {
 	// Rule has no Filter for the cluster's window.

@@ -76,7 +76,7 @@ const (
 	GapNoCheckpoint
 	// GapPurged means that an operator removed the messages.
 	GapPurged
-	// GapRestart means that a planned stop has ended the generation, and that no message is missing. It needs Version6.
+	// GapRestart means that a planned stop has ended the generation, and that no message is missing.
 	GapRestart
 )
 

@@ -33,12 +33,9 @@ type Route struct {
 	CommitPoints []NodeID
 	// Replicas are all brokers that may hold retained messages, including those of the previous generation.
 	Replicas []NodeID
-	// ArchiveHolders are those of Replicas that may store unexpired messages of earlier generations. It needs VersionArchiveRoutes.
+	// ArchiveHolders are those of Replicas that may store unexpired messages of earlier generations.
 	ArchiveHolders []NodeID
-	// OutdatedGenerations are those that the ArchiveHolders of an earlier version have, in order. Such a broker serves an archive
-	// only to a cursor of its generation. The first is 0 while one of them has yet to name its generations.
-	OutdatedGenerations []Generation
-	// CatalogEpoch counts the rebuilds of the catalog whose table the sender follows. It is 0 until VersionArchiveRoutes is finalized.
+	// CatalogEpoch counts the rebuilds of the catalog whose table the sender follows.
 	CatalogEpoch uint32
 }
 
@@ -48,11 +45,8 @@ func (f *Route) HasArchives() bool { return len(f.ArchiveHolders) > 0 }
 // HasSameSources reports whether readers ask the same brokers for the same generations under both routes.
 func (f *Route) HasSameSources(other *Route) bool {
 	return slices.Equal(f.Replicas, other.Replicas) && slices.Equal(f.ArchiveHolders, other.ArchiveHolders) &&
-		slices.Equal(f.OutdatedGenerations, other.OutdatedGenerations) && f.CatalogEpoch == other.CatalogEpoch
+		f.CatalogEpoch == other.CatalogEpoch
 }
-
-// VersionArchiveRoutes adds Route.ArchiveHolders and the fields after it.
-const VersionArchiveRoutes = 5
 
 // FirstGeneration is the lowest generation. A read from its start continues in the oldest generation that any broker
 // stores, as a read after a loss does.
@@ -69,11 +63,8 @@ func (f *Route) appendFrame(buffer []byte, frameType Type) []byte {
 	buffer = AppendUint64(AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation)), f.Term)
 	buffer = AppendUint64(AppendUint32(buffer, f.Version), uint64(f.Leader))
 	buffer = appendIDs(appendIDs(buffer, f.CommitPoints), f.Replicas)
-	if f.HasArchives() || len(f.OutdatedGenerations) > 0 || f.CatalogEpoch != 0 {
+	if f.HasArchives() || f.CatalogEpoch != 0 {
 		buffer = AppendUint32(appendIDs(buffer, f.ArchiveHolders), f.CatalogEpoch)
-		for _, generation := range f.OutdatedGenerations {
-			buffer = AppendUint32(buffer, uint32(generation))
-		}
 	}
 	return EndFrame(buffer, start)
 }
@@ -84,12 +75,9 @@ func (f *Route) Decode(body []byte) error {
 	f.Shard, f.Generation, f.Term = ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64()
 	f.Version, f.Leader = r.ReadUint32(), NodeID(r.ReadUint64())
 	f.CommitPoints, f.Replicas = readIDs(&r, f.CommitPoints), readIDs(&r, f.Replicas)
-	f.ArchiveHolders, f.OutdatedGenerations, f.CatalogEpoch = f.ArchiveHolders[:0], nil, 0
+	f.ArchiveHolders, f.CatalogEpoch = f.ArchiveHolders[:0], 0
 	if r.HasMore() {
 		f.ArchiveHolders, f.CatalogEpoch = readIDs(&r, f.ArchiveHolders), r.ReadUint32()
-	}
-	for r.HasMore() {
-		f.OutdatedGenerations = append(f.OutdatedGenerations, Generation(r.ReadUint32()))
 	}
 	return r.Finish("route frame")
 }

@@ -5,7 +5,7 @@ import "fmt"
 // publishExtensionEscape is no valid size of a topic. In its place, a PublishExtension and then the topic follow.
 const publishExtensionEscape = 1<<16 - 1
 
-// PublishExtension has the fields of a PublishCommand that only a gateway sets. It is zero before VersionRemembered.
+// PublishExtension has the fields of a PublishCommand that only a gateway sets.
 type PublishExtension struct {
 	// RememberedSeconds makes the shard keep the publish's position for that long, for a lookup after MaxRetryAge.
 	RememberedSeconds uint32

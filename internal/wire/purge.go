@@ -1,12 +1,5 @@
 package wire
 
-// VersionCompleteErasure erases the headers, index entries and charges of removed messages besides their contents.
-// It adds the zero ranges of BackfillReply.
-const VersionCompleteErasure = 4
-
-// VersionPurgeKeepsTopics ends the early expiry of a purge's idle topics, which gave their subscribers false gaps.
-const VersionPurgeKeepsTopics = 5
-
 // PurgeCommand removes the stored and the retained messages of the topics that match Filter.
 type PurgeCommand struct {
 	// FirstSlot is 0, or the NextSlot of the previous result.

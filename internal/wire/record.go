@@ -64,28 +64,19 @@ const (
 	RecordPin
 	// RecordEvictLease removes a group's lease record, or none if Expected is zero, on the condition of RecordSwap.
 	// For TimeToLiveMillis, RecordGetOrStart then returns its cursor instead of the stream's start, and never that of
-	// an earlier eviction. It needs VersionLeaseEviction.
+	// an earlier eviction.
 	RecordEvictLease
 	// RecordGetWithAge is a RecordGet whose value, if there is a record, starts with the milliseconds of log time since
-	// the write of Value, in 8 bytes. It needs VersionRecordAge.
+	// the write of Value, in 8 bytes.
 	RecordGetWithAge
 	// RecordGetOrFence is a RecordGet that, without a record, returns a fence: Expected if that is a valid one, and
-	// otherwise a new one. It needs VersionDeletionFence.
+	// otherwise a new one.
 	RecordGetOrFence
 	// RecordDeleteFenced removes the record and invalidates the key's fences, unless there is a record whose version is
-	// not Expected. It also drops the cursor of an evicted lease. It needs VersionDeletionFence.
+	// not Expected. It also drops the cursor of an evicted lease.
 	RecordDeleteFenced
-	// RecordSettlePublishes encodes a SettlePublishesCommand. It needs VersionRemembered.
+	// RecordSettlePublishes encodes a SettlePublishesCommand.
 	RecordSettlePublishes
-)
-
-const (
-	// VersionRecordAge adds RecordGetWithAge.
-	VersionRecordAge = 5
-	// VersionWillFence adds WillFenced.
-	VersionWillFence = 5
-	// From VersionOverflowPin on, a RecordPin that has no room keeps the shard's topic records instead.
-	VersionOverflowPin = 5
 )
 
 // SessionKeyPrefix starts the key of an MQTT session's record.
@@ -94,9 +85,8 @@ const SessionKeyPrefix = "mqtt/session/"
 // TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
 const TakeoverTopicPrefix = "$hivelane/takeover/"
 
-// VersionExpiryMarks adds these flags of RecordCommand.WillFlags, for a record that is no will.
+// These flags of RecordCommand.WillFlags are for a record that is no will.
 const (
-	VersionExpiryMarks = 5
 	// RecordMarksExpiry makes the record leave a mark if it expires. A shard keeps only its latest marks, each until
 	// the key has a record again.
 	RecordMarksExpiry PublishFlags = 1 << 6
@@ -156,7 +146,7 @@ type RecordCommand struct {
 	// age. An empty record stays for as long as a delayed RecordSwap could create it again.
 	WillTopic []byte
 	WillFlags PublishFlags
-	// Filter, from VersionConsumerFilters on, says that the record holds a cursor of that filter. A written record
+	// Filter says that the record holds a cursor of that filter. A written record
 	// keeps its first filter, whose gaps are exact for as long as the record exists. With RecordGetOrStart, the start
 	// follows what rules have expired of the filter, and the value with StatusUnknown is its GapReceipt.
 	Filter []byte

@@ -2,9 +2,6 @@ package wire
 
 import "bytes"
 
-// VersionRedelivery is the version from which filters match redeliveries.
-const VersionRedelivery = 4
-
 // A redelivery is a copy of a message for one consumer group. It is stored in the shard of the original topic,
 // under a reserved name that has the group's ID and that topic. Filters match it as they match the original topic,
 // and gateways pass it only to that group.

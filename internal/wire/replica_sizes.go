@@ -1,8 +1,5 @@
 package wire
 
-// VersionReplicaSizes adds ReplicaSizes and RelayedCredit.
-const VersionReplicaSizes = 5
-
 // ReplicaSizes lets the brokers compute the Credit of one that the sender cannot reach. Each leader lists its own shards.
 // A receiver with a link to Node forwards the frame to it, and answers with RelayedCredit.
 type ReplicaSizes struct {

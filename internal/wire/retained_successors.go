@@ -10,9 +10,6 @@ import (
 // subscriber that asks for them gets them in the retained pages, and names its progress by the keys below. A node of
 // the previous release takes each key for a topic name, in whose order it is.
 
-// VersionRetainedSuccessors adds ListRetainedCommand.IncludesSuccessors.
-const VersionRetainedSuccessors = 5
-
 const (
 	// SuccessorRequestKey, as the first name of a RetainedProgress, asks for successors. It precedes every topic name.
 	SuccessorRequestKey = keySeparator

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// VersionLinkRetryAge is the version from which every leader of a re-created shard adds a proposal's time on the links
-// to its retry age. Before it, the shard assumes MaxLinkAge.
-const VersionLinkRetryAge = 5
-
 // AddRetryAge adds age, rounded up, to the retry age of a repeated attempt.
 func (h *PublishHeader) AddRetryAge(age time.Duration) {
 	if h.RetryAgeMillis != 0 {

@@ -62,8 +62,7 @@ type ListRetainedCommand struct {
 	// AfterTopic is empty, or the ContinueAfter of the previous page.
 	AfterTopic []byte
 	Before     ShardCursor
-	// IncludesSuccessors adds each message's successors, and lets AfterTopic be from MakeMessageKey. A shard
-	// ignores it before VersionRetainedSuccessors.
+	// IncludesSuccessors adds each message's successors, and lets AfterTopic be from MakeMessageKey.
 	IncludesSuccessors bool
 }
 

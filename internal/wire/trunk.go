@@ -17,9 +17,6 @@ const (
 	TypeTrunkAdvice
 )
 
-// VersionTrunkConnections introduced these frames.
-const VersionTrunkConnections = 4
-
 // TrunkID is random, and names one trunk on both of its hosts.
 type TrunkID uint64
 

@@ -25,14 +25,6 @@ const InitialShardVersion = 2
 //   - topic.Shard.GetVersion, wherever the result of applying a command or a snapshot changes.
 const Version6 = 6
 
-const (
-	// VersionFinalization is the version that the messages without a number stand for: an empty Finalized
-	// frame, CommandUpgrade, and the catalog's is_finalized fields.
-	VersionFinalization = 3
-	// VersionNumberedFinalization adds the body of Finalized, and CommandSetVersion.
-	VersionNumberedFinalization = 4
-)
-
 // NegotiateVersion returns the highest version that both this node, which accepts ownMinVersion and
 // later, and a peer speak. Its error tells the operator which node to change.
 func NegotiateVersion(ownMinVersion, peerMinVersion, peerMaxVersion int) (int, error) {

@@ -1,8 +1,5 @@
 package wire
 
-// VersionWallClock adds CommandSetWallClock.
-const VersionWallClock = 5
-
 // AppendWallClockCommand appends a CommandSetWallClock.
 func AppendWallClockCommand(buffer []byte, unixMicro int64) []byte {
 	return AppendUint64(append(buffer, byte(CommandSetWallClock)), uint64(unixMicro))

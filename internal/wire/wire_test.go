@@ -24,7 +24,6 @@ var (
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &PurgeList{},
-		&TunnelOffer{}, &TunnelEnd{}, &DivertedChunk{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{}, &GroupRunningCalls{},
@@ -123,8 +122,7 @@ func FuzzDecoders(f *testing.F) {
 		_, chunkErr := new(Chunk).DecodePrefix(body)
 		for _, err := range []error{
 			chunkErr, new(QuotaUsage).Decode(body), new(TrunkOutput).Decode(body), new(TrunkAdvice).Decode(body),
-			new(BackfillReply).Decode(body, MinPeerProtocolVersion),
-			new(Content).Decode(body), new(Configuration).Decode(body), new(BackfillReply).Decode(body, PeerProtocolVersion),
+			new(Content).Decode(body), new(Configuration).Decode(body), new(BackfillReply).Decode(body),
 		} {
 			if err != nil && !errors.Is(err, ErrMalformed) {
 				t.Fatalf("error = %v, expected ErrMalformed", err)

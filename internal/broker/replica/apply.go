@@ -12,15 +12,13 @@ func (g *Group) commitThrough(index uint64) {
 	if index > g.log.lastIndex {
 		invariant.Panicf("shard %d: commitIndex=%d exceeds lastIndex=%d", g.shard, index, g.log.lastIndex)
 	}
-	if g.commitIndex < index && g.isApplying() {
+	if g.commitIndex < index && !g.isHalted {
 		g.applyEntries(index)
 	}
 	if len(g.configurations) > 1 {
 		g.configurations = g.configurations.commitThrough(g.commitIndex)
 	}
 }
-
-func (g *Group) isApplying() bool { return !g.isHalted && !g.IsBlocked() }
 
 func (g *Group) applyEntries(throughIndex uint64) {
 	if !invariant.IsEnabled {
@@ -29,10 +27,6 @@ func (g *Group) applyEntries(throughIndex uint64) {
 	entry := &g.set.appliedEntry
 	for g.commitIndex < throughIndex {
 		entry.Load(g.log.getBytes(g.commitIndex, g.commitIndex+1))
-		if g.guard.canApply != nil && !g.guard.canApply(entry.LogTime) {
-			g.blockApply()
-			return
-		}
 		g.commitIndex++
 		g.set.statistics.CommittedEntryCount++
 		g.machine.Apply(entry, g.commitIndex <= g.acknowledgeIndex)

@@ -32,7 +32,6 @@ type election struct {
 	// the leader is lost, since the candidate often notices the same failure a moment earlier.
 	deferred ballot
 	grace    leaderGrace
-	takeover takeover
 }
 
 // ballot is a received request for a vote.
@@ -78,10 +77,6 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected = link, false
-	g.following.hasOutdatedLeader = g.set.isOutdated(link)
-	if g.following.hasOutdatedLeader && g.election.lostLeader == g.self.ID {
-		g.election.takeover.postponeAttempt(g.set.clock.Now)
-	}
 	if g.hasQuarantinedLeader() {
 		g.scheduleChallenge()
 	}
@@ -115,7 +110,7 @@ func (g *Group) handleLeaderSignal(frameType wire.Type, from wire.Member, term u
 // scheduleCampaign delays this member's campaign by the number of reachable members that are preferred.
 func (g *Group) scheduleCampaign() {
 	latest := g.configurations.getLatest()
-	isEager := latest.isVoter(g.self.ID) && !g.set.isLeaving && !g.IsBlocked()
+	isEager := latest.isVoter(g.self.ID) && !g.set.isLeaving
 	rank := 0
 	for _, member := range g.record.Target {
 		if member.ID == g.self.ID && isEager {

@@ -19,8 +19,6 @@ type following struct {
 	unreportedWeight int
 	// hasRejected limits a follower to one rejection for all the appends that were in flight.
 	hasRejected bool
-	// hasOutdatedLeader is isOutdated(leaderLink).
-	hasOutdatedLeader bool
 	// snapshot is set while chunks arrive.
 	snapshot *incomingSnapshot
 }
@@ -72,9 +70,6 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {
 		return err
 	}
-	if g.IsBlocked() && g.requestSnapshot(frame) {
-		return nil
-	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
 		g.rejectAppend(frame.Flags, frame.PreviousIndex)
 		return nil
@@ -104,9 +99,6 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	g.commitThrough(commitIndex)
 	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
 	g.reportAppend(frame)
-	if g.following.hasOutdatedLeader && frame.CommitIndex <= g.log.lastIndex {
-		g.replaceOutdatedLeader()
-	}
 	return nil
 }
 
@@ -171,7 +163,6 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 		return
 	}
 	forwarded, header := *frame, g.makeHeader(next.ID)
-	header.MayBeShort = acceptsShortFrames(link)
 	forwarded.Chain, header.From = frame.Chain[1:], leader
 	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(frame.Flags))
 }
@@ -202,7 +193,7 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 	if g.hasReaders {
 		flags |= wire.ProgressHasReaders
 	}
-	header, progress := g.makeHeader(g.leader.ID), wire.Progress{MatchIndex: g.getReportedIndex(), Flags: flags}
-	header.MayBeShort = acceptsShortFrames(link)
+	header := g.makeHeader(g.leader.ID)
+	progress := wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
 	link.Commit(progress.Append(link.Buffer(0), header), urgency)
 }

@@ -62,10 +62,8 @@ type Group struct {
 	acknowledgeIndex uint64
 	// missedIndex is the first entry that this member lacked when it last discarded a snapshot with ErrNoRoom.
 	missedIndex uint64
-	guard       applyGuard
 	// Log time is storedLogTime plus the node's running time since storedAt.
 	storedLogTime, storedAt time.Duration
-	tickAlignment           time.Duration
 	configurations          configurationHistory
 
 	// leader is set while this member is the leader or is in contact with it.
@@ -112,10 +110,6 @@ func (g *Group) GetLogTime() time.Duration {
 	}
 	return g.storedLogTime + g.set.clock.GetRunningTime() - g.storedAt
 }
-
-// SetTickAlignment makes a leader precede each entry with a tick at the last multiple of interval in log time, unless it
-// has appended that tick already. An interval of 0 ends that.
-func (g *Group) SetTickAlignment(interval time.Duration) { g.tickAlignment = interval }
 
 // SetHasReaders says whether deliveries wait for this replica. It then gets the entries and
 // the commit index at once rather than with later traffic.
@@ -207,10 +201,10 @@ func (s *Set) listIDs(members []wire.Member) []wire.MemberID {
 // makeHeader is inlined, so its result stays on the stack. A value would be copied there with wide loads,
 // which wait for all earlier stores (journal/cost-per-publish.md).
 func (g *Group) makeHeader(to wire.MemberID) *wire.GroupHeader {
-	return &wire.GroupHeader{Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term}
+	return &wire.GroupHeader{
+		Shard: g.shard, Generation: g.generation, To: to, From: g.self.ID, Term: g.term, MayBeShort: true,
+	}
 }
-
-func acceptsShortFrames(link Link) bool { return link.GetVersion() >= wire.VersionShortFrames }
 
 // sendSignal sends a frame that has only a header.
 func (g *Group) sendSignal(link Link, to wire.MemberID, frameType wire.Type) {
@@ -228,7 +222,6 @@ func (g *Group) handleTimer() {
 	case g.role == roleFenced:
 	case g.leader.ID == 0:
 		g.startPreVote()
-	case g.following.hasOutdatedLeader && g.replaceOutdatedLeader():
 	default:
 		g.challengeLeader()
 	}

@@ -21,14 +21,12 @@ type testLink struct {
 	// isStalled holds the frames without ending the session.
 	isStalled bool
 	// isSlow is the sender's opinion of the receiver.
-	isSlow  bool
-	version int
+	isSlow bool
 }
 
 func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
-func (l *testLink) GetVersion() int                        { return l.version }
 func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
@@ -178,8 +176,7 @@ func (c *testCluster) connect(a, b int) {
 		return
 	}
 	for _, key := range [][2]int{{a, b}, {b, a}} {
-		// Half of the links have the previous release's version, so that a chain changes the encoding.
-		c.links[key] = &testLink{version: wire.VersionShortFrames - 1 + (a+b)%2}
+		c.links[key] = new(testLink)
 		c.getNode(key[0]).set.HandlePeerUp(wire.NodeID(key[1]), c.links[key])
 	}
 }
@@ -228,9 +225,6 @@ func (c *testCluster) deliverFrame(from, to int) bool {
 		fmt.Fprintf(c.trace, "%d->%d %s\n", from, to, describeFrame(frameType, body))
 	}
 	if err == nil {
-		if version := c.links[[2]int{from, to}].version; frameType >= wire.TypeShortAppend && version < wire.VersionShortFrames {
-			c.t.Fatalf("a frame of type %d is on a link of version %d", frameType, version)
-		}
 		err = receiver.set.HandleFrame(wire.NodeID(from), frameType, body)
 	}
 	if err != nil {

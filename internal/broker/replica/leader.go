@@ -35,8 +35,6 @@ type leadership struct {
 	secondary secondaryState
 	// noOpIndex is the term's first entry.
 	noOpIndex uint64
-	// alignedTickTime is the log time of the last tick for Group.SetTickAlignment.
-	alignedTickTime time.Duration
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
 	// needsDirectCommit is set while a follower may depend on a forwarded commit index. The leader does not learn of its loss.
@@ -83,7 +81,7 @@ func (g *Group) resign() {
 // entry is sent in the next Set.Poll. Control commands are exempt from backpressure.
 func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isControl bool) wire.Status {
 	switch {
-	case g.role != roleLeader || g.leadership.transfer.successor != nil || g.IsBlocked():
+	case g.role != roleLeader || g.leadership.transfer.successor != nil:
 		return wire.StatusNotLeader
 	case !isControl && !g.leadership.isUnsent && g.isCongested():
 		return wire.StatusBusy
@@ -107,21 +105,10 @@ func (g *Group) isCongested() bool {
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
-	if g.tickAlignment != 0 {
-		g.appendAlignedTick()
-	}
 	entry := &wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
 	g.requestBroadcast()
-}
-
-func (g *Group) appendAlignedTick() {
-	if logTime := g.storedLogTime.Truncate(g.tickAlignment); logTime > g.leadership.alignedTickTime {
-		g.leadership.alignedTickTime = logTime
-		g.log.data = (&wire.Entry{Term: g.term, LogTime: logTime, Command: wire.TickCommand}).Append(g.log.data)
-		g.log.finishAppend(g.term)
-	}
 }
 
 func (g *Group) requestBroadcast() {
@@ -200,7 +187,6 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 // sendEntries sends the entries in (afterIndex, throughIndex].
 func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
 	header := g.makeHeader(to)
-	header.MayBeShort = acceptsShortFrames(link)
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),
 		CommitIndex: g.commitIndex, CompactIndex: g.log.baseIndex,
@@ -228,7 +214,7 @@ func (g *Group) advanceCommit() {
 			commitIndex = index
 		}
 	}
-	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && g.isApplying() {
+	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && !g.isHalted {
 		wasReconfiguring := !g.isConfigurationCommitted()
 		g.commitThrough(commitIndex)
 		if g.set.clock.Now < l.urgentUntil {

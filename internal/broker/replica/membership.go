@@ -79,10 +79,7 @@ func (g *Group) findSuccessor() *follower {
 	if !mustYield {
 		candidates = candidates[:g.countPreferredMembers()]
 	}
-	index := slices.IndexFunc(candidates, func(f *follower) bool { return isHealthy(f) && !g.set.isOutdated(f.link) })
-	if index < 0 && mustYield {
-		index = slices.IndexFunc(candidates, isHealthy)
-	}
+	index := slices.IndexFunc(candidates, isHealthy)
 	if index < 0 && mustYield {
 		index = slices.IndexFunc(candidates, isReady)
 	}
@@ -97,11 +94,12 @@ func (g *Group) hasSettled(f *follower) bool {
 	return f.bypassedUntil == 0 && !f.link.IsRecovering() && g.set.clock.Now-f.streamingSince >= minSuccessorUptime && g.machine.CanLead(f.Node)
 }
 
-// arePreferredMembersRecovering reports whether this leader has preferred members, and all of them were slow recently, yield or are outdated.
+// arePreferredMembersRecovering reports whether this leader has preferred members, and all of them were slow
+// recently or yield.
 func (g *Group) arePreferredMembersRecovering() bool {
 	preferred := g.leadership.followers[:g.countPreferredMembers()]
 	isExpectedBack := func(f *follower) bool {
-		return f.link == nil || !f.link.IsRecovering() && !f.isLeaving && !g.set.isOutdated(f.link)
+		return f.link == nil || (!f.link.IsRecovering() && !f.isLeaving)
 	}
 	return len(preferred) > 0 && !slices.ContainsFunc(preferred, isExpectedBack)
 }

@@ -360,7 +360,6 @@ func (g *Group) tickLeader() {
 		g.requestTick()
 	}
 	g.checkQuorum()
-	g.resignIfBlocked()
 }
 
 // checkFollower reports whether the follower needs no further tick.

@@ -19,8 +19,6 @@ type Link interface {
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	CountQueuedBytes() int
-	// GetVersion returns the peer protocol version that both ends speak.
-	GetVersion() int
 	// HasCatchUpCredit is false while too many of the bytes of RecordCatchUp are in flight.
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)
@@ -76,8 +74,6 @@ type Set struct {
 	// isLeaving is set by SetYielding, and isStopping by Leave.
 	isLeaving, isStopping bool
 	roundTripMargin       time.Duration
-	minLeaderVersion      int
-	hasFastLinks          bool
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 

@@ -164,8 +164,7 @@ func (g *Group) discardSnapshot() {
 func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
 	index := snapshot.configuration.index
 	// The entries after index may have counted towards a commit, so the log must stay then.
-	isInLog := index > g.commitIndex && g.log.contains(index, snapshot.term)
-	if index <= g.commitIndex || isInLog && !g.IsBlocked() {
+	if index <= g.commitIndex || g.log.contains(index, snapshot.term) {
 		g.discardSnapshot()
 		g.commitThrough(index)
 		return nil
@@ -177,14 +176,11 @@ func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
 	if err := snapshot.reader.Install(); err != nil {
 		return err
 	}
-	if isInLog {
-		g.commitIndex, g.configurations = index, g.configurations.commitThrough(index)
-	} else {
-		g.log.reset(index, snapshot.term)
-		g.log.terms = snapshot.terms
-		g.commitIndex, g.following.matchIndex, g.configurations = index, index, configurationHistory{snapshot.configuration}
-		g.storedLogTime, g.storedAt = snapshot.logTime, g.set.clock.GetRunningTime()
-	}
+	g.log.reset(index, snapshot.term)
+	g.log.terms = snapshot.terms
+	g.commitIndex, g.following.matchIndex = index, index
+	g.configurations = configurationHistory{snapshot.configuration}
+	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.clock.GetRunningTime()
 	g.machine.HandleGroupChange()
 	return nil
 }

@@ -2,7 +2,7 @@ package retention
 
 import "bytes"
 
-// An erased message is a range of zeros. No header starts with a zero (Store.AvoidsLeadingZeros), so the
+// An erased message is a range of zeros. No header starts with a zero (see Store.Append), so the
 // next message starts at the first byte that is not zero. Every replica has either erased a message as a whole,
 // or has its header.
 
@@ -60,11 +60,6 @@ func (s *byteStream) countTrailingZeros(start, end uint64) uint64 {
 // reads it again.
 func (s *Store) EraseMessage(message *Message) {
 	s.messages.clearRange(message.offset, message.EndOffset)
-}
-
-// EraseContent is an EraseMessage that keeps the header.
-func (s *Store) EraseContent(message *Message) {
-	s.messages.clearRange(message.contentOffset, message.EndOffset)
 }
 
 // PackRange frees the memory of the erased messages in a range of the message stream.

@@ -69,9 +69,6 @@ func (s *Store) AppendIndexEntry(buffer []byte, ordinal int) []byte {
 	return s.index.appendRange(buffer, s.index.start+uint64(ordinal)*indexEntryBytes, indexEntryBytes)
 }
 
-// CountRestoredEntries returns the ordinal after that of the last ReadIndexEntry.
-func (s *Store) CountRestoredEntries() int { return s.restoredEntryCount }
-
 // ReadIndexEntry stores the entry of ordinal. Those between it and the previous one are erased.
 func (s *Store) ReadIndexEntry(r *wire.Reader, ordinal int) error {
 	encoded := r.ReadBytes(indexEntryBytes)

@@ -74,9 +74,6 @@ type Store struct {
 	erasedEntries []uint64
 	// restoredEntryCount is the progress of reading a snapshot's index.
 	restoredEntryCount int
-	// AvoidsLeadingZeros encodes the size of an empty content in two bytes, so that no header starts with a zero.
-	// EraseMessage needs that. Gateways send no empty content, so messages from before it was set are no exception.
-	AvoidsLeadingZeros bool
 }
 
 // NewStore returns an empty store that keeps each message for 101% to 105% of window.
@@ -126,7 +123,8 @@ func (s *Store) Append(now time.Duration, chain *Chain, topicSlot int, content [
 		s.markEndsAt = now + s.window/25 + 1
 		s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, offset, s.index.end})
 	}
-	if len(content) == 0 && s.AvoidsLeadingZeros {
+	if len(content) == 0 {
+		// The size takes two bytes, since EraseMessage needs that no header starts with a zero.
 		s.messages.append([]byte{varintContinuation})
 	}
 	chain.Sequence++

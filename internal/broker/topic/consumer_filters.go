@@ -70,14 +70,12 @@ func (s *Shard) selectRecordFilter(previous *keyedRecord, command *wire.RecordCo
 		return previous.filter, previous.forgottenRedeliveryOffset
 	case len(command.Filter) == 0 || filter.Validate(string(command.Filter)) != nil:
 		return nil, 0
-	case s.GetVersion() >= wire.VersionFilterCosts && !s.records.filters.costs.CanAdd(string(command.Owner), string(command.Filter)):
+	case !s.records.filters.costs.CanAdd(string(command.Owner), string(command.Filter)):
 		// The record works without it, with less exact gaps.
 		return nil, 0
 	}
 	return s.records.filters.prepareFilter(string(command.Filter)), s.records.filters.forgottenOffset
 }
-
-func (s *Shard) tracksForgottenTopics() bool { return s.version >= wire.VersionConsumerFilters }
 
 // recordForgottenTopic precedes the deletion of a topic whose last message was at headOffset.
 func (s *Shard) recordForgottenTopic(name []byte, headOffset uint64) {

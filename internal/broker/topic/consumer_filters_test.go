@@ -10,16 +10,14 @@ import (
 )
 
 func TestConsumerFilterLastsAsLongAsItsRecords(t *testing.T) {
-	f, selector := newFixtureOfVersion(t, topic.Config{}, wire.VersionConsumerFilters-1), topic.Selector{Filter: []byte("job/+")}
+	f, selector := newFixture(t, topic.Config{}), topic.Selector{Filter: []byte("job/+")}
 	expectGap := func(name string, offset uint64, expected wire.GapReason) {
 		t.Helper()
 		reason, _ := f.FindExpiredMatch(selector, offset, wire.RemovalCheck{})
 		checkEqual(t, name, reason, expected)
 	}
-	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("first"), Filter: selector.Filter}, wire.StatusInvalid)
 	f.publish("job/1", encodeContent("x"))
 	f.advance(time.Hour)
-	f.Apply(f.now, wire.AppendVersionCommand(nil, wire.VersionConsumerFilters))
 	offset := f.GetEndOffset()
 	for _, key := range []string{"first", "second"} {
 		f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte(key), Filter: selector.Filter}, wire.StatusAcknowledged)
@@ -31,7 +29,7 @@ func TestConsumerFilterLastsAsLongAsItsRecords(t *testing.T) {
 	checkEqual(t, "Restore error", f.Restore(snapshot), nil)
 	checkEqual(t, "the restored snapshot is equal", bytes.Equal(f.AppendSnapshot(nil), snapshot), true)
 	checkEqual(t, "restored charges", f.CountChargedTableBytes(), chargedBytes)
-	expectGap("gap for a match that was forgotten before the upgrade", 0, wire.GapExpired)
+	expectGap("gap for a match that was forgotten before the first record", 0, wire.GapExpired)
 
 	f.operate(wire.RecordCommand{Operation: wire.RecordDelete, Key: []byte("first")}, wire.StatusAcknowledged)
 	f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("second")}, wire.StatusAcknowledged)

@@ -17,7 +17,7 @@ const (
 // deletionMark is a key's latest wire.RecordDeleteFenced. version is from the sequence of the records' versions.
 type deletionMark struct{ keyHash, version uint64 }
 
-// deletionMarks decides which fences are valid; see wire.VersionDeletionFence.
+// deletionMarks decides which fences are valid; see wire.RecordVersion.IsFence.
 type deletionMarks struct {
 	// marks is in order of version. droppedVersion is that of the last mark that an overflow has dropped.
 	marks          []deletionMark

@@ -70,7 +70,7 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 	if bytes.HasPrefix(command.Key, []byte("will/")) {
 		command.WillTopic, command.Value = g.drawText(determinismTopics), g.drawContent()
 		command.WillFlags = wire.PublishRetain * wire.PublishFlags(g.random.IntN(2))
-		if g.reference.GetVersion() >= wire.VersionWillFence && g.random.IntN(2) == 0 {
+		if g.random.IntN(2) == 0 {
 			fence := wire.WillFence{Producer: g.random.Uint64N(3), Counter: g.counter + 1, Session: g.random.Uint64N(3)}
 			command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
 		}
@@ -98,7 +98,7 @@ func (g *commandGenerator) drawPublish() []byte {
 		header.Flags = wire.PublishRetain
 	}
 	command := wire.PublishCommand{Producer: g.random.Uint64N(3), PublishHeader: header, Topic: g.drawText(determinismTopics), Content: g.drawContent()}
-	if g.reference.GetVersion() >= wire.VersionRemembered && g.counter%4 == 0 {
+	if g.counter%4 == 0 {
 		command.RememberedSeconds = uint32(g.counter % 400)
 		command.Fence = wire.ConnectionFence{Producer: g.counter % 5, FirstCounter: header.LowestCounter, LastCounter: g.counter}
 	}
@@ -188,23 +188,13 @@ func (c *replicaComparison) applyCommand(logTime time.Duration, command []byte) 
 		if shard.ComputeDigest() != reference.ComputeDigest() {
 			c.t.Fatalf("replica %d has another digest after the command %.40x at %s", index, command, logTime)
 		}
-		// The caller repeats a read that is answered "busy". Earlier versions keep the results of the previous release.
-		isExempt := status == wire.StatusBusy && shard.CountMissingBytes() > 0 || shard.GetVersion() < wire.PeerProtocolVersion
+		// The caller repeats a read that is answered "busy".
+		isExempt := status == wire.StatusBusy && shard.CountMissingBytes() > 0
 		if !isExempt && (status != expectedStatus || position != expectedPosition || !bytes.Equal(value, expectedValue)) {
 			c.t.Fatalf("replica %d answers the command %.40x at %s with %v, %v and %d bytes, expected %v, %v and %d bytes",
 				index, command, logTime, status, position, len(value), expectedStatus, expectedPosition, len(expectedValue))
 		}
 	}
-}
-
-// appendCommand advances the log time, and precedes command with the tick that a leader would add.
-func (c *replicaComparison) appendCommand(interval time.Duration, command []byte) {
-	previous := c.now
-	c.now += interval
-	if aligned := c.now.Truncate(c.shards[neverRestoredIndex].GetTickAlignment()); previous < aligned && aligned < c.now {
-		c.applyCommand(aligned, wire.TickCommand)
-	}
-	c.applyCommand(c.now, command)
 }
 
 func (c *replicaComparison) copyMissingRange(target *Shard) {
@@ -287,7 +277,8 @@ func compareReplicas(t *testing.T, seed uint64) {
 		if !isScripted {
 			command = generator.drawCommand()
 		}
-		c.appendCommand(interval, command)
+		c.now += interval
+		c.applyCommand(c.now, command)
 		for index, shard := range c.shards {
 			c.changeLocalState(index, 1+40*((index+int(seed/3))%comparedReplicaCount))
 			if step%50 == 0 && shard.CountMissingBytes() == 0 && !bytes.Equal(encodeReads(shard), encodeReads(c.shards[neverRestoredIndex])) {

@@ -25,10 +25,7 @@ func (d *historyDigest) add(first, second uint64) {
 	d.value = high ^ low
 }
 
-func (s *Shard) hasHistoryDigest() bool { return s.version >= wire.VersionStateDigest }
-
-// startHistoryDigest precedes the switch to wire.VersionStateDigest. It hashes the whole state, so that replicas which
-// have diverged under an earlier version get different digests.
+// startHistoryDigest hashes the state at wire.InitialShardVersion, as the previous release does.
 func (s *Shard) startHistoryDigest() {
 	hash := xxhash.New()
 	var part []byte
@@ -39,13 +36,9 @@ func (s *Shard) startHistoryDigest() {
 	s.history = historyDigest{value: hash.Sum64(), startOffset: s.GetEndOffset()}
 }
 
-// ComputeDigest returns a hash that is equal on replicas that have applied the same entries without diverging. Before
-// wire.VersionStateDigest it covers only the sizes and counters of the state.
+// ComputeDigest returns a hash that is equal on replicas that have applied the same entries without diverging.
 func (s *Shard) ComputeDigest() uint64 {
-	var digest historyDigest
-	if s.hasHistoryDigest() {
-		digest.value = s.history.value
-	}
+	digest := historyDigest{value: s.history.value}
 	digest.add(s.GetStartOffset(), s.GetEndOffset())
 	digest.add(uint64(s.creationCount), s.records.lastVersion)
 	digest.add(uint64(s.store.CountIndexBytes()), uint64(s.store.GetNextDeadline()))
@@ -55,7 +48,7 @@ func (s *Shard) ComputeDigest() uint64 {
 
 // IsCoveredByDigest reports whether equal digests prove that two replicas have the same messages from offset on.
 func (s *Shard) IsCoveredByDigest(offset uint64) bool {
-	return s.hasHistoryDigest() && offset >= s.history.startOffset
+	return !s.isInitialVersion() && offset >= s.history.startOffset
 }
 
 // contradicts reports whether the stream of earlier, a state from before this one in the log, cannot be a prefix of this one's.

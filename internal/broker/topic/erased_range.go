@@ -32,7 +32,7 @@ func (s Selector) Matches(name []byte) bool {
 
 // skipErased returns the end of the erased range that has the byte at offset, or offset if there is none.
 func (s *Shard) skipErased(offset uint64) uint64 {
-	if offset >= s.removals.endOffset || !s.erasesCompletely() {
+	if offset >= s.removals.endOffset {
 		return offset
 	}
 	return offset + s.store.CountZerosAfter(offset)
@@ -77,7 +77,7 @@ func (s *Shard) ResumeRemovalCheck(pattern []byte, check wire.RemovalCheck) wire
 // that covers them. Both are zero if no rule can have removed one.
 func (s *Shard) BuildGapReceipt(pattern []byte, offset uint64) (wire.GapReceipt, wire.GapReason) {
 	digest, reason := s.summarizeRules(pattern, offset)
-	if reason == wire.GapNone || !s.erasesCompletely() {
+	if reason == wire.GapNone {
 		return 0, wire.GapNone
 	}
 	return wire.GapReceipt(digest), reason
@@ -101,11 +101,11 @@ func (s *Shard) FindRemovedMatch(selector Selector, offset uint64, firstSlot int
 // FindExpiredMatch is FindRemovedMatch for an offset before the retention window. It continues previous if that is
 // a result of its own, and check is zero unless it is pending.
 func (s *Shard) FindExpiredMatch(selector Selector, offset uint64, previous wire.RemovalCheck) (reason wire.GapReason, check wire.RemovalCheck) {
-	canHaveRedeliveries := len(selector.GroupID) > 0 && s.tracksForgottenTopics()
+	canHaveRedeliveries := len(selector.GroupID) > 0
 	switch {
 	case !canHaveRedeliveries && !s.MayHaveExpiredMatch(selector.Filter, offset):
 		return wire.GapNone, check
-	case !s.tracksForgottenTopics() || s.mayHaveForgottenMatch(selector, offset):
+	case s.mayHaveForgottenMatch(selector, offset):
 		return wire.GapExpired, check
 	}
 	// The visited topics are obsolete once further messages have expired.

@@ -14,27 +14,9 @@ const (
 	minErasureCostBytes = 512
 )
 
-// erasesCompletely reports whether a removed message leaves no header, index entry or charge. A replica of the
-// previous release needs the headers to scan the ranges that it has copied.
-func (s *Shard) erasesCompletely() bool { return s.version >= wire.VersionCompleteErasure }
-
-// startCompleteErasure frees what the earlier version has left of removed messages, except their index entries.
-func (s *Shard) startCompleteErasure() {
-	if len(s.removals.rules) == 0 {
-		return
-	}
-	// A replica that has yet to apply this command must not copy ranges without headers.
-	s.removals.advanceCount++
-	s.releaseStreamCharges(func(charge streamCharge) bool {
-		removedOffset, _ := s.removals.findRemovedOffset(s.findChargedTopic(charge))
-		return charge.offset < removedOffset
-	})
-	s.removals.restartErasure()
-}
-
 // eraseIndexEntries follows each new index entry of a topic. The index is replicated state, so Apply erases it.
 func (s *Shard) eraseIndexEntries(name []byte, record *topicRecord) {
-	if removedOffset, _ := s.removals.findRemovedOffset(name); removedOffset > s.GetStartOffset() && s.erasesCompletely() {
+	if removedOffset, _ := s.removals.findRemovedOffset(name); removedOffset > s.GetStartOffset() {
 		s.store.EraseIndexEntries(&record.chain, removedOffset)
 	}
 }
@@ -112,13 +94,9 @@ func (s *Shard) eraseMessage(offset uint64) (nextOffset uint64, costBytes int) {
 	if record == nil {
 		return s.store.FindNextBoundary(offset), 0
 	}
-	switch {
-	case message.Removal == wire.GapNone:
-	case s.erasesCompletely():
+	if message.Removal != wire.GapNone {
 		s.removals.rewindSearches(&message, int(stored.TopicSlot))
 		s.store.EraseMessage(&stored)
-	default:
-		s.store.EraseContent(&stored)
 	}
 	return message.EndOffset, int(message.EndOffset - offset)
 }

@@ -23,17 +23,14 @@ func (f *fixture) setRules(lifetime time.Duration, patterns ...string) {
 	checkEqual(f.t, "status of the policy", status, wire.StatusAcknowledged)
 }
 
-func TestExpiredMessagesLeaveNoMemoryBehindAlsoFromBeforeTheUpgrade(t *testing.T) {
+func TestExpiredMessagesLeaveNoMemoryBehind(t *testing.T) {
 	const messageCount, maxRemainingBytes = 400_000, 64 << 10
 	var ledger topic.Ledger
-	f := newFixtureOfVersion(t, topic.Config{Ledger: &ledger, Retention: 24 * time.Hour}, wire.VersionCompleteErasure-1)
+	f := newFixture(t, topic.Config{Ledger: &ledger, Retention: 24 * time.Hour})
 	f.setRules(wire.MinRuleRetention, "location/+")
 	content := encodeContent("48.2,16.4")
 	f.publish("trip", content)
 	for index := range messageCount {
-		if index == messageCount/2 {
-			f.Apply(f.now, wire.AppendVersionCommand(nil, wire.VersionCompleteErasure))
-		}
 		if index%1000 == 0 {
 			f.advance(time.Second)
 			eraseAll(f.Shard)

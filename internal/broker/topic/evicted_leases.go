@@ -90,7 +90,7 @@ func (s *Shard) evictLease(command *wire.RecordCommand) wire.Status {
 	}
 	usage, lifetime := wire.DecodeLeaseUsage(s.GetRecordValue(string(command.Key))), time.Duration(command.TimeToLiveMillis)*time.Millisecond
 	// A group that has acknowledged nothing may have started after messages that are still stored.
-	needsCursor := !usage.IsUnused || s.GetVersion() >= wire.VersionUnusedCursors && usage.Cursor.Offset > s.GetStartOffset()
+	needsCursor := !usage.IsUnused || usage.Cursor.Offset > s.GetStartOffset()
 	if lifetime > 0 && needsCursor && usage.Cursor.Generation == s.config.Generation && usage.Cursor.Offset > 0 {
 		addCursor(evictedCursor{keyHash: keyHash, offset: usage.Cursor.Offset, expiresAt: s.now + lifetime})
 	}

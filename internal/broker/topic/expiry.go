@@ -27,11 +27,6 @@ type sweep struct {
 	earliestExpiry time.Duration
 }
 
-// noteEarlierExpiry follows a change that shortens a record's life.
-func (s *sweep) noteEarlierExpiry(expiresAt time.Duration) {
-	s.deadline, s.earliestExpiry = min(s.deadline, expiresAt), min(s.earliestExpiry, expiresAt)
-}
-
 // GetNextDeadline returns the log time at which the leader should append a tick, or stream.Never.
 func (s *Shard) GetNextDeadline() time.Duration { return s.deadline }
 
@@ -112,7 +107,7 @@ func (s *Shard) expireProducer(slot int) {
 func (s *Shard) expireTopic(slot int) {
 	record := s.topics.get(slot)
 	tag := record.tag
-	if record.chain.Sequence > 0 && s.tracksForgottenTopics() {
+	if record.chain.Sequence > 0 {
 		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
 		s.recordForgottenSuccessors(s.topics.getName(slot, record), s.getHead(record))
 	}

@@ -22,7 +22,7 @@ func hashMarkedKey(key []byte) uint64 {
 
 // markExpiry follows the expiry of a record that is no will.
 func (s *Shard) markExpiry(record *keyedRecord) {
-	if record.willFlags&wire.RecordMarksExpiry == 0 || s.GetVersion() < wire.VersionExpiryMarks {
+	if record.willFlags&wire.RecordMarksExpiry == 0 {
 		return
 	}
 	if len(s.expiryMarks) == maxExpiryMarkCount {

@@ -21,7 +21,7 @@ const (
 	inheritedRecord
 	inheritedProducer
 	inheritedMarks
-	// inheritedRetainedHead is inheritedRetained for a message without a successor. It needs wire.VersionRetainedSuccessors.
+	// inheritedRetainedHead is inheritedRetained for a message without a successor.
 	inheritedRetainedHead
 	// inheritedRetainedWithSuccessor is inheritedRetained for a message that certainly had one. It needs the same version.
 	inheritedRetainedWithSuccessor
@@ -51,8 +51,7 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 		firstProducerEntry++
 	}
 	entryCount := firstProducerEntry
-	// Only a finalized cluster has a shard of this version, so the later generation has it too.
-	if s.version >= wire.VersionInheritedProducers && s.producers.used.Count() > 0 {
+	if s.producers.used.Count() > 0 {
 		entryCount += s.producers.used.Limit()
 	}
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
@@ -77,7 +76,6 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 
 func (s *Shard) selectInheritedKind(message *retainedEntry) byte {
 	switch {
-	case s.version < wire.VersionRetainedSuccessors:
 	case s.hasSuccessor(message):
 		return inheritedRetainedWithSuccessor
 	case !s.mayHaveLostSuccessor(message.Topic, message.Position):
@@ -103,9 +101,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	if part.IsFirst {
 		s.clearRecordsAndRetained()
 		s.expiryMarks = nil
-		if s.version >= wire.VersionInheritedProducers {
-			s.clearProducers()
-		}
+		s.clearProducers()
 	}
 	status := wire.StatusAcknowledged
 	for r := wire.NewReader(part.Entries); r.HasMore() && status == wire.StatusAcknowledged; {
@@ -123,14 +119,14 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 
 func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	kind := r.ReadUint8()
-	if kind == inheritedProducer && s.version >= wire.VersionInheritedProducers {
+	if kind == inheritedProducer {
 		return s.inheritProducer(r)
 	}
-	if kind == inheritedMarks && s.version >= wire.VersionExpiryMarks {
+	if kind == inheritedMarks {
 		return s.inheritMarks(r)
 	}
-	isHead := kind == inheritedRetainedHead && s.version >= wire.VersionRetainedSuccessors
-	hasSuccessor := kind == inheritedRetainedWithSuccessor && s.version >= wire.VersionRetainedSuccessors
+	isHead := kind == inheritedRetainedHead
+	hasSuccessor := kind == inheritedRetainedWithSuccessor
 	if kind != inheritedRetained && !isHead && !hasSuccessor {
 		record, isValid := readKeyedRecord(r)
 		if isValid {

@@ -42,7 +42,7 @@ type streamCharge struct {
 	offset               uint64
 	principal            fairshare.Key
 	topicSlot, byteCount uint32
-	// erasedBytes is the part of byteCount that remains once a retention rule has expired the message.
+	// erasedBytes has no effect. It keeps the snapshot equal to that of the previous release.
 	erasedBytes uint32
 }
 

@@ -28,7 +28,7 @@ func (s *Shard) IsAtRuleLimit() bool {
 
 func (s *Shard) applyExpireOverdue(encoded []byte) wire.Status {
 	var command wire.ExpireOverdueCommand
-	if s.GetVersion() < wire.VersionOverdueExpiry || command.Decode(encoded) != nil || command.Rule.Retention <= 0 || command.EndOffset > s.GetEndOffset() {
+	if command.Decode(encoded) != nil || command.Rule.Retention <= 0 || command.EndOffset > s.GetEndOffset() {
 		return wire.StatusInvalid
 	}
 	if command.Rule == (wire.RetentionRule{Retention: s.config.Retention}) {

@@ -19,9 +19,6 @@ type overflowPin struct {
 
 // extendOverflowPin follows the refusal of a filter's pin that would last until expiresAt.
 func (s *Shard) extendOverflowPin(expiresAt time.Duration) {
-	if s.GetVersion() < wire.VersionOverflowPin {
-		return
-	}
 	pin := &s.overflowPin
 	if pin.expiresAt <= s.now {
 		pin.lifetime = 0

@@ -49,8 +49,6 @@ type filterPinSet struct {
 	costs filter.CostAccount[string]
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
-	// hasHiddenDeadline is set while deadline may differ from those of the other replicas (hidden_deadlines.go).
-	hasHiddenDeadline bool
 	// matches is scratch space.
 	matches []*filterPin
 	usageAccount
@@ -87,7 +85,6 @@ func (s *filterPinSet) expire(now time.Duration) {
 			s.deadline = min(s.deadline, pin.expiresAt)
 			return false
 		}
-		s.hasHiddenDeadline = false
 		s.trie.Remove(pin.filter, pin)
 		s.chargePin(pin, -1)
 		return true
@@ -124,7 +121,7 @@ func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.S
 	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit):
 		s.extendOverflowPin(expiresAt)
 		return wire.StatusSubjectQuota
-	case s.GetVersion() >= wire.VersionFilterCosts && !set.costs.CanAdd(owner, pattern):
+	case !set.costs.CanAdd(owner, pattern):
 		s.extendOverflowPin(expiresAt)
 		return wire.StatusSubjectQuota
 	default:

@@ -29,7 +29,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		lastCounter = producer.latest.lastCounter
 	}
 	switch {
-	case publish.Flags&wire.PublishFingerprint != 0 && producer != nil && s.GetVersion() >= wire.VersionFingerprint:
+	case publish.Flags&wire.PublishFingerprint != 0 && producer != nil:
 		return s.compareFingerprint(producer.latest, publish.Counter)
 	case publish.Counter <= lastCounter:
 		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
@@ -125,9 +125,6 @@ func (s *Shard) raiseFence(key producerKey, publish *wire.PublishCommand) {
 
 // computeRunExpiry returns the expiry of the producer's next run. Expiries never decrease, because a record ends with its latest run.
 func (s *Shard) computeRunExpiry(producer *producerRecord, rememberedSeconds uint32) time.Duration {
-	if s.GetVersion() < wire.VersionRemembered {
-		return s.now + producerLifetime
-	}
 	return max(s.now+max(producerLifetime, time.Duration(rememberedSeconds)*time.Second), producer.latest.expiresAt)
 }
 
@@ -165,11 +162,7 @@ func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Statu
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.
 func (s *Shard) remembersAttempts(retryAge time.Duration) bool {
-	var uncountedAge time.Duration
-	if s.GetVersion() < wire.VersionLinkRetryAge {
-		uncountedAge = wire.MaxLinkAge
-	}
-	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge+uncountedAge)
+	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge)
 }
 
 func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool {
@@ -182,10 +175,10 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 		removedOffset, _ := s.removals.findRemovedOffset(publish.Topic)
 		hasQuota = s.store.RecountQuota(chain, len(publish.Content), removedOffset)
 	}
-	if !hasQuota && s.GetVersion() >= wire.VersionExemptRemoval {
+	if !hasQuota {
 		return s.findExemptRemoval(publish) != nil
 	}
-	return hasQuota && (publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{})))
+	return publish.Flags&wire.PublishRetain == 0 || s.retained.hasQuota(s.makeRetainedEntry(publish, wire.Position{}))
 }
 
 func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {

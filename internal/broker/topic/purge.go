@@ -8,8 +8,6 @@ import (
 const (
 	// maxPurgeRuleCount limits a shard's purges within one retention window.
 	maxPurgeRuleCount = 256
-	// purgeBatchCount is the number of topic records that one command visits.
-	purgeBatchCount = 8192
 )
 
 func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
@@ -23,9 +21,6 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 			return wire.StatusTopicQuota, result
 		}
 		result.PurgedBytes = s.releasePurged(command.Filter)
-	}
-	if s.version < wire.VersionPurgeKeepsTopics {
-		result.NextSlot = s.shortenIdleTopics(command.Filter, int(command.FirstSlot))
 	}
 	return wire.StatusAcknowledged, result
 }
@@ -52,24 +47,6 @@ func (s *Shard) addPurgeRule(pattern []byte, maxRuleCount int) bool {
 	set.add(rule)
 	set.advance(rule, s.GetEndOffset())
 	return true
-}
-
-// shortenIdleTopics lets the matching topics without a message in the stream expire after one refresh
-// interval. Within that time a topic with subscribers is touched again, so that they get no needless gap.
-func (s *Shard) shortenIdleTopics(pattern []byte, firstSlot int) (nextSlot uint32) {
-	expiresAt := s.now + GetRefreshInterval(s.config.Retention)
-	slot := s.topics.used.FindNext(firstSlot)
-	for count := 0; slot >= 0 && count < purgeBatchCount; count++ {
-		record := s.topics.get(slot)
-		isIdle := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < s.GetStartOffset()
-		if isIdle && record.expiresAt > expiresAt && filter.Match(pattern, s.topics.getName(slot, record)) {
-			record.expiresAt = expiresAt
-			s.topics.sweep.noteEarlierExpiry(expiresAt)
-		}
-		slot = s.topics.used.FindNext(slot + 1)
-	}
-	s.updateDeadline()
-	return uint32(max(slot, 0))
 }
 
 var purgeSnapshotSection = snapshotSection{

@@ -154,18 +154,6 @@ func TestPurgeKeepsTheEpochAndThePinOfTopicsWithoutMessages(t *testing.T) {
 	checkEqual(t, "CountTopics() before the pin ends", f.CountTopics(), 1)
 }
 
-func TestPurgeOfThePreviousVersionShortensTheLifeOfTopicsWithoutMessages(t *testing.T) {
-	f := newFixtureOfVersion(t, topic.Config{}, wire.VersionPurgeKeepsTopics-1)
-	for index := range 20_000 {
-		f.Apply(0, wire.AppendTouchCommand(nil, fmt.Append(nil, "reply/", index)))
-	}
-	f.Apply(0, wire.AppendTouchCommand(nil, []byte("trip")))
-	f.publish("reply/0", encodeContent("in the stream"))
-	f.purge("reply/#")
-	f.advance(topic.GetRefreshInterval(testRetention))
-	checkEqual(t, "CountTopics()", f.CountTopics(), 2)
-}
-
 // purgeAndMark also sets the Removal of the matches in f.messages.
 func (f *fixture) purgeAndMark(pattern string) {
 	f.purge(pattern)

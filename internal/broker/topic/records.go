@@ -187,9 +187,6 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 }
 
 func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
-	if len(command.Filter) > 0 && !s.tracksForgottenTopics() {
-		return false
-	}
 	return s.isKnownOperation(command.Operation) && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
 		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
 }
@@ -220,7 +217,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		return wire.StatusAcknowledged
 	}
 	isExpected := command.Expected == s.getRecordVersion(record)
-	if command.Expected.IsFence() && s.GetVersion() >= wire.VersionDeletionFence {
+	if command.Expected.IsFence() {
 		if !s.isValidFence(command.Key, command.Expected) {
 			return wire.StatusConflict
 		}
@@ -272,25 +269,10 @@ func (s *Shard) expireRecords() {
 	if s.isInheriting {
 		return
 	}
-	dueTime := s.now
-	if s.version >= wire.VersionDeterministicApply {
-		dueTime = s.now.Truncate(recordTickInterval)
-	}
+	dueTime := s.now.Truncate(recordTickInterval)
 	for count := 0; count < sweepBatchCount && len(s.records.queue) > 0 && s.records.queue[0].expiresAt <= dueTime; count++ {
 		s.expireRecord(s.records.queue[0])
 	}
-}
-
-// GetTickAlignment returns 0, or an interval whose multiples need a tick before any entry with a later log time.
-//
-// Before wire.VersionDeterministicApply, each call of expire removes the records whose tick is still to come, and a
-// replica with a stale deadline makes additional calls. Stale deadlines are multiples of recordTickInterval, so such a
-// tick takes those calls at a log time at which no tick of an expired record is still to come.
-func (s *Shard) GetTickAlignment() time.Duration {
-	if s.version >= wire.VersionDeterministicApply {
-		return 0
-	}
-	return recordTickInterval
 }
 
 func (s *Shard) expireRecord(record *keyedRecord) {

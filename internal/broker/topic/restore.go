@@ -55,7 +55,7 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 		if err != nil {
 			return err
 		}
-		if remainingCount > 0 && sr.restored.version == wire.InitialShardVersion {
+		if remainingCount > 0 && sr.restored.isInitialVersion() {
 			return newSnapshotError("it has entries, and its shard has yet to be upgraded to version %d", wire.MinPeerProtocolVersion)
 		}
 		sr.nextSection, sr.remainingCount = nextSection, remainingCount
@@ -81,7 +81,6 @@ func (sr *SnapshotReader) Install() error {
 	s.Release()
 	*s = *sr.restored
 	s.updateDeadline()
-	s.markDeadlinesHidden()
 	return nil
 }
 
@@ -94,16 +93,18 @@ func readEntryCount(_ *Shard, r *wire.Reader) (uint64, error) { return uint64(r.
 
 func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 	version, generation := int(r.ReadUint8())-snapshotFormatOffset, wire.Generation(r.ReadUint32())
-	if version < wire.InitialShardVersion || version > wire.PeerProtocolVersion {
-		return 0, newSnapshotError("version is %d, expected %d to %d", version, wire.InitialShardVersion, wire.PeerProtocolVersion)
+	isSupported := version >= wire.MinPeerProtocolVersion && version <= wire.PeerProtocolVersion
+	if !isSupported && version != wire.InitialShardVersion {
+		return 0, newSnapshotError("version is %d, expected %d, or %d to %d",
+			version, wire.InitialShardVersion, wire.MinPeerProtocolVersion, wire.PeerProtocolVersion)
 	}
 	if generation != s.config.Generation {
 		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)
 	}
-	s.raiseVersion(version)
+	s.version = uint16(version)
 	s.now, s.creationCount, s.records.lastVersion = readTime(r), r.ReadUint32(), r.ReadUint64()
 	s.topics.sweep, s.producers.sweep = readSweep(r), readSweep(r)
-	if !s.erasesCompletely() {
+	if s.isInitialVersion() {
 		return s.store.ReadSnapshotHeader(r)
 	}
 	indexEntryCount = uint64(r.ReadUint32())
@@ -112,11 +113,7 @@ func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 }
 
 func (s *Shard) readIndexEntry(r *wire.Reader) error {
-	ordinal := s.store.CountRestoredEntries()
-	if s.erasesCompletely() {
-		ordinal = int(r.ReadUint32())
-	}
-	return s.store.ReadIndexEntry(r, ordinal)
+	return s.store.ReadIndexEntry(r, int(r.ReadUint32()))
 }
 
 func (s *Shard) readTopic(r *wire.Reader) error {
@@ -167,9 +164,7 @@ func (s *Shard) readRecord(r *wire.Reader) error {
 
 func (s *Shard) readRetained(r *wire.Reader) error {
 	message := retainedEntry{RetainedMessage: r.ReadRetainedMessage(), expiresAt: readTime(r), principal: readPrincipal(r)}
-	if s.version >= wire.VersionRetainedSuccessors {
-		message.wasInheritedAsHead, message.hasForgottenSuccessor = r.ReadBool(), r.ReadBool()
-	}
+	message.wasInheritedAsHead, message.hasForgottenSuccessor = r.ReadBool(), r.ReadBool()
 	// A publisher's share is not checked: it depends on the order of the writes, which the snapshot does not keep.
 	_, used := getRetainedUsage(&message)
 	if isTruncated(r) || !isValidName(message.Topic) || used.count == 0 || !s.retained.isWithinLimit(used, s.getWillRetainedLimit()) {

@@ -46,8 +46,6 @@ type retainedSet struct {
 	deadline time.Duration
 	// forgottenEpoch is the latest epoch that has set a hasForgottenSuccessor. It outlasts that retained message.
 	forgottenEpoch uint64
-	// hasHiddenDeadline is set while deadline may differ from those of the other replicas (hidden_deadlines.go).
-	hasHiddenDeadline bool
 	// maxValueBytes, unless 0, is the argument of Shard.LimitRetainedValue.
 	maxValueBytes int
 	// usageAccount charges each message to its publisher.

@@ -41,7 +41,6 @@ func (s *retainedSet) expire(now time.Duration) {
 			return false
 		}
 		removedCount++
-		s.hasHiddenDeadline = false
 		return true
 	})
 }

@@ -73,7 +73,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		}
 	}
 	list.Messages = preceding
-	if command.IncludesSuccessors && s.version >= wire.VersionRetainedSuccessors && !s.addSuccessors(list, command, firstOffset) {
+	if command.IncludesSuccessors && !s.addSuccessors(list, command, firstOffset) {
 		return wire.StatusBusy, wire.Position{}, nil
 	}
 	return s.retained.encodeResult(cursor.ConvertToPosition(), list)
@@ -82,9 +82,6 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 // skipRemoved returns the first offset from offset on at which a reader of the stream gets the topic's messages. A retention
 // rule removes the stored copy of a retained message, and each replica erases that copy at another time.
 func (s *Shard) skipRemoved(name []byte, offset uint64) uint64 {
-	if s.version < wire.VersionDeterministicApply {
-		return offset
-	}
 	removedOffset, _ := s.removals.findRemovedOffset(name)
 	return max(offset, removedOffset)
 }

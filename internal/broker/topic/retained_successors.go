@@ -68,7 +68,7 @@ func (s *Shard) hasSuccessor(message *retainedEntry) bool {
 
 // recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
 func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
-	if _, retained := s.retained.find(name); retained != nil && retained.Position.Before(head) && s.version >= wire.VersionRetainedSuccessors {
+	if _, retained := s.retained.find(name); retained != nil && retained.Position.Before(head) {
 		s.retained.markForgottenSuccessor(retained, head.Epoch)
 	}
 }

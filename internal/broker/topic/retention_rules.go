@@ -13,7 +13,7 @@ import (
 const (
 	// SamplesPerRetention makes a message live for 100% to 110% of its rule's retention.
 	SamplesPerRetention = 10
-	// erasedMessageBytes estimates what remains of a message before wire.VersionCompleteErasure: its header and an extent's.
+	// erasedMessageBytes is a factor of streamCharge.erasedBytes.
 	erasedMessageBytes = 14
 )
 
@@ -185,8 +185,7 @@ func (s *Shard) advanceRule(rule *removalRule, endOffset uint64) {
 	rule.schedule.samples = slices.DeleteFunc(rule.schedule.samples, func(sample streamSample) bool { return sample.endOffset <= endOffset })
 }
 
-// releaseExpiredCharges releases the charges for the matches of pattern in a range of the stream. Before
-// wire.VersionCompleteErasure, their publishers stay charged for the headers.
+// releaseExpiredCharges releases the charges for the matches of pattern in a range of the stream.
 func (s *Shard) releaseExpiredCharges(pattern string, startOffset, endOffset uint64) {
 	patternBytes := []byte(pattern)
 	compareOffset := func(charge streamCharge, offset uint64) int { return cmp.Compare(charge.offset, offset) }
@@ -194,16 +193,11 @@ func (s *Shard) releaseExpiredCharges(pattern string, startOffset, endOffset uin
 	endIndex, _ := slices.BinarySearchFunc(s.streamCharges, endOffset, compareOffset)
 	kept := s.streamCharges[:startIndex]
 	for _, charge := range s.streamCharges[startIndex:endIndex] {
-		switch {
-		case !filter.Match(patternBytes, s.findChargedTopic(charge)):
-		case s.erasesCompletely():
+		if filter.Match(patternBytes, s.findChargedTopic(charge)) {
 			s.releaseStreamBytes(charge.principal, charge.byteCount)
-			continue
-		case charge.byteCount > charge.erasedBytes:
-			s.releaseStreamBytes(charge.principal, charge.byteCount-charge.erasedBytes)
-			charge.byteCount = charge.erasedBytes
+		} else {
+			kept = append(kept, charge)
 		}
-		kept = append(kept, charge)
 	}
 	s.streamCharges = slices.Delete(s.streamCharges, len(kept), endIndex)
 }

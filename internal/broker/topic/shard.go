@@ -92,8 +92,6 @@ type Shard struct {
 	deletions         deletionMarks
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
-	// restoredAt is the log time of the last snapshot that has left hidden deadlines.
-	restoredAt time.Duration
 }
 
 // New returns an empty shard of wire.InitialShardVersion.
@@ -183,7 +181,7 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		status = s.applyExpireOverdue(command)
 	case wire.CommandInherit:
 		status = s.applyInherit(command)
-	case wire.CommandUpgrade, wire.CommandSetVersion:
+	case wire.CommandSetVersion:
 		status = s.applyVersion(command)
 	case wire.CommandSetWallClock: // It has been applied above.
 	case wire.CommandTick, wire.CommandConfiguration:

@@ -111,11 +111,6 @@ func TestMalformedCommandsAreInvalid(t *testing.T) {
 }
 
 func TestRetryIsUnknownWhenAnEarlierAttemptCouldBeForgotten(t *testing.T) {
-	t.Run("assumed link age", func(t *testing.T) { checkRetryAges(t, wire.VersionLinkRetryAge-1, wire.MaxLinkAge) })
-	t.Run("measured link age", func(t *testing.T) { checkRetryAges(t, wire.VersionLinkRetryAge, 0) })
-}
-
-func checkRetryAges(t *testing.T, version int, uncountedAge time.Duration) {
 	for _, test := range []struct {
 		name          string
 		recreated     bool
@@ -126,10 +121,10 @@ func checkRetryAges(t *testing.T, version int, uncountedAge time.Duration) {
 		{"oldest allowed", false, time.Hour, wire.MaxRetryAge + wire.MaxTransitAge, wire.StatusAcknowledged},
 		{"too old", false, time.Hour, 3 * time.Minute, wire.StatusUnknown},
 		{"first attempt after a reset", true, 0, 0, wire.StatusAcknowledged},
-		{"retry across a reset", true, uncountedAge + time.Second - time.Millisecond, time.Second, wire.StatusUnknown},
-		{"retry after a reset", true, uncountedAge + time.Second, time.Second, wire.StatusAcknowledged},
+		{"retry across a reset", true, time.Second - time.Millisecond, time.Second, wire.StatusUnknown},
+		{"retry after a reset", true, time.Second, time.Second, wire.StatusAcknowledged},
 	} {
-		f := newFixtureOfVersion(t, topic.Config{Recreated: test.recreated}, version)
+		f := newFixture(t, topic.Config{Recreated: test.recreated})
 		f.now = test.now
 		status, _ := f.send("a", wire.PublishHeader{Counter: 1, RetryAgeMillis: uint32(test.retryAge.Milliseconds())}, nil)
 		checkEqual(t, test.name+" status", status, test.expected)

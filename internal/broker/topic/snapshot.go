@@ -23,20 +23,14 @@ type snapshotSection struct {
 }
 
 // version6SnapshotSections is the format of wire.Version6: that of version 5, and then one section per line.
-var version6SnapshotSections = slices.Concat(digestSnapshotSections, []snapshotSection{})
+var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{})
 
-// digestSnapshotSections is the format from wire.VersionStateDigest on.
-var digestSnapshotSections = slices.Concat(snapshotSections, []snapshotSection{
-	historyDigestSnapshotSection, inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
+// version5SnapshotSections is the format of wire.MinPeerProtocolVersion.
+var version5SnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
+	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection,
+	retentionRuleSnapshotSection, consumerFilterSnapshotSection, historyDigestSnapshotSection,
+	inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
 	deletionMarkSnapshotSection, forgottenEpochSnapshotSection,
-})
-
-// snapshotSections is the format of wire.VersionConsumerFilters.
-var snapshotSections = slices.Concat(previousSnapshotSections, []snapshotSection{consumerFilterSnapshotSection})
-
-// previousSnapshotSections is the format of wire.VersionFinalization.
-var previousSnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
-	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection, retentionRuleSnapshotSection,
 })
 
 // initialSnapshotSections is the format of wire.InitialShardVersion, at which they have no entries.
@@ -76,14 +70,10 @@ func (s *Shard) getSnapshotSections() []snapshotSection {
 	switch {
 	case s.version >= wire.Version6:
 		return version6SnapshotSections
-	case s.hasHistoryDigest():
-		return digestSnapshotSections
-	case s.tracksForgottenTopics():
-		return snapshotSections
-	case s.version > wire.InitialShardVersion:
-		return previousSnapshotSections
+	case s.isInitialVersion():
+		return initialSnapshotSections
 	}
-	return initialSnapshotSections
+	return version5SnapshotSections
 }
 
 func findBelow(index, count int) int {
@@ -129,7 +119,7 @@ func (s *Shard) appendHeader(buffer []byte) []byte {
 	buffer = wire.AppendUint32(append(buffer, format), uint32(s.config.Generation))
 	buffer = wire.AppendUint64(wire.AppendUint32(appendTime(buffer, s.now), s.creationCount), s.records.lastVersion)
 	buffer = s.producers.sweep.append(s.topics.sweep.append(buffer))
-	if s.erasesCompletely() {
+	if !s.isInitialVersion() {
 		entryCount := 0
 		for ordinal := s.store.FindIndexEntry(0); ordinal >= 0; ordinal = s.store.FindIndexEntry(ordinal + 1) {
 			entryCount++
@@ -139,12 +129,9 @@ func (s *Shard) appendHeader(buffer []byte) []byte {
 	return s.store.AppendSnapshotHeader(buffer)
 }
 
-// appendIndexEntry adds the ordinal if the snapshot omits erased entries.
+// appendIndexEntry adds the ordinal, since the snapshot omits erased entries.
 func (s *Shard) appendIndexEntry(buffer []byte, ordinal int) []byte {
-	if s.erasesCompletely() {
-		buffer = wire.AppendUint32(buffer, uint32(ordinal))
-	}
-	return s.store.AppendIndexEntry(buffer, ordinal)
+	return s.store.AppendIndexEntry(wire.AppendUint32(buffer, uint32(ordinal)), ordinal)
 }
 
 func (s *Shard) appendTopic(buffer []byte, slot int) []byte {
@@ -186,10 +173,7 @@ func (r *keyedRecord) append(buffer []byte) []byte {
 func (s *Shard) appendRetained(buffer []byte, index int) []byte {
 	entry := s.retained.messages[index]
 	buffer = appendPrincipal(appendTime(entry.Append(buffer), entry.expiresAt), entry.principal)
-	if s.version >= wire.VersionRetainedSuccessors {
-		buffer = wire.AppendBool(wire.AppendBool(buffer, entry.wasInheritedAsHead), entry.hasForgottenSuccessor)
-	}
-	return buffer
+	return wire.AppendBool(wire.AppendBool(buffer, entry.wasInheritedAsHead), entry.hasForgottenSuccessor)
 }
 
 func appendTime(buffer []byte, value time.Duration) []byte {

@@ -24,10 +24,8 @@ func (s *Shard) isKnownOperation(operation wire.RecordOperation) bool {
 		(s.version >= wire.Version6 && slices.Contains(version6RecordOperations, operation))
 }
 
-func (s *Shard) raiseVersion(version int) {
-	s.version = max(s.version, uint16(version))
-	s.store.AvoidsLeadingZeros = s.erasesCompletely()
-}
+// isInitialVersion is true until the first wire.CommandSetVersion of the generation. The shard is then empty.
+func (s *Shard) isInitialVersion() bool { return s.version == wire.InitialShardVersion }
 
 // applyVersion raises the shard's version. A later leader may repeat the command, also with a lower version.
 func (s *Shard) applyVersion(command []byte) wire.Status {
@@ -35,15 +33,9 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 	if err != nil {
 		return wire.StatusInvalid
 	}
-	if !s.erasesCompletely() && version >= wire.VersionCompleteErasure {
-		s.startCompleteErasure()
-	}
-	if !s.tracksForgottenTopics() && version >= wire.VersionConsumerFilters {
-		s.records.filters.forgottenOffset = s.GetStartOffset()
-	}
-	if !s.hasHistoryDigest() && version >= wire.VersionStateDigest {
+	if s.isInitialVersion() {
 		s.startHistoryDigest()
 	}
-	s.raiseVersion(version)
+	s.version = max(s.version, uint16(version))
 	return wire.StatusAcknowledged
 }

@@ -7,13 +7,13 @@ import "github.com/hivelane/hivelane/internal/wire"
 
 // NeedsWallClock reports whether the shard has a will whose timestamp a wire.CommandSetWallClock would correct.
 func (s *Shard) NeedsWallClock() bool {
-	return len(s.records.willsBySession) > 0 && s.GetVersion() >= wire.VersionWallClock
+	return len(s.records.willsBySession) > 0
 }
 
 // applyWallClock precedes the expiries of its entry.
 func (s *Shard) applyWallClock(command []byte) wire.Status {
 	unixMicro, err := wire.DecodeWallClockCommand(command)
-	if err != nil || s.GetVersion() < wire.VersionWallClock {
+	if err != nil {
 		return wire.StatusInvalid
 	}
 	s.startUnixMicro = unixMicro - s.now.Microseconds()

@@ -67,7 +67,7 @@ func (s *recordSet) unindexWill(record *keyedRecord) {
 // reference to it, if its own shard has had an outage. It must still precede the messages of the client's next session.
 func (s *Shard) publishWillsOfEndedSessions(written *keyedRecord) {
 	_, fence := written.splitWill()
-	if fence.Session == 0 || s.GetVersion() < wire.VersionWillFence {
+	if fence.Session == 0 {
 		return
 	}
 	wills := slices.SortedFunc(slices.Values(s.records.willsBySession[fence.Session]), func(a, b *keyedRecord) int {
@@ -82,19 +82,13 @@ func (s *Shard) publishWillsOfEndedSessions(written *keyedRecord) {
 
 // getWillRetainedLimit has a reserve above retainedLimit, since a will can no longer be refused.
 func (s *Shard) getWillRetainedLimit() usage {
-	if s.GetVersion() < wire.VersionWillFence {
-		return retainedLimit
-	}
 	return retainedLimit.add(usage{retainedLimit.count / 8, retainedLimit.bytes / 8})
 }
 
 // publishWill ends a pending will. It publishes even above the topic's quota.
 func (s *Shard) publishWill(record *keyedRecord) {
-	encoded, flags, fence := record.value, record.willFlags, wire.WillFence{}
-	if s.GetVersion() >= wire.VersionWillFence {
-		encoded, fence = record.splitWill()
-		flags &^= wire.WillFenced
-	}
+	encoded, fence := record.splitWill()
+	flags := record.willFlags &^ wire.WillFenced
 	ended := &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime}
 	if fence.Counter != 0 {
 		// The answer to the command that has ended the will still needs the record.
@@ -112,7 +106,7 @@ func (s *Shard) publishWill(record *keyedRecord) {
 	switch {
 	case s.retained.isWithinQuota(s.makeRetainedEntry(&publish, wire.Position{}), s.getWillRetainedLimit()):
 		publish.Flags = flags
-	case flags&wire.PublishRetain != 0 && s.GetVersion() >= wire.VersionWillFence:
+	case flags&wire.PublishRetain != 0:
 		// The previous retained message is no longer the topic's state.
 		s.retained.put(retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: publish.Topic}})
 	}

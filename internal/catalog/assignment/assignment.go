@@ -56,32 +56,25 @@ type Shard struct {
 	// Fenced orders every member to refuse this generation permanently. Fenced replicas serve reads.
 	Fenced bool `json:"fenced,omitempty"`
 	// CommittedTerm and CommittedIndex name the last entry that the reports before the fence prove committed, which
-	// no member may have known. They need VersionProvenCommit.
+	// no member may have known.
 	CommittedTerm  uint64 `json:"committed_term,omitempty"`
 	CommittedIndex uint64 `json:"committed_index,omitempty"`
 	// Survivors are the brokers that were fenced in the previous generation, and that one's survivors if it was still
 	// inheriting. They serve its messages until the retention window has passed.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
 	// EarlierSurvivors may still serve messages of the generations before the previous one. Nothing is inherited from
-	// them. It needs VersionEarlierSurvivors.
+	// them.
 	EarlierSurvivors []wire.NodeID `json:"earlier_survivors,omitempty"`
 	// Inherits means that the generation starts with the retained messages and the records of its most
 	// advanced survivor. Only a finalized cluster sets it.
 	Inherits bool `json:"inherits,omitempty"`
-	// HasInherited records the end of that inheritance, which the members' reports show only while they live. It
-	// needs VersionEarlierSurvivors.
+	// HasInherited records the end of that inheritance, which the members' reports show only while they live.
 	HasInherited bool `json:"has_inherited,omitempty"`
 }
 
 // EpochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
 // catalog exceeds every value that its predecessor can have issued.
 const EpochShift = 32
-
-// VersionEarlierSurvivors adds Shard.EarlierSurvivors and Shard.HasInherited.
-const VersionEarlierSurvivors = 5
-
-// VersionProvenCommit adds Shard.CommittedTerm and Shard.CommittedIndex.
-const VersionProvenCommit = 5
 
 // ListArchiveHolders returns the brokers that may have messages of earlier generations, in a new slice.
 func (s *Shard) ListArchiveHolders() []wire.NodeID {
@@ -96,28 +89,26 @@ type Report struct {
 	MemoryBytes      int64  `json:"memory_bytes"`
 	MemoryLimitBytes int64  `json:"memory_limit_bytes"`
 	// CompleteBytes is the memory that counts toward refusals once the broker's replicas are complete, and
-	// ReplicaBytes the part of each element of Replicas. The previous release reports neither.
+	// ReplicaBytes the part of each element of Replicas.
 	CompleteBytes int64   `json:"complete_bytes,omitempty"`
 	ReplicaBytes  []int64 `json:"replica_bytes,omitempty"`
-	// IsFinalized tells a leader of the previous release that the cluster is finalized at wire.VersionFinalization.
-	IsFinalized bool `json:"is_finalized,omitempty"`
-	// FinalizedVersion is the highest one that the broker knows of. The previous release leaves it 0.
+	// FinalizedVersion is the highest one that the broker knows of.
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// IsNetworkCongested is set while the round trips between most machines are long.
 	IsNetworkCongested bool `json:"network_congested,omitempty"`
-	// HasFastLinks is set while no queue explains the end of a session. The previous release never sets it.
+	// HasFastLinks is set while no queue explains the end of a session.
 	HasFastLinks bool `json:"fast_links,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.
 	DiskError string `json:"disk_error,omitempty"`
-	// IsStopping is set from before the admission of the broker's stop until its exit. The previous release never sets it.
+	// IsStopping is set from before the admission of the broker's stop until its exit.
 	IsStopping bool `json:"stopping,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
-	// Archives is sorted by shard. The previous release reports none, and does not set ListsArchives.
+	// Archives is sorted by shard. Every broker sets ListsArchives, so its absence means that there is no report.
 	Archives      []ArchiveReport `json:"archives,omitempty"`
 	ListsArchives bool            `json:"lists_archives,omitempty"`
 }
@@ -145,7 +136,7 @@ type ReplicaReport struct {
 	// FloorTerm and FloorIndex are set likewise. The replica votes for no log that ends before that entry, its own included.
 	FloorTerm  uint64 `json:"floor_term,omitempty"`
 	FloorIndex uint64 `json:"floor_index,omitempty"`
-	// LostLeader is set likewise, if this replica was in contact with the leader of Term. The previous release never sets it.
+	// LostLeader is set likewise, if this replica was in contact with the leader of Term.
 	LostLeader wire.MemberID `json:"lost_leader,omitempty"`
 	// Voters and OldVoters are the replica's latest configuration. Voters is empty on a learner that
 	// has no state yet, and OldVoters is empty unless the configuration is joint.
@@ -155,14 +146,14 @@ type ReplicaReport struct {
 	TargetVersion uint64 `json:"target_version,omitempty"`
 	// Converged is set by a leader whose latest configuration is committed and not joint.
 	Converged bool `json:"converged,omitempty"`
-	// KeepsLeadership is set by a leader that makes no transfer because every preferred member was slow recently or runs the previous release.
+	// KeepsLeadership is set by a leader that makes no transfer because every preferred member was slow recently.
 	KeepsLeadership bool `json:"keeps_leadership,omitempty"`
 	// InSync is set by a leader: the members, itself included, that follow its log.
 	InSync []wire.MemberID `json:"in_sync,omitempty"`
 	Fenced bool            `json:"fenced,omitempty"`
-	// IsDiverged is set if the replica's state differed from its leader's at their last comparison. The previous release never sets it.
+	// IsDiverged is set if the replica's state differed from its leader's at their last comparison.
 	IsDiverged bool `json:"diverged,omitempty"`
-	// IsInheriting is set until the replica has all that its generation inherits. The previous release never sets it.
+	// IsInheriting is set until the replica has all that its generation inherits.
 	IsInheriting bool `json:"inheriting,omitempty"`
 	// HasLostMessages is set while the retention window has messages that the backfill found on no member.
 	HasLostMessages bool `json:"lost_messages,omitempty"`

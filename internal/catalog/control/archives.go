@@ -44,7 +44,7 @@ func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) b
 				return other.Generation == own.Generation && other.EndOffset >= own.EndOffset && !other.IsIncomplete
 			})
 		}
-		// A survivor of the previous release, or one that has been silent since before this controller's start, may have any archive.
+		// A survivor that has been silent since before this controller's start may have any archive.
 		isUnknown := !v.hasEnded(holder) && !v.nodes[holder].report.ListsArchives && !v.state.haveArchivesExpired(id, v.unixSeconds)
 		if isUnknown || slices.ContainsFunc(v.listArchives(id, holder), isLastCopy) {
 			lastHolders = append(lastHolders, holder)

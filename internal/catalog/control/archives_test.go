@@ -51,7 +51,7 @@ func TestSurvivorThatANewLeaderHasNotHeardIsNotSafeToStop(t *testing.T) {
 	checkEqual(t, "Safe after the retention window", c.getView().CheckStop([]string{survivor.Info.Name}).Safe, true)
 }
 
-func TestSurvivorOfThePreviousReleaseIsNotSafeToStop(t *testing.T) {
+func TestSurvivorWithoutAReportIsNotSafeToStop(t *testing.T) {
 	c := newTestCluster(t, 3, 3)
 	c.restartTogether(c.brokers[1:]...)
 	c.settle()

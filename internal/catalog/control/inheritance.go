@@ -20,20 +20,7 @@ func (v *View) isInheriting(id wire.ShardID) bool {
 // isInheritanceEndUnrecorded reports whether assignment.Shard.HasInherited is due.
 func (v *View) isInheritanceEndUnrecorded(id wire.ShardID) bool {
 	shard := &v.state.Shards[id]
-	return shard.Inherits && !shard.HasInherited && v.state.GetFinalizedVersion() >= assignment.VersionEarlierSurvivors && !v.isInheriting(id)
-}
-
-// listCarriedSurvivors returns the survivors from which the next generation inherits too, because this one has not finished.
-// Their state would undo every write of a generation that has. So where no record can exclude that, a member must confirm it.
-func (v *View) listCarriedSurvivors(id wire.ShardID) []wire.NodeID {
-	isConfirmed := slices.ContainsFunc(v.state.Shards[id].Members, func(member wire.Member) bool {
-		replica := v.findReplica(id, member)
-		return replica != nil && len(replica.Voters) > 0 && replica.IsInheriting
-	})
-	if !isConfirmed && v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors {
-		return nil
-	}
-	return v.listNeededSurvivors(id)
+	return shard.Inherits && !shard.HasInherited && !v.isInheriting(id)
 }
 
 // listNeededSurvivors returns the survivors from which the shard may still inherit, unless they were restarted or declared lost.
@@ -53,7 +40,7 @@ func (v *View) hasEnded(id wire.NodeID) bool {
 // listEarlierSurvivors returns assignment.Shard.EarlierSurvivors for next, the generation after the shard's current one.
 func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []wire.NodeID {
 	current := &v.state.Shards[id]
-	if v.state.GetFinalizedVersion() < assignment.VersionEarlierSurvivors || v.state.haveArchivesExpired(id, int64(next.Generation)) {
+	if v.state.haveArchivesExpired(id, int64(next.Generation)) {
 		return nil
 	}
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })

@@ -118,9 +118,6 @@ func (v *View) isElectable(id wire.ShardID, candidate *assignment.ReplicaReport)
 // findProvenCommit returns the last entry that a quorum has stored in the entry's own term, by the reports of a shard
 // without a leader. That term's leader counts although it is gone, since the entry came from its log.
 func (v *View) findProvenCommit(id wire.ShardID) (term, index uint64) {
-	if v.state.GetFinalizedVersion() < assignment.VersionProvenCommit {
-		return 0, 0
-	}
 	shard := &v.state.Shards[id]
 	for _, member := range shard.Members {
 		// The configuration that governs an entry is known only for the last one of a log.

@@ -10,9 +10,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// versionUnsetRules adds State.UnsetRules and Change.RuleUnixSeconds.
-const versionUnsetRules = 5
-
 // UnsetRule is a retention rule that the shards store until the messages from before its removal have expired.
 type UnsetRule struct {
 	Filter         string
@@ -37,9 +34,7 @@ func (s *State) SetRetention(rule wire.RetentionRule, unixSeconds int64) (*Chang
 	}
 	change := s.newChange()
 	change.RetentionRule = rule
-	if s.GetFinalizedVersion() >= versionUnsetRules {
-		change.RuleUnixSeconds = unixSeconds
-	}
+	change.RuleUnixSeconds = unixSeconds
 	return change, nil
 }
 

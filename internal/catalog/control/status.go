@@ -198,23 +198,6 @@ func (s *Status) MarkCatalogUnavailable(hasVoterMajority bool) {
 	s.Add(others...)
 }
 
-// ClassifyLegacyProblems completes a status from a catalog leader of the previous release, whose problems are
-// only texts. All of them get the reason that the status's figures show.
-func (s *Status) ClassifyLegacyProblems() {
-	reason := problem.Configuration
-	switch {
-	case s.Health != "":
-		return
-	case s.UnavailableShardCount > 0:
-		reason = problem.ShardsUnavailable
-	case !s.Catalog.Available:
-		reason = problem.CatalogUnavailable
-	case !s.Healthy:
-		reason = problem.ShardsUnderReplicated
-	}
-	s.Summary = problem.NewSummary(problem.NewList(reason, s.Problems)...)
-}
-
 func (s *State) listBrokerNames(isSelected []bool) (names []string) {
 	for index, broker := range s.Brokers {
 		if isSelected[index] {

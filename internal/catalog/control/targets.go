@@ -305,7 +305,7 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 			shard.Survivors = append(shard.Survivors, member.Node)
 		}
 	}
-	for _, survivor := range v.listCarriedSurvivors(id) {
+	for _, survivor := range v.listNeededSurvivors(id) {
 		if !slices.Contains(shard.Survivors, survivor) {
 			shard.Survivors = append(shard.Survivors, survivor)
 		}

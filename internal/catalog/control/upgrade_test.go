@@ -16,7 +16,7 @@ func TestFinalizationIsRepeatedOnlyIfABrokerRemembersIt(t *testing.T) {
 	checkEqual(t, "FinalizedVersion without a request", c.state.FinalizedVersion, wire.MinPeerProtocolVersion)
 
 	report := c.world.BuildReport(c.brokers[1].Info.ID)
-	report.IsFinalized = true
+	report.FinalizedVersion = wire.MinPeerProtocolVersion
 	c.controller.HandleReport(c.now, report)
 	checkEqual(t, "change after a report of the previous release", c.controller.planFinalization(c.state), nil)
 

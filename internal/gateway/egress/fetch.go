@@ -49,11 +49,6 @@ type fetch struct {
 	acceptsLoss bool
 	// fallback is the outcome unless a replica has more: an empty page, or the smallest loss.
 	fallback *page
-	// removedThrough is the last archived position that an upgraded replica has reported as removed, for the reason removal.
-	removedThrough wire.Position
-	removal        wire.GapReason
-	// skipsRemoved is set if the outstanding request starts at removedThrough.
-	skipsRemoved bool
 }
 
 type fetchTable struct {
@@ -137,18 +132,14 @@ func (e *Egress) askNextReplica(f *fetch) {
 		e.finishFetch(f, nil)
 		return
 	}
-	if !e.reader.SelectNextReplica(&f.round, f.acceptsLoss) {
+	if !e.reader.SelectNextReplica(&f.round) {
 		e.finishRound(f)
 		return
 	}
-	after := f.after
-	if generation := f.round.ArchiveGeneration; generation != 0 {
-		after = wire.Position{Epoch: wire.MakeEpoch(generation, 0)}
-	}
-	e.sendFetch(f, after)
+	e.sendFetch(f)
 }
 
-func (e *Egress) sendFetch(f *fetch, after wire.Position) {
+func (e *Egress) sendFetch(f *fetch) {
 	table, peer := &e.fetches, f.round.Peer
 	table.lastRequest++
 	f.request, f.sentAt = table.lastRequest, e.clock.Now
@@ -156,11 +147,10 @@ func (e *Egress) sendFetch(f *fetch, after wire.Position) {
 	table.outstanding = append(table.outstanding, f)
 	table.usedBytes += f.costBytes
 	e.statistics.FetchCount++
-	if f.skipsRemoved = after.Before(f.removedThrough) && f.round.IsPeerOutdated(); f.skipsRemoved {
-		after = f.removedThrough
+	frame := wire.Fetch{
+		Request: f.request, After: f.after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss,
+		Topic: e.borrowName(f.topic),
 	}
-	acceptsLoss := f.acceptsLoss && !f.round.IsRemovalProbe()
-	frame := wire.Fetch{Request: f.request, After: after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: acceptsLoss, Topic: e.borrowName(f.topic)}
 	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
 
@@ -225,48 +215,25 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	answer := &page{after: e.fetches.outstanding[index].after, gapReason: max(result.Gap, wire.GapExpired), fetchedAt: e.clock.Now}
 	answer.start = result.Cursor
 	messages := wire.NewReader(result.Messages)
-	// The previous release cannot read an archive's newest message, so the fetch reads on to its end.
-	archiveGeneration := e.fetches.outstanding[index].round.ArchiveGeneration
-	seeksLatest := answer.after == wire.BeforeLatestArchived && archiveGeneration != 0 && archiveGeneration == wire.GetGeneration(result.Cursor)
 	for messages.HasMore() {
-		if content := messages.ReadBytes32(); seeksLatest && messages.HasMore() {
-			answer.start.Sequence++
-		} else {
-			answer.addresses.Push(e.cache.store(content, e.clock.Now))
-		}
+		answer.addresses.Push(e.cache.store(messages.ReadBytes32(), e.clock.Now))
 	}
 	if err := messages.Finish("fetch result frame"); err != nil {
 		return err
 	}
 	f := e.fetches.takeOutstanding(index)
-	if f.skipsRemoved {
-		answer.gapReason = result.Gap.Merge(f.removal)
-	}
-	e.recordRemoval(f, &result)
 	answer.hasSkippedSurvivor = f.round.HasSkippedSurvivor
-	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone || archiveGeneration != 0 {
+	if answer.hasSkippedSurvivor && result.Gap == wire.GapNone {
 		answer.gapReason = wire.GapLost
 	}
 	e.reader.RecordRoundTrip(f.round.Peer, f.sentAt)
-	switch {
-	case e.recordAnswer(f, result.Status, answer):
+	if e.recordAnswer(f, result.Status, answer) {
 		f.plan = f.plan.planNextPage(f.round.Peer.GetInfo().ID, e.clock.Now-f.sentAt, e.links.GetBaselineRoundTrip())
 		e.finishFetch(f, answer)
-	case seeksLatest && !answer.isEmpty() && f.waiters.first != nil:
-		f.plan.limitBytes = maxPageBytes
-		e.sendFetch(f, wire.Position{Epoch: answer.start.Epoch, Sequence: answer.start.Sequence + 1})
-	default:
+	} else {
 		e.askNextReplica(f)
 	}
 	return nil
-}
-
-func (e *Egress) recordRemoval(f *fetch, result *wire.FetchResult) {
-	isRemoval := (result.Gap == wire.GapExpired || result.Gap == wire.GapPurged) && result.Cursor.Sequence > 0
-	isArchived := wire.GetGeneration(result.Cursor) < e.routes.GetRoute(f.topic.shard).Generation
-	if isRemoval && isArchived && !f.round.IsPeerOutdated() && f.removedThrough.Before(result.Cursor) {
-		f.removedThrough, f.removal = result.Cursor, result.Gap
-	}
 }
 
 // recordAnswer reports whether one replica's answer is final for the fetch, and otherwise records it.

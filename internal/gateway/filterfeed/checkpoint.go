@@ -35,14 +35,6 @@ func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command
 	}
 }
 
-// GetRecordFilter returns the wire.RecordCommand.Filter for a cursor of pattern.
-func (feeds *Feeds) GetRecordFilter(pattern string) []byte {
-	if feeds.routes.GetFinalizedVersion() < wire.VersionConsumerFilters {
-		return nil
-	}
-	return []byte(pattern)
-}
-
 // checkpointLoad reads the stored cursors of a subscription. After the confirmation, each shard starts when its own is read.
 type checkpointLoad struct {
 	subscription *Subscription
@@ -128,7 +120,9 @@ func (l *checkpointLoad) start() {
 func (l *checkpointLoad) readCursor(shard wire.ShardID) {
 	if s := l.subscription; !s.isClosed {
 		t := s.feed.tier
-		t.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: l.key, Filter: t.GetRecordFilter(s.feed.filter)})
+		t.proposeRecord(l, shard, &wire.RecordCommand{
+			Operation: wire.RecordGetOrStart, Key: l.key, Filter: []byte(s.feed.filter),
+		})
 	}
 }
 

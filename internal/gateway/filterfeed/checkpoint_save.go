@@ -17,7 +17,7 @@ import (
 // record is read first, and written only in a version that the connection knows: one that it wrote, or one that it
 // had read before an earlier answer. Any other version is answered StatusRetry. A client that is still there repeats
 // the request, and one that has left the connection does not. The version of an absent record is a fence; see
-// wire.VersionDeletionFence.
+// wire.RecordVersion.IsFence.
 //
 // Other writers could invalidate every repetition. So a repetition omits the shards on which its save is settled: an
 // earlier attempt has written there, or the record has changed twice since the first one. A late write can be only the first
@@ -97,12 +97,10 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	}
 	save.command.Key, save.nameCommand.Key = key, append([]byte(wire.CheckpointNamePrefix), key[len(wire.CheckpointPrefix):]...)
 	read := wire.RecordCommand{Operation: wire.RecordGet, Key: key}
-	switch {
-	case feeds.routes.GetFinalizedVersion() < wire.VersionDeletionFence:
-	case isDeletion:
+	if isDeletion {
 		// A deletion reads no fence, since concurrent deletions would keep invalidating each other's.
 		save.command.Operation = wire.RecordDeleteFenced
-	default:
+	} else {
 		read.Operation = wire.RecordGetOrFence
 	}
 	for span := range cursors.All() {
@@ -121,7 +119,7 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 func (s *checkpointSave) prepareCommands(principal []byte, request *wire.SaveCheckpoint) {
 	lifetimeMillis := uint64(checkpointLifetime.Milliseconds())
 	s.command = wire.RecordCommand{
-		Operation: wire.RecordSwap, TimeToLiveMillis: lifetimeMillis, Filter: s.tier.GetRecordFilter(string(request.Filter)),
+		Operation: wire.RecordSwap, TimeToLiveMillis: lifetimeMillis, Filter: bytes.Clone(request.Filter),
 		Owner: append([]byte("checkpoint/"), principal...), MaxOwnedCount: maxCheckpointCount,
 	}
 	name := wire.ConsumerName{

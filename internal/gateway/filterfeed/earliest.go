@@ -38,7 +38,9 @@ func (l *earliestLoad) readStart(shard wire.ShardID) {
 	if s := l.subscription; s.earliest == l {
 		t := s.feed.tier
 		// No record has the prefix alone as its key.
-		t.proposeRecord(l, shard, &wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: []byte(wire.CheckpointPrefix), Filter: t.GetRecordFilter(s.feed.filter)})
+		t.proposeRecord(l, shard, &wire.RecordCommand{
+			Operation: wire.RecordGetOrStart, Key: []byte(wire.CheckpointPrefix), Filter: []byte(s.feed.filter),
+		})
 	}
 }
 

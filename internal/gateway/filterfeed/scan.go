@@ -40,8 +40,6 @@ type scan struct {
 	// requested and check are those of the outstanding request.
 	requested wire.ShardCursor
 	check     wire.RemovalCheck
-	// skipsAhead is set if that request starts after requested.
-	skipsAhead bool
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
@@ -54,8 +52,6 @@ type scan struct {
 	// smallestLoss is the earliest cursor at which a replica of this round offered to continue after a
 	// loss. The next round takes the first offer that is as good, up to lossLimit.
 	smallestLoss, lossLimit wire.ShardCursor
-	// An upgraded replica has reported all matches before removedBefore, an archived cursor, as removed.
-	removedBefore wire.ShardCursor
 }
 
 // scanQueue holds the scans for one broker, which answers in order.
@@ -122,7 +118,7 @@ func (sc *scan) start() {
 		t.scanQueues[peer] = queue
 	}
 	scannedBytes := sc.estimateCost()
-	if s.order.cutoff == initialCutoff && peer.GetVersion() >= wire.VersionOrderedScans {
+	if s.order.cutoff == initialCutoff {
 		scannedBytes = min(scannedBytes, ageScanCostBytes)
 	}
 	sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
@@ -147,7 +143,7 @@ func (sc *scan) selectReplica() link.Session {
 	if !sc.round.IsStarted() {
 		t.reader.StartRound(&sc.round, s.feed.partition.GetShard(sc.shardIndex), s.cursors[sc.shardIndex].generation)
 	}
-	if !t.reader.SelectNextReplica(&sc.round, sc.acceptLoss) {
+	if !t.reader.SelectNextReplica(&sc.round) {
 		return nil
 	}
 	return sc.round.Peer
@@ -179,21 +175,11 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		sc.requested = s.cursors[sc.shardIndex].get()
 		sc.check = s.getRemovalCheck(sc.shardIndex)
 		request := wire.Scan{
-			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss && !sc.round.IsRemovalProbe(),
-			Filter: []byte(s.feed.filter), Check: sc.check,
-		}
-		if generation := sc.round.ArchiveGeneration; generation > sc.requested.Generation {
-			request.Cursor, request.Check = wire.ShardCursor{Generation: generation}, wire.RemovalCheck{}
-		}
-		if request.Cursor.Compare(sc.removedBefore) < 0 && sc.round.IsPeerOutdated() {
-			request.Cursor, request.Check = sc.removedBefore, wire.RemovalCheck{}
-		}
-		sc.skipsAhead = request.Cursor != sc.requested
-		if queue.peer.GetVersion() >= wire.VersionConsumerFilters {
-			request.GroupID = []byte(s.groupID)
+			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
+			Filter: []byte(s.feed.filter), Check: sc.check, GroupID: []byte(s.groupID),
 		}
 		buffer := queue.peer.Buffer(len(request.Filter))
-		if limit := s.buildAgeLimit(sc.shardIndex); limit != nil && queue.peer.GetVersion() >= wire.VersionOrderedScans {
+		if limit := s.buildAgeLimit(sc.shardIndex); limit != nil {
 			buffer = (&wire.OrderedScan{Limit: *limit, Scan: request}).Append(buffer)
 		} else {
 			buffer = request.Append(buffer)
@@ -351,22 +337,11 @@ func (feeds *Feeds) applyNextResult(queue *scanQueue) {
 	}
 }
 
-func (sc *scan) recordRemoval(result *wire.ScanResult) {
-	isRemoval := (result.Gap == wire.GapExpired || result.Gap == wire.GapPurged) && (result.Status == wire.FetchNotHere || sc.round.IsRemovalProbe())
-	if start := result.Range.GetStart(); isRemoval && sc.round.IsEarlierGeneration && sc.removedBefore.Compare(start) < 0 {
-		sc.removedBefore = start
-	}
-}
-
 func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	s, index := sc.subscription, sc.shardIndex
 	// A live span or the sink may have moved or stopped the cursor, which makes the result obsolete.
 	cursor := &s.cursors[index]
 	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check
-	sc.recordRemoval(result)
-	if sc.skipsAhead {
-		result.Gap = wire.GapLost
-	}
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:

@@ -74,7 +74,7 @@ func (m *Member) finishCreation() {
 func (m *Member) readStarts() {
 	c := &creation{member: m, starts: make([]result, m.tier.shardCount), unread: make(map[wire.ShardID]result), pendingCount: m.tier.shardCount}
 	c.fences = make([]wire.RecordVersion, m.tier.shardCount)
-	pattern := m.tier.config.Filters.GetRecordFilter(m.request.Filter)
+	pattern := []byte(m.request.Filter)
 	read := (&wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: m.group.leaseKey, Filter: pattern}).Append(nil)
 	if m.group.record.startsAtEnd {
 		read = wire.FindPastEndCommand{}.Append(nil)

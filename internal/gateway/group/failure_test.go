@@ -64,16 +64,14 @@ func TestFailureDelaysOnlyItsShardWithABackoff(t *testing.T) {
 func TestDeadLetterWithEvidence(t *testing.T) {
 	longTopic := "job/" + strings.Repeat("x", wire.MaxTopicBytes-len("job/"))
 	for _, test := range []struct {
-		name, topic      string
-		finalizedVersion int
-		expected         string
+		name, topic string
+		expected    string
 	}{
-		{"finalized", "job/1", wire.PeerProtocolVersion, "dead-letter/work/job/1"},
-		{"not finalized", "job/1", wire.MinPeerProtocolVersion, "dead-letter/work/job/1"},
-		{"long topic", longTopic, wire.VersionGroupDelivery, "dead-letter/work/" + longTopic},
+		{"short topic", "job/1", "dead-letter/work/job/1"},
+		{"long topic", longTopic, "dead-letter/work/" + longTopic},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h := newHarness(t, 0, test.finalizedVersion)
+			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
 			reader, _ := h.startDeadLetterReader(), h.startFailingWorker()
 			h.publishContents(test.topic, wire.Content{
 				Publisher: []byte("phone"), Headers: wire.Headers(nil).Add("dead-letter-topic", "forged").Add("trace", "7"), Payload: []byte("poison"),

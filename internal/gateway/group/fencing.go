@@ -5,18 +5,10 @@ import "github.com/hivelane/hivelane/internal/wire"
 // The shard refuses a write whose expected version is out of date, which fences every change of an existing record.
 // A write that creates a record has no version to compare, and would undo the deletion of its group. A deletion
 // first removes all members, so such a write is sent only while the gateway knows that its members are listed.
-// Nothing limits its time in transit, so it also has a fence (wire.VersionDeletionFence) from before that knowledge.
-
-func (t *Groups) usesFences() bool {
-	return t.config.Routes.GetFinalizedVersion() >= wire.VersionDeletionFence
-}
+// Nothing limits its time in transit, so it also has a fence (wire.RecordVersion.IsFence) from before that knowledge.
 
 // readFence passes the expected version for the creation of a lease record. The caller then calls checkListing.
 func (m *Member) readFence(shard wire.ShardID, done func(fence wire.RecordVersion)) {
-	if !m.tier.usesFences() {
-		done(wire.RecordVersion{})
-		return
-	}
 	// No record has the prefix alone as its key.
 	read := buildRead(wire.RecordGetOrFence, []byte(wire.GroupLeasePrefix))
 	m.tier.propose(shard, read, &m.isRemoved, func(answer result) { done(answer.getVersion()) })

@@ -17,10 +17,7 @@ import (
 // record. That write changes its entries' write counts, which cancels any removal that an earlier probe has started.
 //
 // A group uses the records on two shards, so that it outlasts the outage of one. Either lets a gateway deliver, and a
-// removal needs the absence of both. Before wire.VersionSpareHeartbeat, only the first lets it deliver.
-//
-// Before wire.VersionGroupHeartbeats, gateways of the previous release keep no heartbeat record and watch the write
-// counts. So each heartbeat also writes the membership record, and a removal also needs an unchanged write count.
+// removal needs the absence of both.
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	// A gateway delivers for heartbeatTimeout after it sent its last acknowledged heartbeat. The others remove
@@ -58,7 +55,6 @@ type heartbeat struct {
 // observation is what a gateway knows of the liveness of one entry of a membership record.
 type observation struct {
 	writeCount uint32
-	changedAt  time.Duration
 	// wasAbsent says, for each of the group's heartbeats, that the member's gateway had no record at this writeCount.
 	wasAbsent [heartbeatsPerGroup]bool
 }
@@ -75,10 +71,6 @@ func (t *Groups) listHeartbeatShards(keys *groupKeys) (shards [heartbeatsPerGrou
 		shards[index] = wire.ShardID((int(keys.shard) + index) % min(heartbeatShardCount, t.shardCount))
 	}
 	return shards
-}
-
-func (t *Groups) usesOnlyHeartbeatRecords() bool {
-	return t.config.Routes.GetFinalizedVersion() >= wire.VersionGroupHeartbeats
 }
 
 func (t *Groups) attachHeartbeat(g *membership) {
@@ -99,15 +91,7 @@ func (t *Groups) attachHeartbeat(g *membership) {
 func (g *membership) hasHeartbeatRecord() bool {
 	hasRecord := func(h *heartbeat) bool { return !h.firstVersion.IsZero() }
 	isStarting := func(h *heartbeat) bool { return !hasRecord(h) && h.tickCount <= 1 }
-	return slices.ContainsFunc(g.listValidatingHeartbeats(), hasRecord) && !slices.ContainsFunc(g.listValidatingHeartbeats(), isStarting)
-}
-
-// listValidatingHeartbeats returns the heartbeats whose records every gateway checks before a removal.
-func (g *membership) listValidatingHeartbeats() []*heartbeat {
-	if g.tier.config.Routes.GetFinalizedVersion() < wire.VersionSpareHeartbeat {
-		return g.heartbeats[:1]
-	}
-	return g.heartbeats[:]
+	return slices.ContainsFunc(g.heartbeats[:], hasRecord) && !slices.ContainsFunc(g.heartbeats[:], isStarting)
 }
 
 func (h *heartbeat) runTick() {
@@ -128,7 +112,7 @@ func (h *heartbeat) runTick() {
 		}
 		g.subscribeToNotices()
 		// A membership without members has yet to remove its last entries.
-		if !t.usesOnlyHeartbeatRecords() || len(g.members) == 0 || t.getTime()-g.writtenAt >= recordRenewalInterval {
+		if len(g.members) == 0 || t.getTime()-g.writtenAt >= recordRenewalInterval {
 			g.requestWrite()
 		} else if h.tickCount%heartbeatsPerRead == 0 {
 			g.requestRead()
@@ -184,7 +168,7 @@ func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
 // extendValidity follows an acknowledged renewal or write.
 func (g *membership) extendValidity() {
 	hadExpired := g.validUntil <= g.tier.getTime()
-	for index, h := range g.listValidatingHeartbeats() {
+	for index, h := range g.heartbeats {
 		switch {
 		case h.firstVersion.IsZero():
 		case h.firstVersion != g.confirmedHeartbeats[index]:
@@ -192,9 +176,6 @@ func (g *membership) extendValidity() {
 		default:
 			g.validUntil = max(g.validUntil, h.renewedAt+heartbeatTimeout)
 		}
-	}
-	if !g.tier.usesOnlyHeartbeatRecords() {
-		g.validUntil = min(g.validUntil, g.writtenAt+heartbeatTimeout)
 	}
 	if hadExpired {
 		for _, m := range slices.Clone(g.members) {
@@ -268,12 +249,8 @@ func (h *heartbeat) expireGateway(node wire.NodeID, groups []probedGroup) {
 // expireEntry reports whether it has recorded that a member's gateway had no record on the shard of h after it had
 // written probed. The last such absence starts the member's removal.
 func (g *membership) expireEntry(probed memberEntry, h *heartbeat) bool {
-	t := g.tier
 	observed, found := g.observations[probed.id]
 	if !found || observed.writeCount != probed.writeCount {
-		return false
-	}
-	if !t.usesOnlyHeartbeatRecords() && t.getTime()-observed.changedAt <= heartbeatTimeout {
 		return false
 	}
 	for index, candidate := range g.heartbeats {
@@ -291,7 +268,7 @@ func (g *membership) observeEntries(entries []memberEntry) {
 	for _, entry := range entries {
 		observed, found := g.observations[entry.id]
 		if !found || observed.writeCount != entry.writeCount {
-			observed = observation{writeCount: entry.writeCount, changedAt: g.tier.getTime()}
+			observed = observation{writeCount: entry.writeCount}
 		}
 		observations[entry.id] = observed
 	}

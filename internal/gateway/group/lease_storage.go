@@ -44,7 +44,7 @@ func (l *lease) writeRecord(done func(answer result)) {
 
 func (m *Member) buildLeaseSwap(expected wire.RecordVersion, record *leaseRecord) []byte {
 	command := m.tier.makeSwapCommand(m.group.leaseKey, m.request.Principal, expected, record.encode())
-	command.Filter = m.tier.config.Filters.GetRecordFilter(m.request.Filter)
+	command.Filter = []byte(m.request.Filter)
 	return command.Append(nil)
 }
 

@@ -160,7 +160,7 @@ func (g *membership) writeRecord() {
 			// The first conflict is with an earlier write. Later ones are with gateways that write now, so the
 			// version is out of date after the backoff.
 			if g.conflictCount > 1 {
-				t.schedule(t.computeBackoff(g.getMaxBackoff(), g.conflictCount-2), g.readRecord)
+				t.schedule(t.computeBackoff(heartbeatInterval, g.conflictCount-2), g.readRecord)
 				return
 			}
 		default:
@@ -168,14 +168,6 @@ func (g *membership) writeRecord() {
 		}
 		g.finishRequest()
 	})
-}
-
-// getMaxBackoff lets hundreds of gateways join at once. A write that is also a heartbeat cannot wait that long.
-func (g *membership) getMaxBackoff() time.Duration {
-	if g.tier.usesOnlyHeartbeatRecords() {
-		return heartbeatInterval
-	}
-	return maxRetryDelay / 4
 }
 
 func (g *membership) completeWrite(written membershipRecord, version wire.RecordVersion) {
@@ -204,9 +196,7 @@ func (g *membership) renewName() {
 		Value:            (&wire.ConsumerName{Name: g.name, Filter: g.filter}).Append(nil),
 	}
 	setOwner(&command, g.principal)
-	if t.usesFences() {
-		command.Expected = g.version.ConvertToFence()
-	}
+	command.Expected = g.version.ConvertToFence()
 	done := func(answer result) {
 		if answer.status != wire.StatusAcknowledged {
 			g.nameRenewalAt = 0

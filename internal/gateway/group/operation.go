@@ -115,7 +115,7 @@ func (o *operation) removeDeadGateway(record membershipRecord, version wire.Reco
 	shards := t.listHeartbeatShards(&o.groupKeys)
 	o.checkAbsence(shards[:], makeHeartbeatKey(node), func(isAbsent bool) {
 		switch {
-		case isAbsent && t.usesOnlyHeartbeatRecords():
+		case isAbsent:
 			record.removeGateway(node)
 			o.propose(o.shard, t.buildSwap(o.key, operatorPrincipal, version, record.encode()), func(result) { retry() })
 		case t.getTime()-o.startedAt < memberExitTimeout:
@@ -139,11 +139,7 @@ func (o *operation) checkAbsence(shards []wire.ShardID, key []byte, done func(is
 
 // replaceLease reads a lease record, and proposes the command that buildCommand returns for its version or a fence, unless that is nil.
 func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(version wire.RecordVersion) []byte, done func()) {
-	read := wire.RecordGet
-	if o.tier.usesFences() {
-		read = wire.RecordGetOrFence
-	}
-	o.propose(shard, buildRead(read, o.leaseKey), func(stored result) {
+	o.propose(shard, buildRead(wire.RecordGetOrFence, o.leaseKey), func(stored result) {
 		if record := decodeLease(stored.value); record.holder != 0 && convertToRevision(o.vacantVersion).Before(record.revision) {
 			o.checkForJoin(func() { o.writeLease(shard, stored.getVersion(), buildCommand, done) })
 			return
@@ -179,10 +175,7 @@ func (o *operation) writeLease(shard wire.ShardID, version wire.RecordVersion, b
 }
 
 func (t *Groups) buildDeletion(key []byte, expected wire.RecordVersion) []byte {
-	command := wire.RecordCommand{Operation: wire.RecordDelete, Expected: expected, Key: key}
-	if t.usesFences() {
-		command.Operation = wire.RecordDeleteFenced
-	}
+	command := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Expected: expected, Key: key}
 	return command.Append(nil)
 }
 
@@ -192,14 +185,6 @@ func (t *Groups) Delete(id string, done func(err error)) {
 	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
 		if !version.IsAbsent() {
 			outcome = nil
-		}
-		switch {
-		case t.usesFences():
-		case t.config.Routes.GetFinalizedVersion() >= wire.VersionLeaseEviction:
-			// This also drops the cursor of an evicted lease.
-			return (&wire.RecordCommand{Operation: wire.RecordEvictLease, Expected: version, Key: o.leaseKey}).Append(nil)
-		case version.IsZero():
-			return nil
 		}
 		return t.buildDeletion(o.leaseKey, version)
 	}

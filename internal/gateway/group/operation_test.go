@@ -154,12 +154,6 @@ func TestRedeliveryReachesOnlyItsGroupAndOnlyOnce(t *testing.T) {
 	h.joinGroup(findTopic(0), "scanner").expectBatch("poison#1 next#1")
 }
 
-func TestRedeliveryNeedsAFinalizedCluster(t *testing.T) {
-	h := newHarness(t, 0, wire.VersionRedelivery-1)
-	_, err := h.redeliverDeadLetters()
-	h.checkEqual("error", err, "a redelivery needs a finalized cluster; see `hivelane upgrade status`")
-}
-
 func TestDeadLetterOfTheLongestTopicIsRedelivered(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w, topic := h.startFailingWorker(), "job/"+strings.Repeat("x", wire.MaxTopicBytes-len("job/"))

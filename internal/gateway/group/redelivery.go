@@ -2,7 +2,6 @@ package group
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -50,10 +49,6 @@ type queuedCommand struct {
 
 // Redeliver gives a group the stored dead letters that it has not been given again yet, and calls done once.
 func (t *Groups) Redeliver(pattern, name string, done func(report RedeliveryReport, err error)) {
-	if t.config.Routes.GetFinalizedVersion() < wire.VersionRedelivery {
-		done(RedeliveryReport{}, errors.New("a redelivery needs a finalized cluster; see `hivelane upgrade status`"))
-		return
-	}
 	r := &redelivery{name: name, filter: pattern, reads: make(map[wire.ShardID]deadLetterRead)}
 	subscription, err := t.config.Filters.SubscribeSelected(r, operatorPrincipal, wire.FormatDeadLetterTopic(name)+"/#")
 	if err != nil {

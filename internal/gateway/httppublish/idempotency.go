@@ -31,11 +31,8 @@ func (c *connection) identifyMessage(message *producer.Request) (producerID uint
 		message.Counter = c.lastCounter
 		return c.BindProducer(c.producer)
 	}
-	message.Counter = wire.UnknownFingerprint
-	if c.server.Gateway.Routes.GetFinalizedVersion() >= wire.VersionFingerprint {
-		message.Counter = computeFingerprint(message)
-		message.Flags |= wire.PublishFingerprint
-	}
+	message.Counter = computeFingerprint(message)
+	message.Flags |= wire.PublishFingerprint
 	digest := sha256.Sum256([]byte(key))
 	return c.BindProducer(binary.LittleEndian.Uint64(digest[:]))
 }

@@ -97,16 +97,13 @@ func (h *handshake) inheritFence(stored *sessionRecord) {
 // the producer and the will to the next connection.
 func (c *connection) getReleasedTimeToLive() time.Duration {
 	timeToLive := c.getStateLifetime()
-	// The earlier format cannot say that its session ends before the record does.
-	if timeToLive == 0 || c.server.writesExtendedSessions() {
-		timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now, c.getLatePubackTimeout())
-		if c.will.isPending {
-			// The will's shard counts no time while it has no leader.
-			timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)
-		}
-		if c.will.isUnsettled && c.phase == phaseConnected {
-			timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
-		}
+	timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now, c.getLatePubackTimeout())
+	if c.will.isPending {
+		// The will's shard counts no time while it has no leader.
+		timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)
+	}
+	if c.will.isUnsettled && c.phase == phaseConnected {
+		timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
 	}
 	if c.will.isPending && !c.will.isDelayed {
 		timeToLive = max(timeToLive, c.getWillLease())

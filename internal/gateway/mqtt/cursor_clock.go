@@ -36,7 +36,7 @@ func (c *connection) getCursorTime() time.Time {
 
 // recordClocks sets the clocks of a record that has a provisional cursor.
 func (c *connection) recordClocks(record *sessionRecord) {
-	if !record.isExtended || !record.hasProvisionalCursor() {
+	if !record.hasProvisionalCursor() {
 		return
 	}
 	record.writtenAtUnixMicro = c.getCursorTime().UnixMicro()

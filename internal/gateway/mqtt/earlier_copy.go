@@ -12,10 +12,6 @@ import (
 // A refusal promises that the message is never delivered, but an earlier connection may have sent the same counter. So a
 // lookup precedes the refusal. It finds a copy that is stored, and fences one that is still on its way.
 
-func (s *Server) canLookUpCopies() bool {
-	return s.gateway.Routes.GetFinalizedVersion() >= wire.VersionRemembered
-}
-
 func (c *connection) buildFence() wire.ConnectionFence {
 	const mask = countersPerConnection - 1
 	return wire.ConnectionFence{Producer: c.session.producer, FirstCounter: c.inbox.lastCounter &^ mask, LastCounter: c.inbox.lastCounter | mask}
@@ -36,7 +32,8 @@ func (c *connection) buildLookup(producerID, counter uint64, topic []byte) *wire
 // lookUpBeforeRefusal reports whether the result of a lookup replaces status, which answers an attempt.
 func (p *publisher) lookUpBeforeRefusal(tag ingress.Tag, status wire.Status, detail []byte) bool {
 	c, s := p.connection, p.connection.server
-	if translateStatus(status) != packet.ReasonQuotaExceeded || !s.canLookUpCopies() || p == c.inbox.own && tag.Counter > c.buildFence().FirstCounter {
+	if translateStatus(status) != packet.ReasonQuotaExceeded ||
+		(p == c.inbox.own && tag.Counter > c.buildFence().FirstCounter) {
 		return false
 	}
 	topic, flags, isUnresolved := p.producer.FindUnresolved(tag.Counter)
@@ -116,7 +113,6 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 func (c *connection) buildLookupOfRequest(request *packet.Publish, known *receipt) *wire.PublishCommand {
 	var message producer.Request
 	switch {
-	case !c.server.canLookUpCopies():
 	case c.isNamedPublish(request):
 		if named, err := c.prepareNamedPublish(request, &message); err == nil {
 			return c.buildLookup(named.id, message.Counter, request.Topic)
@@ -130,9 +126,7 @@ func (c *connection) buildLookupOfRequest(request *packet.Publish, known *receip
 // qualifyRefusal replaces the refusal of a repetition whose first copy may be too old for a lookup. A close would make
 // the client repeat it, and hold back its later publishes, for as long as the cause lasts.
 func (c *connection) qualifyRefusal(ack *pendingAck, refusal *packet.Error) *packet.Error {
-	// A program's own retry of a counter has no DUP flag.
-	mayBeRetry := ack.isNamed && c.server.clock.Now < c.session.fencedUntil
-	if ack.isDuplicate || mayBeRetry && !c.server.canLookUpCopies() {
+	if ack.isDuplicate {
 		return packet.NewError(packet.ReasonUnspecified, "an earlier copy of the publish may be delivered, and this one is refused: %s", refusal.Detail)
 	}
 	return refusal

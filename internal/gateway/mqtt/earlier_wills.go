@@ -36,10 +36,7 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 		// A delayed will is due when its session ends (MQTT-3.1.2-8).
 		due, delayed = slices.Concat(delayed, due), nil
 	}
-	keptCount := 0
-	if h.server.writesExtendedSessions() {
-		keptCount = min(len(delayed), maxEarlierWillCount)
-	}
+	keptCount := min(len(delayed), maxEarlierWillCount)
 	h.will.earlier, h.will.replacesEarlier = delayed[len(delayed)-keptCount:], h.will.replacesEarlier || keptCount < len(delayed)
 	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:len(delayed)-keptCount]), false, next) })
 }

@@ -38,7 +38,7 @@ func (c *connection) canAwaitLeader() bool {
 // admitLatePublishes refuses a connection whose will is due, since that must follow its publishes.
 func (c *connection) admitLatePublishes() bool {
 	s, isWillDue := c.server, c.will.isPending && !c.will.isDiscarded
-	if !c.hasDisconnectedNormally || isWillDue || c.inbox.isAbandoning || !c.inbox.hasUnresolved() || !s.writesExtendedSessions() {
+	if !c.hasDisconnectedNormally || isWillDue || c.inbox.isAbandoning || !c.inbox.hasUnresolved() {
 		return false
 	}
 	usage := c.MeasureUsage()

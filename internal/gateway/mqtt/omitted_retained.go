@@ -31,7 +31,7 @@ func (s *subscription) ensureOmittedMessages(shard wire.ShardID) filterfeed.Omit
 // findOmittedMessages follows the start of a wildcard's feed.
 func (c *connection) findOmittedMessages(s *subscription) {
 	// A resumed scan needs its saved progress to tell which retained messages the client still lacks.
-	if !s.hasRetainedScan || !s.hasRetainedRequest && !c.server.writesExtendedSessions() {
+	if !s.hasRetainedScan {
 		return
 	}
 	for index, cursor := range s.cursors {

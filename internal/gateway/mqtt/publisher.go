@@ -99,9 +99,7 @@ func (p *publisher) sendAttempts() {
 
 func (p *publisher) forward(tag ingress.Tag, publish *ingress.Publish) {
 	c, sink := p.connection, ingress.Sink(p)
-	if c.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionRemembered {
-		publish.PublishExtension = p.buildExtension(publish.Flags)
-	}
+	publish.PublishExtension = p.buildExtension(publish.Flags)
 	if p == c.inbox.own && getPublishedQoS(publish.Flags) == 2 && omitRetryAge(&publish.PublishHeader) {
 		sink = retrySink{p}
 	}

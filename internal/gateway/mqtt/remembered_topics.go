@@ -32,7 +32,7 @@ type rememberedTopic struct {
 // getRememberedSeconds returns the wire.PublishCommand.RememberedSeconds of a QoS 2 publish.
 func (c *connection) getRememberedSeconds() uint32 {
 	s := c.server
-	if c.getStateLifetime() == 0 || s.gateway.Routes.GetFinalizedVersion() < wire.VersionRemembered {
+	if c.getStateLifetime() == 0 {
 		return 0
 	}
 	// The session can be saved without the outcome until the publish times out.

@@ -120,12 +120,12 @@ func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *re
 	return p
 }
 
-// ensureRetainedProgress returns nil if the session stores no progress. Only the extended format does.
+// ensureRetainedProgress returns nil if the session stores no progress.
 func (s *subscription) ensureRetainedProgress() *retainedProgress {
 	if !s.connection.isPersistent() {
 		return nil
 	}
-	if s.retainedProgress == nil && s.connection.server.writesExtendedSessions() {
+	if s.retainedProgress == nil {
 		s.retainedProgress = new(retainedProgress)
 	}
 	return s.retainedProgress

@@ -253,7 +253,6 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	}
 	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
 	switch {
-	case !record.isExtended:
 	case record.needsSubscribe || len(record.subscriptions) > 0:
 		command.WillFlags = wire.RecordMarksExpiry
 	case record.isUnconfirmed && state.version.IsZero():

@@ -124,7 +124,7 @@ func (c *connection) awaitConfirmation() (isWaiting bool) {
 	c.updateConfirmation()
 	// An unavailable shard, or a client that sends no SUBSCRIBE, can delay the confirmation beyond the retention window.
 	isUnbounded := c.subscriptions.deferred.countEntries() > 0 || state.needsSubscribe && !state.hasHandledConnack
-	if !state.isPending || isUnbounded || !c.isPersistent() || !s.writesExtendedSessions() {
+	if !state.isPending || isUnbounded || !c.isPersistent() {
 		return false
 	}
 	if state.awaitedUntil == 0 {

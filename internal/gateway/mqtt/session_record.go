@@ -11,11 +11,10 @@ import (
 
 const (
 	// The first byte of a session record is its format. A record of an unknown format is no session.
+	extendedSessionFormat = 5
+	// sessionFormat is only read: a record from before the finalization at peer protocol 5 lasts until its session
+	// expires. It lacks the fields that sessionRecord and receipt mark as extended.
 	sessionFormat = 4
-	// extendedSessionFormat is written from versionExtendedSession on. It adds the fields that sessionRecord and
-	// receipt mark as extended.
-	extendedSessionFormat  = 5
-	versionExtendedSession = 5
 	// earlierSessionFormat is only read: a record that was written before the cluster was finalized at peer
 	// protocol 3 lasts until its session expires. It has no isWillImmediate and the unused field after it,
 	// subscription.arrivedUntil or QoS 2.
@@ -26,7 +25,7 @@ const (
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
-	// isExtended selects extendedSessionFormat.
+	// isExtended is false for a record that was read in an earlier format.
 	isExtended bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
@@ -67,27 +66,18 @@ type sessionRecord struct {
 	subscriptions      []*subscription
 }
 
-func (s *Server) writesExtendedSessions() bool {
-	return s.gateway.Routes.GetFinalizedVersion() >= versionExtendedSession
-}
-
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{isExtended: c.server.writesExtendedSessions(), producer: c.session.producer, lastCounter: c.inbox.lastCounter}
+	record := &sessionRecord{isExtended: true, producer: c.session.producer, lastCounter: c.inbox.lastCounter}
 	c.updateConfirmation()
 	if c.getStateLifetime() > 0 {
 		state := &c.session
 		record.isUnconfirmed, record.needsSubscribe = state.confirmation.isPending || state.isLost, state.confirmation.needsSubscribe || state.isLost
 		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent()
 	}
-	if !record.isExtended && record.isUnconfirmed {
-		// This format repeats Session Present = 0 only by dropping the state, so a session that has any counts as confirmed.
-		hasState := c.subscriptions.countSubscriptions() > 0 || slices.ContainsFunc(record.receipts, func(next *receipt) bool { return !next.isOrphaned })
-		record.isResumable, record.isUnconfirmed = record.isResumable && hasState, !record.isResumable || !hasState
-	}
 	// The next connection could not tell these from the other receipts, or does not need them.
 	record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool {
-		isMarked := record.isUnconfirmed || next.isInherited && record.isExtended
-		return next.isOrphaned && !isMarked || next.isRefused() && !record.isExtended || next.isLocal
+		isMarked := record.isUnconfirmed || next.isInherited
+		return (next.isOrphaned && !isMarked) || next.isLocal
 	})
 	if !isReleased {
 		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
@@ -121,14 +111,9 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 }
 
 func (r *sessionRecord) encode() []byte {
-	buffer := make([]byte, 0, 256)
-	if r.isExtended {
-		buffer = r.appendExtension(append(buffer, extendedSessionFormat))
-	} else {
-		buffer = append(buffer, sessionFormat)
-	}
+	buffer := r.appendExtension(append(make([]byte, 0, 256), extendedSessionFormat))
 	buffer = wire.AppendBool(buffer, r.isWillImmediate)
-	buffer = wire.AppendUint64(buffer, 0) // The previous release skips the QoS 0 messages up to this time.
+	buffer = wire.AppendUint64(buffer, 0) // No reader uses this field.
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
@@ -139,9 +124,7 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
 		buffer = append(buffer, byte(saved.stage))
 	}
-	if r.isExtended {
-		buffer = r.appendDeliveryExtension(buffer)
-	}
+	buffer = r.appendDeliveryExtension(buffer)
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
@@ -149,11 +132,9 @@ func (r *sessionRecord) encode() []byte {
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
 		}
-		if r.isExtended {
-			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
-			buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeArrivedTopics())
-			buffer = saved.appendOmittedMessages(buffer)
-		}
+		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
+		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeArrivedTopics())
+		buffer = saved.appendOmittedMessages(buffer)
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
 			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), wire.Position(saved.arrivedUntil[cursorIndex]))
@@ -162,10 +143,8 @@ func (r *sessionRecord) encode() []byte {
 	for _, saved := range r.receipts {
 		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
 		buffer = wire.AppendBool(buffer, saved.isPublished)
-		if r.isExtended {
-			buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
-			buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
-		}
+		buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
+		buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
 	}
 	return buffer
 }

@@ -27,6 +27,7 @@ func TestEarlierSessionFormatIsRead(t *testing.T) {
 	if qos := record.subscriptions[0].options.GetQoS(); qos != 1 || record.isWillImmediate {
 		t.Errorf("QoS = %d, isWillImmediate = %t, expected the granted QoS 1 and false", qos, record.isWillImmediate)
 	}
+	record.isExtended = true
 	if rewritten := decodeSessionRecord(record.encode()); !reflect.DeepEqual(rewritten, record) {
 		t.Errorf("the rewritten record is %+v, expected %+v", rewritten, record)
 	}

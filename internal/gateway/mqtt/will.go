@@ -139,13 +139,12 @@ func (h *handshake) storeWill() {
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}
-	if h.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence {
-		// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
-		fence := wire.WillFence{
-			Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1), Session: h.BindProducer(xxhash.Sum64String(h.clientID)),
-		}
-		command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
+	// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
+	fence := wire.WillFence{
+		Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1),
+		Session: h.BindProducer(xxhash.Sum64String(h.clientID)),
 	}
+	command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
 	h.server.proposeRecord(h.will.shard, command, func(answer result) {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
 		h.will.isPending = h.will.isPending && (answer.isAcknowledged() || answer.hasUnansweredCopy)

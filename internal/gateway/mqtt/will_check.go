@@ -10,7 +10,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A will fences only the session's own producer, and only from wire.VersionWillFence on: a client may repeat the
+// A will fences only the session's own producer: a client may repeat the
 // counters of its producer_id on its next connection. Any other attempt on the will's topic directly follows a read that
 // has found the will pending.
 
@@ -27,7 +27,7 @@ func (p *publisher) needsWillCheck(topic []byte) bool {
 	if !bytes.Equal(topic, c.will.topic) {
 		return false
 	}
-	isFenced := p == c.inbox.own && c.server.gateway.Routes.GetFinalizedVersion() >= wire.VersionWillFence
+	isFenced := p == c.inbox.own
 	return len(p.unchecked) > 0 || c.will.isPending && !c.will.isDiscarded && !isFenced
 }
 

@@ -12,9 +12,7 @@ import (
 const (
 	// UnreachableTimeout is the time for which an unreachable replica prevents a report of loss, since it may
 	// hold the messages that the others lack.
-	UnreachableTimeout = time.Minute
-	// earlierGenerationTimeout replaces it for a route that names no survivors, as those of the previous release do.
-	earlierGenerationTimeout  = 5 * time.Second
+	UnreachableTimeout        = time.Minute
 	unreachableRecordDuration = time.Hour
 
 	stallCheckInterval = 50 * time.Millisecond
@@ -24,13 +22,10 @@ const (
 type Round struct {
 	// Peer is the replica that was asked last.
 	Peer link.Session
-	// ArchiveGeneration is not 0 if Peer must be asked for the start of that generation instead of the cursor.
-	ArchiveGeneration wire.Generation
 
-	generation wire.Generation
-	shard      wire.ShardID
-	replicas   []wire.NodeID
-	nextIndex  int
+	shard     wire.ShardID
+	replicas  []wire.NodeID
+	nextIndex int
 	// changeCount is the shard's count when replicas was copied.
 	changeCount uint64
 	isStarted   bool
@@ -54,15 +49,6 @@ func (round *Round) Reset() {
 	*round = Round{replicas: round.replicas[:0], hasStalled: round.hasStalled}
 }
 
-// IsPeerOutdated reports whether Peer runs the previous release.
-func (round *Round) IsPeerOutdated() bool { return round.Peer.GetVersion() < wire.VersionArchiveRoutes }
-
-// IsRemovalProbe reports whether Peer is asked only for what it has removed from ArchiveGeneration. That request must accept
-// no loss, which would hide the reason of its gap.
-func (round *Round) IsRemovalProbe() bool {
-	return round.ArchiveGeneration != 0 && !round.IsPeerOutdated()
-}
-
 // Repeat asks the same replicas again.
 func (round *Round) Repeat() { round.nextIndex = 0 }
 
@@ -75,7 +61,7 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 	state, shardRoute := &r.shards[shard], r.routes.GetRoute(shard)
 	round.Reset()
 	round.shard, round.changeCount, round.isStarted = shard, state.changeCount, true
-	round.generation, round.IsEarlierGeneration = generation, generation < shardRoute.Generation
+	round.IsEarlierGeneration = generation < shardRoute.Generation
 	if state.source != nil {
 		round.replicas = append(round.replicas, state.source.GetInfo().ID)
 	}
@@ -85,25 +71,12 @@ func (r *Reader) StartRound(round *Round, shard wire.ShardID, generation wire.Ge
 		}
 	}
 	slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getPriority(shard, b) - r.getPriority(shard, a) })
-	if round.IsEarlierGeneration && len(shardRoute.OutdatedGenerations) > 0 {
-		// A survivor of the previous release removes nothing from its archive, so the others must first say what to skip.
-		slices.SortStableFunc(round.replicas, func(a, b wire.NodeID) int { return r.getVersion(b) - r.getVersion(a) })
-	}
 }
 
-// getVersion returns 0 for an unreachable node.
-func (r *Reader) getVersion(id wire.NodeID) int {
-	if peer := r.links.GetPeer(id); peer != nil {
-		return peer.GetVersion()
-	}
-	return 0
-}
-
-// PostponeReplica makes a new round ask id second instead of first, unless the second replica is slow, unreachable or
-// an outdated one that may have an archive.
+// PostponeReplica makes a new round ask id second instead of first, unless the second replica is slow or unreachable.
 func (r *Reader) PostponeReplica(round *Round, id wire.NodeID) {
-	if replicas := round.replicas; len(replicas) > 1 && replicas[0] == id && r.getPriority(round.shard, replicas[1]) >= 0 &&
-		(!round.IsEarlierGeneration || r.getVersion(replicas[1]) >= r.getVersion(id)) {
+	replicas := round.replicas
+	if len(replicas) > 1 && replicas[0] == id && r.getPriority(round.shard, replicas[1]) >= 0 {
 		replicas[0], replicas[1] = replicas[1], id
 	}
 }
@@ -119,31 +92,8 @@ func (r *Reader) getPriority(shard wire.ShardID, id wire.NodeID) int {
 	return int(r.rankBroker(shard, id))
 }
 
-// selectNextArchive reports whether round.Peer is a survivor that may have a further one of the route's OutdatedGenerations.
-func (r *Reader) selectNextArchive(round *Round) bool {
-	shardRoute, peer := r.routes.GetRoute(round.shard), round.Peer
-	if round.nextIndex == 0 || peer == nil || !slices.Contains(shardRoute.ArchiveHolders, peer.GetInfo().ID) {
-		return false
-	}
-	for _, generation := range shardRoute.OutdatedGenerations {
-		if generation == 0 || peer.IsClosed() {
-			if round.IsPeerOutdated() {
-				r.skipUnreachable(round, peer.GetInfo().ID)
-			}
-		} else if generation > max(round.generation, round.ArchiveGeneration) {
-			round.ArchiveGeneration = generation
-			return true
-		}
-	}
-	return false
-}
-
-// SelectNextReplica sets round.Peer, and returns false at the end of the round. acceptsLoss permits a later generation.
-func (r *Reader) SelectNextReplica(round *Round, acceptsLoss bool) bool {
-	if acceptsLoss && round.IsEarlierGeneration && r.selectNextArchive(round) {
-		return true
-	}
-	round.ArchiveGeneration = 0
+// SelectNextReplica sets round.Peer, and returns false at the end of the round.
+func (r *Reader) SelectNextReplica(round *Round) bool {
 	for round.nextIndex < len(round.replicas) {
 		id := round.replicas[round.nextIndex]
 		round.nextIndex++
@@ -164,17 +114,13 @@ func (r *Reader) SelectNextReplica(round *Round, acceptsLoss bool) bool {
 
 // skipUnreachable makes the round inconclusive while the replica may have the messages and return.
 func (r *Reader) skipUnreachable(round *Round, id wire.NodeID) {
-	timeout := UnreachableTimeout
-	switch shardRoute := r.routes.GetRoute(round.shard); {
-	case !round.IsEarlierGeneration:
-	case !shardRoute.HasArchives():
-		timeout = earlierGenerationTimeout
-	case slices.Contains(shardRoute.ArchiveHolders, id):
+	if round.IsEarlierGeneration {
+		if !slices.Contains(r.routes.GetRoute(round.shard).ArchiveHolders, id) {
+			return
+		}
 		round.HasSkippedSurvivor = true
-	default:
-		return
 	}
-	round.IsInconclusive = r.noteUnreachable(id) < timeout || round.IsInconclusive
+	round.IsInconclusive = r.noteUnreachable(id) < UnreachableTimeout || round.IsInconclusive
 }
 
 // ProvesLoss reports whether a finished round without the messages shows that no replica has them. Only a

@@ -2,9 +2,6 @@ package admin
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// VersionCursorShards adds Consumer.CursorShards. The previous release refuses a request with an unknown field.
-const VersionCursorShards = 5
-
 // ShardProgression is the smallest wire.Partition that contains some shards. The zero value is empty.
 type ShardProgression struct {
 	HasMember bool         `json:"has_member"`

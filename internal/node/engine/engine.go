@@ -17,7 +17,6 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
 	"github.com/hivelane/hivelane/internal/gateway/native"
-	"github.com/hivelane/hivelane/internal/peer/diversion"
 	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/quota"
@@ -64,9 +63,8 @@ type Engine struct {
 	// MQTT needs both the ingress and the egress role.
 	MQTT *mqtt.Server
 
-	clock      *stream.Clock
-	diversions *diversion.Trunks
-	tiers      []stream.Machine
+	clock *stream.Clock
+	tiers []stream.Machine
 	// memorySharedAt is the time of the last shareMemory.
 	memorySharedAt time.Duration
 	// memoryLimitBytes is 0 if the broker has its default.
@@ -82,9 +80,6 @@ func New(config Config) *Engine {
 	})}
 	e.Trunks = trunk.New(trunk.Config{
 		Cluster: config.Cluster, Links: e.Links, Clock: clock, Network: config.Network, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount,
-	})
-	e.diversions = diversion.New(diversion.Config{
-		Links: e.Links, Clock: clock, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount, ReplicaCount: config.Cluster.ReplicaCount,
 	})
 	if roles.Has(wire.RoleBroker) {
 		e.Broker = broker.New(broker.Dependencies{
@@ -177,7 +172,6 @@ func (e *Engine) Poll() time.Duration {
 
 // flushFrames passes the frames that tunnels and paced links hold to the driver, and returns the next deadline.
 func (e *Engine) flushFrames() time.Duration {
-	e.diversions.Poll()
 	e.Trunks.Flush()
 	return e.Links.FlushDueFrames()
 }

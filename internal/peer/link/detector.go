@@ -173,7 +173,7 @@ func (m *Manager) selectTiming(peer *Peer) timing {
 		return betweenManyBrokers
 	case isBetweenBrokers:
 		return betweenBrokers
-	case isBetweenGateways && peer.isLocal && peer.version >= wire.VersionTrunkConnections:
+	case isBetweenGateways && peer.isLocal:
 		return betweenSiblingGateways
 	case isBetweenGateways:
 		return betweenGateways
@@ -286,4 +286,14 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	}
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
 	return nil
+}
+
+// GetHeartbeatPeriod returns the longest time for which the other end sends nothing.
+func (p *Peer) GetHeartbeatPeriod() time.Duration { return p.manager.selectTiming(p).heartbeatPeriod }
+
+func selectTickInterval(roles wire.Roles) time.Duration {
+	if roles.Has(wire.RoleBroker) {
+		return brokerTickInterval
+	}
+	return gatewayTickInterval
 }

@@ -194,3 +194,6 @@ func (m *Manager) removePeer(peer *Peer) {
 		observer.HandlePeerDown(peer)
 	}
 }
+
+// FindPeer is GetPeer for a caller that needs more than a Session.
+func (m *Manager) FindPeer(id wire.NodeID) *Peer { return m.peers[id] }

@@ -159,7 +159,7 @@ func (m *Manager) IsPacing() bool { return m.pacer.interval > 0 }
 func (m *Manager) adaptFlushInterval() {
 	linkCount := 0
 	for _, peer := range m.sessions {
-		if peer.hasSocket() && peer.diversion == nil {
+		if peer.hasSocket() {
 			linkCount++
 		}
 	}
@@ -202,4 +202,14 @@ func (m *Manager) FlushDueFrames() time.Duration {
 	clear(p.holding[len(remaining):])
 	p.holding = remaining
 	return p.deadline
+}
+
+// selectQueue sets p.queue after a change of the flush interval.
+func (p *Peer) selectQueue() {
+	if p.manager.IsPacing() && p.hasSocket() {
+		p.queue = &p.paced
+		return
+	}
+	p.queue = p.conn
+	p.paced.Flush()
 }

@@ -64,8 +64,6 @@ type Peer struct {
 	liveness liveness
 	window   sendWindow
 	paced    pacedSocket
-	// diversion is set by Divert.
-	diversion SendQueue
 }
 
 // GetInfo implements Session.

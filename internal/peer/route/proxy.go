@@ -63,9 +63,7 @@ func (p *proxyTable) handlePeerUp(peer link.Session) {
 		return
 	}
 	p.brokers = append(p.brokers, peer)
-	if len(p.slow) > 0 || peer.GetVersion() >= wire.VersionInitialSlowBrokers {
-		p.sendSlowBrokers(peer)
-	}
+	p.sendSlowBrokers(peer)
 	switch {
 	case slices.Contains(p.announced, peer.GetInfo().ID):
 		// The link discards the offers, so they must be requested again even if it ends before the next check.

@@ -189,7 +189,6 @@ func mergeLeaderlessRoute(next, current *wire.Route) {
 	next.Term = current.Term
 	if !next.HasArchives() {
 		next.ArchiveHolders = append(next.ArchiveHolders, current.ArchiveHolders...)
-		next.OutdatedGenerations = current.OutdatedGenerations
 	}
 	for _, id := range current.Replicas {
 		if !slices.Contains(next.Replicas, id) {

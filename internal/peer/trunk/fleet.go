@@ -121,7 +121,7 @@ func (t *Trunks) countTrunksTo(node wire.NodeID) int {
 func (t *Trunks) adviseGateways() {
 	f, advised := t.planner.fleet, map[*link.Peer]int{}
 	for peer := range t.links.ListPeers() {
-		if isBroker(&peer.Info) || peer.GetVersion() < wire.VersionTrunkConnections {
+		if isBroker(&peer.Info) {
 			continue
 		}
 		remote := f.machines[peer.Info.Machine]

@@ -163,7 +163,7 @@ func (t *Trunks) checkAnswer(dialed *wire.NodeInfo, answer *wire.Handshake) bool
 	p := &t.planner
 	// Without a session, nothing else would tell this node that its directory is out of date.
 	isDirectoryStale := answer.Node.ID != dialed.ID && !t.links.HasBroker()
-	isCompatible := answer.ClusterID == t.config.Cluster.ID && answer.MaxVersion >= wire.VersionTrunkConnections
+	isCompatible := answer.ClusterID == t.config.Cluster.ID
 	if isCompatible && !isDirectoryStale {
 		return answer.Node.Machine != t.self.Machine
 	}
@@ -216,7 +216,7 @@ func (t *Trunks) moveSessionsIntoTrunks() {
 	var movable *link.Peer
 	for peer := range t.links.ListPeers() {
 		switch id := peer.Info.ID; {
-		case !peer.HasDialedSocket() || peer.GetVersion() < wire.VersionTrunkConnections || t.countTrunksTo(id) == 0:
+		case !peer.HasDialedSocket() || t.countTrunksTo(id) == 0:
 		case t.isReachable(id):
 			movable = peer
 		default:

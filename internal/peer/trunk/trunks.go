@@ -117,7 +117,7 @@ func (t *Trunks) HandlePeerUp(session link.Session) {
 	if !isBroker(&peer.Info) {
 		t.planner.nextPlanAt = t.clock.Now // A new gateway waits for its advice.
 	}
-	if peer.IsLocal() && peer.Info.ID != t.self.ID && peer.GetVersion() >= wire.VersionTrunkConnections {
+	if peer.IsLocal() && peer.Info.ID != t.self.ID {
 		t.addSibling(peer)
 	}
 }
