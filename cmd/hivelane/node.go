@@ -176,6 +176,8 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Gateway.MaxSubscriptionCount, "max-subscriptions", gateway.DefaultMaxSubscriptionCount, "subscriptions of one connection")
 	flags.IntVar(&config.Gateway.MaxPublishRate, "max-publish-rate", gateway.DefaultMaxPublishRate, "publishes per second of one connection")
 	flags.DurationVar(&config.Gateway.MaxSessionExpiry, "max-session-expiry", gateway.DefaultMaxSessionExpiry, "longest time for which an MQTT session outlives its connection")
+	flags.BoolVar(&config.Gateway.OffersTopicAliases, "mqtt-topic-aliases", false,
+		"offer topic aliases to MQTT 5 publishers; with them, Paho Java fails to repeat a publish after a reconnect")
 	flags.DurationVar(&config.Gateway.HandshakeTimeout, "handshake-timeout", gateway.DefaultHandshakeTimeout, "time for a client's transport handshakes, and again for its first packet")
 	flags.IntVar(&config.DrainRate, "drain-rate", node.DefaultDrainRate, "clients per second that a stopping gateway moves away, or more to meet --shutdown-timeout")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", node.DefaultShutdownTimeout, "longest time from SIGTERM to exit, after --safe-stop-timeout")

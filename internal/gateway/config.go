@@ -44,6 +44,10 @@ type Config struct {
 	HandshakeTimeout time.Duration
 	// MaxSessionExpiry limits the time for which an MQTT session outlives its connection.
 	MaxSessionExpiry time.Duration
+	// OffersTopicAliases lets MQTT 5 clients replace the topic of a publish by 2 bytes. It is off because Paho Java
+	// repeats such a publish without its topic after a reconnect, which loses it. Turn it on if no client uses that
+	// library (journal/mqtt-stock-clients.md).
+	OffersTopicAliases bool
 }
 
 // Validate checks that each limit is in its range.

@@ -152,6 +152,13 @@ func TestPublishOverHTTP(t *testing.T) {
 	} {
 		dialGateway(t, first, nil).expectResponse(request, expectedStatusCode, 0)
 	}
+	const date = "Sat, 29 Oct 1994 19:43:31 GMT"
+	for _, condition := range []string{
+		`If-Match: "1:1"`, "if-none-match: *", "If-Match:", "If-Unmodified-Since: " + date,
+		"If-Modified-Since: " + date, `If-Range: "1:1"`, `If: (["1:1"])`,
+	} {
+		dialGateway(t, first, nil).expectResponse(formatRequest("a/é?retain=true", "x", condition), 400, 0)
+	}
 	c.expectResponse(formatRequest("a/é", "page", "Origin: https://app.example.com"), 200, 6)
 	expectPayloads(t, second, "a/é", "keyed", "", "pipelined", "\r\nabc", largest, "page")
 

@@ -23,6 +23,12 @@ var forwardedFields = [...]struct{ fieldName, headerName string }{
 	{"Content-Type", "$content_type"}, {"Traceparent", "traceparent"}, {"Tracestate", "tracestate"},
 }
 
+// preconditionFields are those of RFC 9110 section 13.1, and of WebDAV. A client that sends one takes a 200 as proof
+// that its condition held, so none may be ignored.
+var preconditionFields = [...]string{
+	"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "If",
+}
+
 // request is a parsed header.
 type request struct {
 	method string
@@ -109,6 +115,12 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 		if encoding != "" && !strings.EqualFold(encoding, "identity") {
 			return newFailure(http.StatusUnsupportedMediaType,
 				"Content-Encoding is %.20q, expected none: subscribers get the body unchanged", encoding)
+		}
+	}
+	for _, name := range preconditionFields {
+		// 412 would tell the client that another publish has won.
+		if len(r.header.Values(name)) > 0 {
+			return newFailure(http.StatusBadRequest, "%s is a condition that this gateway cannot check", name)
 		}
 	}
 	keys := r.header.Values("Idempotency-Key")

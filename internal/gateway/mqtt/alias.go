@@ -24,7 +24,8 @@ type aliasTable struct {
 	nameBytes int
 }
 
-// resolveInbound records the alias of a publish with a topic, and sets the topic of one without.
+// resolveInbound records the alias of a publish with a topic, and sets the topic of one without. It accepts aliases
+// that the CONNACK has not offered, since a client may repeat a publish that it encoded for another gateway.
 func (a *aliasTable) resolveInbound(request *packet.Publish) *packet.Error {
 	property, found := request.Properties.Find(packet.TopicAlias)
 	switch alias := property.Integer; {

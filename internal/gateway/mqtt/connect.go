@@ -80,13 +80,13 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	switch {
 	case len(h.clientID) > maxClientIDBytes:
 		return packet.NewError(packet.ReasonInvalidClientID, "client ID has %d bytes, above the limit of %d bytes", len(h.clientID), maxClientIDBytes)
-	case h.clientID == "" && h.version == packet.Version311 && !h.cleanStart:
+	case h.clientID == "" && h.version < packet.Version5 && !h.cleanStart:
 		return packet.NewError(packet.ReasonInvalidClientID, "a persistent session needs a client ID")
 	case h.clientID == "":
 		h.clientID, h.isIDAssigned = fmt.Sprintf("hivelane-%016x", h.server.drawID()), true
 	}
 	expirySeconds := properties.GetInteger(packet.SessionExpiry, 0)
-	if h.version == packet.Version311 && !h.cleanStart {
+	if h.version < packet.Version5 && !h.cleanStart {
 		expirySeconds = math.MaxUint32
 	}
 	h.setSessionExpiry(expirySeconds)
@@ -159,8 +159,10 @@ func (h *handshake) accept() {
 	}
 	s := h.server
 	properties := s.properties[:0].AddInteger(packet.ReceiveMaximum, maxPendingAckCount).
-		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, 1).
-		AddInteger(packet.TopicAliasMaximum, maxAliasCount)
+		AddInteger(packet.MaximumPacketSize, uint32(s.maxPacketBytes)).AddInteger(packet.SharedSubscriptionAvailable, 1)
+	if s.gateway.GetConfig().OffersTopicAliases {
+		properties = properties.AddInteger(packet.TopicAliasMaximum, maxAliasCount)
+	}
 	if h.isExpiryCapped {
 		properties = properties.AddInteger(packet.SessionExpiry, uint32(h.session.expiry/time.Second))
 	}

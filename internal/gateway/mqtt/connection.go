@@ -130,6 +130,9 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 }
 
 func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
+	if err := request.CheckFlags(c.version); err != nil {
+		return true, err
+	}
 	switch request.Type {
 	case packet.TypePublish:
 		c.recordPublishing()

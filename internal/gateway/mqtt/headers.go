@@ -19,6 +19,8 @@ const (
 	propertyAfter      = "after"
 	propertyProducerID = "producer_id"
 	propertyCounter    = "counter"
+	// propertyExpectedRetained is reserved for a conditional publish.
+	propertyExpectedRetained = "expected_retained"
 
 	gapTopic   = "$hivelane/gap"
 	tokenTopic = "$hivelane/token"
@@ -106,6 +108,10 @@ func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Hea
 	const limitBytes = wire.MaxHeadersBytes - 32
 	for property := range properties.All() {
 		if property.ID == packet.UserProperty {
+			if string(property.Name) == propertyExpectedRetained {
+				return nil, packet.NewError(packet.ReasonImplementationError,
+					"the user property %s is a condition that this gateway cannot check", propertyExpectedRetained)
+			}
 			if needsEscape(property.Name) || !wire.IsServerHeader(property.Name) {
 				headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)
 			}

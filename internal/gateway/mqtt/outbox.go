@@ -425,6 +425,10 @@ func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
 		c.outbox.inFlight[packetID] = sent
 		return nil
 	}
+	if request.Type == packet.TypePubcomp && sent.repetitionCount > 0 {
+		c.repeatPubrel(packetID)
+		return nil
+	}
 	delete(c.outbox.inFlight, packetID)
 	c.releaseInFlightMap()
 	c.updateCrashReset()

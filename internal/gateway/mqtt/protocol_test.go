@@ -277,9 +277,10 @@ func TestSilentClientIsClosedAfterOneAndAHalfKeepalives(t *testing.T) {
 // The packets are in hexadecimal, from the specifications. "MQTT" is 4d515454.
 func TestRawConversations(t *testing.T) {
 	const (
+		connect31  = "100f 00064d5149736470 03 02 0000 000161"
 		connect311 = "100d 00044d515454 04 02 0000 000161"
 		connect5   = "100e 00044d515454 05 02 0000 00 000161"
-		connack5   = "2010 0000 0d 210400 2700110000 2a01 220040"
+		connack5   = "200d 0000 0a 210400 2700110000 2a01"
 	)
 	c := newCluster(t, 1, gateway.Config{})
 	for _, test := range []struct {
@@ -291,7 +292,10 @@ func TestRawConversations(t *testing.T) {
 		{"3.1.1 invalid filter", connect311 + "8207 0001 00026123 00", "20020000 9003000180", false},
 		{"3.1.1 refused publish", connect311 + "3205 000123 0001", "20020000", true},
 		{"3.1.1 session without an ID", "100c 00044d515454 04 00 0000 0000", "20020002", true},
-		{"MQTT 3.1", "100f 00064d5149736470 03 02 0000 000161", "20020001", true},
+		{"3.1.1 repeated PUBREL with DUP", connect311 + "6a02 0007", "20020000$", true},
+		{"3.1 round trip", connect31 + "8a06 0001 000161 02" + "6a02 0007", "20020000 .*70020007", false},
+		{"level 3 with the later name", "100d 00044d515454 03 02 0000 000161", "20020001", true},
+		{"level 6", "100d 00044d515454 06 02 0000 000161", "20020001", true},
 		{"HTTP", hex.EncodeToString([]byte("GET / HTTP/1.1\r\n")), "", true},
 		{"oversized CONNECT", "10ffff7f", "", true},
 		{"reserved CONNECT flag", "100e 00044d515454 05 03 0000 00 000161", "20..0081", true},

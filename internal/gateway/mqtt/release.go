@@ -42,6 +42,9 @@ type exactlyOnceQueue struct {
 	heldCount int
 	// heldAtQoS0 has the origins of those that inFlight lacks.
 	heldAtQoS0 fifo.Queue[origin]
+	// pubrels lists the released deliveries that are saved and have yet to get their last PUBREL, in order.
+	// The first one awaits the PUBCOMP of an earlier PUBREL.
+	pubrels fifo.Queue[queuedPubrel]
 	// reservations are in the order of their deliveries. Some may have been repeated since.
 	reservations []reservation
 }
@@ -86,6 +89,12 @@ type unreleasedDelivery struct {
 	packetID uint16
 	// order is that of the sentDelivery, and startBytes is outbox.writtenBytes before the PUBLISH.
 	order, startBytes uint64
+}
+
+// queuedPubrel has the order of its sentDelivery.
+type queuedPubrel struct {
+	packetID uint16
+	order    uint64
 }
 
 func (d *sentDelivery) isAnsweredBy(packetType packet.Type) bool {
@@ -189,25 +198,60 @@ func (c *connection) releaseDelivery(packetID uint16) {
 	sent := c.outbox.inFlight[packetID]
 	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
-	c.requireSavedSession(func() { c.sendPubrels(packetID, sent.repetitionCount) })
+	c.requireSavedSession(func() { c.queuePubrel(queuedPubrel{packetID, sent.order}) })
 }
 
 // repeatReleases follows the CONNACK of a resumed session.
 func (c *connection) repeatReleases() {
 	for _, saved := range c.outbox.listPacketIDs() {
 		if saved.stage == stageAwaitsPubcomp {
-			c.sendPubrels(saved.packetID, saved.repetitionCount)
+			c.queuePubrel(queuedPubrel{saved.packetID, c.outbox.inFlight[saved.packetID].order})
 		}
 	}
 }
 
-// sendPubrels sends one PUBREL for each PUBLISH. libmosquitto 2.0 stores every repetition, and would deliver such a copy
-// in place of a later message with packetID, even in another session. Other clients only answer with more PUBCOMPs.
-func (c *connection) sendPubrels(packetID uint16, repetitionCount uint8) {
-	for range 1 + int(repetitionCount) {
-		c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: packetID}, "", stream.Normal)
+// A delivery gets one PUBREL for each PUBLISH. libmosquitto 2.0 stores every repetition, and would deliver such a copy
+// in place of a later message with its identifier, even in another session. Each further PUBREL follows the previous
+// one's PUBCOMP, because Paho Java delivers its one copy at every PUBREL until then. Later deliveries wait for all of
+// them, so that libmosquitto delivers no copy after a later message.
+
+func (c *connection) queuePubrel(next queuedPubrel) {
+	pubrels := &c.outbox.ensureExactlyOnceQueue().pubrels
+	pubrels.Push(next)
+	if pubrels.Len() == 1 {
+		c.sendQueuedPubrels()
 	}
 }
+
+// sendQueuedPubrels stops after a PUBREL that is not the last one of its delivery.
+func (c *connection) sendQueuedPubrels() {
+	for pubrels := &c.outbox.exactlyOnce.pubrels; pubrels.Len() > 0; pubrels.Pop() {
+		next := pubrels.Get(0)
+		sent := c.outbox.inFlight[next.packetID]
+		if sent.order != next.order {
+			continue // The PUBCOMP of a previous connection's PUBREL has completed it.
+		}
+		c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: next.packetID}, "", stream.Normal)
+		if sent.repetitionCount > 0 {
+			return
+		}
+	}
+}
+
+// repeatPubrel handles the PUBCOMP of a delivery that has a repetition left.
+func (c *connection) repeatPubrel(packetID uint16) {
+	o := &c.outbox
+	if !o.exactlyOnce.hasQueuedPubrels() || o.exactlyOnce.pubrels.Get(0).packetID != packetID {
+		return // It answers a previous connection's PUBREL.
+	}
+	sent := o.inFlight[packetID]
+	sent.repetitionCount--
+	o.inFlight[packetID] = sent
+	c.sendQueuedPubrels()
+}
+
+// hasQueuedPubrels accepts a nil receiver.
+func (q *exactlyOnceQueue) hasQueuedPubrels() bool { return q != nil && q.pubrels.Len() > 0 }
 
 // closeAfterExactlyOnceDeliveries lets a drain complete the QoS 2 deliveries first. libmosquitto 2.0 discards a
 // message whose PUBCOMP it cannot write. With TLS it exits at a failed PUBACK too, so the drain also waits for those.

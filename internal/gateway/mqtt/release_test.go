@@ -185,3 +185,38 @@ func TestRepeatedPubrelSucceeds(t *testing.T) {
 	driver.send(&packets.Pubrel{PacketID: driver.takePacketID()})
 	checkEqual(t, "PUBCOMP reason", expect[*packets.Pubcomp](driver).ReasonCode, 0)
 }
+
+// Paho Java delivers a message at each PUBREL until it has sent the PUBCOMP, and libmosquitto one copy per PUBREL.
+func TestEachFurtherPubrelFollowsAPubcompAndPrecedesLaterReleases(t *testing.T) {
+	runAtQoS2(t, func(t *testing.T, c *cluster, rider, driver *client, interrupt interruption) {
+		for _, payload := range []string{"1", "2"} {
+			driver.publishAtQoS2("trip/42", payload)
+			expect[*packets.Publish](rider)
+		}
+		interrupt(c, rider)
+		rider = c.resume(1, "rider", withSession(300))
+		driver.publishAtQoS2("trip/42", "3")
+		var packetIDs [3]uint16
+		for index := range packetIDs {
+			packetIDs[index] = expect[*packets.Publish](rider).PacketID
+		}
+		for _, packetID := range packetIDs {
+			rider.send(&packets.Pubrec{PacketID: packetID})
+		}
+		expectPubrels := func(indexes ...int) {
+			t.Helper()
+			for _, index := range indexes {
+				checkEqual(t, "identifier of the PUBREL", expect[*packets.Pubrel](rider).PacketID, packetIDs[index])
+			}
+			rider.expectPayloads()
+			for _, index := range indexes {
+				rider.send(&packets.Pubcomp{PacketID: packetIDs[index]})
+			}
+		}
+		expectPubrels(0)
+		expectPubrels(0, 1)
+		expectPubrels(1, 2)
+		expectPubrels()
+		c.resume(1, "rider", withSession(300)).expectPayloads()
+	})
+}

@@ -79,7 +79,7 @@ func (c *connection) releaseReservation(key deliveryKey) bool {
 		return true
 	}
 	queue := o.ensureExactlyOnceQueue()
-	if queue.heldCount+queue.unreleased.Len() > 0 {
+	if queue.heldCount+queue.unreleased.Len() > 0 || queue.hasQueuedPubrels() {
 		return false
 	}
 	delete(o.reservedIDs, key)

@@ -143,7 +143,7 @@ func (c *connection) pollConfirmation() {
 	// A server has no PINGREQ, but a client answers a PUBREL even for an unknown identifier (MQTT 3.7.2.1).
 	if state.needsSubscribe && !state.hasReadConnack && !state.hasProbe {
 		state.hasProbe = true
-		c.sendPubrels(c.outbox.drawPooledID(), 0)
+		c.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: c.outbox.drawPooledID()}, "", stream.Normal)
 	}
 	c.resumeDeliveries()
 	if state.isPending && c.server.clock.Now < state.awaitedUntil {

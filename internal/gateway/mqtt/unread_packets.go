@@ -79,6 +79,9 @@ func (c *connection) skipPackets(data []byte) (consumedBytes int) {
 			break
 		}
 		consumedBytes += packetBytes
+		if err == nil {
+			err = request.CheckFlags(c.version)
+		}
 		if err == nil && request.Type == packet.TypePublish {
 			c.recordDroppedPublish(request)
 		}

@@ -1,4 +1,4 @@
-// Package packet is the server's side of the MQTT 3.1.1 and 5 codec: it decodes what clients send and
+// Package packet is the server's side of the MQTT 3.1, 3.1.1 and 5 codec: it decodes what clients send and
 // encodes what servers send. Section numbers refer to the MQTT 5 specification.
 //
 // Decoded byte slices alias the input, and neither direction allocates. The libraries that were
@@ -17,6 +17,9 @@ type Version uint8
 
 // The supported versions.
 const (
+	// Version31 has the packets of Version311. Paho falls back to it after a refused or closed CONNECT, and
+	// reports only the second answer.
+	Version31  Version = 3
 	Version311 Version = 4
 	Version5   Version = 5
 )
@@ -102,9 +105,6 @@ func Split(data []byte, limitBytes int) (next Packet, packetBytes int, err *Erro
 		return next, 0, nil
 	}
 	next.Type, next.Flags = Type(data[0]>>4), data[0]&0x0f
-	if next.Type != TypePublish && next.Flags != getFixedFlags(next.Type) {
-		return next, 0, NewError(ReasonMalformed, "packet of type %d has flags %#x, expected %#x", next.Type, next.Flags, getFixedFlags(next.Type))
-	}
 	bodyBytes, lengthBytes := binary.Uvarint(data[1:min(len(data), 1+maxVarintBytes)])
 	packetBytes = 1 + lengthBytes + int(bodyBytes)
 	switch {
@@ -117,6 +117,16 @@ func Split(data []byte, limitBytes int) (next Packet, packetBytes int, err *Erro
 	}
 	next.Body = data[1+lengthBytes : packetBytes : packetBytes]
 	return next, packetBytes, nil
+}
+
+// CheckFlags validates the flags of any packet but a PUBLISH. MQTT 3.1 sets DUP on each repeated request.
+func (p Packet) CheckFlags(version Version) *Error {
+	expected := getFixedFlags(p.Type)
+	isRepeatedRequest := version == Version31 && expected != 0 && p.Flags == expected|publishDuplicate
+	if p.Type == TypePublish || p.Flags == expected || isRepeatedRequest {
+		return nil
+	}
+	return NewError(ReasonMalformed, "packet of type %d has flags %#x, expected %#x", p.Type, p.Flags, expected)
 }
 
 func getFixedFlags(packetType Type) uint8 {

@@ -24,20 +24,23 @@ const (
 	connectUserName   = 1 << 7
 )
 
+var protocolNames = map[Version]string{Version31: "MQIsdp", Version311: "MQTT", Version5: "MQTT"}
+
 // Decode parses a body. Even after an error, Version is the one in which to answer.
 func (c *Connect) Decode(body []byte) *Error {
 	r := reader{data: body}
 	*c = Connect{Version: Version311}
-	if name, version := r.readBinary(), Version(r.readInteger(1)); string(name) == "MQTT" && version == Version5 {
+	name, version := r.readBinary(), Version(r.readInteger(1))
+	if expected, found := protocolNames[version]; found && string(name) == expected {
 		c.Version = version
-	} else if string(name) != "MQTT" || version != Version311 {
-		r.fail(ReasonUnsupportedVersion, "protocol is %.16q at level %d, expected \"MQTT\" at level 4 or 5", name, version)
+	} else {
+		r.fail(ReasonUnsupportedVersion, "protocol is %.16q at level %d, expected MQTT 3.1, 3.1.1 or 5", name, version)
 	}
 	flags := r.readInteger(1)
 	c.CleanStart, c.HasWill = flags&connectCleanStart != 0, flags&connectWill != 0
 	c.Will.QoS, c.Will.Retain = uint8(flags&connectWillQoS>>3), flags&connectWillRetain != 0
 	if flags&connectReserved != 0 || c.Will.QoS > 2 || !c.HasWill && flags&(connectWillQoS|connectWillRetain) != 0 ||
-		c.Version == Version311 && flags&(connectUserName|connectPassword) == connectPassword {
+		(c.Version < Version5 && flags&(connectUserName|connectPassword) == connectPassword) {
 		r.fail(ReasonMalformed, "flags %#x are an invalid combination", flags)
 	}
 	c.KeepAliveSeconds, c.Properties, c.ClientID = uint16(r.readInteger(2)), r.readProperties(c.Version, connectProperties), r.readString()
@@ -104,7 +107,8 @@ func (s *Subscribe) Decode(request Packet, version Version) *Error {
 		if request.Type == TypeSubscribe {
 			next.Options = Options(r.readInteger(1))
 		}
-		if next.Options.GetQoS() > 2 || next.Options >= OptionRetainedIfNew|OptionNoRetained || version == Version311 && next.Options > OptionQoSMask {
+		isUndefined := next.Options.GetQoS() > 2 || next.Options >= OptionRetainedIfNew|OptionNoRetained
+		if isUndefined || (version < Version5 && next.Options > OptionQoSMask) {
 			r.fail(ReasonMalformed, "filter %.64q has the invalid options %#x", next.Text, next.Options)
 		}
 		s.Filters = append(s.Filters, next)
