@@ -120,15 +120,37 @@ func TestPublishCallbacksAndCloseDoNotWaitForTheBacklogOfAHandler(t *testing.T) 
 }
 
 func TestLateAnswersIdleNoHandler(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const messageCount = 100
-		cluster := newMockClusterWithBacklog(messageCount, 1)
-		cluster.dropsResults = true
-		callCount := startSlowHandler(t, cluster.connect(t), nil)
+	const messageCount = 100
+	expectCalls := func(t *testing.T, callCount *atomic.Uint64, expected uint64) {
 		time.Sleep(messageCount * slowCallDuration)
-		if synctest.Wait(); callCount.Load() != 2*messageCount {
-			t.Errorf("the handler had %d calls, expected %d", callCount.Load(), 2*messageCount)
+		if synctest.Wait(); callCount.Load() != expected {
+			t.Errorf("the handler had %d calls, expected %d", callCount.Load(), expected)
 		}
+	}
+	t.Run("publish", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newMockClusterWithBacklog(messageCount, 1)
+			cluster.dropsResults = true
+			expectCalls(t, startSlowHandler(t, cluster.connect(t), nil), 2*messageCount)
+		})
+	})
+	t.Run("save", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, callCount := newMockClusterWithBacklog(messageCount, 1), new(atomic.Uint64)
+			mustSubscribe(t, cluster.connect(t), "#",
+				client.WithCheckpoint("slow"), client.WithCheckpointInterval(5*slowCallDuration),
+				client.WithHandler(func(_ client.Message, err error) {
+					check(t, err)
+					time.Sleep(slowCallDuration)
+					callCount.Add(1)
+				}))
+			expectCalls(t, callCount, messageCount)
+			cluster.update(func() {
+				if cluster.saveCount != 1 {
+					t.Errorf("saveCount=%d, expected 1 unanswered save", cluster.saveCount)
+				}
+			})
+		})
 	})
 }
 

@@ -25,6 +25,8 @@ type mockCluster struct {
 	// tokens lists those of the hellos and the refreshes.
 	tokens                           []string
 	subscribeCount, groupResultCount int
+	// saveCount counts the saves of checkpoints, none of which is answered.
+	saveCount int
 }
 
 type mockServer struct {
@@ -43,7 +45,8 @@ type mockSession struct {
 }
 
 const (
-	mockEpoch = 7
+	mockEpoch      = 7
+	mockShardCount = 8
 	// expiredToken is the only token that the servers refuse.
 	expiredToken = "expired"
 )
@@ -157,7 +160,7 @@ func (m *mockCluster) handleFrame(server *mockServer, session *mockSession, fram
 		} else if hello.Token == expiredToken {
 			session.send(&wire.Failure{Status: wire.StatusForbidden})
 		} else {
-			session.send(&wire.Welcome{Roles: server.roles, ClusterID: server.clusterID, ShardCount: 8})
+			session.send(&wire.Welcome{Roles: server.roles, ClusterID: server.clusterID, ShardCount: mockShardCount})
 		}
 	case wire.TypeRefreshToken:
 		var refresh wire.RefreshToken
@@ -186,7 +189,11 @@ func (m *mockCluster) handleFrame(server *mockServer, session *mockSession, fram
 	case wire.TypeSubscribeFilter:
 		if wire.IsJoinGroup(body) {
 			m.handleJoinGroup(session, body)
+		} else {
+			m.handleSubscribeFilter(session, body)
 		}
+	case wire.TypeSaveCheckpoint:
+		m.saveCount++
 	case wire.TypeGroupResult:
 		m.groupResultCount++
 	case wire.TypeUnsubscribe:
@@ -195,6 +202,24 @@ func (m *mockCluster) handleFrame(server *mockServer, session *mockSession, fram
 		delete(session.cursors, unsubscribe.ID)
 	}
 	m.deliverMessages()
+}
+
+// handleSubscribeFilter sends the stored messages, as those of shard 0, and no later ones.
+func (m *mockCluster) handleSubscribeFilter(session *mockSession, body []byte) {
+	var subscribe wire.SubscribeFilter
+	mustDecode(&subscribe, body)
+	confirmation := wire.FilterProgress{ID: subscribe.ID, Kind: wire.ProgressConfirmation}
+	for shard := range wire.ShardID(mockShardCount) {
+		confirmation.Spans = confirmation.Spans.Add(wire.Span{Shard: shard, Generation: 1})
+	}
+	session.send(&confirmation)
+	for index, content := range m.contents {
+		offset := uint64(index)
+		session.send(&wire.FilterMessage{
+			ID: subscribe.ID, Span: wire.Span{Generation: 1, StartOffset: offset, EndOffset: offset + 1},
+			Position: wire.Position{Epoch: mockEpoch, Sequence: offset + 1}, Topic: []byte("job"), Content: content,
+		})
+	}
 }
 
 func (m *mockCluster) handlePublish(server *mockServer, session *mockSession, body []byte) {

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"bytes"
+	"maps"
 	"testing"
 	"time"
 
@@ -45,17 +46,44 @@ func expectAnnouncement(t *testing.T, connection *Connection, now, duration time
 	}
 }
 
-func TestAnnouncementOfACallEndsAtItsOwnTimeout(t *testing.T) {
-	interruptCalls := func() *Connection {
-		connection, member, _ := startCalls(0, 50*time.Second)
-		connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
-		return connection
+// listAnnouncements polls at now, and returns the duration for which each shard is announced.
+func listAnnouncements(t *testing.T, connection *Connection, now time.Duration) map[wire.ShardID]time.Duration {
+	connection.HandleData(now, nil)
+	connection.core.Poll(now)
+	durations := make(map[wire.ShardID]time.Duration)
+	for output := connection.AppendOutput(now, nil); len(output) > 0; {
+		frameType, body, frameBytes, err := wire.SplitFrame(output, wire.MaxClientBodyBytes)
+		var frame wire.GroupRunningCalls
+		if err != nil || frameBytes == 0 || (frameType == wire.TypeGroupRunningCalls && frame.Decode(body) != nil) {
+			t.Fatalf("the output %x is malformed", output)
+		}
+		for shard := range frame.Shards.All {
+			durations[shard] = max(durations[shard], time.Duration(frame.DurationMillis)*time.Millisecond)
+		}
+		output = output[frameBytes:]
 	}
-	expectAnnouncement(t, interruptCalls(), 58*time.Second, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
-	connection := interruptCalls()
-	expectAnnouncement(t, connection, 58*time.Second, minAnnouncementDuration, wire.ShardList(nil).Add(0))
-	expectAnnouncement(t, connection, 59*time.Second, minAnnouncementDuration, wire.ShardList(nil).Add(0))
-	expectAnnouncement(t, connection, time.Minute, wire.MaxRunningCallsDuration, wire.ShardList(nil).Add(1))
+	return durations
+}
+
+// The call on shard 0 times out at 60 s, and the one on shard 1 at 110 s.
+func TestAnnouncementOfACallEndsAtItsOwnTimeout(t *testing.T) {
+	connection, member, _ := startCalls(0, 50*time.Second)
+	connection.HandleData(50*time.Second, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+	const short, full = minAnnouncementDuration, wire.MaxRunningCallsDuration
+	for _, step := range []struct {
+		now      time.Duration
+		expected map[wire.ShardID]time.Duration
+	}{
+		{58 * time.Second, map[wire.ShardID]time.Duration{0: short, 1: full}},
+		{59 * time.Second, map[wire.ShardID]time.Duration{0: short, 1: full}},
+		{60 * time.Second, map[wire.ShardID]time.Duration{1: full}},
+		{109 * time.Second, map[wire.ShardID]time.Duration{1: short}},
+		{110 * time.Second, nil},
+	} {
+		if actual := listAnnouncements(t, connection, step.now); !maps.Equal(actual, step.expected) {
+			t.Errorf("the announcements at %v are %v, expected %v", step.now, actual, step.expected)
+		}
+	}
 }
 
 func TestMemberThatLeavesAfterAMoveJoinsToReportItsCall(t *testing.T) {
