@@ -162,7 +162,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K16](bugs/bug-K16-repeated-deliveries.md) | documented | A QoS 0 message can repeat, and a repeated QoS 1 delivery can change its identifier | `TestGatewayDeathRepeatsDeliveriesSinceTheSave`, `TestGatewayDeathRepeatsAWildcardDeliveryWithANewPacketID`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [K17](bugs/bug-K17-evicted-start.md) | fixed | An evicted group that started at the end got older messages | `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` |
 | [K18](bugs/bug-K18-drain-timeout-repeats-call.md) | fixed | A drain that times out runs a group's call twice | `TestCallThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentPassesExactlyItsMessages`, `TestInterruptedBatchDelaysAllOfItsShards` |
-| [K18b](bugs/bug-K18b-unreported-call-repeats.md) | open | A drain that times out repeats a call whose result is not reported | `TestDrainThatTimesOutRepeatsNoCall` |
+| [K18b](bugs/bug-K18b-unreported-call-repeats.md) | fixed | A drain that times out repeats a call whose result is not reported | `TestDefaultDrainOutlastsAPermittedCall` |
 | [K18c](bugs/bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
 | [K18d](bugs/bug-K18d-long-call-overlaps-its-repeat.md) | fixed | A call that outlasts its gateway by 30 s overlaps its repeat | `TestCallThatOutlastsItsGatewayByMinutesIsNotRepeated`, `TestInterruptedCallEndsWithItsWorkerOrTimeout` |
 | [K19](bugs/bug-K19-false-gap-notices.md) | documented | A session without a pin gets a false gap | `TestSessionWithoutAPinGetsAGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |

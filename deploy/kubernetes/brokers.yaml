@@ -28,8 +28,8 @@ spec:
     metadata:
       labels: *labels
     spec:
-      # A deleted pod keeps serving while its stop is not safe. This is --safe-stop-timeout and a minute.
-      terminationGracePeriodSeconds: 2592060
+      # A deleted pod keeps serving while its stop is not safe. This is --safe-stop-timeout and two minutes.
+      terminationGracePeriodSeconds: 2592120
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}

@@ -23,6 +23,8 @@ spec:
     metadata:
       labels: *labels
     spec:
+      # This covers the preStop hook and --shutdown-timeout, for which a stopping pod waits for the calls of consumer groups.
+      terminationGracePeriodSeconds: 90
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}

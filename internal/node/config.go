@@ -29,8 +29,9 @@ const (
 const (
 	// DefaultDrainRate is low enough for the other gateways to accept the clients without delaying deliveries.
 	DefaultDrainRate = 2000
-	// DefaultShutdownTimeout is below the 30 s after which Kubernetes kills a pod.
-	DefaultShutdownTimeout = 20 * time.Second
+	// DefaultShutdownTimeout outlasts the longest call that a group's member may make by default: 30 s, or the Keep
+	// Alive of an MQTT member, which is 60 s in the common libraries. A drain ends as soon as its clients have left.
+	DefaultShutdownTimeout = 75 * time.Second
 	// DefaultSafeStopTimeout outlasts any outage of another host, because a stop that is not safe loses messages.
 	DefaultSafeStopTimeout = 30 * 24 * time.Hour
 

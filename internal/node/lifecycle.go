@@ -147,6 +147,11 @@ func (n *node) drainNode(ctx context.Context) {
 	n.logger.Info("node stopped", "duration", time.Since(start))
 }
 
+// computeMaxDrainDuration returns the time for which a stopping gateway waits for the calls of group members.
+func (c *Config) computeMaxDrainDuration() time.Duration {
+	return max(c.ShutdownTimeout-groupReleasePeriod, c.ShutdownTimeout/2)
+}
+
 func (n *node) drainClients(ctx context.Context) error {
 	for _, listener := range n.clientListeners {
 		listener.Close()
@@ -169,7 +174,7 @@ func (n *node) drainClients(ctx context.Context) error {
 	}
 	// The members of consumer groups are asked to move only once their handlers have finished.
 	periodEnd := time.Now().Add(period)
-	interruptAt := time.Now().Add(max(timeout-groupReleasePeriod, timeout/2))
+	interruptAt := time.Now().Add(n.config.computeMaxDrainDuration())
 	err = n.waitForEngine(ctx, func(e *engine.Engine) bool {
 		if e.Groups != nil && time.Now().After(interruptAt) {
 			e.Groups.InterruptMembers()

@@ -49,6 +49,8 @@ type Config struct {
 	Ingress *ingress.Ingress
 	Egress  *egress.Egress
 	Filters *filterfeed.Feeds
+	// MaxDrainDuration is the time from the start of a shutdown to InterruptMembers, or 0 if that is unknown.
+	MaxDrainDuration time.Duration
 }
 
 // Statistics are the counters of a Groups.

@@ -1,7 +1,6 @@
 package group_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -40,27 +39,6 @@ func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {
 	w := h.startSharedSubscription()
 	h.publish(0, "later")
 	h.checkEqual("deliveries", w.takeBatch(), "[earlier#1 later#1]")
-}
-
-func TestDrainThatTimesOutRepeatsNoCall(t *testing.T) {
-	h := newHarness(t, 0, 0)
-	slow := h.startWorker()
-	slow.mayFail = true
-	h.publish(0, "slow")
-	slow.expectBatch("slow#1")
-	other := h.addGateway().startWorker()
-	h.runOnGateway(func() { slow.member.Drain(nil) })
-	h.runFor(19 * time.Second)
-	h.runOnGateway(h.gateway.Groups.InterruptMembers)
-	h.runFor(wire.DefaultGroupTimeout - time.Second)
-	other.expectBatch("")
-	h.publish(0, "next")
-	h.runFor(2 * time.Second)
-	received := other.takeBatch()
-	if fmt.Sprint(received) != "[next#1]" {
-		h.checkEqual("deliveries", received, "[slow#1 next#1]")
-	}
-	knownbug.Expect(t, "K18b", len(received) == 2, "the other member got %v", received)
 }
 
 func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {

@@ -169,7 +169,20 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	m.group.members, m.group.principal = append(m.group.members, m), request.Principal
 	m.group.requestWrite()
 	m.scheduleRenewal()
+	m.warnIfCallsOutlastADrain()
 	return m, nil
+}
+
+// warnIfCallsOutlastADrain logs once while the group has members on this gateway.
+func (m *Member) warnIfCallsOutlastADrain() {
+	config := &m.tier.config
+	if config.MaxDrainDuration == 0 || m.request.Timeout <= config.MaxDrainDuration || m.group.hasWarnedOfLongCalls {
+		return
+	}
+	m.group.hasWarnedOfLongCalls = true
+	config.Logger.Warn("a restart can repeat a call, since a group's timeout is longer; raise --shutdown-timeout",
+		"group", m.request.Name, "member", m.request.Label,
+		"timeout", m.request.Timeout, "max_drain_duration", config.MaxDrainDuration)
 }
 
 // Drain starts no further delivery. Each shard moves once its deliveries have results. done may be nil, and is called

@@ -58,8 +58,8 @@ type membership struct {
 	// One read, write or backoff is under way while isBusy.
 	isBusy, needsRead, needsWrite, needsNotice bool
 	// hasLostRecord is set from the loss of an initialized record with its shard until its replacement is initialized.
-	hasLostRecord bool
-	isClosed      bool
+	hasLostRecord                  bool
+	hasWarnedOfLongCalls, isClosed bool
 }
 
 func (t *Groups) findOrCreateMembership(filter, name string) *membership {

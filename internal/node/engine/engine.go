@@ -46,6 +46,8 @@ type Config struct {
 	TrunkCount int
 	Broker     broker.Config
 	Gateway    gateway.Config
+	// MaxDrainDuration is that of group.Config.
+	MaxDrainDuration time.Duration
 }
 
 // Engine is one node. A tier is nil if the node lacks its role. Only the driver's goroutine may use it.
@@ -110,6 +112,7 @@ func New(config Config) *Engine {
 		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Ingress: proposer})
 		e.Groups = group.New(group.Config{
 			Self: config.Self.ID, Clock: clock, Random: config.Random, Logger: logger, Routes: e.Routes, Ingress: proposer, Egress: e.Egress, Filters: e.Filters,
+			MaxDrainDuration: config.MaxDrainDuration,
 		})
 		e.tiers = append(e.tiers, e.Egress, e.Filters, e.Groups)
 	}
