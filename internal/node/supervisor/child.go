@@ -26,8 +26,8 @@ const (
 type child struct {
 	name      string
 	arguments []string
-	// cpus is empty for a process that is not pinned.
-	cpus []int
+	// pinThread, unless it is nil, limits the calling thread to the CPUs of the next process.
+	pinThread func()
 	// listFiles returns the descriptors from hoststate.TableDescriptor on, with nil for hoststate.ControlDescriptor.
 	listFiles func() []*os.File
 
@@ -76,7 +76,10 @@ func (c *child) runCommand(command *exec.Cmd, started chan<- error, exits chan<-
 	// A process inherits its CPU affinity from the thread that starts it, and on Linux it is killed when that
 	// thread ends. The thread is never unlocked, so it ends with this goroutine.
 	runtime.LockOSThread()
-	err := startPinned(command, c.cpus)
+	if c.pinThread != nil {
+		c.pinThread()
+	}
+	err := startOnThread(command)
 	started <- err
 	if err == nil {
 		exits <- exit{c, command.Wait()}

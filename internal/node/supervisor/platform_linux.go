@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hivelane/hivelane/internal/driver/affinity"
 )
 
 // newSelfCommand runs this very executable, also after an upgrade has replaced its file.
@@ -22,12 +20,9 @@ func restoreProcessName() {
 	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0) // The name is only for display.
 }
 
-// startPinned pins the calling thread to cpus and starts command, which is killed when that thread ends.
+// startOnThread starts command, which is killed when the calling thread ends.
 // The signal also reaches a paused child, which would not notice the end of its control pipe.
-func startPinned(command *exec.Cmd, cpus []int) error {
-	if err := affinity.PinThread(cpus); err != nil {
-		return err
-	}
+func startOnThread(command *exec.Cmd) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command.Start()
 }

@@ -20,4 +20,4 @@ func resetConnections(*os.Process, []int, func() bool) (int, error) { return 0, 
 
 func (*child) readCPUTime() time.Duration { return 0 }
 
-func startPinned(command *exec.Cmd, _ []int) error { return command.Start() }
+func startOnThread(command *exec.Cmd) error { return command.Start() }

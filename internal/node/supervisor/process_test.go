@@ -250,12 +250,26 @@ func TestEachNodeIsPinnedToItsCore(t *testing.T) {
 		t.Skip("pinning needs Linux and two CPUs")
 	}
 	h := startHosts(t, devcluster.Options{Hosts: 1, Replicas: 1, Cores: 2, ConfigureNode: func(h *devcluster.Node) { h.CPUs = cpus[:2] }})[0]
-	for index, process := range listProcesses(t, h) {
+	expectCPU := func(process host.ProcessStatus, cpu int) {
 		status, err := os.ReadFile("/proc/" + strconv.Itoa(process.PID) + "/status")
-		if expected := "Cpus_allowed_list:\t" + strconv.Itoa(cpus[index]) + "\n"; err != nil || !strings.Contains(string(status), expected) {
-			t.Errorf("node %d has the status %s, %v; expected %q", index, status, err, expected)
+		expected := "Cpus_allowed_list:\t" + strconv.Itoa(cpu) + "\n"
+		if err != nil || !strings.Contains(string(status), expected) {
+			t.Errorf("the node has the status %s, %v; expected %q", status, err, expected)
 		}
 	}
+	processes := listProcesses(t, h)
+	for index, process := range processes {
+		expectCPU(process, cpus[index])
+	}
+
+	// The host loses the CPU of node 1, as when its cpuset shrinks.
+	requireSuccess(t, exec.Command("taskset", "-apc", strconv.Itoa(cpus[0]), strconv.Itoa(h.GetPID())).Run())
+	requireSuccess(t, h.SignalProcess(processes[1].PID, syscall.SIGKILL))
+	restarted, err := h.WaitForProcess(newTestContext(t), 1, func(process host.ProcessStatus) bool {
+		return process.PID != 0 && process.PID != processes[1].PID
+	})
+	requireSuccess(t, err)
+	expectCPU(restarted, cpus[0])
 }
 
 func TestHostFailsWhenNoNodeCanStart(t *testing.T) {

@@ -8,7 +8,6 @@ package supervisor
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -158,7 +157,7 @@ func (s *supervisor) startChild(c *child) bool {
 		s.handleExit(c, err)
 		return false
 	}
-	s.logger.Info("process started", "process", c.name, "pid", c.process.Pid, "cpus", c.cpus)
+	s.logger.Info("process started", "process", c.name, "pid", c.process.Pid)
 	return true
 }
 
@@ -264,15 +263,23 @@ func (s *supervisor) killChildren() {
 	}
 }
 
-func (s *supervisor) prepareChildren() error {
+// pinNodeThread limits the calling thread to the CPUs of the node with index. It reads them at each start, because
+// a container's cpuset can change at any time. Pinning only lowers latency, so a failure does not prevent the start.
+func (s *supervisor) pinNodeThread(index int) {
 	cpus, err := affinity.ListCPUs()
-	if err != nil {
-		return fmt.Errorf("read the CPUs that this process may use: %w", err)
+	if err == nil {
+		err = affinity.PinThread(DivideCPUs(cpus, len(s.config.Nodes))[index])
 	}
-	cpuSets := DivideCPUs(cpus, len(s.config.Nodes))
+	if err != nil {
+		s.logger.Warn("the node starts without pinned CPUs", "process", s.config.Nodes[index].Name, "error", err)
+	}
+}
+
+func (s *supervisor) prepareChildren() error {
 	for index := range s.config.Nodes {
 		n := &supervisedNode{plan: &s.config.Nodes[index], entry: s.table.AddNode(s.config.Nodes[index].Name)}
-		n.child = child{name: n.plan.Name, cpus: cpuSets[index], arguments: s.config.buildNodeArguments(index, s.ports)}
+		n.child = child{name: n.plan.Name, arguments: s.config.buildNodeArguments(index, s.ports)}
+		n.pinThread = func() { s.pinNodeThread(index) }
 		n.listFiles = func() []*os.File {
 			files := []*os.File{s.tableFile, nil, s.ports.nodeAdmins[index].file}
 			if n.plan.servesClients() {
