@@ -15,7 +15,7 @@ import (
 const (
 	// jwksRefreshInterval bounds the time for which a key that the provider has removed stays in use.
 	jwksRefreshInterval = time.Minute
-	// jwksRetryDelay follows a failed fetch.
+	// jwksRetryDelay follows a failed fetch, and the first one that omits a key.
 	jwksRetryDelay = 2 * time.Second
 	// Tokens with unknown keys cause one fetch per jwksUnknownKeyInterval, after a burst of jwksUnknownKeyBurst.
 	jwksUnknownKeyInterval = 10 * time.Second
@@ -95,9 +95,9 @@ func (j *jwks) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		j.recordFetch(set, err)
+		hasOmittedKey := j.recordFetch(set, err)
 		delay, requests := jwksRefreshInterval, j.requests
-		if err != nil {
+		if err != nil || hasOmittedKey {
 			delay, requests = jwksRetryDelay, nil
 		}
 		select {
@@ -111,7 +111,9 @@ func (j *jwks) run(ctx context.Context) {
 	}
 }
 
-func (j *jwks) recordFetch(set keySet, err error) {
+// recordFetch reports whether set lacks a key of the previous answer. One such answer can come from a stale cache, so
+// the key's connections stay open, and its new tokens wait, until the next answer.
+func (j *jwks) recordFetch(set keySet, err error) (hasOmittedKey bool) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	switch logger := j.config.Logger; {
@@ -126,12 +128,19 @@ func (j *jwks) recordFetch(set keySet, err error) {
 			j.config.Logger.Warn("invalid keys of the JWKS are ignored", "url", j.config.JWKSURL,
 				"invalid_key_count", len(set.invalidKeys), "first_error", set.invalidKeys[0])
 		}
-		j.history.replaceKeys(set.keys)
+		hasOmittedKey = slices.ContainsFunc(j.keys, func(key verificationKey) bool { return findKey(set.keys, &key) < 0 })
+		if hasOmittedKey {
+			clear(j.unknownKeys) // An earlier record of that key would make its refusal final at once.
+		}
+		unrevokedKeys := slices.Concat(set.keys, j.keys)
+		j.history.replaceKeys(unrevokedKeys)
+		set.keys = unrevokedKeys[:len(set.keys)]
 		j.keySet = set
 		j.lastSucceeded, j.fetchedAt = j.lastStarted, time.Now()
 	}
 	close(j.fetchEnded)
 	j.fetchEnded = make(chan struct{})
+	return hasOmittedKey
 }
 
 func (j *jwks) getKeys() []verificationKey {

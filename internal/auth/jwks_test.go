@@ -176,6 +176,36 @@ func TestRemovedKeyRevokesOnlyItsIdentities(t *testing.T) {
 	})
 }
 
+func TestOneStaleAnswerRevokesAndRefusesNoToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		provider := &MockProvider{keyNumbers: []int{0}}
+		credentials := provider.load(t)
+		expectVerdict(t, credentials, 0, nil)
+		provider.SetKeys(0, 1)
+		identity := expectVerdict(t, credentials, 1, nil)
+		provider.SetKeys(0)
+		expectVerdict(t, credentials, 2, errUnknownKey) // It causes the fetch of the stale answer.
+		provider.SetKeys(0, 1)
+		expectVerdict(t, credentials, 1, nil)
+		time.Sleep(2 * jwksRefreshInterval)
+		if identity.IsRevoked() {
+			t.Error("one answer without key 1 has revoked its identity")
+		}
+	})
+}
+
+func TestAlgorithmEd25519IsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unsigned, _, err := jwt.NewParser().ParseUnverified(SignWithKey(t, 0), jwt.MapClaims{})
+		requireNoError(t, err)
+		unsigned.Header["alg"] = "Ed25519"
+		token, err := unsigned.SignedString(deriveKey(0))
+		requireNoError(t, err)
+		_, err = (&MockProvider{extraKeys: []string{formatKey(0, `"alg":"Ed25519",`)}}).load(t).Verifier.VerifyToken(token)
+		requireNoError(t, err)
+	})
+}
+
 func TestJWKSNeedsHTTPSAndAnAudience(t *testing.T) {
 	directory := generateSet(t).getPath(NodeDirectory)
 	_, err := Load(t.Context(), Config{Directory: directory, JWKSURL: "http://provider.test", Audience: "hivelane"})

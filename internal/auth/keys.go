@@ -47,13 +47,15 @@ type keyHistory struct {
 	keys  []verificationKey
 }
 
+// findKey returns the index in list of key's public key, or -1.
+func findKey(list []verificationKey, key *verificationKey) int {
+	return slices.IndexFunc(list, func(other verificationKey) bool { return other.public.Equal(key.public) })
+}
+
 // replaceKeys sets isRemoved in keys. A key that was listed before keeps its flag, whatever its ID.
 func (h *keyHistory) replaceKeys(keys []verificationKey) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	findKey := func(list []verificationKey, key *verificationKey) int {
-		return slices.IndexFunc(list, func(other verificationKey) bool { return other.public.Equal(key.public) })
-	}
 	for index := range keys {
 		if previousIndex := findKey(h.keys, &keys[index]); previousIndex >= 0 {
 			keys[index].isRemoved = h.keys[previousIndex].isRemoved

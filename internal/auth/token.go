@@ -22,7 +22,19 @@ const (
 )
 
 // signingMethods excludes HMAC: a node holds only public keys, so it cannot issue tokens.
-var signingMethods = []string{"ES256", "ES384", "ES512", "EdDSA", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
+var signingMethods = []string{
+	"ES256", "ES384", "ES512", "EdDSA", "Ed25519", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512",
+}
+
+// ed25519Method is EdDSA under the name that RFC 9864 gives it, which the jwt package lacks.
+type ed25519Method struct{ *jwt.SigningMethodEd25519 }
+
+func (ed25519Method) Alg() string { return "Ed25519" }
+
+func init() {
+	method := ed25519Method{jwt.SigningMethodEdDSA}
+	jwt.RegisterSigningMethod(method.Alg(), func() jwt.SigningMethod { return method })
+}
 
 var errUnknownKey = errors.New("the token's signature matches none of the node's keys")
 
