@@ -2,6 +2,8 @@ module github.com/hivelane/hivelane/bench
 
 go 1.26.0
 
+toolchain go1.26.8
+
 replace github.com/hivelane/hivelane => ..
 
 require (

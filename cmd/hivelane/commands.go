@@ -12,10 +12,13 @@ func newRootCommand() *cobra.Command {
 		Long: `Hivelane is a publish/subscribe network with ordered, resumable topics that are replicated in memory.
 
 Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'hivelane pub'.`,
-		Version:           getVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			warnOfUnknownVariables(command)
+			return applySettings(command.Flags())
+		},
 	}
 	addCommandGroup(root, "Run a cluster:", []*cobra.Command{
 		newDevCommand(),

@@ -21,6 +21,7 @@ const (
 	// settingAnnotation marks the flags that the environment and the configuration file can set.
 	settingAnnotation = "hivelane_setting"
 	configFlagName    = "config"
+	variablePrefix    = "HIVELANE_"
 )
 
 // addSettings adds flags to command and lets a HIVELANE_* variable supply each value.
@@ -50,7 +51,32 @@ func isSetting(flag *pflag.Flag) bool {
 }
 
 func getVariableName(flagName string) string {
-	return "HIVELANE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// warnOfUnknownVariables names each HIVELANE_* variable that no command reads, if command starts a server. That is no
+// error, because Kubernetes and Docker derive such variables from the name of a service.
+func warnOfUnknownVariables(command *cobra.Command) {
+	if command.Flags().Lookup(configFlagName) == nil {
+		return
+	}
+	for _, assignment := range os.Environ() {
+		variable, _, _ := strings.Cut(assignment, "=")
+		if strings.HasPrefix(variable, variablePrefix) && !readsVariable(command.Root(), variable) {
+			command.PrintErrf("%s: warning: the environment variable %q is no setting, and is ignored\n",
+				command.CommandPath(), variable)
+		}
+	}
+}
+
+// readsVariable reports whether variable supplies a setting of command or of one of its subcommands.
+func readsVariable(command *cobra.Command, variable string) (isRead bool) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		isRead = isRead || (isSetting(flag) && getVariableName(flag.Name) == variable)
+	})
+	return isRead || slices.ContainsFunc(command.Commands(), func(subcommand *cobra.Command) bool {
+		return readsVariable(subcommand, variable)
+	})
 }
 
 // applySettings fills the settings that the command line left unset, from the environment and then

@@ -53,6 +53,16 @@ func TestSettingPrecedence(t *testing.T) {
 	}
 }
 
+func TestMisspelledVariableIsNamed(t *testing.T) {
+	t.Setenv("HIVELANE_CONFIG", writeTemporaryFile(t, gatewayConfig))
+	t.Setenv("HIVELANE_MEMORY_LIMT", "1GiB")
+	t.Setenv("HIVELANE_TOKEN", "a setting of other commands")
+	exitCode, _, stderr := executeInProcess(t, "node", "--check-config")
+	if exitCode != exitSuccess || strings.Count(stderr, "warning") != 1 || !strings.Contains(stderr, "MEMORY_LIMT") {
+		t.Errorf("exit code %d with %q, expected 0 and one warning about HIVELANE_MEMORY_LIMT", exitCode, stderr)
+	}
+}
+
 func TestConfigFileVariantsAreEquivalent(t *testing.T) {
 	_, expected, stderr := executeInProcess(t, "node", "--check-config", "--config", writeTemporaryFile(t, gatewayConfig+"drain-rate = 5\n"))
 	if expected == "" {
