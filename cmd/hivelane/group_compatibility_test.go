@@ -33,7 +33,7 @@ func TestPreviousSDKGetsAGapNoticeForEachShard(t *testing.T) {
 	for index := range 10 {
 		topic := fmt.Sprint("trip/", index)
 		f.publish(ctx, t, topic, "purged")
-		shards = append(shards, wire.FindShard([]byte(topic), administeredShardCount))
+		shards = append(shards, wire.HashToShard([]byte(topic), administeredShardCount))
 	}
 	f.runAdmin(t, 0, "purge trip/# --yes")
 	for index := range shards {

@@ -172,7 +172,7 @@ func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
 		topic := fmt.Sprint("trip/", index)
 		f.publish(ctx, t, topic, "purged")
 		f.publish(ctx, t, fmt.Sprint("other/", index), "kept")
-		expected = append(expected, int(wire.FindShard([]byte(topic), administeredShardCount)))
+		expected = append(expected, int(wire.HashToShard([]byte(topic), administeredShardCount)))
 	}
 	slices.Sort(expected)
 	expected = slices.Compact(expected)

@@ -120,7 +120,7 @@ func TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard(t *testing.T) {
 	var topics []string
 	var lostTopic string
 	for number := 0; len(topics) < filterCount || lostTopic == ""; number++ {
-		if topic := fmt.Sprint("job/", number); wire.FindShard([]byte(topic), shardCount) == 0 {
+		if topic := fmt.Sprint("job/", number); wire.HashToShard([]byte(topic), shardCount) == 0 {
 			topics = append(topics, topic)
 		} else if lostTopic == "" && len(topics) > 0 && f.findLeader(t, topic) != f.findLeader(t, topics[0]) {
 			lostTopic = topic

@@ -251,7 +251,7 @@ func (b *Broker) ListCountedArchives(id wire.ShardID) (generations []wire.Genera
 
 // DescribeArchivedTopic is topic.Shard.Describe for the archives of ListCountedArchives.
 func (b *Broker) DescribeArchivedTopic(name []byte, maxMessageCount int) (descriptions []topic.Description) {
-	id := wire.FindShard(name, len(b.shards))
+	id := b.cluster.FindShard(name)
 	for _, generation := range b.ListCountedArchives(id) {
 		descriptions = append(descriptions, b.findState(id, generation).Describe(name, maxMessageCount))
 	}

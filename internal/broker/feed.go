@@ -100,7 +100,7 @@ func (b *Broker) handleCloseFeed(peer link.Session, body []byte) error {
 
 // dropFeed forgets a session's open or pending feed of a topic, and returns the topic's shard or nil.
 func (b *Broker) dropFeed(peer link.Session, name []byte) *shard {
-	s := b.shards[wire.FindShard(name, len(b.shards))]
+	s := b.shards[b.cluster.FindShard(name)]
 	if s == nil {
 		return nil
 	}

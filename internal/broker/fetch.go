@@ -48,7 +48,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}
-	id, generation := wire.FindShard(request.Topic, len(b.shards)), wire.GetGeneration(request.After)
+	id, generation := b.cluster.FindShard(request.Topic), wire.GetGeneration(request.After)
 	s, maxBytes := b.shards[id], min(int(request.MaxBytes), maxFetchBytes)
 	isOfEarlierGeneration := !request.After.IsZero() && (s == nil || generation < s.generation)
 	if archived := b.findState(id, generation); archived != nil && isOfEarlierGeneration {

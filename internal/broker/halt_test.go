@@ -24,7 +24,7 @@ func TestPanicInApplyHaltsOnlyItsShard(t *testing.T) {
 		t.Skip("the invariants build lets the panic end the process")
 	}
 	const shardCount, faultyTopic, otherTopic = 16, "trip", "driver"
-	faultyShard := wire.FindShard([]byte(faultyTopic), shardCount)
+	faultyShard := wire.HashToShard([]byte(faultyTopic), shardCount)
 	f := newFixture(t, shardCount, Config{})
 	f.publish(faultyTopic, 10)
 	// The next message panics on every replica.

@@ -182,7 +182,7 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 
 func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter, overdue overdueRanges) wire.ScanResult {
 	selector, expiry := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}, wire.GapNone
-	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, b.cluster.ShardCount) {
+	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
 		var check wire.RemovalCheck
 		if expiry, check = state.FindExpiredMatch(selector, cursor.Offset, request.Check); check.IsPending() {
 			return wire.ScanResult{Status: wire.FetchServed, Check: check, Range: wire.MakeEmptySpan(request.Shard, cursor)}

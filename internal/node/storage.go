@@ -141,7 +141,7 @@ func convertToUsageRow(sample topic.UsageSample) admin.UsageRow {
 
 // purgeShards leaves out the shards that fail or do not finish within the round. The caller asks again.
 func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*admin.PurgeProgress, error) {
-	ids, shardCount, err := n.listLedShards(ctx)
+	ids, _, err := n.listLedShards(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +157,7 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 		purges.Go(func() error {
 			status, purgedBytes := wire.StatusAcknowledged, int64(0)
 			var recreation shardRecreation
-			if filter.HasWildcard(request.Filter) || wire.FindShard([]byte(request.Filter), shardCount) == id {
+			if filter.CanMatchShard(request.Filter, id, &n.cluster) {
 				status, purgedBytes, recreation = n.purgeShard(ctx, id, request)
 			}
 			mutex.Lock()

@@ -47,7 +47,7 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 		if e.Broker == nil {
 			return
 		}
-		id := wire.FindShard(name, e.Broker.CountShards())
+		id := n.cluster.FindShard(name)
 		if state, _ := e.Broker.FindLedState(id); state != nil {
 			_, holderNames = e.Broker.DescribeRecreation(id)
 			description = new(state.Describe(name, admin.MaxTopicMessageCount))

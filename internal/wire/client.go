@@ -81,8 +81,10 @@ type Welcome struct {
 	NodeName    string
 	// IsIsolated means that other gateways may serve more shards.
 	IsIsolated bool
-	// AcceptsRunningCalls permits GroupRunningCalls. These two fields are encoded up to the last that is set.
+	// AcceptsRunningCalls permits GroupRunningCalls.
 	AcceptsRunningCalls bool
+	// ShardKeys and the two fields before it are encoded up to the last that is set.
+	ShardKeys ShardKeys
 }
 
 // Append appends the frame.
@@ -90,11 +92,14 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeWelcome)
 	buffer = AppendUint64(append(AppendUint32(buffer, f.ClockMillis), byte(f.Roles)), f.ClusterID)
 	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
-	if f.IsIsolated || f.AcceptsRunningCalls {
+	if f.IsIsolated || f.AcceptsRunningCalls || !f.ShardKeys.IsZero() {
 		buffer = AppendBool(buffer, f.IsIsolated)
 	}
-	if f.AcceptsRunningCalls {
-		buffer = AppendBool(buffer, true)
+	if f.AcceptsRunningCalls || !f.ShardKeys.IsZero() {
+		buffer = AppendBool(buffer, f.AcceptsRunningCalls)
+	}
+	if !f.ShardKeys.IsZero() {
+		buffer = AppendBytes16(buffer, string(f.ShardKeys))
 	}
 	return EndFrame(buffer, start)
 }
@@ -106,6 +111,9 @@ func (f *Welcome) Decode(body []byte) error {
 	f.ShardCount, f.NodeName = r.ReadUint32(), r.ReadString()
 	f.IsIsolated = r.HasMore() && r.ReadBool()
 	f.AcceptsRunningCalls = r.HasMore() && r.ReadBool()
+	if f.ShardKeys = ""; r.HasMore() {
+		f.ShardKeys = ShardKeys(r.ReadString())
+	}
 	return r.Finish("welcome frame")
 }
 

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"unicode/utf8"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // MaxTopicBytes limits a topic name, which every broker of its group keeps in memory.
@@ -14,16 +12,6 @@ const MaxTopicBytes = 1024
 
 // ErrInvalidTopic is wrapped by the errors of ValidateTopic.
 var ErrInvalidTopic = errors.New("invalid topic name")
-
-// FindShard returns the shard that holds topic. Changing the hash would move every topic.
-func FindShard(topic []byte, shardCount int) ShardID {
-	return FindShardOfHash(xxhash.Sum64(topic), shardCount)
-}
-
-// FindShardOfHash is FindShard for the XXH64 of a topic's name.
-func FindShardOfHash(topicHash uint64, shardCount int) ShardID {
-	return ShardID(topicHash >> 32 * uint64(shardCount) >> 32)
-}
 
 // isPlainTopicByte marks the ASCII characters that a topic name may contain.
 var isPlainTopicByte = func() (table [256]bool) {

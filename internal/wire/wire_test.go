@@ -171,7 +171,7 @@ func TestParsePosition(t *testing.T) {
 // Another shard for the same name would hide a topic's messages from the nodes of an older version.
 func TestFindShardIsStable(t *testing.T) {
 	// The XXH64 of the empty input is 0xef46db3751d8e999.
-	if actual, expected := FindShard(nil, 1024), ShardID(0xef46>>6); actual != expected {
+	if actual, expected := HashToShard(nil, 1024), ShardID(0xef46>>6); actual != expected {
 		t.Fatalf("FindShard = %d, expected %d", actual, expected)
 	}
 }

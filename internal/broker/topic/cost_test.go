@@ -47,7 +47,7 @@ func (l *load) encodeNext(buffer []byte) (shard *topic.Shard, command []byte) {
 	l.command.Topic = strconv.AppendInt(append(l.command.Topic[:0], "driver_location/"...), l.random.Int64N(int64(l.topicCount)), 10)
 	l.command.Counter++
 	l.command.LowestCounter = l.command.Counter - min(l.command.Counter, l.unresolvedCount)
-	return l.shards[wire.FindShard(l.command.Topic, len(l.shards))], l.command.Append(buffer[:0])
+	return l.shards[wire.HashToShard(l.command.Topic, len(l.shards))], l.command.Append(buffer[:0])
 }
 
 func (l *load) run(messageCount int, buffer []byte) {

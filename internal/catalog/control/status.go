@@ -314,7 +314,7 @@ type TopicStatus struct {
 
 // BuildTopicStatus describes the group of a valid topic name.
 func (v *View) BuildTopicStatus(topic string) *TopicStatus {
-	id := wire.FindShard([]byte(topic), v.state.Cluster.ShardCount)
+	id := v.state.Cluster.FindShard([]byte(topic))
 	status := &TopicStatus{Topic: topic, Shard: id, Replicas: []string{}, InSync: []string{}, Target: []string{}}
 	if len(v.state.Shards) == 0 {
 		return status

@@ -232,7 +232,7 @@ func (s *checkpointSave) writeName() {
 		sink = s
 		s.pendingCount++
 	}
-	s.tier.proposeRecord(sink, wire.FindShard(s.nameCommand.Key, s.tier.shardCount), &s.nameCommand)
+	s.tier.proposeRecord(sink, wire.HashToShard(s.nameCommand.Key, s.tier.shardCount), &s.nameCommand)
 }
 
 // recordAnswer lets a repetition use the versions that were deferred.

@@ -9,5 +9,5 @@ import (
 // without the ingress role proposes only here. The sink gets one result, possibly before the call returns.
 func (feeds *Feeds) ReadTopicHead(sink ingress.Sink, topic, principal []byte) {
 	command := wire.GetRetainedCommand{Topic: topic, Owner: append([]byte("latest/"), principal...)}
-	feeds.proposeRecord(sink, wire.FindShard(topic, feeds.shardCount), command)
+	feeds.proposeRecord(sink, feeds.routes.FindShard(topic), command)
 }

@@ -34,7 +34,7 @@ func (g *membership) publishOnNoticeTopic(payload []byte) {
 	}
 	isObsolete := new(false)
 	t.schedule(heartbeatInterval, func() { *isObsolete = true })
-	t.propose(wire.FindShard(notice.Topic, t.shardCount), notice.Append(nil), isObsolete, func(result) {})
+	t.propose(t.config.Routes.FindShard(notice.Topic), notice.Append(nil), isObsolete, func(result) {})
 }
 
 // ConfirmSubscription implements egress.Sink. A change may have preceded it.

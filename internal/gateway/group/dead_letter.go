@@ -80,7 +80,7 @@ func (l *lease) publishDeadLetter(reason string) {
 		return
 	}
 	publish := l.buildDeadLetter(reason)
-	m.proposeWhileListed(wire.FindShard(publish.Topic, t.shardCount), publish.Append(nil), finish)
+	m.proposeWhileListed(t.config.Routes.FindShard(publish.Topic), publish.Append(nil), finish)
 }
 
 func (l *lease) passDeadLetter(reason string) {

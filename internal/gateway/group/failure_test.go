@@ -76,7 +76,7 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 			h.publishContents(test.topic, wire.Content{
 				Publisher: []byte("phone"), Headers: wire.Headers(nil).Add("dead-letter-topic", "forged").Add("trace", "7"), Payload: []byte("poison"),
 			})
-			h.publish((int(wire.FindShard([]byte(test.topic), shardCount))+1)%shardCount, "valid")
+			h.publish((int(wire.HashToShard([]byte(test.topic), shardCount))+1)%shardCount, "valid")
 			h.runFor(2 * time.Second)
 			deadLetter := reader.expectBatch("poison#1")[0]
 			h.checkEqual("topic", string(deadLetter.Topic), test.expected)

@@ -105,7 +105,7 @@ func (h *harness) checkEqual(name string, actual, expected any) {
 // findTopic returns a topic of shard that the filter job/+ matches.
 func findTopic(shard int) string {
 	for number := 0; ; number++ {
-		if topic := fmt.Sprint("job/", number); wire.FindShard([]byte(topic), shardCount) == wire.ShardID(shard) {
+		if topic := fmt.Sprint("job/", number); wire.HashToShard([]byte(topic), shardCount) == wire.ShardID(shard) {
 			return topic
 		}
 	}
@@ -121,7 +121,7 @@ func (h *harness) publishContents(topic string, contents ...wire.Content) {
 			command := wire.PublishCommand{
 				Producer: h.lastID, PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: []byte(topic), Content: content.Append(nil),
 			}
-			if !h.gateway.Ingress.Propose(h, ingress.Tag{}, wire.FindShard(command.Topic, shardCount), command.Append(nil)) {
+			if !h.gateway.Ingress.Propose(h, ingress.Tag{}, wire.HashToShard(command.Topic, shardCount), command.Append(nil)) {
 				h.Fatalf("ingress refused a publish to %q", topic)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 // publishAmongPurgedMessages leaves a purged match of job/+ before each payload.
 func (h *harness) publishAmongPurgedMessages(shard int, payloads ...string) {
 	purgedTopic := "job/purged"
-	for wire.FindShard([]byte(purgedTopic), shardCount) != wire.ShardID(shard) {
+	for wire.HashToShard([]byte(purgedTopic), shardCount) != wire.ShardID(shard) {
 		purgedTopic += "-"
 	}
 	for _, payload := range payloads {

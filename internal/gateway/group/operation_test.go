@@ -158,7 +158,7 @@ func TestDeadLetterOfTheLongestTopicIsRedelivered(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	w, topic := h.startFailingWorker(), "job/"+strings.Repeat("x", wire.MaxTopicBytes-len("job/"))
 	h.publishContents(topic, wire.Content{Payload: []byte("poison")})
-	h.publish((int(wire.FindShard([]byte(topic), shardCount))+1)%shardCount, "valid")
+	h.publish((int(wire.HashToShard([]byte(topic), shardCount))+1)%shardCount, "valid")
 	h.runFor(2 * time.Second)
 	w.closeMember(group.Left)
 	report, err := h.redeliverDeadLetters()

@@ -35,7 +35,7 @@ func (t *Groups) makeGroupKeys(id string) groupKeys {
 	key := []byte(wire.GroupMembersPrefix + id)
 	return groupKeys{
 		id: id, key: key, nameKey: []byte(wire.GroupNamePrefix + id), leaseKey: []byte(wire.GroupLeasePrefix + id),
-		shard: wire.FindShard(key, t.shardCount),
+		shard: wire.HashToShard(key, t.shardCount),
 	}
 }
 

@@ -174,7 +174,7 @@ func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 		Topic:         wire.FormatRedeliveryTopic(r.id, topic), Content: content.Append(nil),
 	}
-	shard := wire.FindShard(topic, r.tier.shardCount)
+	shard := r.tier.config.Routes.FindShard(topic)
 	r.queueCommand(queuedCommand{shard: shard, command: publish.Append(nil), done: func() { r.report.RedeliveredCount++ }})
 }
 

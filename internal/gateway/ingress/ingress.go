@@ -122,7 +122,7 @@ func New(config Config) *Ingress {
 	return i
 }
 
-// FindShard returns the shard that holds a topic or a record's key.
+// FindShard returns the shard that holds a topic. A record's key needs wire.HashToShard.
 func (i *Ingress) FindShard(name []byte) wire.ShardID { return i.routes.FindShard(name) }
 
 // CountMessages returns the number of valid publish attempts so far.

@@ -116,7 +116,7 @@ func (h *handshake) begin() {
 	s := h.server
 	h.changePhase(phaseRefused, phaseConnecting)
 	h.session.key = slices.Concat([]byte(SessionKeyPrefix), wire.AppendBytes16(nil, h.GetPublisher()), []byte(h.clientID))
-	h.session.shard, h.session.token = s.gateway.Ingress.FindShard(h.session.key), s.drawID()
+	h.session.shard, h.session.token = wire.HashToShard(h.session.key, s.gateway.Cluster.ShardCount), s.drawID()
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
 	h.admitWill(0, func() {

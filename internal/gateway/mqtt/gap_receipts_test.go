@@ -12,8 +12,8 @@ import (
 
 func TestResumedSessionGetsNoSecondNoticeForAPurge(t *testing.T) {
 	c, purgedTopic := newCluster(t, 1, gateway.Config{}), "location"
-	shard := wire.FindShard([]byte("status"), testShardCount)
-	for wire.FindShard([]byte(purgedTopic), testShardCount) != shard {
+	shard := wire.HashToShard([]byte("status"), testShardCount)
+	for wire.HashToShard([]byte(purgedTopic), testShardCount) != shard {
 		purgedTopic += "-"
 	}
 	driver, tracking := c.connect(0, "driver"), c.connect(0, "tracking", withSession(60), withPositions)

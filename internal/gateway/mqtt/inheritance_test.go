@@ -79,7 +79,9 @@ func TestStaleSessionTakesNoNewPublishForADuplicate(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	observer := c.connect(1, "observer")
 	observer.subscribe("trip")
-	otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool { return id == wire.FindShard([]byte("trip"), testShardCount) })
+	otherShards := slices.DeleteFunc([]wire.ShardID{0, 1, 2, 3}, func(id wire.ShardID) bool {
+		return id == wire.HashToShard([]byte("trip"), testShardCount)
+	})
 	publishOnNewConnections := func(payload string, isReleasing bool) {
 		for _, clientID := range []string{"a", "b", "c", "d"} {
 			publisher, _ := c.tryConnect(0, clientID, withSession(60))

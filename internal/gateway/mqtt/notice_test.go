@@ -124,15 +124,15 @@ func TestGroupKeepsItsGapUntilTheMembersSessionHasEnded(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	const filter = "$share/g/trip"
 	isOwnShard := func(clientID string) bool {
-		shard := wire.FindShard([]byte(mqtt.SessionKeyPrefix+"\x00\x00"+clientID), testShardCount)
-		return shard != wire.FindShard([]byte("trip"), testShardCount) &&
-			shard != wire.FindShard([]byte(wire.GroupMembersPrefix+group.ComputeID("trip", "g")), testShardCount)
+		shard := wire.HashToShard([]byte(mqtt.SessionKeyPrefix+"\x00\x00"+clientID), testShardCount)
+		return shard != wire.HashToShard([]byte("trip"), testShardCount) &&
+			shard != wire.HashToShard([]byte(wire.GroupMembersPrefix+group.ComputeID("trip", "g")), testShardCount)
 	}
 	clientID := "worker"
 	for !isOwnShard(clientID) {
 		clientID += "-"
 	}
-	sessionShard := wire.FindShard([]byte(mqtt.SessionKeyPrefix+"\x00\x00"+clientID), testShardCount)
+	sessionShard := wire.HashToShard([]byte(mqtt.SessionKeyPrefix+"\x00\x00"+clientID), testShardCount)
 	worker := c.connect(0, clientID, withSession(600))
 	worker.subscribe(filter)
 	worker.closeSocket()
@@ -170,7 +170,7 @@ func TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending(t *testing.T) {
 			rider = c.resume(0, "rider", options...)
 			first, between := expect[*packets.Publish](rider), expect[*packets.Publish](rider)
 			rider.send(&packets.Puback{PacketID: between.PacketID})
-			c.recreateShards(wire.FindShard([]byte("trip"), testShardCount))
+			c.recreateShards(wire.HashToShard([]byte("trip"), testShardCount))
 			second := expect[*packets.Publish](rider)
 			rider.send(&packets.Puback{PacketID: first.PacketID})
 			rider.closeSocket()

@@ -119,7 +119,7 @@ func TestPublishConfirmsASessionThatNoReplicaHasKept(t *testing.T) {
 
 func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	driver, shard := c.connect(0, "driver"), wire.FindShard([]byte("state"), testShardCount)
+	driver, shard := c.connect(0, "driver"), wire.HashToShard([]byte("state"), testShardCount)
 	retain := func(payload string) {
 		driver.send(&packets.Publish{Topic: "state", Payload: []byte(payload), Retain: true, QoS: 1, PacketID: driver.takePacketID()})
 		checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, 0)

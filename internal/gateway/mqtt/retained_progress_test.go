@@ -137,7 +137,7 @@ func TestManyResumedWildcardsRepeatNoRetainedMessage(t *testing.T) {
 		deliveries, _ := rider.takeDeliveries(t)
 		var answers []byte
 		for _, message := range deliveries {
-			if wire.FindShard([]byte(message.Topic), 1024) < 1020 {
+			if wire.HashToShard([]byte(message.Topic), 1024) < 1020 {
 				answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
 				acknowledgedCount++
 			}

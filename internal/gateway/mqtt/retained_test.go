@@ -47,7 +47,7 @@ func formatPayloads(messages []*packets.Publish) string {
 // findTopic returns a topic of a shard under prefix.
 func findTopic(prefix string, shard wire.ShardID) string {
 	for index := 0; ; index++ {
-		if name := fmt.Sprint(prefix, index); wire.FindShard([]byte(name), testShardCount) == shard {
+		if name := fmt.Sprint(prefix, index); wire.HashToShard([]byte(name), testShardCount) == shard {
 			return name
 		}
 	}

@@ -18,8 +18,9 @@ func TestGroupThatLostItsMembershipRecordSkipsNoLaterMessage(t *testing.T) {
 	worker.subscribe("$share/g/trip")
 	worker.expectPayloads()
 	worker.closeSocket()
-	lostShards := []wire.ShardID{wire.FindShard([]byte(wire.GroupMembersPrefix+group.ComputeID("trip", "g")), testShardCount)}
-	if shard := wire.FindShard([]byte("trip"), testShardCount); shard != lostShards[0] {
+	membersKey := wire.GroupMembersPrefix + group.ComputeID("trip", "g")
+	lostShards := []wire.ShardID{wire.HashToShard([]byte(membersKey), testShardCount)}
+	if shard := wire.HashToShard([]byte("trip"), testShardCount); shard != lostShards[0] {
 		lostShards = append(lostShards, shard)
 	}
 	c.changeShards(c.brokers, fenceShard, lostShards...)

@@ -33,7 +33,8 @@ func (c *cluster) storeMessage(topic string, content wire.Content) {
 	}
 	var sink statusSink
 	c.gateways[1].Call(func() {
-		c.gateways[1].engine.Ingress.Propose(&sink, ingress.Tag{}, wire.FindShard(command.Topic, testShardCount), command.Append(nil))
+		shard := wire.HashToShard(command.Topic, testShardCount)
+		c.gateways[1].engine.Ingress.Propose(&sink, ingress.Tag{}, shard, command.Append(nil))
 	})
 	c.waitUntil("store a message", func() bool { return len(sink.statuses) > 0 })
 	checkEqual(c.t, "status", sink.statuses[0], wire.StatusAcknowledged)

@@ -137,7 +137,8 @@ func TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable(t *testing.T) {
 	// The owner of an idle session saves it every 15 s or more, and checks it every 3 s.
 	for outage, timeout := range map[time.Duration]time.Duration{4200 * time.Millisecond: 3 * time.Second, time.Minute: 4 * time.Second} {
 		c := newWillCluster(t)
-		for wire.FindShard([]byte("$hivelane/takeover/"+c.gateways[0].engine.Gateway.Self.ID.String()), testShardCount) != 3 {
+		for wire.HashToShard([]byte("$hivelane/takeover/"+c.gateways[0].engine.Gateway.Self.ID.String()),
+			testShardCount) != 3 {
 			c.gateways[0].Kill()
 			c.gateways[0] = c.startGateway(c.gateways[0].Address)
 			c.run(time.Second)

@@ -175,6 +175,7 @@ func (c *connection) sendWelcome() {
 	welcome := wire.Welcome{
 		ClockMillis: c.getClockMillis(), Roles: g.Self.Roles,
 		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
+		ShardKeys:  g.Cluster.ShardKeys,
 		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)

@@ -79,11 +79,11 @@ func New(links *link.Manager, cluster wire.Cluster) *Table {
 // Observe adds an observer.
 func (t *Table) Observe(observer Observer) { t.observers = append(t.observers, observer) }
 
-// GetCluster returns the cluster's settings.
-func (t *Table) GetCluster() wire.Cluster { return t.cluster }
+// GetCluster returns the cluster's settings, which the caller must not modify.
+func (t *Table) GetCluster() *wire.Cluster { return &t.cluster }
 
 // FindShard returns the shard that holds topic.
-func (t *Table) FindShard(topic []byte) wire.ShardID { return wire.FindShard(topic, len(t.routes)) }
+func (t *Table) FindShard(topic []byte) wire.ShardID { return t.cluster.FindShard(topic) }
 
 // GetRoute returns a shard's route, which is empty until the first announcement. The caller must not
 // modify it, or keep its lists beyond the next change.

@@ -12,7 +12,7 @@ import (
 // The server answers only the attempts of the healthy topic's shard.
 func TestUnansweredShardDoesNotHoldBackAnother(t *testing.T) {
 	const shardCount, healthyTopic = 4, "healthy"
-	healthyShard := wire.FindShard([]byte(healthyTopic), shardCount)
+	healthyShard := wire.HashToShard([]byte(healthyTopic), shardCount)
 	for _, failingTopicCount := range []int{1, 1000} {
 		acknowledgedCount := 0
 		core, connection := connectCore(func(event Event) {
@@ -22,7 +22,7 @@ func TestUnansweredShardDoesNotHoldBackAnother(t *testing.T) {
 		})
 		var failingTopics []string
 		for index := 0; len(failingTopics) < failingTopicCount; index++ {
-			if topic := fmt.Sprint("failing/", index); wire.FindShard([]byte(topic), shardCount) != healthyShard {
+			if topic := fmt.Sprint("failing/", index); wire.HashToShard([]byte(topic), shardCount) != healthyShard {
 				failingTopics = append(failingTopics, topic)
 			}
 		}

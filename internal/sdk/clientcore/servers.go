@@ -167,7 +167,7 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	selected.err, c.selector.lastErr = nil, nil
 	c.selector.hedgeDelay = min(max(3*(now-connection.startedAt), minHedgeDelay), maxHedgeDelay)
 	c.clusterID, c.shardCount = welcome.ClusterID, int(welcome.ShardCount)
-	c.producer.SetShardCount(c.shardCount)
+	c.producer.SetCluster(wire.Cluster{ShardCount: c.shardCount, ShardKeys: welcome.ShardKeys})
 	connection.state, connection.startedAt = stateEstablished, now
 	c.assignRoles()
 	connection.finishEarlyResume()

@@ -14,8 +14,8 @@ const minBypassDelay = 10 * time.Millisecond
 // for a shard without a leader. The attempt is for another shard, and its answer frees the window. If the gateway is
 // overloaded instead, there is no answer either, and each further bypass waits longer.
 type bypass struct {
-	// shardCount is 0 until SetShardCount, which disables bypasses.
-	shardCount int
+	// cluster is nil until SetCluster, which disables bypasses.
+	cluster *wire.Cluster
 	// silentSince is the time of the last attempt, answer or search for a bypass.
 	silentSince     time.Duration
 	unansweredCount int
@@ -24,11 +24,11 @@ type bypass struct {
 	isDue        bool
 }
 
-// SetShardCount lets a remote Producer tell which topics fail together.
-func (p *Producer) SetShardCount(shardCount int) { p.bypass.shardCount = shardCount }
+// SetCluster lets a remote Producer tell which topics fail together.
+func (p *Producer) SetCluster(cluster wire.Cluster) { p.bypass.cluster = &cluster }
 
 func (b *bypass) recordAnswer(now time.Duration) {
-	*b = bypass{shardCount: b.shardCount, silentSince: now, hasCandidate: true}
+	*b = bypass{cluster: b.cluster, silentSince: now, hasCandidate: true}
 }
 
 func (b *bypass) recordAttempt(now time.Duration) {
@@ -40,7 +40,8 @@ func (b *bypass) recordAttempt(now time.Duration) {
 
 func (p *Producer) getBypassTime() time.Duration {
 	b := &p.bypass
-	if b.shardCount == 0 || !b.hasCandidate || b.isDue || p.ready.head == nil || p.window.nextBatchAt != 0 || p.window.canSend() {
+	if b.cluster == nil || !b.hasCandidate || b.isDue || p.ready.head == nil ||
+		p.window.nextBatchAt != 0 || p.window.canSend() {
 		return stream.Never
 	}
 	return b.silentSince + max(minBypassDelay, 2*p.window.latency)*time.Duration(1+b.unansweredCount)
@@ -49,8 +50,8 @@ func (p *Producer) getBypassTime() time.Duration {
 // prepareBypass gives the next turn to the newest ready topic whose shard has no unanswered attempt.
 func (p *Producer) prepareBypass(now time.Duration) {
 	b := &p.bypass
-	findShard := func(entry *publish) wire.ShardID { return wire.FindShard(entry.data[:entry.topicBytes], b.shardCount) }
-	isAwaited := make([]bool, b.shardCount)
+	findShard := func(entry *publish) wire.ShardID { return b.cluster.FindShard(entry.data[:entry.topicBytes]) }
+	isAwaited := make([]bool, b.cluster.ShardCount)
 	for link := p.unresolved.head; link != nil; link = link.next {
 		if entry := link.owner; entry.unansweredCount > 0 && entry.inTopic.previous == nil {
 			isAwaited[findShard(entry)] = true

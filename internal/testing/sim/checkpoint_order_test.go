@@ -219,7 +219,7 @@ func TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas(t *testing.T) {
 			s.mustPublish(s.clients[0], "trip/1")
 		}
 		c, other := s.addCheckpointClient(s.getGateway(0)), s.addCheckpointClient(s.getGateway(1))
-		shared := makeCheckpointCursors(0, 1-wire.FindShard([]byte("trip/1"), 2))
+		shared := makeCheckpointCursors(0, 1-wire.HashToShard([]byte("trip/1"), 2))
 		for _, end := range c.readMessageEnds() {
 			other.mustWrite(shared)
 			c.sendWrite(slices.Concat(end, shared))

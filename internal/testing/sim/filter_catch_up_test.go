@@ -69,7 +69,7 @@ func listTripTopics(shardCount int) []string {
 	topics := make([]string, shardCount)
 	for index, foundCount := 0, 0; foundCount < shardCount; index++ {
 		topic := fmt.Sprint("trip/", index)
-		if shard := wire.FindShard([]byte(topic), shardCount); topics[shard] == "" {
+		if shard := wire.HashToShard([]byte(topic), shardCount); topics[shard] == "" {
 			topics[shard] = topic
 			foundCount++
 		}

@@ -91,7 +91,8 @@ func TestCheckpointBehindTheWindowHasAGapOnlyWhereItsMessageExpired(t *testing.T
 		s.runFor(4 * s.config.Retention)
 		service.deployInstances(1, wire.StartEarliest)
 		s.runFor(time.Second)
-		if shard := wire.FindShard([]byte("ride/1"), s.config.ShardCount); len(service.gapCounts) != 1 || service.gapCounts[shard] != 1 {
+		shard := wire.HashToShard([]byte("ride/1"), s.config.ShardCount)
+		if len(service.gapCounts) != 1 || service.gapCounts[shard] != 1 {
 			s.abortf("gapCounts = %v, expected one for shard %d", service.gapCounts, shard)
 		}
 	})

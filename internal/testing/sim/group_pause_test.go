@@ -49,7 +49,7 @@ func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
 			s.runFor(outage / 2)
 			for index := range 40 {
 				topic := fmt.Sprint("job/", index)
-				members := s.catalog.state.Shards[wire.FindShard([]byte(topic), s.config.ShardCount)].Members
+				members := s.catalog.state.Shards[wire.HashToShard([]byte(topic), s.config.ShardCount)].Members
 				if !hasMemberOn(members, paused[0].Node) || !hasMemberOn(members, paused[1].Node) {
 					g.publish(topic)
 				}

@@ -35,7 +35,7 @@ func TestLargeAppendsDelayNoElectionOfAnotherShard(t *testing.T) {
 		s.startPeriodicPublishes()
 		stop := s.publishLargeMessages(s.newClient(s.getGateway(0)), 500*time.Millisecond)
 		s.runFor(time.Second + s.world.DrawDuration(500*time.Millisecond))
-		leader := s.findLeader(wire.FindShard([]byte(largeTopic), s.config.ShardCount))
+		leader := s.findLeader(wire.HashToShard([]byte(largeTopic), s.config.ShardCount))
 		leader.crash(s.config.Seed%2 == 0)
 		s.runFor(failover.MaxPause + time.Second)
 		stop()

@@ -18,7 +18,7 @@ func TestUnavailableShardDoesNotSlowACatchUpUnderARule(t *testing.T) {
 		s.setLocationRule()
 		findTopic := func(kind string) string {
 			for index := 0; ; index++ {
-				if topic := fmt.Sprintf("city/%d/%s", index, kind); wire.FindShard([]byte(topic), s.config.ShardCount) == 1 {
+				if topic := fmt.Sprintf("city/%d/%s", index, kind); wire.HashToShard([]byte(topic), s.config.ShardCount) == 1 {
 					return topic
 				}
 			}

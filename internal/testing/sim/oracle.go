@@ -144,7 +144,7 @@ func (o *oracle) reportFailures(id wire.ShardID, shard *assignment.Shard) {
 		event = history.Event{Kind: history.MajorityLost, Generation: shard.Generation}
 	}
 	for _, event.Topic = range slices.Concat(o.sim.topics, o.sim.idleTopics) {
-		if wire.FindShard([]byte(event.Topic), o.sim.config.ShardCount) == id {
+		if o.sim.catalog.state.Cluster.FindShard([]byte(event.Topic)) == id {
 			o.sim.record(event)
 		}
 	}

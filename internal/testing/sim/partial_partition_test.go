@@ -29,7 +29,7 @@ func (s *Simulation) startFilterProbes(gateways ...*node) (stop func()) {
 		publisher, topics := s.addClient(gateway), make([]string, s.config.ShardCount)
 		for index := 0; slices.Contains(topics, ""); index++ {
 			topic := fmt.Sprintf("probe/%d/%d", gatewayIndex, index)
-			topics[wire.FindShard([]byte(topic), len(topics))] = topic
+			topics[wire.HashToShard([]byte(topic), len(topics))] = topic
 		}
 		var publishProbes func()
 		publishProbes = func() {

@@ -121,7 +121,7 @@ func TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired(t *testing.T)
 		// The first shards' history fills the reader's queue, so the last shard is scanned only after its pause.
 		var lastTopic string
 		for index := range 600 {
-			if topic := fmt.Sprintf("city/%d/location", index); wire.FindShard([]byte(topic), 64) < 63 {
+			if topic := fmt.Sprintf("city/%d/location", index); wire.HashToShard([]byte(topic), 64) < 63 {
 				publishTo(topic, 10_000)
 			} else {
 				lastTopic = topic

@@ -120,7 +120,7 @@ func TestSlowLeaderOfAHotTopicIsReplaced(t *testing.T) {
 			s.world.Schedule(elapsed, func() { s.clients[0].publish(s.topics[0], payloadBytes, nil) })
 		}
 		s.runFor(2 * time.Second)
-		shard := wire.FindShard([]byte(s.topics[0]), s.config.ShardCount)
+		shard := wire.HashToShard([]byte(s.topics[0]), s.config.ShardCount)
 		leader := s.findLeader(shard)
 		undo := s.startBottleneck(leader, bottleneck{delay: 250 * time.Millisecond})
 		if !s.pollUntil(time.Second, func() bool { return s.findLeader(shard) != leader }) {

@@ -95,7 +95,7 @@ func (f *fixture) waitForService() {
 		f.check(err)
 		if position, err := f.publisher.PublishAndWait(f.ctx, topic, 0); err == nil {
 			f.check(subscription.WaitForPosition(f.ctx, position))
-			isServed[wire.FindShard([]byte(topic), testShardCount)] = true
+			isServed[wire.HashToShard([]byte(topic), testShardCount)] = true
 		}
 		subscription.Close()
 	}

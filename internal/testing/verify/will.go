@@ -33,10 +33,10 @@ func (r *Run) newStatusTopic(index int) statusTopic {
 	prefix := r.FormatTopic("status", index)
 	topic := statusTopic{name: prefix + "/state", filter: prefix + "/+"}
 	// A shard is a range of hashes, so topics that share one of the most shards nearly always share one of fewer.
-	shard := wire.FindShard([]byte(topic.name), control.MaxShardCount)
+	shard := wire.HashToShard([]byte(topic.name), control.MaxShardCount)
 	for candidate := 0; ; candidate++ {
 		topic.retainedName = r.FormatTopic(fmt.Sprint("location/", index), candidate)
-		if wire.FindShard([]byte(topic.retainedName), control.MaxShardCount) == shard {
+		if wire.HashToShard([]byte(topic.retainedName), control.MaxShardCount) == shard {
 			return topic
 		}
 	}

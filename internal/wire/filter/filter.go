@@ -63,6 +63,10 @@ func Match(filter, topic []byte) bool {
 }
 
 // CanMatchShard reports whether a topic that matches pattern can belong to shard.
-func CanMatchShard(pattern string, shard wire.ShardID, shardCount int) bool {
-	return HasWildcard(pattern) || wire.FindShard([]byte(pattern), shardCount) == shard
+func CanMatchShard(pattern string, shard wire.ShardID, cluster *wire.Cluster) bool {
+	if !HasWildcard(pattern) {
+		return cluster.FindShard([]byte(pattern)) == shard
+	}
+	onlyShard, isConfined := cluster.FindFilterShard([]byte(pattern))
+	return !isConfined || onlyShard == shard
 }
