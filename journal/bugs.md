@@ -425,7 +425,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bugs/bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bugs/bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
-| [VCO-4](bugs/bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | `TestCopyWithoutAFingerprintIsFoundByItsTimes` |
+| [VCO-4](bugs/bug-VCO-4-copies-before-finalize.md) | fixed | Before `finalize`, copies of the directories take over a cluster that is silent for a moment | Deleted with the support for 8b2de0e |
 | [VGR-1](bugs/bug-VGR-1-simultaneous-saves-livelock.md) | fixed | Simultaneous explicit saves of one checkpoint livelock | `TestSimultaneousSavesOfOneCheckpointAllSucceed` |
 | [VGR-2](bugs/bug-VGR-2-exit-saves-eight-filters.md) | fixed | Beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` |
 | [VGR-3](bugs/bug-VGR-3-command-under-timeout.md) | fixed | A command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |

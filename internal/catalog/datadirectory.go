@@ -102,7 +102,7 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	}
 	if err == nil {
 		directory.savedIdentity.Store(new(loaded))
-		directory.isCopy = fingerprint.isCopyOf(loaded.Lock) || loaded.Lock == lockFingerprint{} && isCopiedFile(filepath.Join(path, identityFileName))
+		directory.isCopy = fingerprint.isCopyOf(loaded.Lock)
 		if directory.isCopy {
 			loaded.DirectoryID, loaded.FormerDirectoryID = newID(), 0
 		}

@@ -3,12 +3,9 @@ package catalog
 import (
 	"fmt"
 	"math"
-	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -34,15 +31,6 @@ func readLockFingerprint(path string) (lockFingerprint, error) {
 // isCopyOf is false if saved is zero, as in a new directory.
 func (f lockFingerprint) isCopyOf(saved lockFingerprint) bool {
 	return saved != lockFingerprint{} && f.Inode != saved.Inode && f.ChangeTime != saved.ChangeTime
-}
-
-// isCopiedFile reports whether the file was created after its last modification, as by a copy that keeps the times. It
-// serves for an identity without a lockFingerprint.
-func isCopiedFile(path string) bool {
-	// File systems round the two times differently.
-	const tolerance = 2 * time.Second
-	info, err := os.Stat(path)
-	return err == nil && raftstore.ReadBirthTime(path).After(info.ModTime().Add(tolerance))
 }
 
 // checkOriginalStopped fails if a process with this directory's ID answers at the broker's previous address. It finds the

@@ -102,26 +102,6 @@ func TestCopyOfARunningBrokersDirectoryDoesNotStart(t *testing.T) {
 	})
 }
 
-func TestCopyWithoutAFingerprintIsFoundByItsTimes(t *testing.T) {
-	path := t.TempDir()
-	identityPath := filepath.Join(path, identityFileName)
-	start := func() uint64 {
-		directory, loaded, err := openDataDirectory(path, "broker-0")
-		checkNoError(t, err)
-		directory.close()
-		return loaded.DirectoryID
-	}
-	directoryID := start()
-	if start() != directoryID {
-		t.Fatal("a restart has changed the directory's ID")
-	}
-	checkNoError(t, os.Chtimes(identityPath, time.Time{}, time.Now().Add(-time.Minute)))
-	hasBirthTime := !raftstore.ReadBirthTime(identityPath).IsZero()
-	if isCopy := start() != directoryID; isCopy != hasBirthTime {
-		t.Errorf("isCopy = %t on a file system with hasBirthTime = %t", isCopy, hasBirthTime)
-	}
-}
-
 // keepsVoteAfterRestore reports whether a broker is the same voter after restoreBackup has undone a committed entry.
 func keepsVoteAfterRestore(t *testing.T, restoreBackup func(n *testNode, backup string)) bool {
 	c := startTestCluster(t, 3)
