@@ -29,7 +29,7 @@ func computeCursorChecksum(pattern string, body []byte) uint32 {
 
 // encodeCursor writes the version, then per shard three varints (the differences in shard and in
 // generation from the previous one, and the offset), then the checksum. The gap receipts follow the shards
-// as entries of generation 0, which the previous release ignores.
+// as entries of generation 0, which earlier SDKs ignore.
 func encodeCursor(pattern string, cursors wire.Spans) Cursor {
 	encoded := []byte{cursorVersion}
 	var previous wire.Span

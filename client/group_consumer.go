@@ -12,7 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// localRetryDelay replaces the gateway's backoff on a gateway of the previous release.
+// localRetryDelay replaces the gateway's backoff on a gateway of an earlier release.
 const localRetryDelay = time.Second
 
 // callTimeoutMargin lets the gateway time a call out first if it can, since operators read its log.

@@ -88,7 +88,27 @@ was that the finalization travelled as a boolean, the very flaw for which the fo
 `TestShardEqualsThePreviousReleaseUntilItIsUpgraded` now has the digests of 4feb343, with purges, retention rules and the erased bytes that a
 backfill copies. The rolling upgrade runs on plain nodes and on hosts with trunks, with either release as the catalog's leader.
 
+## Deleting a version
+
+Peer protocol 6 links with 5, so all 44 feature constants of the versions 3 to 5 became unconditional. A script folded their comparisons, and
+what was then unreachable was deleted by hand. Version 6 has one constant, `wire.Version6`: a constant per feature had never had two values
+within one release, and each needed its own comment. `Apply` rejects every new command kind and record operation below that version in one place.
+
+| What stays | Why |
+|---|---|
+| `InitialShardVersion`, its empty snapshot and the start of the digest | d4d5e483 starts each generation there. |
+| The readers of the session formats 3 and 4, and of earlier leases | A record lasts until it expires, whatever the cluster's version. |
+| The frames of earlier SDKs | They are no peers, so no finalization removes them. |
+| `Report.ListsArchives` and `streamCharge.erasedBytes` | A catalog leader of d4d5e483 reads the first, and its snapshots contain the second. |
+
+The data directory's format rises from 4 to 5 at `finalize` and not before, so a rollback can open it. `--check-config` now reads that
+format: before, an unfinalized cluster was refused only after its old process had stopped, which cost one of the f tolerated failures.
+
+**Rejected by argument:** refusing to join while a replica still has version 4. The count of pending replicas includes each new generation
+for a moment, so healthy clusters would be refused at times. Any leader raises its shard's version before its next entry, and a snapshot of
+version 3 or 4 is rejected, so such a replica can delay an upgraded one but cannot make it diverge.
+
 ## For the next release
 
-Raise both constants in `internal/wire/version.go`, delete the comparisons with each feature constant that is no longer above the minimum,
-and point the tests above at the new previous release. A node must then also refuse a cluster whose `finalized_version` is below the new minimum.
+Raise both constants in `internal/wire/version.go`, fold the comparisons with `Version6`, delete the files and packages whose names end in `v5`,
+and point the tests above at the new previous release.

@@ -48,8 +48,7 @@ SUBJECT selects a token's subject, and adds its subscriptions, persistent MQTT s
 		// Each answer fills its own lists, and the last one sets the count.
 		var list admin.ClientList
 		for _, path := range paths {
-			err := adminFlags.call(command.Context(), http.MethodPost, path, request, &list)
-			if isOptional := path == admin.ClosedClientsPath && !*listsClosed; err != nil && (!isOptional || !isUnknownPath(err)) {
+			if err := adminFlags.call(command.Context(), http.MethodPost, path, request, &list); err != nil {
 				return err
 			}
 		}

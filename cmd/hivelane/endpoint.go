@@ -113,12 +113,6 @@ func isUnauthorized(err error) bool {
 	return found && answer.statusCode == http.StatusUnauthorized
 }
 
-// isUnknownPath reports whether a node lacks the call, as one of the previous release may.
-func isUnknownPath(err error) bool {
-	answer, found := errors.AsType[*adminError](err)
-	return found && answer.statusCode == http.StatusNotFound
-}
-
 // call sends request as JSON to path, which may have a query, and decodes the answer into response.
 // Either may be nil. The error of a status other than 2xx contains the response body.
 func (f *adminFlags) call(ctx context.Context, method, path string, request, response any) error {

@@ -30,7 +30,7 @@ for a single NODE. A limit of 0 stands for the default that 'hivelane node --hel
 			return err
 		}
 		if list.MissingNodeCount > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "%d nodes did not answer or run the previous release\n", list.MissingNodeCount)
+			fmt.Fprintf(command.ErrOrStderr(), "%d nodes did not answer\n", list.MissingNodeCount)
 		}
 		if *asJSON {
 			return printJSONLines(command.OutOrStdout(), list.Settings)

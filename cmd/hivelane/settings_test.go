@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -154,5 +155,23 @@ func TestJSONLogKeepsIDsAndUnits(t *testing.T) {
 	flags.newLogger(&output).With("node", "").Info("joined", "node_id", wire.NodeID(1<<63+1), "retention", time.Minute, "shard_count", 8)
 	if expected := `"level":"INFO","msg":"joined","node":"","node_id":"8000000000000001","retention":"1m0s","shard_count":8}`; !strings.Contains(output.String(), expected) {
 		t.Errorf("the record is %s, expected it to end with %s", &output, expected)
+	}
+}
+
+func TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom(t *testing.T) {
+	for formatVersion, expected := range map[int]string{3: "hivelane upgrade finalize", 4: "", 6: "has format version 6"} {
+		for _, command := range []string{"node --roles broker --name a", "serve --cores 1"} {
+			directory := t.TempDir()
+			identity := fmt.Appendf(nil, `{"format_version":%d,"name":"a","cluster":{"id":1}}`, formatVersion)
+			if err := os.WriteFile(filepath.Join(directory, "identity.json"), identity, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			arguments := strings.Fields(command + " --check-config --machine m --join 127.0.0.1:1 --data-dir " + directory)
+			exitCode, _, stderr := executeInProcess(t, arguments...)
+			if (exitCode == exitUsage) != (expected != "") || !strings.Contains(stderr, expected) {
+				t.Errorf("%s with format %d printed %q and exited with %d, expected the error %q",
+					command, formatVersion, stderr, exitCode, expected)
+			}
+		}
 	}
 }

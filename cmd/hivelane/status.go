@@ -173,8 +173,7 @@ func describeUnsettled(status *control.Status) string {
 				blockers = append(blockers, found.String())
 			}
 		}
-		// A node of the previous release sends no details.
-		return cmp.Or(strings.Join(blockers, "; "), strings.Join(status.Problems, "; "))
+		return strings.Join(blockers, "; ")
 	case status.Settled:
 		return ""
 	case stoppingIndex >= 0:

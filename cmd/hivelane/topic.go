@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/node/admin"
 )
 
@@ -40,12 +38,7 @@ In a cluster with credentials, the messages are shown only with a --token that m
 			return usageError{err}
 		}
 		var report admin.TopicReport
-		err := adminFlags.call(command.Context(), http.MethodPost, admin.TopicPath, request, &report)
-		if isUnknownPath(err) {
-			report.Omissions = []string{"--admin runs the previous release, which reports only the replicas"}
-			err = adminFlags.call(command.Context(), http.MethodGet, catalog.TopicPath+"?name="+url.QueryEscape(request.Topic), nil, &report)
-		}
-		if err != nil {
+		if err := adminFlags.call(command.Context(), http.MethodPost, admin.TopicPath, request, &report); err != nil {
 			return err
 		}
 		if *asJSON {
@@ -66,10 +59,9 @@ func printTopic(output io.Writer, report *admin.TopicReport) error {
 	fmt.Fprintf(table, "Topic:\t%q\nShard:\t%d (generation %d)\nAvailable:\t%t\n", report.Topic, report.Shard, report.Generation, report.Available)
 	fmt.Fprintf(table, "Leader:\t%s\nReplicas:\t%s\nIn sync:\t%s\nTarget:\t%s\n",
 		formatNames(report.Leader), formatNames(report.Replicas...), formatNames(report.InSync...), formatNames(report.Target...))
-	if rate := report.Rate; rate != nil {
-		fmt.Fprintf(table, "\nRate:\t%s publishes/s, %s/s\nSubscribers:\t%d\n",
-			humanize.Comma(rate.MessageCount), humanize.IBytes(uint64(rate.ByteCount)), report.SubscriberCount)
-	}
+	rate := report.Rate
+	fmt.Fprintf(table, "\nRate:\t%s publishes/s, %s/s\nSubscribers:\t%d\n",
+		humanize.Comma(rate.MessageCount), humanize.IBytes(uint64(rate.ByteCount)), report.SubscriberCount)
 	stored := cmp.Or(report.Stored, new(admin.TopicContent))
 	if report.Stored != nil {
 		fmt.Fprintf(table, "Stored:\t%s messages, %s\n", humanize.Comma(int64(stored.MessageCount)), humanize.IBytes(stored.ByteCount))

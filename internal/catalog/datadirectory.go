@@ -152,16 +152,23 @@ func (d *dataDirectory) loadIdentity(name string) (identity, error) {
 		return identity{FormatVersion: initialDirectoryFormat, Name: name, DirectoryID: newID()}, nil
 	case err != nil:
 		return identity{}, fmt.Errorf("%w; to join as a new broker, start with an empty data directory", err)
-	case loaded.FormatVersion < initialDirectoryFormat || loaded.FormatVersion > maxDirectoryFormat:
-		return identity{}, fmt.Errorf("the data directory %s has format version %d, but this build supports versions %d to %d",
-			d.path, loaded.FormatVersion, initialDirectoryFormat, maxDirectoryFormat)
-	case loaded.Cluster.ID != 0 && loaded.FormatVersion < getDirectoryFormat(wire.MinPeerProtocolVersion):
-		return identity{}, fmt.Errorf("the data directory %s belongs to a cluster that is not finalized at peer protocol version %d; %s",
-			d.path, wire.MinPeerProtocolVersion, finalizationAdvice)
 	case loaded.Name != name:
 		return identity{}, fmt.Errorf("the data directory %s belongs to node %q, not to %q", d.path, loaded.Name, name)
 	}
-	return loaded, nil
+	return loaded, d.checkFormat(&loaded)
+}
+
+// checkFormat returns an error unless this build can start from the saved identity.
+func (d *dataDirectory) checkFormat(saved *identity) error {
+	switch {
+	case saved.FormatVersion < initialDirectoryFormat || saved.FormatVersion > maxDirectoryFormat:
+		return fmt.Errorf("the data directory %s has format version %d, but this build supports versions %d to %d",
+			d.path, saved.FormatVersion, initialDirectoryFormat, maxDirectoryFormat)
+	case saved.Cluster.ID != 0 && saved.FormatVersion < getDirectoryFormat(wire.MinPeerProtocolVersion):
+		return fmt.Errorf("the data directory %s belongs to a cluster that is not finalized at peer protocol version %d; %s",
+			d.path, wire.MinPeerProtocolVersion, finalizationAdvice)
+	}
+	return nil
 }
 
 func (d *dataDirectory) saveIdentity(value identity) error {

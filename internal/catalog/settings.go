@@ -25,11 +25,16 @@ func CheckSettings(explicit, cluster wire.Cluster) error {
 	return fmt.Errorf("%s; these settings are fixed when a cluster is created, so restore or remove the value", strings.Join(conflicts, ", and "))
 }
 
-// CheckSavedSettings is CheckSettings for the cluster of a data directory, which may be in use or absent.
+// CheckSavedSettings is CheckSettings for the cluster of a data directory, which may be in use or absent. It also
+// refuses a directory that this build cannot start from, so that an operator learns that before a stop.
 func CheckSavedSettings(explicit wire.Cluster, path string) error {
 	var saved identity
-	if err := (&dataDirectory{path: path}).readFile(identityFileName, &saved); err != nil || saved.Cluster.ID == 0 {
+	directory := &dataDirectory{path: path}
+	if err := directory.readFile(identityFileName, &saved); err != nil || saved.Cluster.ID == 0 {
 		return nil //nolint:nilerr // Only a broker that opens the directory can judge a missing or damaged identity.
+	}
+	if err := directory.checkFormat(&saved); err != nil {
+		return err
 	}
 	if err := CheckSettings(explicit, saved.Cluster); err != nil {
 		return fmt.Errorf("the data directory %s belongs to an existing cluster: %w", path, err)

@@ -25,7 +25,7 @@ const (
 	callCount    = 4
 	// foundingDelay exceeds the longest time between two rounds.
 	foundingDelay = requestTimeout + callInterval
-	// callerLifetime is how long a call remains evidence. It covers the calls of the previous release's leader too.
+	// callerLifetime is how long a call remains evidence.
 	callerLifetime = 5 * announceInterval
 )
 

@@ -151,7 +151,7 @@ func (n *node) sampleTopicTraffic(ctx context.Context, request admin.TopicReques
 		return nil, err
 	}
 	return &admin.TopicTraffic{
-		Rate: new(convertToRate(total, elapsed)), Publishers: rankRates(window, elapsed),
+		Rate: convertToRate(total, elapsed), Publishers: rankRates(window, elapsed),
 		SubscriberCount: scan.ConnectionCount, Subscribers: scan.ListClients(),
 	}, nil
 }

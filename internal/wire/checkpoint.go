@@ -3,7 +3,7 @@ package wire
 import "fmt"
 
 // DeletionCursors, as SaveCheckpoint.Cursors, deletes the checkpoint on every shard. It is one span of
-// generation 0, which a gateway of the previous release answers with StatusInvalid. It must not be modified.
+// generation 0, which a gateway of an earlier release answers with StatusInvalid. It must not be modified.
 var DeletionCursors = Spans(nil).Add(Span{})
 
 // After Hello.UsesSaveFlags, SaveCheckpoint.Request has these bits.

@@ -94,7 +94,7 @@ type JoinGroup struct {
 	Slot   uint16
 	Filter string
 	Name   string
-	// AcceptsShardLists is absent from the frames of the previous release, which reads one shard from a gap notice.
+	// AcceptsShardLists is absent from the frames of earlier SDKs, which read one shard from a gap notice.
 	AcceptsShardLists bool
 }
 
@@ -125,11 +125,11 @@ func (f *JoinGroup) Decode(body []byte) error {
 type GroupEvent struct {
 	Type Type
 	ID   uint32
-	// AcceptsResults is absent from the frames of the previous release, which accepts only GroupAcknowledgment.
+	// AcceptsResults is absent from the frames of earlier SDKs, which accept only GroupAcknowledgment.
 	AcceptsResults bool
 	// AcceptsDrain is absent from the frames of a gateway that ignores LeaveGroup.IsDrain.
 	AcceptsDrain bool
-	// AcceptsLateAcknowledgments is absent from the frames of the previous release.
+	// AcceptsLateAcknowledgments is absent from the frames of earlier SDKs.
 	AcceptsLateAcknowledgments bool
 }
 
@@ -199,7 +199,7 @@ func (f *GroupMessage) Decode(body []byte) error {
 	return r.Finish("group message frame")
 }
 
-// GetGapShards returns the shards of a gap notice. The previous release sends no list.
+// GetGapShards returns the shards of a gap notice. Earlier gateways send no list.
 func (f *GroupMessage) GetGapShards() ShardList {
 	if len(f.Content) == 0 {
 		return ShardList(nil).Add(f.Shard)

@@ -61,7 +61,6 @@ const (
 	// AppendBatched marks entries that the leader has accumulated for a secondary chain. Nothing waits for them.
 	AppendBatched
 	// AppendVoteFloor asks for a Progress with ProgressVoteFloor at PreviousIndex, an entry of the header's term.
-	// The previous release ignores the flag, and rejects the frame as any other that does not match its log.
 	AppendVoteFloor
 )
 

@@ -8,7 +8,7 @@ import (
 
 // A retained message's successors are the later messages of its topic that precede a subscription's cursor. A
 // subscriber that asks for them gets them in the retained pages, and names its progress by the keys below. A node of
-// the previous release takes each key for a topic name, in whose order it is.
+// an earlier release takes each key for a topic name, in whose order it is.
 
 const (
 	// SuccessorRequestKey, as the first name of a RetainedProgress, asks for successors. It precedes every topic name.

@@ -9,7 +9,7 @@ const (
 	// The pool is 1 to pooledIDCount. A block has twice maxInFlightCount, so that a free identifier is near.
 	pooledIDCount = 1<<15 - 1
 	idBlockSize   = 1 << 13
-	// idBlockStride selects the preceding block, since the previous release counts upward through all of them.
+	// idBlockStride selects the preceding block, since an earlier release counts upward through all of them.
 	idBlockStride = pooledIDCount + 1 - idBlockSize
 	// idOffsetStride keeps the fourth connection from starting where the first did, if no save has seen their deliveries.
 	idOffsetStride = 509

@@ -43,7 +43,7 @@ type Setting struct {
 type SettingList struct {
 	Settings  []Setting `json:"settings"`
 	NodeCount int       `json:"node_count"`
-	// MissingNodeCount nodes did not answer or run the previous release.
+	// MissingNodeCount nodes did not answer.
 	MissingNodeCount int `json:"missing_node_count"`
 }
 

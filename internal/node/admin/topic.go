@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,9 +87,8 @@ func (c *TopicContent) AddGeneration(other *TopicContent, maxMessageCount int) {
 
 // TopicTraffic is what one gateway, or all, see of a topic. Its lists have at most TopCount entries.
 type TopicTraffic struct {
-	// Rate and Publishers have the counts per second of one SampleWindow. Rate is nil in the answer of a node
-	// of the previous release.
-	Rate            *telemetry.Load  `json:"rate"`
+	// Rate and Publishers have the counts per second of one SampleWindow.
+	Rate            telemetry.Load   `json:"rate"`
 	Publishers      []telemetry.Load `json:"publishers"`
 	SubscriberCount int              `json:"subscriber_count"`
 	// Subscribers has the highest lag first.
@@ -180,16 +178,12 @@ func (t *Topics) fetchContent(ctx context.Context, leaderName string, request To
 
 // fetchTraffic returns the sum of the answers, even with an error.
 func (t *Topics) fetchTraffic(ctx context.Context, request TopicRequest) (TopicTraffic, error) {
-	total := TopicTraffic{Rate: &telemetry.Load{Name: request.Topic}, Subscribers: []gateway.ClientInfo{}}
+	total := TopicTraffic{Rate: telemetry.Load{Name: request.Topic}, Subscribers: []gateway.ClientInfo{}}
 	answers, unansweredNames, err := callGateways[TopicTraffic](ctx, t.Topology, topicTrafficPath, request)
 	if len(unansweredNames) > 0 {
 		err = fmt.Errorf("the clients of %s, which did not answer, are missing", problem.FormatNames(unansweredNames))
 	}
 	for _, answer := range answers {
-		if answer.Rate == nil {
-			err = cmp.Or(err, errors.New("the clients of the gateways that run the previous release are missing"))
-			continue
-		}
 		total.Rate.MessageCount += answer.Rate.MessageCount
 		total.Rate.ByteCount += answer.Rate.ByteCount
 		total.SubscriberCount += answer.SubscriberCount

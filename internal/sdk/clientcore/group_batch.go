@@ -128,7 +128,7 @@ func (c *Core) returnDeliveries(s *Subscription, keys map[int32]bool) {
 // returns true, the caller runs the handler and calls FinishBatch.
 func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch *GroupBatch) bool {
 	g, j := s.group, s.group.join
-	// A gateway of the previous release takes only cumulative acknowledgments, so the calls must end in order.
+	// A gateway of an earlier release takes only cumulative acknowledgments, so the calls must end in order.
 	if !s.isSent || g.isLeaving || g.runningCount > 0 && !j.acceptsResults {
 		return false
 	}

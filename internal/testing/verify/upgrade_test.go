@@ -186,6 +186,10 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	clients := startPreviousClients(f)
 	clients.checkStoredState("previous release")
 
+	checkedCommand := slices.Concat([]string{f.currentBinary}, f.cluster.FindNode("broker-0").Command[1:])
+	if output, err := f.newCommand(append(checkedCommand, "--check-config")...).CombinedOutput(); err != nil {
+		t.Fatalf("--check-config printed %q and ended with %v beside the running previous release", output, err)
+	}
 	f.replace(f.currentBinary, "broker-0", "gateway-0")
 	f.expectVersions("gateway-0")
 	f.expectFinalized("broker-0", false)
