@@ -65,6 +65,7 @@ type Broker struct {
 	cluster wire.Cluster
 	self    wire.NodeID
 	clock   *stream.Clock
+	network stream.Network
 	links   *link.Manager
 	random  *rand.Rand
 	logger  *slog.Logger
@@ -113,7 +114,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	cluster, links := dependencies.Cluster, dependencies.Links
 	b := &Broker{
 		config: config, cluster: cluster, self: links.GetSelf().ID, clock: dependencies.Clock, links: links,
-		random: dependencies.Random, logger: dependencies.Logger,
+		random: dependencies.Random, logger: dependencies.Logger, network: dependencies.Network,
 		pool:   retention.NewPool(!config.OnHeap),
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
@@ -199,7 +200,7 @@ func (b *Broker) Poll() time.Duration {
 	b.updateHeapLimit()
 	b.continueSweep()
 	b.continueInheritances()
-	deadline := min(b.sendWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
+	deadline := min(b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

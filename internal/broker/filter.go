@@ -17,15 +17,9 @@ import (
 )
 
 const (
-	// A cursor lags by up to one watermark interval. That is 1% of the retention window, within these
-	// bounds, because messages are kept for at least 101% of it.
-	minWatermarkInterval = 20 * time.Millisecond
-	maxWatermarkInterval = 5 * time.Second
-	watermarksPerPoll    = 16
-
 	// These estimate a feed with its nodes in the trie, besides its filter, and each of its shards.
 	filterFeedBytes  = 640
-	filterShardBytes = 24
+	filterShardBytes = 16
 )
 
 type filterFeedKey struct {
@@ -39,23 +33,41 @@ type filterFeed struct {
 	filter string
 	// account is the key under which the ledger has the feed's bytes.
 	account fairshare.Key
-	// shards is sorted by ID. It is empty once the feed is removed.
-	shards      []filterShard
-	watermarkAt time.Duration
+	// shards is sorted by ID. The feed is in the table from its first shard until compactFilterFeed finds none.
+	shards []filterShard
+	// chargedBytes is 0 unless the feed is in the table.
+	chargedBytes int64
+	watermarkAt  time.Duration
 }
 
+// filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of three states:
+//
+//   - Open: epoch is the shard's in filterTable.epochs, and the entry counts in shard.filterFeedCount.
+//   - Closed: the shard's epoch has risen, and the gateway has yet to be told.
+//   - Removed: epoch is removedEpoch.
 type filterShard struct {
-	shard *shard
 	// sentOffset is the end of the last span that was sent.
 	sentOffset uint64
+	epoch      uint32
+	id         wire.ShardID
 }
+
+const removedEpoch = 0
 
 type filterTable struct {
 	trie  filter.Trie[*filterFeed]
 	costs filter.CostAccount[fairshare.Key]
 	byKey map[filterFeedKey]*filterFeed
+	// epochs is indexed by shard ID. An increment closes all feeds of that shard in constant time.
+	epochs []uint32
 	// feeds is in order of watermarkAt, and drops a removed feed at its turn.
 	feeds fifo.Queue[*filterFeed]
+	// progressJob sends the closures and the watermarks, for one feed per step.
+	progressJob stream.Job
+	// unvisited is the rest of the current pass that sends closures. needsClosurePass starts another after it.
+	unvisited        []*filterFeed
+	needsClosurePass bool
+	scans            scanQueue
 	// These are scratch space.
 	matches []*filterFeed
 	spans   wire.Spans
@@ -64,6 +76,9 @@ type filterTable struct {
 
 func (b *Broker) registerFilterHandlers() {
 	b.filters.byKey = make(map[filterFeedKey]*filterFeed)
+	b.filters.epochs = slices.Repeat([]uint32{removedEpoch + 1}, len(b.shards))
+	b.filters.progressJob = stream.Job{Class: stream.CatchUp, RunStep: b.runProgressStep}
+	b.filters.scans.job = stream.Job{Class: stream.CatchUp, RunStep: b.runScanStep}
 	b.links.Handle(wire.TypeUpdateFilterFeed, b.handleUpdateFilterFeed)
 	b.links.Handle(wire.TypeChargedFilterFeed, b.handleChargedFilterFeed)
 	b.links.Handle(wire.TypeScan, b.handleScan)
@@ -72,8 +87,19 @@ func (b *Broker) registerFilterHandlers() {
 
 func (f *filterFeed) countBytes() int64 { return int64(filterFeedBytes + 2*len(f.filter)) }
 
-func (f *filterFeed) findShard(id wire.ShardID) (index int, found bool) {
-	return slices.BinarySearchFunc(f.shards, id, func(entry filterShard, id wire.ShardID) int { return cmp.Compare(entry.shard.id, id) })
+func compareFilterShard(entry filterShard, id wire.ShardID) int { return cmp.Compare(entry.id, id) }
+
+// findFilterShard returns nil if shards has no entry for id.
+func findFilterShard(shards []filterShard, id wire.ShardID) *filterShard {
+	if index, found := slices.BinarySearchFunc(shards, id, compareFilterShard); found {
+		return &shards[index]
+	}
+	return nil
+}
+
+// isOpen accepts a nil entry.
+func (t *filterTable) isOpen(entry *filterShard) bool {
+	return entry != nil && entry.epoch == t.epochs[entry.id]
 }
 
 func (f *filterFeed) sendProgress(kind wire.ProgressKind, spans wire.Spans) {
@@ -84,8 +110,8 @@ func (f *filterFeed) sendProgress(kind wire.ProgressKind, spans wire.Spans) {
 }
 
 // takeSpan returns the span from what was last sent to endOffset.
-func (e *filterShard) takeSpan(endOffset uint64) wire.Span {
-	span := wire.Span{Shard: e.shard.id, Generation: e.shard.generation, StartOffset: e.sentOffset, EndOffset: endOffset}
+func (e *filterShard) takeSpan(generation wire.Generation, endOffset uint64) wire.Span {
+	span := wire.Span{Shard: e.id, Generation: generation, StartOffset: e.sentOffset, EndOffset: endOffset}
 	e.sentOffset = endOffset
 	return span
 }
@@ -99,17 +125,20 @@ func (s *shard) sendToFilters(message *topic.Message) {
 	b := s.broker
 	b.filters.matches = b.filters.trie.AppendMatches(b.filters.matches[:0], message.Topic)
 	for _, f := range b.filters.matches {
-		index, found := f.findShard(s.id)
-		if !found {
+		entry := findFilterShard(f.shards, s.id)
+		if !b.filters.isOpen(entry) {
 			continue
 		}
 		// Each matching feed gets a copy, so the limit is checked before it and not after.
 		if f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes {
-			s.closeFilterFeed(f)
+			b.removeFilterShard(entry)
+			b.filters.spans = b.filters.spans[:0].Add(wire.Span{Shard: s.id})
+			f.sendProgress(wire.ProgressClosure, b.filters.spans)
 			continue
 		}
 		frame := wire.FilterMessage{
-			ID: f.id, Span: f.shards[index].takeSpan(message.EndOffset), Position: message.Position, Topic: message.Topic, Content: message.Content,
+			ID: f.id, Span: entry.takeSpan(s.generation, message.EndOffset),
+			Position: message.Position, Topic: message.Topic, Content: message.Content,
 		}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(message.Topic)+len(message.Content))), stream.Immediate)
 	}
@@ -137,8 +166,9 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	f := b.filters.byKey[key]
 	if f != nil {
 		for span := range request.Removed.All() {
-			b.removeFilterShard(f, span.Shard)
+			b.removeFilterShard(findFilterShard(f.shards, span.Shard))
 		}
+		b.compactFilterFeed(f)
 	}
 	if len(request.Added) == 0 {
 		return nil
@@ -153,107 +183,104 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	if err := filter.Validate(f.filter); err != nil {
 		return err
 	}
-	var opened, refused wire.Spans
-	for span := range request.Added.All() {
-		if int(span.Shard) >= len(b.shards) {
-			return fmt.Errorf("%w filter feed: shard is %d, expected one below %d", wire.ErrMalformed, span.Shard, len(b.shards))
+	return b.addFilterShards(f, request.Added)
+}
+
+// addFilterShards opens or refuses each shard of added, and answers with at most two frames.
+func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
+	previousID := -1
+	for span := range added.All() {
+		if int(span.Shard) <= previousID || int(span.Shard) >= len(b.shards) {
+			return fmt.Errorf("%w filter feed: shard is %d, expected one above %d and below %d",
+				wire.ErrMalformed, span.Shard, previousID, len(b.shards))
 		}
+		previousID = int(span.Shard)
+	}
+	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
+	opened, refused, sortedCount := b.filters.spans[:0], wire.Spans(nil), len(f.shards)
+	f.shards = slices.Grow(f.shards, added.Count())
+	for span := range added.All() {
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
 			refused = refused.Add(wire.Span{Shard: span.Shard})
-		case !s.isLive() || b.isReserveExhausted() || peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor:
+		case !hasRoom || !s.isLive():
 			refused = refused.Add(s.getHeadSpan())
 		default:
-			s.addToFilterFeed(f)
+			entry := findFilterShard(f.shards[:sortedCount], s.id)
+			if entry == nil {
+				f.shards = append(f.shards, filterShard{id: s.id})
+				entry = &f.shards[len(f.shards)-1]
+			}
+			s.openFilterShard(entry)
 			opened = opened.Add(s.getHeadSpan())
 		}
 	}
+	if sortedCount > 0 {
+		slices.SortFunc(f.shards, func(first, second filterShard) int { return compareFilterShard(first, second.id) })
+	}
+	b.filters.spans = opened
+	b.updateFilterTable(f)
 	f.sendProgress(wire.ProgressWatermark, opened)
 	f.sendProgress(wire.ProgressClosure, refused)
 	return nil
 }
 
-func (s *shard) addToFilterFeed(f *filterFeed) {
-	b := s.broker
-	if len(f.shards) == 0 {
-		b.filters.byKey[f.filterFeedKey] = f
-		b.filters.trie.Add(f.filter, f)
-		b.filters.costs.CountFilter(f.account, f.filter, 1)
-		b.chargeFilterFeed(f, f.countBytes())
-		b.scheduleWatermark(f)
+func (s *shard) openFilterShard(entry *filterShard) {
+	if table := &s.broker.filters; !table.isOpen(entry) {
+		entry.epoch, entry.sentOffset = table.epochs[s.id], s.state.GetEndOffset()
+		s.addFilterFeedCount(1)
 	}
-	if index, found := f.findShard(s.id); !found {
-		f.shards = slices.Insert(f.shards, index, filterShard{shard: s, sentOffset: s.state.GetEndOffset()})
-		s.filterFeedCount++
-		b.chargeFilterFeed(f, filterShardBytes)
+}
+
+// removeFilterShard accepts nil, and an entry in any state.
+func (b *Broker) removeFilterShard(entry *filterShard) {
+	if b.filters.isOpen(entry) {
+		b.shards[entry.id].addFilterFeedCount(-1)
+	}
+	if entry != nil {
+		entry.epoch = removedEpoch
+	}
+}
+
+func (s *shard) addFilterFeedCount(count int) {
+	previousCount := s.filterFeedCount
+	s.filterFeedCount += count
+	if s.filterFeedCount < 0 {
+		invariant.Panicf("shard %d loses %d filter feeds, and has %d", s.id, -count, previousCount)
+	}
+	if previousCount == 0 || s.filterFeedCount == 0 {
 		s.updateReaders()
 	}
 }
 
-// removeFilterShard reports whether the feed had the shard.
-func (b *Broker) removeFilterShard(f *filterFeed, id wire.ShardID) bool {
-	index, found := f.findShard(id)
-	if !found {
-		return false
+// compactFilterFeed deletes the removed entries of a feed.
+func (b *Broker) compactFilterFeed(f *filterFeed) {
+	f.shards = slices.DeleteFunc(f.shards, func(entry filterShard) bool { return entry.epoch == removedEpoch })
+	if len(f.shards) <= cap(f.shards)/4 {
+		f.shards = append([]filterShard(nil), f.shards...)
 	}
-	s := f.shards[index].shard
-	if s.filterFeedCount == 0 {
-		invariant.Panicf("shard %d loses a filter feed, and has none", s.id)
-	}
-	s.filterFeedCount--
-	b.chargeFilterFeed(f, -filterShardBytes)
-	s.updateReaders()
-	f.shards = slices.Delete(f.shards, index, index+1)
-	if len(f.shards) == 0 {
-		f.shards = nil
-		delete(b.filters.byKey, f.filterFeedKey)
-		b.filters.trie.Remove(f.filter, f)
-		b.filters.costs.CountFilter(f.account, f.filter, -1)
-		b.chargeFilterFeed(f, -f.countBytes())
-	}
-	return true
+	b.updateFilterTable(f)
 }
 
-func (s *shard) closeFilterFeed(f *filterFeed) {
-	if b := s.broker; b.removeFilterShard(f, s.id) {
-		b.filters.spans = b.filters.spans[:0].Add(wire.Span{Shard: s.id})
-		f.sendProgress(wire.ProgressClosure, b.filters.spans)
+// updateFilterTable follows a change of a feed's number of entries.
+func (b *Broker) updateFilterTable(f *filterFeed) {
+	table, byteCount := &b.filters, int64(0)
+	if len(f.shards) > 0 {
+		byteCount = f.countBytes() + int64(len(f.shards))*filterShardBytes
 	}
-}
-
-func (s *shard) closeFilterFeeds() {
-	feeds := &s.broker.filters.feeds
-	for index := 0; s.filterFeedCount > 0 && index < feeds.Len(); index++ {
-		s.closeFilterFeed(feeds.Get(index))
+	switch {
+	case byteCount == f.chargedBytes:
+		return
+	case f.chargedBytes == 0:
+		table.byKey[f.filterFeedKey] = f
+		table.trie.Add(f.filter, f)
+		table.costs.CountFilter(f.account, f.filter, 1)
+		b.scheduleWatermark(f)
+	case byteCount == 0:
+		delete(table.byKey, f.filterFeedKey)
+		table.trie.Remove(f.filter, f)
+		table.costs.CountFilter(f.account, f.filter, -1)
 	}
-}
-
-func (b *Broker) scheduleWatermark(f *filterFeed) {
-	f.watermarkAt = b.clock.Now + min(max(b.cluster.Retention/100, minWatermarkInterval), maxWatermarkInterval)
-	b.filters.feeds.Push(f)
-}
-
-// sendWatermarks also removes the feeds of closed sessions. It returns the next deadline.
-func (b *Broker) sendWatermarks() time.Duration {
-	table := &b.filters
-	for count := 0; table.feeds.Len() > 0; count++ {
-		if dueAt := table.feeds.Get(0).watermarkAt; dueAt > b.clock.Now || count == watermarksPerPoll {
-			return dueAt
-		}
-		f := table.feeds.Pop()
-		for f.peer.IsClosed() && len(f.shards) > 0 {
-			b.removeFilterShard(f, f.shards[len(f.shards)-1].shard.id)
-		}
-		table.spans = table.spans[:0]
-		for index := range f.shards {
-			if entry := &f.shards[index]; entry.sentOffset < entry.shard.state.GetEndOffset() {
-				table.spans = table.spans.Add(entry.takeSpan(entry.shard.state.GetEndOffset()))
-			}
-		}
-		f.sendProgress(wire.ProgressWatermark, table.spans)
-		if len(f.shards) > 0 {
-			b.scheduleWatermark(f)
-		}
-	}
-	return stream.Never
+	b.chargeFilterFeed(f, byteCount-f.chargedBytes)
+	f.chargedBytes = byteCount
 }

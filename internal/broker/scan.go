@@ -1,11 +1,7 @@
 package broker
 
 import (
-	"fmt"
-
 	"github.com/hivelane/hivelane/internal/broker/topic"
-	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -16,28 +12,6 @@ const (
 	maxScanStepCount   = 16
 	maxScanResultBytes = 64 << 10
 )
-
-func (b *Broker) handleScan(peer link.Session, body []byte) error {
-	var request wire.Scan
-	if err := request.Decode(body); err != nil {
-		return err
-	}
-	return b.answerScan(peer, &request, nil)
-}
-
-// answerScan accepts a nil limit.
-func (b *Broker) answerScan(peer link.Session, request *wire.Scan, limit *wire.ScanAgeLimit) error {
-	if int(request.Shard) >= len(b.shards) {
-		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, request.Shard, len(b.shards))
-	}
-	b.statistics.FetchCount++
-	result := wire.ScanResult{Status: wire.FetchUnavailable}
-	if peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-		result = b.scanShard(request, limit)
-	}
-	peer.Commit(result.Append(peer.Buffer(len(result.Messages))), stream.Immediate)
-	return nil
-}
 
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
 func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {

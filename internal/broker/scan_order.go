@@ -4,17 +4,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
-	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
-
-func (b *Broker) handleOrderedScan(peer link.Session, body []byte) error {
-	var request wire.OrderedScan
-	if err := request.Decode(body); err != nil {
-		return err
-	}
-	return b.answerScan(peer, &request.Scan, &request.Limit)
-}
 
 // ageLimiter applies a wire.ScanAgeLimit to the matches of one scan.
 type ageLimiter struct {

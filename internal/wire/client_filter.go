@@ -80,6 +80,9 @@ func (s Spans) Add(span Span) Spans {
 	return AppendUint64(AppendUint64(s, span.StartOffset), span.EndOffset)
 }
 
+// Count returns the number of spans.
+func (s Spans) Count() int { return len(s) / spanBytes }
+
 // All iterates over the spans in order.
 func (s Spans) All() iter.Seq[Span] {
 	return func(yield func(Span) bool) {

@@ -22,7 +22,7 @@ type UpdateFilterFeed struct {
 	// ID names one filter for as long as the feed has a shard.
 	ID     uint32
 	Filter []byte
-	// Only the Shard of these spans is used. Removals are applied first.
+	// Only the Shard of these spans is used, which ascends in Added. Removals are applied first.
 	Removed, Added Spans
 }
 

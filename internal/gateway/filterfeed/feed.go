@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/gateway/reader"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -18,14 +17,14 @@ type feedKey struct {
 	selectionID uint64
 }
 
-// feedShard is one shard of a feed. It is packed because a feed has one for every shard.
+// feedShard is one shard of a feed. It has no pointer, since a node may have millions.
 type feedShard struct {
-	// source is the broker that was asked for the shard, or nil.
-	source link.Session
 	// offset and generation are the furthest cursor that any source has reported.
 	offset     uint64
 	generation wire.Generation
-	isOpen     bool
+	// source is the broker that was asked for the shard, or noSource.
+	source sourceID
+	isOpen bool
 }
 
 func (s *feedShard) getHead() wire.ShardCursor {
@@ -34,9 +33,10 @@ func (s *feedShard) getHead() wire.ShardCursor {
 
 type feed struct {
 	feedKey
-	tier        *Feeds
-	id          uint32
-	indexInTier int
+	tier *Feeds
+	id   uint32
+	// indexInList is the feed's index in the result of getList.
+	indexInList int
 	// shards is indexed by wire.Partition.GetShardIndex.
 	shards []feedShard
 	// unknownHeadCount is the number of shards that no source has reported.
@@ -61,17 +61,30 @@ func (feeds *Feeds) findOrCreateFeed(key feedKey) *feed {
 		feeds.lastFeedID++
 	}
 	count := key.partition.CountShards(feeds.shardCount)
-	f := &feed{feedKey: key, tier: feeds, id: feeds.lastFeedID, indexInTier: len(feeds.feeds), shards: make([]feedShard, count), unknownHeadCount: count}
+	f := &feed{
+		feedKey: key, tier: feeds, id: feeds.lastFeedID, shards: make([]feedShard, count), unknownHeadCount: count,
+	}
 	f.sweeper.job = stream.Job{Class: stream.FanOut, RunStep: f.runSweepStep}
-	feeds.feeds, feeds.feedsByKey[key], feeds.feedsByID[f.id] = append(feeds.feeds, f), f, f
+	list := f.getList()
+	f.indexInList, *list = len(*list), append(*list, f)
+	feeds.feedsByKey[key], feeds.feedsByID[f.id] = f, f
 	return f
 }
 
+// getList returns the list through which a change of a source finds the feed.
+func (f *feed) getList() *[]*feed {
+	if len(f.shards) == 1 {
+		return &f.tier.shards[f.partition.GetShard(0)].narrowFeeds
+	}
+	return &f.tier.wideFeeds
+}
+
 func (feeds *Feeds) removeFeed(f *feed) {
-	lastIndex := len(feeds.feeds) - 1
-	feeds.feeds[f.indexInTier] = feeds.feeds[lastIndex]
-	feeds.feeds[f.indexInTier].indexInTier = f.indexInTier
-	feeds.feeds = slices.Delete(feeds.feeds, lastIndex, lastIndex+1)
+	list := f.getList()
+	lastIndex := len(*list) - 1
+	moved := (*list)[lastIndex]
+	(*list)[f.indexInList], moved.indexInList = moved, f.indexInList
+	*list = slices.Delete(*list, lastIndex, lastIndex+1)
 	delete(feeds.feedsByKey, f.feedKey)
 	delete(feeds.feedsByID, f.id)
 }
@@ -80,7 +93,15 @@ func (f *feed) markChanged() {
 	if !f.isChanged && f.tier.feedsByID[f.id] == f {
 		f.isChanged = true
 		f.tier.changedFeeds.Push(f)
+		f.tier.network.Schedule(&f.tier.reconcileJob)
 	}
+}
+
+func (feeds *Feeds) runReconcileStep() (hasMoreWork bool) {
+	if feeds.changedFeeds.Len() > 0 {
+		feeds.changedFeeds.Pop().reconcile()
+	}
+	return feeds.changedFeeds.Len() > 0
 }
 
 // reconcile gives each shard a suitable source, or none if no subscription is left, with one frame
@@ -88,37 +109,25 @@ func (f *feed) markChanged() {
 func (f *feed) reconcile() {
 	f.isChanged = false
 	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *Subscription) bool { return s.isClosed })
-	var peers []link.Session
-	updates := make(map[link.Session]*wire.UpdateFilterFeed)
-	getUpdate := func(peer link.Session) *wire.UpdateFilterFeed {
-		if updates[peer] == nil {
-			peers, updates[peer] = append(peers, peer), &wire.UpdateFilterFeed{ID: f.id, Filter: []byte(f.filter)}
-		}
-		return updates[peer]
-	}
+	t := f.tier
 	for index := range f.shards {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
-		var source link.Session
+		expected := noSource
 		if f.needsShard(index) {
-			source = f.tier.reader.GetSource(span.Shard)
+			expected = t.shards[span.Shard].source
 		}
-		if source == shard.source {
+		if expected == shard.source {
 			continue
 		}
-		if shard.source != nil && !shard.source.IsClosed() {
-			update := getUpdate(shard.source)
+		if update := t.sources.prepareUpdate(shard.source); update != nil {
 			update.Removed = update.Removed.Add(span)
 		}
-		shard.source, shard.isOpen = source, false
-		if source != nil {
-			update := getUpdate(source)
+		shard.source, shard.isOpen = expected, false
+		if update := t.sources.prepareUpdate(expected); update != nil {
 			update.Added = update.Added.Add(span)
 		}
 	}
-	for _, peer := range peers {
-		f.sendUpdate(peer, updates[peer])
-	}
-	f.wasRequested = f.wasRequested || len(peers) > 0
+	f.wasRequested = t.sources.sendUpdates(f) || f.wasRequested
 	if len(f.subscriptions) == 0 {
 		f.tier.removeFeed(f)
 	}
@@ -183,17 +192,21 @@ func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 	if f == nil {
 		return nil
 	}
+	source, closed := feeds.sources.findID(peer), wire.Spans(nil)
 	for span := range progress.Spans.All() {
 		index, err := f.recordSpan(span)
 		if err != nil {
 			return err
 		}
-		if shard := &f.shards[index]; shard.source == peer {
+		if shard := &f.shards[index]; shard.source == source {
 			shard.isOpen = progress.Kind != wire.ProgressClosure
 			if !shard.isOpen {
-				f.handleClosure(span.Shard, shard)
+				shard.source, closed = noSource, closed.Add(wire.Span{Shard: span.Shard})
 			}
 		}
+	}
+	if len(closed) > 0 {
+		f.handleClosures(peer, closed)
 	}
 	if f.needsSweep() {
 		f.scheduleSweep(&wire.FilterProgress{Spans: progress.Spans})
@@ -206,37 +219,17 @@ func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 	return nil
 }
 
-func (f *feed) handleClosure(id wire.ShardID, shard *feedShard) {
+// handleClosures schedules the next request for the shards that their source has closed.
+func (f *feed) handleClosures(source link.Session, closed wire.Spans) {
 	// The closure may be older than a later request to the same broker, which must not stay open.
-	shard.source.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: wire.Spans(nil).Add(wire.Span{Shard: id})})
-	t := f.tier
-	delay := t.reader.NoteRefusal(id, shard.source, t.routes.GetLeader(id) == nil)
-	shard.source = nil
-	t.scheduleSettling(id, delay+reader.SettleDelay)
-	// One timer serves the feed's shards, so it is at the earliest of their delays.
-	if retryAt := t.clock.Now + delay; f.retryAt <= t.clock.Now || retryAt < f.retryAt {
+	source.Send(&wire.UpdateFilterFeed{ID: f.id, Removed: closed})
+	t, retryAt := f.tier, stream.Never
+	for span := range closed.All() {
+		retryAt = min(retryAt, t.recordClosure(span.Shard, source))
+	}
+	// One timer serves the feed's shards, so it is at the earliest of their times.
+	if f.retryAt <= t.clock.Now || retryAt < f.retryAt {
 		f.retryAt = retryAt
-		t.schedule(delay, f.markChanged)
-	}
-}
-
-// scheduleSettling returns a shard's feeds to its best broker, unless another closure comes within delay.
-func (feeds *Feeds) scheduleSettling(id wire.ShardID, delay time.Duration) {
-	_, hasTimer := feeds.settleAt[id]
-	feeds.settleAt[id] = feeds.clock.Now + delay
-	if !hasTimer {
-		feeds.schedule(delay, func() { feeds.settleShard(id) })
-	}
-}
-
-func (feeds *Feeds) settleShard(id wire.ShardID) {
-	if remaining := feeds.settleAt[id] - feeds.clock.Now; remaining > 0 {
-		feeds.schedule(remaining, func() { feeds.settleShard(id) })
-		return
-	}
-	delete(feeds.settleAt, id)
-	if feeds.routes.GetLeader(id) != nil {
-		feeds.reader.Settle(id)
-		feeds.hasRouteChanged = true
+		t.timers.Add(retryAt, f.markChanged)
 	}
 }

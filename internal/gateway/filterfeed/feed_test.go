@@ -74,7 +74,7 @@ func TestRefusedFeedIsRetriedWithBackoffAndEndsWithItsSubscription(t *testing.T)
 	f.waitUntilCaughtUp(time.Second, sink)
 	f.RunOn(f.gateway.Process, sink.subscription.Close)
 	f.RunFor(2 * reader.SettleDelay)
-	if f.brokers[2].feedPeer != nil || len(f.feeds.feeds)+len(f.feeds.settleAt)+f.feeds.cursorCount != 0 {
-		t.Fatalf("%d feeds and %d cursors remain, expected none", len(f.feeds.feeds), f.feeds.cursorCount)
+	if f.brokers[2].feedPeer != nil || len(f.feeds.feedsByID)+f.feeds.cursorCount != 0 || f.feeds.shards[0].settleAt != 0 {
+		t.Fatalf("%d feeds and %d cursors remain, expected none", len(f.feeds.feedsByID), f.feeds.cursorCount)
 	}
 }

@@ -6,7 +6,8 @@
 // subscription scans that shard until it has caught up. A resume, a slow consumer and a failover are
 // all that one case. Scans deliver the oldest messages first, and no shard waits for an unavailable one.
 //
-// Scans, and the live messages of a feed with many subscriptions, are delivered by jobs of the driver.
+// Jobs of the driver open and move feeds, and deliver scans and the live messages of a feed with many subscriptions.
+// A step of those visits the shards of one feed or subscription, so no iteration costs filters times shards.
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package filterfeed
@@ -29,7 +30,7 @@ const (
 	// maxCursorCount bounds the memory of a node's subscriptions and feeds to 48 bytes times this:
 	// 16,384 subscriptions with 1,024 shards. Further ones are refused.
 	maxCursorCount = 1 << 24
-	// tasksPerPoll bounds one Poll; a task visits the shards of one feed or subscription.
+	// tasksPerPoll bounds one Poll; a task visits the shards of one subscription.
 	tasksPerPoll          = 16
 	latencySampleInterval = 16
 )
@@ -62,7 +63,10 @@ type Feeds struct {
 	ingress    *ingress.Ingress
 	shardCount int
 
-	feeds           []*feed
+	shards  []shardState
+	sources sourceTable
+	// wideFeeds are those with more than one shard.
+	wideFeeds       []*feed
 	feedsByKey      map[feedKey]*feed
 	feedsByID       map[uint32]*feed
 	lastFeedID      uint32
@@ -76,10 +80,11 @@ type Feeds struct {
 	pageBytes int
 	// gapBatchBytes is the size of the messages that wait for gap notices.
 	gapBatchBytes int
-	// changedFeeds await reconciliation; hasRouteChanged adds all feeds at the next Poll.
-	changedFeeds    fifo.Queue[*feed]
-	hasRouteChanged bool
-	scanQueues      map[link.Session]*scanQueue
+	// reconcileJob serves changedFeeds, to which mustReconcileWideFeeds adds wideFeeds at the next Poll.
+	reconcileJob           stream.Job
+	changedFeeds           fifo.Queue[*feed]
+	mustReconcileWideFeeds bool
+	scanQueues             map[link.Session]*scanQueue
 	// catchUpJob serves runnable, whose subscriptions may start a scan, and answered, which has a queue
 	// once for each of its undelivered results.
 	catchUpJob stream.Job
@@ -87,9 +92,7 @@ type Feeds struct {
 	answered   fifo.Queue[*scanQueue]
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
-	// settleAt has the time for reader.Settle of each shard whose source has closed a feed.
-	settleAt map[wire.ShardID]time.Duration
-	timers   timer.Queue[func()]
+	timers            timer.Queue[func()]
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
 	message wire.FilterMessage
@@ -106,8 +109,11 @@ func New(config Config) *Feeds {
 		reader:     reader.New(config.Clock, config.Links, config.Routes),
 		shardCount: config.Routes.GetCluster().ShardCount,
 		feedsByKey: make(map[feedKey]*feed), feedsByID: make(map[uint32]*feed), scanQueues: make(map[link.Session]*scanQueue),
-		interruptedShards: make(map[wire.ShardID]bool), settleAt: make(map[wire.ShardID]time.Duration),
+		interruptedShards: make(map[wire.ShardID]bool),
+		sources:           sourceTable{byID: make(map[sourceID]*source), ids: make(map[link.Session]sourceID)},
 	}
+	t.shards = make([]shardState, t.shardCount)
+	t.reconcileJob = stream.Job{Class: stream.Handshake, RunStep: t.runReconcileStep}
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
@@ -121,53 +127,38 @@ func New(config Config) *Feeds {
 // GetStatistics returns the current counters.
 func (feeds *Feeds) GetStatistics() Statistics { return feeds.statistics }
 
-// HandleRouteChange implements route.Observer.
-func (feeds *Feeds) HandleRouteChange(change route.Change) {
-	feeds.hasRouteChanged = true
-	if change.IsInterruption {
-		feeds.interruptedShards[change.Shard] = true
-	}
-}
-
 // HandlePeerUp implements link.Observer.
 func (feeds *Feeds) HandlePeerUp(link.Session) {}
 
 // HandlePeerDown implements link.Observer.
 func (feeds *Feeds) HandlePeerDown(peer link.Session) {
-	feeds.hasRouteChanged = feeds.hasRouteChanged || peer.GetInfo().Roles.Has(wire.RoleBroker)
+	feeds.sources.remove(peer)
 	feeds.abortScans(peer)
 }
 
-// Poll opens and moves feeds, runs the timers, and returns the next deadline. The engine calls it
+// Poll runs the timers, queues the feeds that must move, and returns the next deadline. The engine calls it
 // after the tiers that call Subscribe.
 func (feeds *Feeds) Poll() time.Duration {
-	if feeds.hasRouteChanged {
-		feeds.hasRouteChanged = false
-		for _, f := range feeds.feeds {
-			f.markChanged()
-		}
-	}
 	if feeds.reader.IsStallCheckDue() {
 		feeds.restartStalledScans()
 	}
 	for range tasksPerPoll {
 		task, isDue := feeds.timers.TakeExpired(feeds.clock.Now)
-		if isDue {
-			task()
+		if !isDue {
+			break
 		}
-		switch {
-		case feeds.changedFeeds.Len() > 0:
-			feeds.changedFeeds.Pop().reconcile()
-		case len(feeds.interruptedShards) > 0:
-			feeds.moveInterruptedScans()
-		case !isDue:
-			if feeds.hasRouteChanged {
-				return feeds.clock.Now
-			}
-			return feeds.timers.GetDeadline()
+		task()
+	}
+	if feeds.mustReconcileWideFeeds {
+		feeds.mustReconcileWideFeeds = false
+		for _, f := range feeds.wideFeeds {
+			f.markChanged()
 		}
 	}
-	return feeds.clock.Now
+	if feeds.changedFeeds.Len() == 0 && len(feeds.interruptedShards) > 0 {
+		feeds.moveInterruptedScans()
+	}
+	return feeds.timers.GetDeadline()
 }
 
 func (feeds *Feeds) schedule(delay time.Duration, task func()) {

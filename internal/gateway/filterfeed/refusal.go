@@ -28,13 +28,14 @@ func (feeds *Feeds) handleRefusal(peer link.Session, body []byte) error {
 	if f == nil {
 		return nil
 	}
+	source := feeds.sources.findID(peer)
 	for span := range refusal.Spans.All() {
 		index, err := f.recordSpan(wire.Span{Shard: span.Shard})
 		if err != nil {
 			return err
 		}
-		if shard := &f.shards[index]; shard.source == peer {
-			shard.source, shard.isOpen = nil, false
+		if shard := &f.shards[index]; shard.source == source {
+			shard.source, shard.isOpen = noSource, false
 		}
 	}
 	// The refusal may be older than a later request to the same broker, which must not stay open.

@@ -49,7 +49,7 @@ func TestSweepSurvivesChangesOfTheSubscriptions(t *testing.T) {
 	sinks := f.subscribeMany(1000)
 	f.grantCredit(sinks[0], 1)
 	f.publish(3)
-	if !f.feeds.feeds[0].sweeper.hasWork() {
+	if !f.feeds.shards[0].narrowFeeds[0].sweeper.hasWork() {
 		t.Fatal("the sweep has ended, expected it to be in progress")
 	}
 	// The feed becomes small enough for inline delivery, which must not overtake the sweep.
