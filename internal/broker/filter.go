@@ -186,7 +186,8 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	return b.addFilterShards(f, request.Added)
 }
 
-// addFilterShards opens or refuses each shard of added, and answers with at most two frames.
+// addFilterShards opens or refuses each shard of added, and answers with at most two frames. The span of
+// an opened shard starts after the filter's last match, so a reader that has missed nothing there needs no scan.
 func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 	previousID := -1
 	for span := range added.All() {
@@ -198,6 +199,7 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 	}
 	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
 	opened, refused, sortedCount := b.filters.spans[:0], wire.Spans(nil), len(f.shards)
+	query := topic.NewFilterQuery([]byte(f.filter))
 	f.shards = slices.Grow(f.shards, added.Count())
 	for span := range added.All() {
 		switch s := b.shards[span.Shard]; {
@@ -212,7 +214,9 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 				entry = &f.shards[len(f.shards)-1]
 			}
 			s.openFilterShard(entry)
-			opened = opened.Add(s.getHeadSpan())
+			quiet := s.getHeadSpan()
+			quiet.StartOffset = s.state.FindQuietOffset(&query)
+			opened = opened.Add(quiet)
 		}
 	}
 	if sortedCount > 0 {

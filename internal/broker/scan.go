@@ -6,11 +6,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A scan proceeds in steps until it has read maxScanStepCount of them, about 100 µs, or matched maxScanResultBytes.
+// A scan proceeds in steps until it has read maxScanBytes or matched maxScanResultBytes.
 const (
-	scanStepBytes      = 32 << 10
-	maxScanStepCount   = 16
+	maxScanBytes       = 512 << 10
 	maxScanResultBytes = 64 << 10
+	// With a topic.MatchFinder, a step reads one message after a skip of at least worthwhileSkipBytes. Shorter skips
+	// double it up to maxScanStepBytes, since dense matches are faster to read than to look up.
+	minScanStepBytes    = 16
+	maxScanStepBytes    = 32 << 10
+	worthwhileSkipBytes = 2 << 10
 )
 
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
@@ -150,6 +154,35 @@ func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 	}
 }
 
+// readRange collects the matches of one result, and returns the range that has no others.
+func (m *scanMatches) readRange(offset uint64, acceptLoss bool) topic.ScanResult {
+	finder, stepBytes := m.state.NewMatchFinder(m.selector, offset), maxScanStepBytes
+	if finder != nil {
+		stepBytes = minScanStepBytes
+	}
+	result := m.state.Scan(offset, stepBytes, acceptLoss, m.addMessage)
+	for costBytes := stepBytes; result.Status == topic.ReadServed && !m.isComplete; {
+		if finder != nil {
+			matchOffset := finder.SkipToMatch(result.EndOffset, m.check.IsComplete())
+			stepBytes = min(2*stepBytes, maxScanStepBytes)
+			if matchOffset-result.EndOffset >= worthwhileSkipBytes {
+				stepBytes = minScanStepBytes
+			}
+			result.EndOffset = matchOffset
+		}
+		costBytes += max(stepBytes, worthwhileSkipBytes)
+		if costBytes > maxScanBytes || len(m.frames) >= maxScanResultBytes {
+			break
+		}
+		next := m.state.Scan(result.EndOffset, stepBytes, false, m.addMessage)
+		if next.EndOffset == result.EndOffset {
+			break
+		}
+		result.EndOffset = next.EndOffset
+	}
+	return result
+}
+
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
 	return b.scanWithLimiter(state, cursor, request, nil, nil)
 }
@@ -170,16 +203,9 @@ func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, re
 	if expiry == wire.GapNone {
 		matches.limiter = limiter
 	}
-	first := state.Scan(cursor.Offset, scanStepBytes, request.AcceptLoss, matches.addMessage)
+	first := matches.readRange(cursor.Offset, request.AcceptLoss)
 	span := matches.span
 	span.StartOffset, span.EndOffset = first.Offset, first.EndOffset
-	for stepCount := 1; first.Status == topic.ReadServed && stepCount < maxScanStepCount && len(matches.frames) < maxScanResultBytes && !matches.isComplete; stepCount++ {
-		next := state.Scan(span.EndOffset, scanStepBytes, false, matches.addMessage)
-		if next.EndOffset == span.EndOffset {
-			break
-		}
-		span.EndOffset = next.EndOffset
-	}
 	b.filters.frames = matches.frames
 	if matches.isAtOverdueMatch && len(matches.frames) == 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}

@@ -69,14 +69,18 @@ func TestConsumerBehindTheWindowHasAGapExactlyIfItMissedAMessage(t *testing.T) {
 	}
 }
 
+// formatCandidateTopic returns a topic that does not match "rider/+". It has that filter's prefix, so many of them keep
+// the prefix index from ending a search at once.
+func formatCandidateTopic(index int) string { return fmt.Sprint("rider/trip/", index) }
+
 func TestSearchForAnExpiredMatchContinuesAmongManyTopics(t *testing.T) {
 	state := newPurgedShard()
 	for index := range 70_000 {
-		state.publish(fmt.Sprint("trip/", index), 1)
+		state.publish(formatCandidateTopic(index), 1)
 	}
 	state.publish("rider/location", 1)
 	state.advanceTime(64 * time.Second)
-	for pattern, expected := range map[string]int{"driver/+": 0, "rider/+": 1} {
+	for pattern, expected := range map[string]int{"rider/+/status": 0, "rider/+": 1} {
 		if resultCount, gapCount := scanAll(t, state.Shard, pattern, func() {}); gapCount != expected || resultCount != 2 {
 			t.Errorf("%d of %d results for %q have a gap, expected %d of 2", gapCount, resultCount, pattern, expected)
 		}
@@ -107,7 +111,7 @@ func TestGapReceiptCoversOnlyTheRemovalsBeforeItsNotice(t *testing.T) {
 func TestSearchForARemovedMatchEndsWhileARuleAdvances(t *testing.T) {
 	state, now := newPurgedShard(), time.Duration(0)
 	for index := range 70_000 {
-		state.publish(fmt.Sprint("trip/", index), 1)
+		state.publish(formatCandidateTopic(index), 1)
 	}
 	policy := wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{{Filter: "+/location", Retention: wire.MinRuleRetention}}}
 	state.Apply(0, policy.Append(nil))
@@ -162,7 +166,7 @@ func TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile(t *testing
 			}
 			var otherNames []string
 			for index := range 70_000 {
-				otherNames = append(otherNames, fmt.Sprint("trip/", index))
+				otherNames = append(otherNames, formatCandidateTopic(index))
 			}
 			publishAt(0, "rider/location")
 			offset := state.GetEndOffset()

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"cmp"
 	"flag"
 	"math/rand/v2"
@@ -18,9 +19,9 @@ var scanSeedCount = flag.Uint64("scan-seed-count", 200, "number of random histor
 
 var (
 	historyGroupID = strings.Repeat("0", wire.GroupIDBytes)
-	historyFilters = []string{"#", "a/+", "+/1", "a/1", "a/2", "b/#"}
+	historyFilters = []string{"#", "a/+", "+/1", "a/1", "a/2", "b/#", "a/1/#", "c/#"}
 	historyTopics  = []string{
-		"a/1", "a/2", "b/1", "b/2",
+		"a/1", "a/2", "a/1/1", "b", "b/1", "b/2",
 		string(wire.FormatRedeliveryTopic(historyGroupID, []byte("a/1"))),
 		string(wire.FormatRedeliveryTopic(strings.Repeat("1", wire.GroupIDBytes), []byte("a/1"))),
 	}
@@ -39,7 +40,8 @@ type gapHistory struct {
 	counter uint64
 	request wire.Scan
 	// unread has the matches from request.Cursor on.
-	unread []unreadMatch
+	unread          []unreadMatch
+	lastMatchOffset uint64
 }
 
 type unreadMatch struct {
@@ -76,6 +78,14 @@ func (h *gapHistory) createShard() *topic.Shard {
 
 func (h *gapHistory) drawText(choices []string) []byte {
 	return []byte(choices[h.random.IntN(len(choices))])
+}
+
+// drawPayload sometimes makes a message so large that a scan skips it and then reads single messages.
+func (h *gapHistory) drawPayload() []byte {
+	if h.random.IntN(20) == 0 {
+		return bytes.Repeat([]byte{'x'}, worthwhileSkipBytes)
+	}
+	return []byte("payload")
 }
 
 func (h *gapHistory) applyCommand(command []byte) wire.Position {
@@ -137,7 +147,7 @@ func (h *gapHistory) backfillReplica() {
 	if length == 0 {
 		return
 	}
-	partBytes := min(length, 1+h.random.Int64N(200))
+	partBytes := min(length, 1+h.random.Int64N(200<<h.random.IntN(5)))
 	offset += uint64(length - partBytes)
 	data, _ := h.state.AppendRaw(nil, offset, int(partBytes))
 	zeroBytesBefore, zeroBytesAfter := h.state.CountAdjoiningZeros(offset, partBytes)
@@ -149,7 +159,10 @@ func (h *gapHistory) publishMessage(name []byte) {
 	if groupID, _ := wire.SplitRedeliveryTopic(name); string(groupID) == historyGroupID && !isMatch {
 		return // A group has redeliveries only of its own matches.
 	}
-	header, content := wire.PublishHeader{Counter: h.counter, LowestCounter: h.counter}, wire.Content{Payload: []byte("payload")}
+	if isMatch {
+		h.lastMatchOffset = h.state.GetEndOffset()
+	}
+	header, content := wire.PublishHeader{Counter: h.counter, LowestCounter: h.counter}, wire.Content{Payload: h.drawPayload()}
 	position := h.applyCommand((&wire.PublishCommand{Producer: 1, PublishHeader: header, Topic: name, Content: content.Append(nil)}).Append(nil))
 	if isMatch {
 		h.unread = append(h.unread, unreadMatch{topic: name, position: position, endOffset: h.state.GetEndOffset()})
@@ -158,6 +171,7 @@ func (h *gapHistory) publishMessage(name []byte) {
 
 // checkScan takes a random prefix of one result, as a sink that becomes full does.
 func (h *gapHistory) checkScan() {
+	h.checkQuietOffset()
 	result := h.broker.scanState(h.drawShard(), h.request.Cursor, &h.request)
 	if result.Status != wire.FetchServed {
 		return
@@ -183,6 +197,14 @@ func (h *gapHistory) checkScan() {
 		h.unread, h.request.Cursor.Offset, frames = h.unread[1:], message.Span.EndOffset, frames[frameBytes:]
 	}
 	h.skipTo(result.Range.EndOffset)
+}
+
+// checkQuietOffset checks that no match follows the offset, whether it is stored, removed or missing.
+func (h *gapHistory) checkQuietOffset() {
+	query := topic.NewFilterQuery(h.request.Filter)
+	if offset := h.drawShard().FindQuietOffset(&query); offset <= h.lastMatchOffset && h.lastMatchOffset != 0 {
+		h.t.Fatalf("quiet offset of %s = %d, expected one above %d", h.request.Filter, offset, h.lastMatchOffset)
+	}
 }
 
 func (h *gapHistory) isRemoved(match *unreadMatch) bool {

@@ -123,3 +123,19 @@ func TestScanOfAShardWithManyTopicsHasAGapOnlyForAMissedMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestScanOfANarrowFilterSkipsOtherTraffic(t *testing.T) {
+	state := newPurgedShard()
+	for index := range 10 {
+		state.publish("phone/7/in", 1)
+		for range 1000 {
+			state.publish(fmt.Sprint("phone/", 10+index, "/in"), 1000)
+		}
+	}
+	result := new(Broker).scanState(state.Shard, wire.ShardCursor{Generation: 1}, &wire.Scan{Filter: []byte("phone/7/#")})
+	messageCount := bytes.Count(result.Messages, []byte("phone/7/in"))
+	if messageCount != 10 || result.Range.EndOffset != state.GetEndOffset() {
+		t.Errorf("one scan has %d messages up to offset %d, expected 10 up to %d",
+			messageCount, result.Range.EndOffset, state.GetEndOffset())
+	}
+}

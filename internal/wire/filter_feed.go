@@ -16,7 +16,7 @@ const (
 )
 
 // UpdateFilterFeed adds shards to a session's feed of a filter's live messages, or removes them.
-// Each added shard is answered by an empty span at its head, in a watermark or a closure. Its
+// Each added shard is answered by a span that ends at its head, in a watermark or a closure. Its
 // FilterMessage and FilterProgress frames then follow until a closure or the end of the session.
 type UpdateFilterFeed struct {
 	// ID names one filter for as long as the feed has a shard.

@@ -27,6 +27,9 @@ type searchProgress struct {
 
 // continueSearch is searchTopics, and skips the topics that this replica's earlier steps have ruled out.
 func (s *Shard) continueSearch(selector Selector, offset uint64, firstSlot int, finalReason wire.GapReason) (reason wire.GapReason, nextSlot uint32) {
+	if slots, isComplete := s.listMatchingSlots(selector, offset); isComplete {
+		return s.searchMatchingSlots(slots, selector, offset), wire.NoRemainingSlot
+	}
 	set := &s.removals
 	known, ownIndex := searchProgress{matchOffset: s.GetEndOffset()}, -1
 	for index, search := range set.searches {

@@ -12,8 +12,6 @@ import (
 const (
 	// maxSlotCount bounds a table, and so what a snapshot can make a replica allocate.
 	maxSlotCount = 1 << 26
-	// minBucketCount fills one cache line.
-	minBucketCount = 8
 	// noSlot is the result of a lookup without a match.
 	noSlot = -1
 	// maxPrefetchPageCount is two cache lines of a page list.
@@ -22,12 +20,6 @@ const (
 
 // hashSeed keeps clients from choosing colliding keys. It affects the buckets only, never a result.
 var hashSeed = maphash.MakeSeed()
-
-// bucket is an entry of a table's hash index. It is empty if slotPlusOne is zero.
-type bucket struct {
-	hash        uint32
-	slotPlusOne uint32
-}
 
 type page struct {
 	chunk       *retention.Chunk
@@ -38,7 +30,7 @@ type page struct {
 // table holds pointer-free records in pooled pages, with a linear-probing hash index. A record keeps
 // its slot, the lowest that was free, so slots are equal on all replicas and growth moves no record.
 type table[Record any] struct {
-	buckets   []bucket
+	hashIndex
 	pages     []page
 	pageCount int
 	used      bitset.Set
@@ -55,17 +47,6 @@ func (t *table[Record]) get(slot int) *Record {
 	offset := uint(slot) * uint(unsafe.Sizeof(record))
 	// Indexing the chunk instead would add a nil check, which reads its first byte: one more cache miss.
 	return (*Record)(unsafe.Add(unsafe.Pointer(t.pages[offset/retention.ChunkBytes].chunk), offset%retention.ChunkBytes))
-}
-
-// probe returns the next slot with the given hash, or noSlot. position is the hash at first, and then
-// the nextPosition of the previous call.
-func (t *table[Record]) probe(hash, position uint32) (slot int, nextPosition uint32) {
-	for mask := uint32(len(t.buckets) - 1); len(t.buckets) > 0; position++ {
-		if entry := t.buckets[position&mask]; entry.hash == hash || entry.slotPlusOne == 0 {
-			return int(entry.slotPlusOne) - 1, position + 1
-		}
-	}
-	return noSlot, 0
 }
 
 // prefetchBucket also loads the start of the page list, which is all of it in a shard of the usual size.
@@ -102,33 +83,11 @@ func (t *table[Record]) insert(pool *retention.Pool, slot int, hash uint32) *Rec
 		t.pageCount++
 	}
 	t.used.Add(slot)
-	if 2*t.used.Count() > len(t.buckets) {
-		t.resizeIndex(max(minBucketCount, 2*len(t.buckets)))
-	}
-	t.insertBucket(bucket{hash, uint32(slot + 1)})
+	t.addBucket(bucket{hash, uint32(slot + 1)}, t.used.Count())
 	var zero Record
 	record := t.get(slot)
 	*record = zero
 	return record
-}
-
-func (t *table[Record]) insertBucket(entry bucket) {
-	mask := uint32(len(t.buckets) - 1)
-	position := entry.hash
-	for t.buckets[position&mask].slotPlusOne != 0 {
-		position++
-	}
-	t.buckets[position&mask] = entry
-}
-
-func (t *table[Record]) resizeIndex(bucketCount int) {
-	previous := t.buckets
-	t.buckets = make([]bucket, bucketCount)
-	for _, entry := range previous {
-		if entry.slotPlusOne != 0 {
-			t.insertBucket(entry)
-		}
-	}
 }
 
 func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
@@ -137,10 +96,7 @@ func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
 		return
 	}
 	t.used.Remove(slot)
-	t.removeBucket(bucket{hash, uint32(slot + 1)})
-	if 8*t.used.Count() < len(t.buckets) && len(t.buckets) > minBucketCount {
-		t.resizeIndex(len(t.buckets) / 2)
-	}
+	t.deleteBucket(bucket{hash, uint32(slot + 1)}, t.used.Count())
 	target := &t.pages[uint(slot)/t.getRecordsPerPage()]
 	target.recordCount--
 	if target.recordCount == 0 {
@@ -148,21 +104,6 @@ func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
 		*target = page{}
 		t.pageCount--
 	}
-}
-
-// removeBucket shifts later entries of the probe sequence back, so that no tombstone remains.
-func (t *table[Record]) removeBucket(entry bucket) {
-	mask := uint32(len(t.buckets) - 1)
-	vacant := entry.hash
-	for t.buckets[vacant&mask] != entry {
-		vacant++
-	}
-	for position := vacant + 1; t.buckets[position&mask].slotPlusOne != 0; position++ {
-		if later := t.buckets[position&mask]; (position-later.hash)&mask >= position-vacant {
-			t.buckets[vacant&mask], vacant = later, position
-		}
-	}
-	t.buckets[vacant&mask] = bucket{}
 }
 
 func (t *table[Record]) release(pool *retention.Pool) {
@@ -175,6 +116,6 @@ func (t *table[Record]) release(pool *retention.Pool) {
 }
 
 func (t *table[Record]) getMemoryBytes() int64 {
-	return int64(t.pageCount)*retention.ChunkBytes + int64(len(t.buckets))*int64(unsafe.Sizeof(bucket{})) +
+	return int64(t.pageCount)*retention.ChunkBytes + t.countBucketBytes() +
 		int64(cap(t.pages))*int64(unsafe.Sizeof(page{})) + int64(t.used.Limit()/8)
 }

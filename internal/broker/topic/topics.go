@@ -40,6 +40,7 @@ type topicTable struct {
 	// longNames holds, by slot, the names that do not fit in their record.
 	longNames     map[int][]byte
 	longNameBytes int64
+	prefixes      prefixIndex
 }
 
 // isValidName checks only the length. Gateways apply wire.ValidateTopic to what clients send, and use
@@ -81,6 +82,7 @@ func (t *topicTable) findHashed(name []byte, hash uint32) (slot int, record *top
 func (t *topicTable) add(pool *retention.Pool, slot int, name []byte) *topicRecord {
 	record := t.insert(pool, slot, hashName(name))
 	record.nameBytes = uint16(len(name))
+	t.prefixes.addTopic(slot, name)
 	if copy(record.name[:], name) < len(name) {
 		if t.longNames == nil {
 			t.longNames = make(map[int][]byte)
@@ -93,6 +95,7 @@ func (t *topicTable) add(pool *retention.Pool, slot int, name []byte) *topicReco
 
 func (t *topicTable) delete(pool *retention.Pool, slot int) {
 	name := t.getName(slot, t.get(slot))
+	t.prefixes.removeTopic(slot, name)
 	t.remove(pool, slot, hashName(name))
 	if len(name) > inlineNameBytes {
 		t.longNameBytes -= int64(len(name)) + longNameOverheadBytes
@@ -101,6 +104,10 @@ func (t *topicTable) delete(pool *retention.Pool, slot int) {
 			t.longNames = nil
 		}
 	}
+}
+
+func (t *topicTable) getMemoryBytes() int64 {
+	return t.table.getMemoryBytes() + t.prefixes.countMemoryBytes()
 }
 
 // findOrCreateTopic returns a nil record if the shard has no slot or no epoch left. The caller sets

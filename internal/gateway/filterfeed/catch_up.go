@@ -75,8 +75,17 @@ func (s *Subscription) scheduleScan() {
 	}
 }
 
-// takeNextScan returns nil if no shard needs a scan.
-func (s *Subscription) takeNextScan() *scan {
+// findQuietSpan returns the span from a cursor to the head, or false if the feed cannot tell that it has no match.
+// A shard with a gap receipt is left to a scan, which ends the receipt.
+func (s *Subscription) findQuietSpan(index int) (_ wire.Span, found bool) {
+	cursor, shard := &s.cursors[index], &s.feed.shards[index]
+	span := wire.MakeEmptySpan(s.feed.partition.GetShard(index), cursor.get())
+	span.EndOffset = shard.offset
+	return span, cursor.generation == shard.generation && cursor.offset >= shard.quietOffset && !cursor.hasReceipt
+}
+
+// takeNextScan returns nil if no shard needs a scan. It adds to quiet the shards that catch up without one.
+func (s *Subscription) takeNextScan(quiet *wire.Spans) *scan {
 	for s.retries.Len() > 0 {
 		sc := s.retries.Pop()
 		if s.isBehind(sc.shardIndex) {
@@ -89,11 +98,16 @@ func (s *Subscription) takeNextScan() *scan {
 		index := s.nextIndex
 		s.uncheckedCount--
 		s.nextIndex = (index + 1) % len(s.cursors)
-		if s.needsScan(index) {
-			s.changeState(index, cursorLive, cursorScanning)
-			s.order.firstRoundScanCount++
-			return &scan{subscription: s, shardIndex: index, isInFirstRound: true}
+		if !s.needsScan(index) {
+			continue
 		}
+		if span, found := s.findQuietSpan(index); found {
+			*quiet = quiet.Add(span)
+			continue
+		}
+		s.changeState(index, cursorLive, cursorScanning)
+		s.order.firstRoundScanCount++
+		return &scan{subscription: s, shardIndex: index, isInFirstRound: true}
 	}
 	return nil
 }
@@ -114,8 +128,13 @@ func (s *Subscription) startNextScan() {
 	if !s.canStartScan() {
 		return
 	}
-	if sc := s.takeNextScan(); sc != nil {
+	t := s.feed.tier
+	t.spans = t.spans[:0]
+	if sc := s.takeNextScan(&t.spans); sc != nil {
 		sc.start()
+	}
+	if len(t.spans) > 0 && !s.deliverProgress(wire.FilterProgress{Spans: t.spans}) {
+		s.checkAllShards()
 	}
 	s.finishPass()
 	s.scheduleScan()

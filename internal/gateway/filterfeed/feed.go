@@ -19,9 +19,11 @@ type feedKey struct {
 
 // feedShard is one shard of a feed. It has no pointer, since a node may have millions.
 type feedShard struct {
-	// offset and generation are the furthest cursor that any source has reported.
-	offset     uint64
-	generation wire.Generation
+	// offset, in generation, is the furthest cursor that any source has reported.
+	offset uint64
+	// quietOffset starts the range up to offset in which the sources have reported no match.
+	quietOffset uint64
+	generation  wire.Generation
 	// source is the broker that was asked for the shard, or noSource.
 	source sourceID
 	isOpen bool
@@ -29,6 +31,16 @@ type feedShard struct {
 
 func (s *feedShard) getHead() wire.ShardCursor {
 	return wire.ShardCursor{Generation: s.generation, Offset: s.offset}
+}
+
+// recordQuietSpan takes a span without a match.
+func (s *feedShard) recordQuietSpan(span wire.Span) {
+	switch head := s.getHead(); {
+	case head.Compare(span.GetStart()) < 0 && head.Compare(span.GetEnd()) < 0:
+		s.generation, s.quietOffset, s.offset = span.Generation, span.StartOffset, span.EndOffset
+	case span.Generation == s.generation && span.EndOffset >= s.quietOffset:
+		s.quietOffset, s.offset = min(s.quietOffset, span.StartOffset), max(s.offset, span.EndOffset)
+	}
 }
 
 type feed struct {
@@ -142,17 +154,17 @@ func (f *feed) confirmSubscriptions() {
 	}
 }
 
-// recordSpan updates the head of a span's shard and returns the shard's index.
+// recordSpan updates the head of a shard by a span without a match, and returns the shard's index.
 func (f *feed) recordSpan(span wire.Span) (index int, err error) {
 	if int(span.Shard) >= f.tier.shardCount || !f.partition.Contains(span.Shard) {
 		return 0, fmt.Errorf("%w filter feed: shard %d is not in partition %d of %d", wire.ErrMalformed, span.Shard, f.partition.Index, f.partition.Count)
 	}
 	index = f.partition.GetShardIndex(span.Shard)
-	if shard := &f.shards[index]; span.Generation != 0 && shard.getHead().Compare(span.GetEnd()) < 0 {
+	if shard := &f.shards[index]; span.Generation != 0 {
 		if shard.generation == 0 {
 			f.unknownHeadCount--
 		}
-		shard.generation, shard.offset = span.Generation, span.EndOffset
+		shard.recordQuietSpan(span)
 	}
 	return index, nil
 }
@@ -166,7 +178,7 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 	if f == nil {
 		return nil
 	}
-	if _, err := f.recordSpan(message.Span); err != nil {
+	if _, err := f.recordSpan(wire.MakeEmptySpan(message.Span.Shard, message.Span.GetEnd())); err != nil {
 		return err
 	}
 	f.liveMessageCount++

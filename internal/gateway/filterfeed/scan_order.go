@@ -56,9 +56,9 @@ func (o *scanOrder) getDeferredTime(index int) time.Duration {
 
 func (o *scanOrder) isDeferred(index int) bool { return o.getDeferredTime(index) > o.cutoff }
 
-// startOrdering leaves out a selection, whose shards must not delay each other.
+// startOrdering leaves out a selection, whose shards must not delay each other, and a single shard.
 func (s *Subscription) startOrdering() {
-	if s.order.cutoff == noCutoff && s.feed.selectionID == 0 {
+	if s.order.cutoff == noCutoff && s.feed.selectionID == 0 && len(s.cursors) > 1 {
 		s.order.cutoff = initialCutoff
 	}
 }

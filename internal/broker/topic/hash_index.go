@@ -1,0 +1,80 @@
+package topic
+
+import "unsafe"
+
+// minBucketCount fills one cache line.
+const minBucketCount = 8
+
+// bucket is an entry of a hashIndex. It is empty if slotPlusOne is zero.
+type bucket struct {
+	hash        uint32
+	slotPlusOne uint32
+}
+
+// hashIndex maps hashes to slots by linear probing. It is between an eighth and half full.
+type hashIndex struct{ buckets []bucket }
+
+// probe returns the next slot with the given hash, or noSlot. position is the hash at first, and then
+// the nextPosition of the previous call.
+func (t *hashIndex) probe(hash, position uint32) (slot int, nextPosition uint32) {
+	for mask := uint32(len(t.buckets) - 1); len(t.buckets) > 0; position++ {
+		if entry := t.buckets[position&mask]; entry.hash == hash || entry.slotPlusOne == 0 {
+			return int(entry.slotPlusOne) - 1, position + 1
+		}
+	}
+	return noSlot, 0
+}
+
+// addBucket adds entry, after which the index has entryCount entries.
+func (t *hashIndex) addBucket(entry bucket, entryCount int) {
+	if 2*entryCount > len(t.buckets) {
+		t.resizeIndex(max(minBucketCount, 2*len(t.buckets)))
+	}
+	t.insertBucket(entry)
+}
+
+// deleteBucket deletes entry, after which the index has entryCount entries.
+func (t *hashIndex) deleteBucket(entry bucket, entryCount int) {
+	t.removeBucket(entry)
+	if 8*entryCount < len(t.buckets) && len(t.buckets) > minBucketCount {
+		t.resizeIndex(len(t.buckets) / 2)
+	}
+}
+
+func (t *hashIndex) insertBucket(entry bucket) {
+	mask := uint32(len(t.buckets) - 1)
+	position := entry.hash
+	for t.buckets[position&mask].slotPlusOne != 0 {
+		position++
+	}
+	t.buckets[position&mask] = entry
+}
+
+func (t *hashIndex) resizeIndex(bucketCount int) {
+	previous := t.buckets
+	t.buckets = make([]bucket, bucketCount)
+	for _, entry := range previous {
+		if entry.slotPlusOne != 0 {
+			t.insertBucket(entry)
+		}
+	}
+}
+
+// removeBucket shifts later entries of the probe sequence back, so that no tombstone remains.
+func (t *hashIndex) removeBucket(entry bucket) {
+	mask := uint32(len(t.buckets) - 1)
+	vacant := entry.hash
+	for t.buckets[vacant&mask] != entry {
+		vacant++
+	}
+	for position := vacant + 1; t.buckets[position&mask].slotPlusOne != 0; position++ {
+		if later := t.buckets[position&mask]; (position-later.hash)&mask >= position-vacant {
+			t.buckets[vacant&mask], vacant = later, position
+		}
+	}
+	t.buckets[vacant&mask] = bucket{}
+}
+
+func (t *hashIndex) countBucketBytes() int64 {
+	return int64(len(t.buckets)) * int64(unsafe.Sizeof(bucket{}))
+}

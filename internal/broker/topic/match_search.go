@@ -1,0 +1,166 @@
+package topic
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A filter with few topics in a shard need not read the shard's stream: the prefix index has its topics, and their
+// back links have its messages. The searches here only say where no match is. Whatever is at a match, or at an offset that
+// they cannot decide, is left to Scan and its rules for gaps.
+
+const (
+	// maxCandidateCount limits the topics with a filter's prefix, and maxMatchingTopicCount those that match. Beyond
+	// either, reading the stream costs about as much.
+	maxCandidateCount     = 256
+	maxMatchingTopicCount = 64
+	// maxQuietCandidateCount is lower, since one frame opens a feed on all of a broker's shards.
+	maxQuietCandidateCount = 8
+)
+
+// FilterQuery is a valid filter with the hashes by which any shard finds its topics.
+type FilterQuery struct {
+	filter []byte
+	// prefix is the filter's levels before the first wildcard, up to maxPrefixDepth. It is nil if there is none.
+	prefix     []byte
+	prefixHash uint32
+	prefixKey  prefixKey
+}
+
+// NewFilterQuery retains pattern.
+func NewFilterQuery(pattern []byte) FilterQuery {
+	query, depth, end := FilterQuery{filter: pattern}, 0, -1
+	for level := range bytes.SplitSeq(pattern, []byte{'/'}) {
+		if string(level) == "+" || string(level) == "#" || depth == maxPrefixDepth {
+			break
+		}
+		depth, end = depth+1, end+1+len(level)
+	}
+	if depth > 0 {
+		query.prefix, query.prefixHash = pattern[:end], hashName(pattern[:end])
+		query.prefixKey = makePrefixKey(query.prefixHash, depth)
+	}
+	return query
+}
+
+// listCandidates returns, in the capacity of slots, a superset of the topics that match query, or false if they do not fit.
+func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, isComplete bool) {
+	if query.prefix == nil {
+		return nil, false
+	}
+	// "a/#" also matches "a".
+	if slot, record := t.findHashed(query.prefix, query.prefixHash); record != nil {
+		slots = append(slots, slot)
+	}
+	return t.prefixes.appendSlots(slots, query.prefixKey)
+}
+
+// listMatchingSlots returns the topics that have had a message for selector from offset on, or false if there are too many.
+func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, isComplete bool) {
+	var candidates [maxCandidateCount]int
+	query := NewFilterQuery(selector.Filter)
+	slots, isComplete := s.topics.listCandidates(&query, candidates[:0])
+	if !isComplete {
+		return nil, false
+	}
+	slots = slices.DeleteFunc(slots, func(slot int) bool {
+		record := s.topics.get(slot)
+		isBehind := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset
+		return isBehind || !selector.Matches(s.topics.getName(slot, record))
+	})
+	return slices.Clone(slots), len(slots) <= maxMatchingTopicCount
+}
+
+// FindQuietOffset returns an offset from which no message has matched query, for any reader: no stored message, and no
+// removed, expired or missing one. It is GetEndOffset if the index cannot tell.
+func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
+	var candidates [maxQuietCandidateCount]int
+	slots, isComplete := s.topics.listCandidates(query, candidates[:0])
+	if !isComplete {
+		return s.GetEndOffset()
+	}
+	offset := s.records.filters.forgottenOffset
+	for _, slot := range slots {
+		record := s.topics.get(slot)
+		if record.chain.Sequence > 0 && filter.Match(query.filter, s.topics.getName(slot, record)) {
+			offset = max(offset, record.chain.GetHeadOffset()+1)
+		}
+	}
+	return offset
+}
+
+// MatchFinder skips the parts of a shard's stream in which a selector has no match. It is valid until the shard changes.
+type MatchFinder struct {
+	shard  *Shard
+	topics []matchingTopic
+}
+
+type matchingTopic struct {
+	record *topicRecord
+	// removedOffset is the offset before which the topic's messages are removed.
+	removedOffset uint64
+	// nextOffset is the last result of findNextOffset. It holds for any offset up to itself.
+	nextOffset uint64
+}
+
+// NewMatchFinder returns a finder for the offsets from offset on, or nil if selector has too many topics there.
+func (s *Shard) NewMatchFinder(selector Selector, offset uint64) *MatchFinder {
+	slots, isComplete := s.listMatchingSlots(selector, offset)
+	if !isComplete {
+		return nil
+	}
+	finder := &MatchFinder{shard: s, topics: make([]matchingTopic, len(slots))}
+	for index, slot := range slots {
+		topic := &finder.topics[index]
+		topic.record = s.topics.get(slot)
+		topic.removedOffset, _ = s.removals.findRemovedOffset(s.topics.getName(slot, topic.record))
+	}
+	return finder
+}
+
+// SkipToMatch returns the start of a message or the end of the stream, with no match between offset and it. offset is
+// within the retention window and does not fall between calls. Once skipsRemoved is set, removed matches do not count.
+func (f *MatchFinder) SkipToMatch(offset uint64, skipsRemoved bool) uint64 {
+	matchOffset := f.shard.GetEndOffset()
+	for index := range f.topics {
+		topic := &f.topics[index]
+		if topic.nextOffset <= offset {
+			topic.nextOffset = f.findNextOffset(topic, offset, skipsRemoved)
+		}
+		if matchOffset = min(matchOffset, topic.nextOffset); matchOffset == offset {
+			break
+		}
+	}
+	return matchOffset
+}
+
+// findNextOffset returns offset itself if a back link is in a missing range, or if a removed match counts. The links of
+// removed messages may be erased, so only a scan finds the first of those.
+func (f *MatchFinder) findNextOffset(topic *matchingTopic, offset uint64, skipsRemoved bool) uint64 {
+	end := max(offset, topic.removedOffset)
+	lastOffset, nextOffset, gap := f.shard.store.FindLastOffsetBefore(&topic.record.chain, end)
+	hasRemovedMatch := gap == wire.GapNone && lastOffset >= offset
+	if gap == wire.GapLost || (hasRemovedMatch && !skipsRemoved) {
+		return offset
+	}
+	return nextOffset
+}
+
+// searchMatchingSlots is searchTopics for a selector whose topics are in slots.
+func (s *Shard) searchMatchingSlots(slots []int, selector Selector, offset uint64) (reason wire.GapReason) {
+	isUndecided := false
+	for _, slot := range slots {
+		if removal, _ := s.findRemovalInTopic(slot, selector, offset); removal == wire.GapLost {
+			isUndecided = true
+		} else {
+			reason = reason.Merge(removal)
+		}
+	}
+	if reason == wire.GapNone && isUndecided {
+		return wire.GapLost
+	}
+	return reason
+}
