@@ -40,7 +40,8 @@ type filterFeed struct {
 	watermarkAt  time.Duration
 }
 
-// filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of three states:
+// filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of three
+// states:
 //
 //   - Open: epoch is the shard's in filterTable.epochs, and the entry counts in shard.filterFeedCount.
 //   - Closed: the shard's epoch has risen, and the gateway has yet to be told.

@@ -162,7 +162,8 @@ func (h *gapHistory) publishMessage(name []byte) {
 	if isMatch {
 		h.lastMatchOffset = h.state.GetEndOffset()
 	}
-	header, content := wire.PublishHeader{Counter: h.counter, LowestCounter: h.counter}, wire.Content{Payload: h.drawPayload()}
+	header := wire.PublishHeader{Counter: h.counter, LowestCounter: h.counter}
+	content := wire.Content{Payload: h.drawPayload()}
 	position := h.applyCommand((&wire.PublishCommand{Producer: 1, PublishHeader: header, Topic: name, Content: content.Append(nil)}).Append(nil))
 	if isMatch {
 		h.unread = append(h.unread, unreadMatch{topic: name, position: position, endOffset: h.state.GetEndOffset()})

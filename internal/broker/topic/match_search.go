@@ -9,8 +9,8 @@ import (
 )
 
 // A filter with few topics in a shard need not read the shard's stream: the prefix index has its topics, and their
-// back links have its messages. The searches here only say where no match is. Whatever is at a match, or at an offset that
-// they cannot decide, is left to Scan and its rules for gaps.
+// back links have its messages. The searches here only say where no match is. Whatever is at a match, or at an offset
+// that they cannot decide, is left to Scan and its rules for gaps.
 
 const (
 	// maxCandidateCount limits the topics with a filter's prefix, and maxMatchingTopicCount those that match. Beyond
@@ -46,7 +46,8 @@ func NewFilterQuery(pattern []byte) FilterQuery {
 	return query
 }
 
-// listCandidates returns, in the capacity of slots, a superset of the topics that match query, or false if they do not fit.
+// listCandidates returns, in the capacity of slots, a superset of the topics that match query, or false if they do
+// not fit.
 func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, isComplete bool) {
 	if query.prefix == nil {
 		return nil, false
@@ -58,7 +59,8 @@ func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, i
 	return t.prefixes.appendSlots(slots, query.prefixKey)
 }
 
-// listMatchingSlots returns the topics that have had a message for selector from offset on, or false if there are too many.
+// listMatchingSlots returns the topics that have had a message for selector from offset on, or false if there are too
+// many.
 func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, isComplete bool) {
 	var candidates [maxCandidateCount]int
 	query := NewFilterQuery(selector.Filter)
@@ -92,7 +94,8 @@ func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
 	return offset
 }
 
-// MatchFinder skips the parts of a shard's stream in which a selector has no match. It is valid until the shard changes.
+// MatchFinder skips the parts of a shard's stream in which a selector has no match. It is valid until the shard
+// changes.
 type MatchFinder struct {
 	shard  *Shard
 	topics []matchingTopic

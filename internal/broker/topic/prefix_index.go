@@ -9,8 +9,8 @@ import (
 )
 
 // A prefix is the first levels of a topic's name: "phone/7/in" has "phone" and "phone/7". Topics with the same prefix
-// form a doubly linked list of slots, and a hash index has the first slot of each list. So the creation and the expiry of
-// a topic take constant time per level, and a publish to an existing topic does not touch the index.
+// form a doubly linked list of slots, and a hash index has the first slot of each list. So the creation and the
+// expiry of a topic take constant time per level, and a publish to an existing topic does not touch the index.
 //
 // The index is local to a replica, which builds it as it adds the records. A collision only joins two lists.
 
@@ -79,8 +79,8 @@ func makePrefixKey(nameHash uint32, depth int) prefixKey {
 
 func (k prefixKey) getLinkIndex() int { return int(k >> (32 - prefixDepthBits)) }
 
-// listPrefixKeys yields the keys of the lists that have the topic name. A redelivery is listed by its original topic, and
-// under that whole name too, since the topic table does not find it there.
+// listPrefixKeys yields the keys of the lists that have the topic name. A redelivery is listed by its original topic,
+// and under that whole name too, since the topic table does not find it there.
 func listPrefixKeys(name []byte) iter.Seq[prefixKey] {
 	return func(yield func(prefixKey) bool) {
 		groupID, original := wire.SplitRedeliveryTopic(name)

@@ -32,6 +32,8 @@ type filterService struct {
 	delivered          map[topicPosition]history.MessageID
 	// gapCounts counts the gap notices by shard.
 	gapCounts map[wire.ShardID]int
+	// checkGap, if set, replaces the check that a gap follows a loss or an expiry.
+	checkGap func(shard wire.ShardID, reason wire.GapReason)
 }
 
 type filterInstance struct {
@@ -101,7 +103,9 @@ func (i *filterInstance) handleFilterEvent(event clientcore.Event) {
 		i.isConfirmed = true
 	case clientcore.EventGap:
 		for span := range spans.All() {
-			if f.gapCounts[span.Shard]++; !f.sim.mayHaveGap(event.Reason) {
+			if f.gapCounts[span.Shard]++; f.checkGap != nil {
+				f.checkGap(span.Shard, event.Reason)
+			} else if !f.sim.mayHaveGap(event.Reason) {
 				f.sim.failf("filter %q got the gap %v in shard %d, but no message was lost or expired", f.filter, event.Reason, span.Shard)
 			}
 		}
@@ -218,7 +222,8 @@ func runFilterScenario(s *Simulation) {
 	}
 }
 
-var filterSeedCount = flag.Uint64("filter-seeds", scaleDown[uint64](20), "number of seeds of TestFiltersUnderFaults; -run selects one to replay")
+var filterSeedCount = flag.Uint64("filter-seeds", scaleDown[uint64](20),
+	"number of seeds of the tests of filters under faults; -run selects one to replay")
 
 func TestFiltersUnderFaults(t *testing.T) {
 	for seed := range *filterSeedCount {
