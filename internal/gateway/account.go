@@ -95,6 +95,7 @@ func (g *Gateway) ListProblems() []problem.Problem {
 	problems := slices.Concat(
 		problem.NewList(problem.ClientLimited, g.refusals.List(g.Clock.Now)),
 		problem.NewList(problem.SubscriberLagging, g.disconnections.silentServices.List(g.Clock.Now)),
+		problem.NewList(problem.Configuration, g.describeOutdatedReaders()),
 	)
 	if m := &g.memory; !m.state.AdmitsAnyone(0) || !m.buffers.AdmitsAnyone(0) {
 		problems = append(problems, problem.New(problem.MemoryHigh,

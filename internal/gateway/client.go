@@ -287,6 +287,7 @@ func (c *Client) CheckSubscribe(topic []byte, subscriptionCount int) *Refusal {
 	if !c.identity.CanSubscribe(topic) {
 		return c.gateway.refuse(wire.StatusForbidden, "the token of subject %q does not permit subscribing to topic %q", c.identity.Subject, string(topic))
 	}
+	c.noteDeadLetterReader(topic)
 	return c.CheckSubscriptionLimit(subscriptionCount)
 }
 

@@ -92,11 +92,12 @@ type Gateway struct {
 	pendingRefreshes map[*Client]*pendingRefresh
 
 	// accounts has the connected subjects, and bannedSubjects is sorted.
-	accounts       map[string]*account
-	bannedSubjects []string
-	memory         memoryBudget
-	overload       fairQueue
-	refusals       fairshare.Refusals
+	accounts        map[string]*account
+	bannedSubjects  []string
+	memory          memoryBudget
+	overload        fairQueue
+	refusals        fairshare.Refusals
+	outdatedReaders []outdatedReader
 	// deliveryHeader is the scratch space of BeginDelivery.
 	deliveryHeader []byte
 	// subscriptionList is that of listSubscriptions.

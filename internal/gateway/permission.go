@@ -59,5 +59,6 @@ func (c *Client) CheckFilter(pattern []byte, filterCount, subscriptionCount int)
 	case filterCount >= MaxFilterCount:
 		return c.gateway.refuse(wire.StatusRateLimit, "the connection is at its limit of %d filters", MaxFilterCount)
 	}
+	c.noteDeadLetterReader(pattern)
 	return c.CheckSubscriptionLimit(subscriptionCount)
 }
