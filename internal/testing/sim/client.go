@@ -175,6 +175,8 @@ func (c *client) handleEvent(event clientcore.Event) {
 		c.handleOutcome(context, event.Position, event.Err)
 	case *subscription:
 		context.handleEvent(&event)
+	case *topicObserver:
+		context.handleEvent(&event)
 	default:
 		if event.Kind == clientcore.EventClosed {
 			c.sim.failf("liveness: %s closed itself: %v", c.process.Address, event.Err)

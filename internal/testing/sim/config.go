@@ -46,6 +46,7 @@ type Config struct {
 	HasPresenceTraffic bool
 	// PublishTimeout and Keepalive default to the SDK's.
 	PublishTimeout, Keepalive time.Duration
+	MQTT                      MQTTConfig
 
 	// Faults are drawn from FaultKinds for FaultPhase, FaultInterval apart on average.
 	FaultKinds                      []FaultKind

@@ -69,6 +69,10 @@ type faultInjector struct {
 // runFaults returns once the last fault has been undone.
 func (s *Simulation) runFaults() {
 	s.faults.phaseEndTime = s.world.Now() + s.config.FaultPhase
+	if len(s.config.FaultKinds) == 0 {
+		s.runFor(s.config.FaultPhase)
+		return
+	}
 	isUndone := func() bool { return s.faults.activeCount == 0 }
 	for s.runFor(s.drawInterval(s.config.FaultInterval)); s.world.Now() < s.faults.phaseEndTime; s.runFor(s.drawInterval(s.config.FaultInterval)) {
 		s.injectFault(chooseOne(s.random, s.config.FaultKinds...), s.chooseNode(), nil)
@@ -159,6 +163,7 @@ func (s *Simulation) injectFault(kind FaultKind, n *node, onEnd func()) {
 		n = chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
 	}
 	s.record(history.Event{Kind: history.Fault, Detail: fmt.Sprintf("%s %s for %s", kind, n.info.Name, duration)})
+	s.recordMQTTFault(kind, n)
 	undo := s.startFault(kind, n, duration)
 	s.faults.activeCount++
 	s.world.Schedule(duration, func() {
@@ -190,6 +195,8 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 		if n.isBroker() && s.isCrashAllowed(n) {
 			return s.stopGracefully(n, duration)
 		}
+	case FaultStopGateway:
+		return s.stopGateway(duration)
 	case FaultPause:
 		n.process.Pause()
 		return n.process.Resume

@@ -82,6 +82,9 @@ func (n *node) start() {
 	if n.engine.Gateway != nil {
 		n.process.AcceptClient = n.engine.AcceptClient
 	}
+	if n.engine.MQTT != nil {
+		n.process.AcceptMQTT = n.engine.MQTT.Accept
+	}
 	if n.isBroker() {
 		n.session = &catalogSession{node: n, process: n.process, info: n.info}
 	}

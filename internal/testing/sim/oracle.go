@@ -6,6 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -139,6 +140,7 @@ func (o *oracle) reportFailures(id wire.ShardID, shard *assignment.Shard) {
 		return
 	}
 	o.shards[id].isLossPermitted = true
+	o.sim.addMQTTFault(mqttmodel.ScopeLoss, "")
 	event := history.Event{Kind: history.LossPermitted}
 	if len(shard.Members) == o.sim.config.ReplicaCount && o.countDead(shard.Members) > toleratedCount {
 		event = history.Event{Kind: history.MajorityLost, Generation: shard.Generation}

@@ -43,7 +43,9 @@ type Simulation struct {
 	topics, idleTopics []string
 
 	// runaway is nil until a fault needs it.
-	runaway  *runaway
+	runaway *runaway
+	// mqtt is nil without MQTT clients.
+	mqtt     *mqttWorkload
 	workload workload
 	faults   faultInjector
 	// err is the first failure that the checker cannot see.
@@ -68,9 +70,15 @@ func Run(config Config, logOutput io.Writer) (Result, error) {
 		if config.IsUpgrading {
 			s.scheduleFinalization(s.world.DrawDuration(config.FaultPhase))
 		}
+		if config.MQTT.ClientCount > 0 {
+			s.startMQTTClients()
+		}
 		s.startWorkload()
 		s.runFaults()
 		s.checkLiveness()
+		if s.mqtt != nil {
+			s.checkMQTTClients()
+		}
 		s.waitUntilUpgraded()
 	})
 }

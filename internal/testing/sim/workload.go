@@ -39,6 +39,9 @@ func (s *Simulation) startWorkload() {
 	if s.config.HasPresenceTraffic {
 		s.startPresenceTraffic()
 	}
+	if s.mqtt != nil {
+		s.runMQTTAction()
+	}
 	s.runClientAction()
 }
 

@@ -177,7 +177,7 @@ func (c *conn) dispatchEvents() {
 		c.isReleased = true
 		c.handler.HandleClose(nil)
 	case c.hasReceivedEnd && c.arrivedBytes > c.offeredBytes && !c.isReadPaused: // The end follows the unread bytes.
-	case c.hasReceivedEnd && (!c.isReadPaused || len(c.queue) > 0):
+	case c.hasReceivedEnd && (!c.isReadPaused || c.hasFailedWrite()):
 		c.sendEnd()
 		c.isClosed, c.isReleased, c.queue = true, true, nil
 		c.chargeBuffers()
@@ -186,6 +186,12 @@ func (c *conn) dispatchEvents() {
 		c.notifyDrain = false
 		c.handler.HandleDrain()
 	}
+}
+
+// hasFailedWrite takes a connection whose other end has closed. The event loop still reads a client's last requests
+// after that, so only a client's output that can never leave counts.
+func (c *conn) hasFailedWrite() bool {
+	return len(c.queue) > 0 && (!c.isFromClient || c.flow.IsBlocked)
 }
 
 func (c *conn) releaseInput(readBytes, consumedBytes int) {

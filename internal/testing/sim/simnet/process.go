@@ -28,10 +28,10 @@ var (
 // Process is one process start. It implements stream.Network. The caller sets Machine, and the
 // acceptors of a server, before the World runs again.
 type Process struct {
-	Address                  string
-	Clock                    stream.Clock
-	Machine                  stream.Machine
-	AcceptPeer, AcceptClient stream.Acceptor
+	Address                              string
+	Clock                                stream.Clock
+	Machine                              stream.Machine
+	AcceptPeer, AcceptClient, AcceptMQTT stream.Acceptor
 	// MaxQueueingDelay adds up to that much to each segment from or to the process, as a saturated machine does.
 	MaxQueueingDelay time.Duration
 	// Output and Input slow the traffic between the process and other servers.
@@ -118,7 +118,8 @@ func (p *Process) crash(isSilent bool) {
 		}
 		c.isClosed, c.handler = true, nil
 	}
-	p.conns, p.calls, p.Machine, p.AcceptPeer, p.AcceptClient = nil, nil, nil, nil, nil
+	p.conns, p.calls, p.Machine = nil, nil, nil
+	p.AcceptPeer, p.AcceptClient, p.AcceptMQTT = nil, nil, nil
 }
 
 // ResetConnections resets each connection with the given probability, as a middlebox would.
@@ -135,22 +136,33 @@ func (p *Process) ResetConnections(probability float64) {
 
 // DialPeer implements stream.Network.
 func (p *Process) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
-	p.dial(address, false, accept, fail)
+	p.dial(address, peerPort, accept, fail)
 }
 
 // DialClient is DialPeer for the client port.
 func (p *Process) DialClient(address string, accept stream.Acceptor, fail func(error)) {
-	p.dial(address, true, accept, fail)
+	p.dial(address, clientPort, accept, fail)
 }
 
-func (p *Process) getAcceptor(isClient bool) stream.Acceptor {
-	if isClient {
-		return p.AcceptClient
-	}
-	return p.AcceptPeer
+// DialMQTT is DialPeer for the MQTT port.
+func (p *Process) DialMQTT(address string, accept stream.Acceptor, fail func(error)) {
+	p.dial(address, mqttPort, accept, fail)
 }
 
-func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fail func(error)) {
+// port selects one of a server's acceptors.
+type port int
+
+const (
+	peerPort port = iota
+	clientPort
+	mqttPort
+)
+
+func (p *Process) getAcceptor(target port) stream.Acceptor {
+	return [...]stream.Acceptor{peerPort: p.AcceptPeer, clientPort: p.AcceptClient, mqttPort: p.AcceptMQTT}[target]
+}
+
+func (p *Process) dial(address string, target port, accept stream.Acceptor, fail func(error)) {
 	w := p.world
 	roundTrip := 2 * w.drawDelay()
 	if server := w.processes[address]; server != nil && !w.shareHost(p.Address, address) {
@@ -162,15 +174,16 @@ func (p *Process) dial(address string, isClient bool, accept stream.Acceptor, fa
 		case p.isDead:
 		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
 			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
-		case server == nil || server.getAcceptor(isClient) == nil:
+		case server == nil || server.getAcceptor(target) == nil:
 			p.Call(func() { fail(errRefused) })
 		default:
-			local, remote := &conn{process: p}, &conn{isFromClient: isClient, process: server, dialedAt: w.now - roundTrip}
+			local := &conn{process: p}
+			remote := &conn{isFromClient: target != peerPort, process: server, dialedAt: w.now - roundTrip}
 			local.peer, remote.peer = remote, local
 			local.isRing = w.shareHost(p.Address, address)
 			remote.isRing = local.isRing
 			local.open(accept)
-			remote.open(server.getAcceptor(isClient))
+			remote.open(server.getAcceptor(target))
 		}
 	})
 }

@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/testing/sim/mqttclient"
+	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxReportedViolationCount keeps the consequences of a violation from hiding it.
+const maxReportedViolationCount = 3
+
+// mqttWorkload is a simulation's MQTT clients, and the history by which package mqttmodel judges them.
+type mqttWorkload struct {
+	history mqttmodel.History
+	clients []*mqttclient.Client
+	// topics are those of the random publishes. Each will has another one.
+	topics []string
+	// unstableAt is the last time at which the cluster had a fault or had not recovered from one.
+	unstableAt time.Duration
+}
+
+// topicObserver is the SDK subscription that fills a topic's Log.
+type topicObserver struct {
+	sim         *Simulation
+	log         mqttmodel.Log
+	isConfirmed bool
+}
+
+func (o *topicObserver) handleEvent(event *clientcore.Event) {
+	var content wire.Content
+	switch {
+	case event.Kind == clientcore.EventSubscribed:
+		o.isConfirmed = true
+	case event.Kind == clientcore.EventGap:
+		o.log.HasGap = true
+		o.sim.logger.Info("observed gap", "topic", o.log.Topic, "reason", event.Reason)
+	case event.Kind == clientcore.EventMessage && content.Decode(event.Content) == nil:
+		entry := mqttmodel.Entry{Position: event.Position, Payload: string(content.Payload), ObservedAt: o.sim.world.Now()}
+		o.log.Entries = append(o.log.Entries, entry)
+		o.sim.logger.Info("observed", "topic", o.log.Topic, "position", entry.Position,
+			"payload", fmt.Sprintf("%.20s", entry.Payload))
+	default:
+		o.sim.failf("the observer of topic %q has failed: %v", o.log.Topic, event.Err)
+	}
+}
+
+// observeTopics returns once every later publish to one of topics reaches the history.
+func (s *Simulation) observeTopics(topics []string) {
+	c := s.newClient(s.selectNodes(wire.RoleEgress)...)
+	for _, topic := range topics {
+		observer := &topicObserver{sim: s, log: mqttmodel.Log{Topic: topic}}
+		s.mqtt.history.Logs = append(s.mqtt.history.Logs, &observer.log)
+		c.process.Call(func() {
+			if _, err := c.core.Subscribe(topic, wire.StartNext, wire.Position{}, observer); err != nil {
+				s.failf("observe topic %q: %v", topic, err)
+			}
+		})
+		if !s.runUntil(livenessTimeout, func() bool { return observer.isConfirmed }) {
+			s.abortf("liveness: the observer of topic %q is not confirmed after %s", topic, livenessTimeout)
+		}
+	}
+}
+
+// startMQTTClients requires a repaired cluster.
+func (s *Simulation) startMQTTClients() {
+	network := &s.config.Network
+	s.mqtt = &mqttWorkload{history: mqttmodel.History{
+		Retention: s.config.Retention, MaxDelay: network.Latency + network.Jitter + time.Millisecond,
+	}}
+	environment := &mqttclient.Environment{World: s.world, Random: s.random}
+	if s.logOutput != nil {
+		environment.Log = s.writeLogLine
+	}
+	for _, n := range s.selectNodes(wire.RoleIngress) {
+		environment.Gateways = append(environment.Gateways, n.info.Address)
+	}
+	for index := range s.config.MQTT.TopicCount {
+		s.mqtt.topics = append(s.mqtt.topics, fmt.Sprintf("ride/%d/%d", index%2, index/2))
+	}
+	var willTopics []string
+	for index := range s.config.MQTT.ClientCount {
+		willTopics = append(willTopics, fmt.Sprintf("status/%d", index))
+	}
+	s.observeTopics(append(willTopics, s.mqtt.topics...))
+	for index, willTopic := range willTopics {
+		options := s.drawMQTTOptions(fmt.Sprintf("phone-%d", index), willTopic)
+		s.logger.Info("MQTT client", "options", fmt.Sprintf("%+v", options))
+		c := mqttclient.New(environment, options)
+		s.mqtt.clients = append(s.mqtt.clients, c)
+		s.mqtt.history.Clients = append(s.mqtt.history.Clients, c.GetRecord())
+	}
+	s.watchRecovery()
+}
+
+// runMQTTAction has one client publish, change a subscription or lose its connection.
+func (s *Simulation) runMQTTAction() {
+	if !s.workload.isRunning {
+		return
+	}
+	config := &s.config.MQTT
+	s.world.Schedule(s.drawInterval(config.ActionInterval), s.runMQTTAction)
+	c := chooseOne(s.random, s.mqtt.clients...)
+	if s.random.Float64() >= config.ChurnProbability {
+		s.publishMQTTBurst(c)
+		return
+	}
+	switch s.random.IntN(10) {
+	case 0, 1:
+		c.ChangeSubscription()
+	case 2:
+		c.Break(s.random.IntN(100))
+		c.ChangeSubscription()
+	case 3, 4, 5:
+		c.Break(s.random.IntN(300))
+		s.publishMQTTBurst(c)
+	case 6:
+		c.Break(0)
+	default:
+		if s.random.IntN(2) == 0 {
+			s.publishMQTTBurst(c)
+		}
+		if s.random.IntN(4) == 0 {
+			c.ChangeSubscription()
+		}
+		c.Disconnect()
+	}
+	if s.random.IntN(25) == 0 {
+		c.RequestCleanStart()
+	}
+}
+
+func (s *Simulation) publishMQTTBurst(c *mqttclient.Client) {
+	topics := s.mqtt.topics
+	// The minimum of two draws leaves the last topics idle for long periods.
+	topic := topics[min(s.random.IntN(len(topics)), s.random.IntN(len(topics)))]
+	if c.Will != nil && s.random.IntN(6) == 0 {
+		topic = c.Will.Topic
+	}
+	for range chooseOne(s.random, 1, 1, 1, 2, 5) {
+		publish := mqttmodel.Packet{
+			Topic: topic, QoS: uint8(s.random.IntN(3)), Retain: s.random.Float64() < s.config.MQTT.RetainProbability,
+			HasCounter: c.IsVersion5 && s.random.Float64() < s.config.MQTT.CounterProbability,
+		}
+		payloadBytes := chooseOne(s.random, 1, 1, 1, 1, 1, 1, 1, 1, 1, 300)
+		if publish.Retain && s.random.IntN(10) == 0 {
+			payloadBytes = 0
+		}
+		c.Publish(publish, payloadBytes)
+	}
+}
+
+// checkMQTTClients requires that the faults have ended. It lets the clients settle, and then judges the whole run.
+func (s *Simulation) checkMQTTClients() {
+	for _, c := range s.mqtt.clients {
+		c.Settle()
+	}
+	// A will that is published by mistake can be as late as a dead gateway's.
+	s.runFor(s.config.MQTT.IdleDuration)
+	s.waitUntilMQTTConforms()
+	// A subscription that has silently ended shows only at a further message.
+	for _, topic := range s.mqtt.topics {
+		chooseOne(s.random, s.mqtt.clients...).Publish(mqttmodel.Packet{Topic: topic, QoS: 2}, 1)
+	}
+	s.waitUntilMQTTConforms()
+}
+
+// waitUntilMQTTConforms fails unless every client becomes idle and the model finds nothing wrong or outstanding.
+func (s *Simulation) waitUntilMQTTConforms() {
+	deadline := s.world.Now() + livenessTimeout
+	for interval := 100 * time.Millisecond; ; interval += interval / 2 {
+		s.runFor(interval)
+		var failures []string
+		for _, violation := range mqttmodel.Check(&s.mqtt.history, s.world.Now()) {
+			failures = append(failures, violation.String())
+		}
+		for _, c := range s.mqtt.clients {
+			if !c.IsIdle() {
+				failures = append(failures, fmt.Sprintf("liveness: %s is offline or has unanswered requests", c.ID))
+			}
+		}
+		if len(failures) == 0 {
+			return
+		}
+		if s.world.Now() > deadline {
+			s.abortf("MQTT: %s", strings.Join(failures[:min(len(failures), maxReportedViolationCount)], "\n"))
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package mqttmodel
+
+import (
+	"fmt"
+	"time"
+)
+
+// connection is a Connection with a complete CONNECT, and what follows from its transfers.
+type connection struct {
+	*Connection
+	client  *Client
+	name    string
+	connect *Packet
+	isFirst bool
+	// next is the client's following connection, or nil.
+	next *connection
+	// acceptedAt is the arrival of a CONNACK that the client has read, or Never.
+	acceptedAt       time.Duration
+	isSessionPresent bool
+	// disconnect is the client's DISCONNECT, or nil.
+	disconnect *Transfer
+	// The server ends the connection no sooner than earliestEnd. Without faults, it has done so at latestEnd.
+	earliestEnd, latestEnd time.Duration
+}
+
+func (c *connection) isAccepted() bool { return c.acceptedAt != Never }
+
+// getLeftAt returns the time from which the client no longer relies on the connection.
+func (c *connection) getLeftAt() time.Duration {
+	leftAt := min(c.BrokenAt, c.ClosedAt, c.ClosedByServerAt)
+	if c.disconnect != nil {
+		return min(leftAt, c.disconnect.Time)
+	}
+	return leftAt
+}
+
+// findNextAccepted returns nil if no later connection has got a CONNACK.
+func (c *connection) findNextAccepted() *connection {
+	next := c.next
+	for next != nil && !next.isAccepted() {
+		next = next.next
+	}
+	return next
+}
+
+// mayEndSession reports whether the session may end with the connection.
+func (c *connection) mayEndSession() bool {
+	return c.connect.SessionExpiry == 0 || (c.disconnect != nil && c.disconnect.EndsSession)
+}
+
+// describeConnections omits the connections whose CONNECT the server cannot have read.
+func (k *checker) describeConnections(client *Client) (connections []*connection) {
+	for index, recorded := range client.Connections {
+		if len(recorded.Transfers) == 0 {
+			continue
+		}
+		c := &connection{
+			Connection: recorded, client: client, name: fmt.Sprintf("%s/%d", client.ID, index),
+			connect: recorded.Transfers[0].Packet, acceptedAt: Never, isFirst: len(connections) == 0,
+		}
+		for index := range c.Transfers {
+			switch transfer := &c.Transfers[index]; {
+			case transfer.Direction == Received && transfer.Type == Connack && transfer.Reason == 0:
+				c.acceptedAt, c.isSessionPresent = transfer.Time, transfer.SessionPresent
+			case transfer.Direction == Sent && transfer.Type == Disconnect:
+				c.disconnect = transfer
+			}
+		}
+		c.earliestEnd = min(c.getLeftAt(), k.findFault(ScopeGateway, c.Gateway, c.DialedAt, k.now)) - k.MaxDelay
+		c.latestEnd = max(c.ClosedAt, c.StalledUntil) + k.MaxDelay
+		if !c.HasSentEnd {
+			c.latestEnd += c.connect.KeepAlive * 3 / 2
+		}
+		c.latestEnd = min(c.latestEnd, c.ClosedByServerAt)
+		if len(connections) > 0 {
+			connections[len(connections)-1].next = c
+		}
+		connections = append(connections, c)
+	}
+	return connections
+}
+
+// hasReadDisconnect reports whether the server must have read a DISCONNECT on c, and had the time to act on it.
+func (k *checker) hasReadDisconnect(c *connection) bool {
+	if c.disconnect == nil || !c.isAccepted() || c.disconnect.Time+k.MaxDelay >= c.BrokenAt {
+		return false
+	}
+	// The server may have closed for a reason of its own while the DISCONNECT was on its way.
+	start, end := c.DialedAt, c.disconnect.Time+k.getStepTimeout()
+	return k.isFaultFree(start, end) && k.Retention > k.now
+}

@@ -1,0 +1,89 @@
+package mqttmodel
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The rules of gaps.
+const (
+	// RuleDelivered says that a subscription gets every message after its SUBACK, also across resumes, at any QoS. Only
+	// a message that left the window or was lost may be missing, and the client is then told: by a notice before the
+	// later messages if it has positions, and otherwise by the end of its session.
+	RuleDelivered Rule = "delivered"
+	// RuleFalseGap says that without faults, only a client that has missed a message gets a gap notice.
+	RuleFalseGap Rule = "false-gap"
+)
+
+// isOwed reports whether the stream's client must get the entry with the index, or a notice that it has not got yet.
+func (s *session) isOwed(flow *stream, index int) bool {
+	stored := flow.stored[index]
+	if !flow.isDistinct(index) || stored.sentAt <= flow.excusedUntil {
+		return false
+	}
+	return !flow.subscription.NoLocal || stored.sender.client != s.current.client
+}
+
+// checkSkippedEntries takes a stream that has passed the entries before endIndex at the given time.
+func (s *session) checkSkippedEntries(flow *stream, endIndex int, at time.Duration) {
+	for index := flow.nextIndex; index != noIndex && index < endIndex; index++ {
+		if !s.isOwed(flow, index) || flow.arrivals[flow.stored[index]] != "" {
+			continue
+		}
+		missed := flow.stored[index]
+		detail := fmt.Sprintf("%s: subscription %q lacks %v", s.current.name, flow.subscription.Text, missed)
+		violation := Violation{Rule: RuleDelivered, Time: at, Detail: detail}
+		mayBeGone := missed.sentAt+s.Retention <= at || s.hasLoss(missed.sentAt, at)
+		if !mayBeGone || s.current.connect.HasPositions {
+			s.violations = append(s.violations, violation)
+			return
+		}
+		if s.untoldGap == nil {
+			s.untoldGap = &violation
+		}
+	}
+}
+
+func (s *session) handleNotice(d *delivery) {
+	excusedUntil, isJustified := d.Time-s.Retention, false
+	if d.Notice.Reason == "lost" {
+		excusedUntil = d.Time
+	}
+	for _, sub := range s.subscriptions {
+		for _, flow := range sub.streams {
+			if d.Notice.Topic == sub.Text || d.Notice.Topic == flow.Topic {
+				flow.excusedUntil = max(flow.excusedUntil, excusedUntil)
+			}
+		}
+		isNamed := d.Notice.Topic == sub.Text || matchFilter(sub.Text, d.Notice.Topic)
+		isJustified = isJustified || (isNamed && d.Notice.Reason == "expired" && s.mayHaveGap(sub, d.Time))
+	}
+	if !s.current.connect.HasPositions || (!isJustified && !s.hasLoss(0, d.Time)) {
+		s.report(RuleFalseGap, s.current, d.Time, "got the notice %+v", *d.Notice)
+	}
+}
+
+// mayHaveGap reports whether the server may have found by the given time that sub has missed an expired message.
+func (s *session) mayHaveGap(sub *subscription, at time.Duration) bool {
+	switch {
+	case sub.state == stateAbsent && sub.endedAt == 0:
+		return false
+	case s.hasLoss(s.startedAt, at):
+		return true
+	case !sub.After.IsZero():
+		return at >= s.Retention // Without a session, the cluster does not know that nothing was missed.
+	case !s.isFaultFree(sub.requestedAt, at):
+		return at-s.startedAt >= s.Retention // A fault can prevent a pin or a save.
+	}
+	return slices.ContainsFunc(sub.streams, func(flow *stream) bool {
+		for index := range flow.stored {
+			isExpired := flow.getSentAt(index)+s.Retention <= at
+			isSettled := flow.deliveries[index] != nil && s.isSettled(flow.deliveries[index], at)
+			if isExpired && !isSettled && flow.getStoredAt(index)+s.getStepTimeout() >= sub.requestedAt {
+				return true
+			}
+		}
+		return flow.HasGap
+	})
+}

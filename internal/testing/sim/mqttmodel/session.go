@@ -1,0 +1,193 @@
+package mqttmodel
+
+import (
+	"slices"
+	"time"
+)
+
+// The rules of sessions.
+const (
+	// RuleSessionEnded says that Session Present is 0 after a clean start, the session's expiry or a gap without notice.
+	RuleSessionEnded Rule = "session-ended"
+	// RuleSessionKept says that it is 1 otherwise, once the client has subscribed after the last Session Present = 0.
+	RuleSessionKept Rule = "session-kept"
+	// RuleConnectionKept says that the server closes no connection without a fault, a takeover or a gap.
+	RuleConnectionKept Rule = "connection-kept"
+)
+
+// session replays the connections of one client in order.
+type session struct {
+	*checker
+	// current is being replayed, and accepted is the latest connection before it that got a CONNACK, or nil.
+	current, accepted *connection
+	// startedAt precedes the CONNECT that began the session.
+	startedAt time.Duration
+	// isConfirmed means that the server knows that the client has handled the last Session Present = 0.
+	isConfirmed   bool
+	subscriptions []*subscription
+	// requests has the current connection's unanswered SUBSCRIBE and UNSUBSCRIBE packets.
+	requests map[uint16]Transfer
+	// unreleased has the client's QoS 2 deliveries from their PUBLISH to their PUBREL, by identifier.
+	unreleased map[uint16]*Packet
+	// unanswered has the current connection's deliveries that the client has yet to acknowledge, in order.
+	unanswered []*delivery
+	// untoldGap describes a message that the session has skipped without a gap notice, or is nil.
+	untoldGap *Violation
+}
+
+// checkSession takes the connections of one client.
+func (k *checker) checkSession(connections []*connection) {
+	s := &session{checker: k, unreleased: map[uint16]*Packet{}}
+	for _, c := range connections {
+		s.beginConnection(c)
+		for _, transfer := range c.Transfers {
+			s.handleTransfer(transfer)
+		}
+		s.checkClose()
+		if c.isAccepted() {
+			s.accepted = c
+		}
+	}
+	if s.current != nil && s.current.isAccepted() && s.current.getLeftAt() == Never {
+		s.checkCompleteness()
+	}
+}
+
+// beginConnection applies the CONNACK first, since the server handles pipelined requests after it.
+func (s *session) beginConnection(c *connection) {
+	s.current, s.requests, s.unanswered = c, map[uint16]Transfer{}, nil
+	for _, sub := range s.subscriptions {
+		if sub.state == stateUncertain {
+			sub.resetStreams()
+		}
+	}
+	switch {
+	case !c.isAccepted():
+	case c.isSessionPresent:
+		s.checkPresentSession()
+		s.isConfirmed = true
+		s.doubtLostRequests()
+	default:
+		s.checkAbsentSession()
+		s.restartSession()
+	}
+}
+
+func (s *session) handleTransfer(transfer Transfer) {
+	switch isSent := transfer.Direction == Sent; {
+	case transfer.Type == Subscribe || transfer.Type == Unsubscribe:
+		s.handleRequest(transfer)
+	case transfer.Type == Publish && !isSent:
+		s.handleDelivery(transfer)
+	case transfer.Direction == Discarded:
+	case transfer.Type == Suback || transfer.Type == Unsuback:
+		s.handleRequestAnswer(transfer)
+	case (transfer.Type == Puback || transfer.Type == Pubrec) && isSent:
+		s.handleAcknowledgment(transfer)
+	case transfer.Type == Pubrel && !isSent:
+		delete(s.unreleased, transfer.ID)
+	}
+}
+
+// listAttempts returns the connections from the last accepted one up to the current one, which is not included.
+func (s *session) listAttempts() (attempts []*connection) {
+	for c := s.accepted; c != nil && c != s.current; c = c.next {
+		attempts = append(attempts, c)
+	}
+	return attempts
+}
+
+func (s *session) checkPresentSession() {
+	c, previous := s.current, s.accepted
+	if c.connect.CleanStart || c.isFirst {
+		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a clean start or without a session")
+	}
+	if previous == nil {
+		return
+	}
+	var expiresAt time.Duration
+	for _, attempt := range s.listAttempts() {
+		expiresAt = max(expiresAt, attempt.latestEnd+attempt.connect.SessionExpiry+timerTimeout)
+	}
+	isFaultFree := s.isFaultFree(previous.DialedAt, c.acceptedAt)
+	switch {
+	case s.hasReadDisconnect(previous) && previous.disconnect.EndsSession && !s.hasLoss(0, c.acceptedAt):
+		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a DISCONNECT with an expiry of 0")
+	case isFaultFree && c.DialedAt > expiresAt:
+		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1, but the session expired before %s", expiresAt)
+	case isFaultFree && s.untoldGap != nil && s.untoldGap.Time+s.getStepTimeout() < c.DialedAt:
+		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a gap: %s", s.untoldGap.Detail)
+	}
+}
+
+func (s *session) checkAbsentSession() {
+	c, previous := s.current, s.accepted
+	if !s.isConfirmed || c.connect.CleanStart || slices.ContainsFunc(s.listAttempts(), (*connection).mayEndSession) {
+		return
+	}
+	expiresAt := previous.earliestEnd + previous.connect.SessionExpiry
+	if c.acceptedAt < expiresAt && !s.mayEndByGap(c.acceptedAt) && !s.hasLoss(s.startedAt, c.acceptedAt) {
+		s.report(RuleSessionKept, c, c.acceptedAt, "Session Present is 0 without a gap, and the expiry is at %s", expiresAt)
+	}
+}
+
+// restartSession follows Session Present = 0. The subscriptions of an unconfirmed session may continue behind it.
+func (s *session) restartSession() {
+	c := s.current
+	mayContinue := !c.connect.CleanStart && (!s.isConfirmed || s.hasLoss(s.startedAt, c.acceptedAt))
+	for _, sub := range s.subscriptions {
+		sub.resetStreams()
+		sub.isNew = true
+		if isRequested := sub.state == stateUncertain && !c.connect.CleanStart; mayContinue || isRequested {
+			sub.state = stateUncertain
+		} else {
+			sub.state, sub.endedAt, sub.retainedRequestCount = stateAbsent, 0, 0
+		}
+	}
+	if !mayContinue {
+		s.startedAt = c.DialedAt
+	}
+	s.isConfirmed, s.untoldGap = c.connect.CleanStart, nil
+	clear(s.unreleased)
+}
+
+// doubtLostRequests follows Session Present = 1. Beyond f, a session has only what a surviving replica had.
+func (s *session) doubtLostRequests() {
+	if s.accepted == nil || !s.hasLoss(s.accepted.DialedAt, s.current.acceptedAt) {
+		return
+	}
+	for _, sub := range s.subscriptions {
+		sub.state = stateUncertain
+		sub.resetStreams()
+	}
+}
+
+// mayEndByGap reports whether a gap may have ended the session by the given time.
+func (s *session) mayEndByGap(at time.Duration) bool {
+	mayHaveGap := func(sub *subscription) bool { return s.mayHaveGap(sub, at) }
+	return !s.current.connect.HasPositions && slices.ContainsFunc(s.subscriptions, mayHaveGap)
+}
+
+func (s *session) checkClose() {
+	c := s.current
+	closedAt := c.ClosedByServerAt
+	hasClientEnded := min(c.BrokenAt, c.ClosedAt) <= closedAt || c.disconnect != nil
+	if !hasClientEnded && s.isFaultFree(c.DialedAt, closedAt) && !s.mayEndByGap(closedAt) {
+		s.report(RuleConnectionKept, c, closedAt, "the server closed the connection")
+	}
+}
+
+// checkCompleteness takes a client that is connected at the end of the run.
+func (s *session) checkCompleteness() {
+	for _, sub := range s.subscriptions {
+		for _, flow := range sub.streams {
+			if sub.state == stateActive {
+				s.checkSkippedEntries(flow, len(flow.stored), s.now)
+				s.checkOwedRetained(flow, len(flow.stored), s.now)
+			}
+		}
+	}
+	if s.untoldGap != nil {
+		s.violations = append(s.violations, *s.untoldGap)
+	}
+}
