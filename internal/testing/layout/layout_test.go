@@ -26,7 +26,10 @@ var layers = []struct {
 	packages []string
 }{
 	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
-	{"core", true, []string{"broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement", "sdk"}},
+	{"core", true, []string{
+		"broker/deadletter", "broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement",
+		"sdk",
+	}},
 	{"SDK", false, []string{"client", "sdk/hostaddress", "sdk/streamwrapper", "driver/tcpack"}},
 	{"credentials and files", false, []string{"auth", "base/textfile"}},
 	{"peer session", true, []string{"peer"}},

@@ -1,0 +1,61 @@
+package deadletter
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A Store is encoded as a header and one entry per dead letter. A snapshot has both. A later generation inherits only
+// the entries, since its own IDs are higher than all of theirs.
+
+// AppendHeader appends what ReadHeader reads.
+func (s *Store) AppendHeader(buffer []byte) []byte {
+	return wire.AppendUint32(wire.AppendUint64(buffer, s.lastSequence), uint32(len(s.letters)))
+}
+
+// ReadHeader returns the number of entries that follow.
+func (s *Store) ReadHeader(r *wire.Reader) (entryCount uint64) {
+	s.lastSequence = r.ReadUint64()
+	return uint64(r.ReadUint32())
+}
+
+// AppendEntry appends the dead letter at index, with its group's expiry as a time after now.
+func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte {
+	letter := s.letters[index]
+	return wire.AppendUint64(letter.Append(buffer), uint64(shiftExpiry(s.groups[letter.Group.ID].expiresAt, -now)))
+}
+
+// ReadEntry adds the dead letter of an AppendEntry. After an error, the Store is unchanged.
+func (s *Store) ReadEntry(r *wire.Reader, now time.Duration) error {
+	letter, lifetime := r.ReadDeadLetter(), time.Duration(r.ReadUint64())
+	if err := r.Finish("dead letter"); err != nil {
+		return err
+	}
+	lastID := wire.Position{Epoch: uint64(s.generation), Sequence: s.lastSequence}
+	switch {
+	case !IsValid(&letter) || s.Contains(&letter) || s.byteCount+CountLetterBytes(&letter) > MaxShardBytes:
+		return fmt.Errorf("%w dead letter %s: it is invalid, a duplicate or above the quota", wire.ErrMalformed, letter.ID)
+	case letter.ID.IsZero() || lastID.Before(letter.ID):
+		return fmt.Errorf("%w dead letter %s: expected an ID up to %s", wire.ErrMalformed, letter.ID, lastID)
+	}
+	s.insertLetter(letter, shiftExpiry(lifetime, now))
+	return nil
+}
+
+// IsValid reports whether letter can be stored, and later be redelivered.
+func IsValid(letter *wire.DeadLetter) bool {
+	// A group that reads the notifications of another can give up one of those.
+	topic, _ := wire.CutDeadLetterPrefix([]byte(letter.Topic))
+	return len(letter.Group.ID) == wire.GroupIDBytes && len(topic) > 0 && len(topic) <= wire.MaxTopicBytes &&
+		len(letter.Content) <= wire.MaxClientBodyBytes && new(wire.Content).Decode(letter.Content) == nil
+}
+
+func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
+	if expiresAt == stream.Never {
+		return stream.Never
+	}
+	return expiresAt + offset
+}
