@@ -19,11 +19,15 @@ const groupArgumentsHelp = `
 FILTER is needed only if several groups have NAME. The ID that 'hivelane groups' shows can take the place of NAME.`
 
 func newGroupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "group", Short: "Delete a consumer group, move it, or redeliver its dead letters", Args: cobra.NoArgs}
-	command.RunE = func(*cobra.Command, []string) error {
-		return newUsageError("expected the subcommand delete, seek or redeliver; `hivelane groups` lists the groups")
+	command := &cobra.Command{
+		Use: "group", Short: "Delete or move a consumer group, or handle its dead letters", Args: cobra.NoArgs,
 	}
-	command.AddCommand(newGroupDeleteCommand(), newGroupSeekCommand(), newGroupRedeliverCommand())
+	command.RunE = func(*cobra.Command, []string) error {
+		return newUsageError("expected the subcommand delete, seek, dead-letters, redeliver or discard; " +
+			"`hivelane groups` lists the groups")
+	}
+	command.AddCommand(newGroupDeleteCommand(), newGroupSeekCommand(),
+		newGroupDeadLettersCommand(), newGroupRedeliverCommand(), newGroupDiscardCommand())
 	return command
 }
 
@@ -31,8 +35,8 @@ func newGroupDeleteCommand() *cobra.Command {
 	return addGroupAction(&admin.GroupCommand{Action: admin.GroupDelete}, &cobra.Command{
 		Use:   "delete NAME [FILTER]",
 		Short: "Free the state of a group without members",
-		Long: `Delete a group's position on every shard. Stop its workers first. A later join creates a new group.
-Messages and dead letters stay.` + groupArgumentsHelp,
+		Long: `Delete a group's position on every shard, and its dead letters. Stop its workers first.
+A later join creates a new group. Messages stay.` + groupArgumentsHelp,
 		Example: "  hivelane group delete dispatch 'trip/+/request'",
 	})
 }
@@ -73,9 +77,19 @@ func newGroupRedeliverCommand() *cobra.Command {
 	return addGroupAction(&admin.GroupCommand{Action: admin.GroupRedeliver}, &cobra.Command{
 		Use:   "redeliver NAME [FILTER]",
 		Short: "Give a group its dead letters again",
-		Long: `Deliver each stored dead letter of a group once more, under its original topic and to that group only.
-Its workers may be running.` + groupArgumentsHelp,
+		Long: `Turn each dead letter of a group into a message again, under its original topic and for that group only.
+Run it while the workers run, since such a message expires with the retention window.` + groupArgumentsHelp,
 		Example: "  hivelane group redeliver dispatch",
+	})
+}
+
+func newGroupDiscardCommand() *cobra.Command {
+	return addGroupAction(&admin.GroupCommand{Action: admin.GroupDiscard}, &cobra.Command{
+		Use:   "discard NAME [FILTER]",
+		Short: "Delete a group's dead letters",
+		Long: `Delete all dead letters of a group for good. Its workers may be running.
+'hivelane group dead-letters --json' prints them first.` + groupArgumentsHelp,
+		Example: "  hivelane group discard dispatch",
 	})
 }
 
@@ -84,23 +98,37 @@ func addGroupAction(request *admin.GroupCommand, command *cobra.Command) *cobra.
 	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
 	command.Args = cobra.RangeArgs(1, 2)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request.Name = arguments[0]
-		if len(arguments) > 1 {
-			request.Filter = arguments[1]
-		}
-		if err := request.Validate(); err != nil {
-			return usageError{err}
-		}
-		ctx, cancel := context.WithTimeout(command.Context(), storageTimeout)
-		defer cancel()
-		var result admin.GroupCommandResult
-		body := &groupCommandBody{command: *request, issuedAt: time.Now()}
-		if err := adminFlags.call(ctx, http.MethodPost, admin.GroupCommandPath, body, &result); err != nil {
+		if err := selectGroup(request, arguments); err != nil {
 			return err
 		}
-		return printGroupResult(command.OutOrStdout(), request.Action, &result, *asJSON)
+		result, err := sendGroupCommand(command.Context(), adminFlags, *request)
+		if err != nil {
+			return err
+		}
+		return printGroupResult(command.OutOrStdout(), request.Action, result, *asJSON)
 	}
 	return command
+}
+
+// selectGroup completes request with the arguments NAME [FILTER].
+func selectGroup(request *admin.GroupCommand, arguments []string) error {
+	request.Name = arguments[0]
+	if len(arguments) > 1 {
+		request.Filter = arguments[1]
+	}
+	if err := request.Validate(); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
+func sendGroupCommand(
+	ctx context.Context, flags *adminFlags, request admin.GroupCommand,
+) (*admin.GroupCommandResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	result, body := new(admin.GroupCommandResult), &groupCommandBody{command: request, issuedAt: time.Now()}
+	return result, flags.call(ctx, http.MethodPost, admin.GroupCommandPath, body, result)
 }
 
 // groupCommandBody encodes command at its first read, which follows the search for an admin address that answers.
@@ -125,10 +153,13 @@ func printGroupResult(output io.Writer, action admin.GroupAction, result *admin.
 		return printJSON(output, result)
 	}
 	summary := "deleted"
-	if action == admin.GroupSeek {
+	switch {
+	case action == admin.GroupSeek:
 		summary = "moved"
-	} else if result.RedeliveryReport != nil {
-		summary = fmt.Sprintf("redelivered %d dead letters to", result.RedeliveredCount)
+	case result.RedeliveredCount != nil:
+		summary = fmt.Sprintf("redelivered %d dead letters to", *result.RedeliveredCount)
+	case result.DiscardedCount != nil:
+		summary = fmt.Sprintf("discarded %d dead letters of", *result.DiscardedCount)
 	}
 	_, err := fmt.Fprintf(output, "%s group %q of filter %q\n", summary, result.Name, result.Filter)
 	return err

@@ -131,32 +131,47 @@ func TestGroupListingSeekAndDeletion(t *testing.T) {
 	f.waitUntilListed(ctx, t, "")
 }
 
-func TestGroupRedelivery(t *testing.T) {
+func TestGroupDeadLetterCommands(t *testing.T) {
 	ctx, f := startAdministeredCluster(t)
 	var isFixed atomic.Bool
-	member, redelivered := f.join(ctx, t, "job/+", client.WithMaxAttempts(2)), make(chan string, 1)
+	member, redelivered := f.join(ctx, t, "job/+", client.WithMaxAttempts(2)), make(chan string, 2)
 	go func() {
 		_ = member.Consume(ctx, func(message client.GroupMessage, _ *client.GapError) error {
 			switch {
-			case string(message.Payload) != "poison":
+			case string(message.Payload) == "valid":
 			case !isFixed.Load():
 				return client.RetryAfter(time.Millisecond)
 			default:
-				redelivered <- message.Topic
+				redelivered <- message.Topic + " " + string(message.Payload)
 			}
 			return nil
 		})
 	}()
-	f.publish(ctx, t, "job/1", "poison")
-	f.publish(ctx, t, "job/2", slices.Repeat([]string{"valid"}, 200)...)
-	f.waitUntilListed(ctx, t, "workers", "group workers 0 1")
-	isFixed.Store(true)
-	if output := f.runAdmin(t, 0, "group redeliver workers --json"); !strings.Contains(output, `"redelivered_count":1`) {
-		t.Errorf("redeliver printed %q, expected a count of 1", output)
+	causeDeadLetter := func(payload string) {
+		f.publish(ctx, t, "job/1", payload)
+		f.publish(ctx, t, "job/2", slices.Repeat([]string{"valid"}, 200)...)
+		f.waitUntilListed(ctx, t, "workers", "group workers 0 1")
 	}
+	expectOutput := func(expectedExitCode int, arguments, expected string) {
+		t.Helper()
+		if output := f.runAdmin(t, expectedExitCode, arguments); !strings.Contains(output, expected) {
+			t.Errorf("%s printed %q, expected %q", arguments, output, expected)
+		}
+	}
+	causeDeadLetter("obsolete\x1b")
+	expectOutput(0, "group dead-letters workers", `"obsolete\x1b"`)
+	expectOutput(1, "group dead-letters workers other/+", "no such group")
+	expectOutput(1, "group discard workers other/+", "no such group")
+	expectOutput(0, "group discard workers", "discarded 1 dead letters")
 	f.waitUntilListed(ctx, t, "workers", "group workers 0 0")
-	if len(redelivered) == 0 || <-redelivered != "job/1" {
-		t.Error("the handler did not get the dead letter on its original topic")
+
+	causeDeadLetter("poison")
+	expectOutput(0, "group dead-letters workers --json", `"payload":"poison"`)
+	isFixed.Store(true)
+	expectOutput(0, "group redeliver workers --json", `"redelivered_count":1`)
+	f.waitUntilListed(ctx, t, "workers", "group workers 0 0")
+	if len(redelivered) != 1 || <-redelivered != "job/1 poison" {
+		t.Error("the handler did not get only the second dead letter, on its original topic")
 	}
 }
 

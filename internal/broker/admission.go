@@ -36,7 +36,11 @@ type refusal struct {
 // StatusAcknowledged if so.
 func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	b, commandBytes, isPublish := s.broker, int64(len(command)), kind == wire.CommandPublish
-	if !isPublish {
+	if kind == wire.CommandDeadLetter {
+		if refused := s.admitDeadLetter(command); refused.status != wire.StatusAcknowledged {
+			return refused
+		}
+	} else if !isPublish {
 		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
@@ -58,7 +62,7 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if isReserveLow && pool.IsHeavy(heldBytes) {
 		demand.ByteCount += demand.ExemptBytes
 	}
-	mayUseReserve := !isPublish || demand.IsTakeoverNotice || demand.IsConnectionState
+	mayUseReserve := kind == wire.CommandRecord || demand.IsTakeoverNotice || demand.IsConnectionState
 	if refused := b.admitDemand(pool, demand, heldBytes, mayUseReserve); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
@@ -158,7 +162,11 @@ func (b *Broker) recordRefusal(principal fairshare.Principal, status wire.Status
 
 // recordApplyRefusal reports the limits of a topic or a shard, which are replicated state.
 func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
-	if status == wire.StatusTopicQuota || status == wire.StatusSubjectQuota || status == wire.StatusMemoryLimit {
+	switch {
+	case status != wire.StatusTopicQuota && status != wire.StatusSubjectQuota && status != wire.StatusMemoryLimit:
+	case wire.CommandKind(command[0]) == wire.CommandDeadLetter:
+		s.recordDeadLetterQuota(command)
+	default:
 		s.broker.recordRefusal(s.state.EstimateDemand(command).Principal, status, false)
 	}
 }

@@ -18,7 +18,8 @@ import (
 type backlogMeasurement struct {
 	consumer *admin.Consumer
 	// cursorKey names the record with the consumer's cursor.
-	cursorKey            string
+	cursorKey string
+	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
 }
 
@@ -73,8 +74,12 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
 }
 
-func (m *backlogMeasurement) finishShard(state *topic.Shard) {
+// finishShard takes false for an archive, whose dead letters the current generation has inherited.
+func (m *backlogMeasurement) finishShard(state *topic.Shard, isCurrent bool) {
 	lag, windowRatio := state.ComputeLag(&m.pending, time.Now().UnixMicro())
+	if isCurrent {
+		m.consumer.DeadLetterCount += uint64(len(state.GetDeadLetters().ListLetters(m.consumer.ID)))
+	}
 	m.consumer.Add(admin.Backlog{
 		PendingCount: m.pending.MessageCount, DeadLetterCount: m.deadLetters.MessageCount, LagMillis: lag.Milliseconds(), WindowRatio: windowRatio,
 	})
@@ -99,7 +104,7 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 			return false
 		}
 		for _, m := range measurements {
-			m.finishShard(state)
+			m.finishShard(state, state == current)
 		}
 		return true
 	}

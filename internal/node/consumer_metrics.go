@@ -55,8 +55,8 @@ func (w metricWriter) writeBacklogMetrics(list *admin.ConsumerList) {
 		func(consumer admin.Consumer) float64 { return consumer.GetLag().Seconds() })
 	w.writeHighest("consumer_lag_window_ratio", "That age divided by its topic's retention window. At 1, messages expire.", list.Consumers,
 		func(consumer admin.Consumer) float64 { return consumer.WindowRatio })
-	w.writeHighest("consumer_dead_letters", "Stored dead letters of a group that have not been redelivered.", list.Consumers,
-		func(consumer admin.Consumer) float64 { return float64(consumer.DeadLetterCount) })
+	w.writeHighest("consumer_dead_letters", "Dead letters of a group that are neither redelivered nor discarded.",
+		list.Consumers, func(consumer admin.Consumer) float64 { return float64(consumer.DeadLetterCount) })
 }
 
 // writeHighest writes a gauge for the consumers with its highest values. The label is the ID, since /metrics

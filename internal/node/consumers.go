@@ -100,6 +100,12 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 		for record := range state.ListRecords("") {
 			addConsumerRecord(byKey, record, shard)
 		}
+		// Dead letters can outlast the other records of an evicted group.
+		for stored := range state.GetDeadLetters().ListGroups() {
+			byKey[stored.ID] = admin.Consumer{
+				Type: admin.ConsumerGroup, ID: stored.ID, Name: stored.Name, Filter: stored.Filter,
+			}
+		}
 		return true
 	})
 	if err != nil {
@@ -145,9 +151,19 @@ func (n *node) runGroupCommand(ctx context.Context, command admin.GroupCommand) 
 			e.Groups.Delete(result.ID, done)
 		case command.Action == admin.GroupSeek:
 			e.Groups.Seek(result.ID, time.Duration(command.AgeMillis)*time.Millisecond, done)
+		case command.Action == admin.GroupListDeadLetters:
+			e.Groups.ListDeadLetters(result.ID, command.Cursor, func(page group.DeadLetterPage, err error) {
+				result.DeadLetterPage = &page
+				done(err)
+			})
+		case command.Action == admin.GroupDiscard:
+			e.Groups.Discard(command.Filter, command.Name, func(count int, err error) {
+				result.DiscardedCount = &count
+				done(err)
+			})
 		default:
-			e.Groups.Redeliver(command.Filter, command.Name, func(report group.RedeliveryReport, err error) {
-				result.RedeliveryReport = &report
+			e.Groups.Redeliver(command.Filter, command.Name, func(count int, err error) {
+				result.RedeliveredCount = &count
 				done(err)
 			})
 		}

@@ -43,18 +43,6 @@ func FindOriginalPosition(encodedContent []byte) (position Position) {
 // DeadLetterGroupHeader has the ID of the group that has given up a dead letter. Groups with one name share their topics.
 const DeadLetterGroupHeader = "dead-letter-group"
 
-// IsDeadLetterOfOtherGroup returns false for a dead letter of the previous release, which names no group.
-func IsDeadLetterOfOtherGroup(encodedContent []byte, groupID string) bool {
-	var content Content
-	_ = content.Decode(encodedContent) // Malformed content has no headers.
-	for name, value := range content.Headers.All() {
-		if string(name) == DeadLetterGroupHeader {
-			return string(value) != groupID
-		}
-	}
-	return false
-}
-
 // IsDeadLetterTopic reports whether name is or starts with the levels of prefix, a result of FormatDeadLetterTopic.
 func IsDeadLetterTopic(name, prefix []byte) bool {
 	rest, found := bytes.CutPrefix(name, prefix)

@@ -24,7 +24,7 @@ type BacklogQuery struct {
 	GroupID string
 	// DeadLetterTopic is that of the group, which does not receive its own dead letters, or empty.
 	DeadLetterTopic []byte
-	// DeadLetterGroupID, unless empty, omits the dead letters of other groups.
+	// DeadLetterGroupID, unless empty, counts only what wire.IsVersion5DeadLetter selects.
 	DeadLetterGroupID string
 
 	// MessageCount is the answer. ComputeLag has the rest of it.
@@ -76,7 +76,7 @@ func (s *Shard) subtractOtherDeadLetters(name []byte, query *BacklogQuery) {
 	query.unreadCursor = page.Cursor
 	for _, content := range page.Contents {
 		query.unreadCursor.Sequence++
-		if !query.unreadHead.Before(query.unreadCursor) && wire.IsDeadLetterOfOtherGroup(content, query.DeadLetterGroupID) {
+		if !query.unreadHead.Before(query.unreadCursor) && !wire.IsVersion5DeadLetter(content, query.DeadLetterGroupID) {
 			query.MessageCount--
 		}
 	}

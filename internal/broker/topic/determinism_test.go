@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,6 +79,27 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 	return command.Append(nil)
 }
 
+func (g *commandGenerator) drawDeadLetterCommand() []byte {
+	groupID := strings.Repeat(string(g.drawText([]string{"a", "b"})), wire.GroupIDBytes)
+	if g.random.IntN(4) == 0 {
+		lease := wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte(wire.GroupLeasePrefix + groupID), TimeToLiveMillis: g.random.Uint64N(20_000),
+		}
+		return lease.Append(nil)
+	}
+	command := wire.DeadLetterCommand{
+		Request: g.random.Uint64N(500), End: g.reference.getStreamEnd(), GroupID: groupID, Bound: wire.MaxDeadLetterID,
+		Letter: wire.DeadLetter{
+			Group: wire.DeadLetterGroup{ID: groupID}, Topic: string(g.drawText(determinismTopics)),
+			Position: wire.Position{Sequence: g.random.Uint64N(5)}, Content: g.drawContent(),
+		},
+	}
+	if g.random.IntN(3) == 0 {
+		command.Operation = wire.DeadLetterOperation(g.random.IntN(int(wire.DeadLetterDiscard) + 1))
+	}
+	return command.Append(nil)
+}
+
 func (g *commandGenerator) drawPolicy() []byte {
 	g.policyVersion++
 	policy := wire.RetentionPolicy{Version: g.policyVersion}
@@ -137,6 +159,8 @@ func (g *commandGenerator) drawCommand() []byte {
 		return wire.AppendComparisonCommand(nil, wire.StateDigest{})
 	case draw < 92:
 		return wire.TickCommand
+	case draw < 104:
+		return g.drawDeadLetterCommand()
 	}
 	return g.drawPublish()
 }

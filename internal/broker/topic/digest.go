@@ -43,6 +43,9 @@ func (s *Shard) ComputeDigest() uint64 {
 	digest.add(uint64(s.creationCount), s.records.lastVersion)
 	digest.add(uint64(s.store.CountIndexBytes()), uint64(s.store.GetNextDeadline()))
 	digest.add(uint64(s.records.total.bytes), uint64(s.retained.total.bytes))
+	if s.version >= wire.Version6 {
+		digest.add(uint64(s.deadLetters.CountBytes()), uint64(s.deadLetters.GetDeadline()))
+	}
 	return digest.value
 }
 

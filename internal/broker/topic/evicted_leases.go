@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -101,6 +102,10 @@ func (s *Shard) evictLease(command *wire.RecordCommand) wire.Status {
 		s.records.remove(bucket)
 	default:
 		s.records.replace(bucket, next)
+	}
+	if groupID, isLease := strings.CutPrefix(string(command.Key), wire.GroupLeasePrefix); isLease {
+		// An eviction does not end the group.
+		s.deadLetters.ExtendGroup(groupID, s.findGroupExpiry(groupID))
 	}
 	s.records.remove(lease)
 	return wire.StatusAcknowledged

@@ -51,6 +51,7 @@ func (s *Shard) expire() {
 	s.retained.expire(s.now)
 	s.filterPins.expire(s.now)
 	s.expireRecords()
+	s.expireDeadLetters()
 	s.updateDeadline()
 }
 
@@ -62,7 +63,7 @@ func (s *Shard) expireMessages() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.filterPins.deadline)
+	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.filterPins.deadline, s.getDeadLetterDeadline())
 }
 
 // computeReplicatedDeadline returns the earliest of the deadlines that are never stale.

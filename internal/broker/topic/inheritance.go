@@ -12,8 +12,8 @@ import (
 // one, which arrive as CommandInherit entries. Until the last of them, its leader appends no publish and
 // no record command, and no record expires. So an inherited value never replaces a newer one.
 //
-// The inherited entries are the retained messages, the records, the expiry marks and then the producers. Their times are relative to the
-// state's log time, since each generation's log time starts at 0.
+// The inherited entries are the retained messages, the records, the dead letters, the expiry marks and then the
+// producers. Their times are relative to the state's log time, since each generation's log time starts at 0.
 
 // The first byte of an inherited entry.
 const (
@@ -25,6 +25,8 @@ const (
 	inheritedRetainedHead
 	// inheritedRetainedWithSuccessor is inheritedRetained for a message that certainly had one. It needs the same version.
 	inheritedRetainedWithSuccessor
+	// inheritedDeadLetter needs wire.Version6, as its source has.
+	inheritedDeadLetter
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -45,7 +47,8 @@ func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
 // once it has maxBytes. The caller must not call Apply between two parts.
 func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
 	messageCount := len(s.retained.messages)
-	marksEntry := messageCount + len(s.records.queue)
+	firstDeadLetterEntry := messageCount + len(s.records.queue)
+	marksEntry := firstDeadLetterEntry + s.deadLetters.CountLetters()
 	firstProducerEntry := marksEntry
 	if len(s.expiryMarks) > 0 {
 		firstProducerEntry++
@@ -60,10 +63,13 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 			message := s.retained.messages[nextEntry]
 			part.Entries = appendTime(message.Append(append(part.Entries, s.selectInheritedKind(message))), shiftExpiry(message.expiresAt, -s.now))
 			part.Entries = wire.AppendUint32(part.Entries, uint32(message.principal))
-		case nextEntry < marksEntry:
+		case nextEntry < firstDeadLetterEntry:
 			record := *s.records.queue[nextEntry-messageCount]
 			record.shiftTimes(-s.now)
 			part.Entries = record.append(append(part.Entries, inheritedRecord))
+		case nextEntry < marksEntry:
+			index := nextEntry - firstDeadLetterEntry
+			part.Entries = s.deadLetters.AppendEntry(append(part.Entries, inheritedDeadLetter), index, s.now)
 		case slot < 0:
 			part.Entries = s.expiryMarks.append(append(part.Entries, inheritedMarks))
 		case s.producers.used.Contains(slot):
@@ -121,6 +127,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	kind := r.ReadUint8()
 	if kind == inheritedProducer {
 		return s.inheritProducer(r)
+	}
+	if kind == inheritedDeadLetter && s.version >= wire.Version6 {
+		return s.deadLetters.ReadEntry(r, s.now) == nil
 	}
 	if kind == inheritedMarks {
 		return s.inheritMarks(r)

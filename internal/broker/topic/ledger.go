@@ -27,6 +27,8 @@ type Ledger struct {
 	LeaseBytes int64
 	// MembershipBytes is the part for their membership and name records.
 	MembershipBytes int64
+	// DeadLetterBytes is the part for their dead letters.
+	DeadLetterBytes int64
 	fairshare.Sketch
 }
 
@@ -130,11 +132,13 @@ func (s *Shard) clearRecordsAndRetained() {
 		s.records.remove(s.records.queue[len(s.records.queue)-1])
 	}
 	s.retained.removeMessages(func(*retainedEntry) bool { return true })
+	s.deadLetters.Clear()
 }
 
 // CountChargedTableBytes returns the shard's part of Ledger.TableBytes. MemoryBytes includes it.
 func (s *Shard) CountChargedTableBytes() int64 {
-	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes
+	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
+		s.deadLetters.CountBytes()
 }
 
 func decodePublishPrincipal(publish *wire.PublishCommand) fairshare.Principal {

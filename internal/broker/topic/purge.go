@@ -25,9 +25,10 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 	return wire.StatusAcknowledged, result
 }
 
-// releasePurged removes the charges and the retained messages of the topics that match pattern.
+// releasePurged removes the charges, the retained messages and the dead letters of the topics that match pattern.
 func (s *Shard) releasePurged(pattern []byte) (purgedBytes int64) {
 	purgedBytes = s.releaseStreamCharges(func(charge streamCharge) bool { return filter.Match(pattern, s.findChargedTopic(charge)) })
+	purgedBytes += s.deadLetters.Purge(pattern)
 	return purgedBytes + s.retained.removeMessages(func(entry *retainedEntry) bool { return filter.Match(pattern, entry.Topic) })
 }
 

@@ -16,6 +16,7 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/deadletter"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -90,6 +91,7 @@ type Shard struct {
 	expiryMarks       expiryMarks
 	overflowPin       overflowPin
 	deletions         deletionMarks
+	deadLetters       deadletter.Store
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 }
@@ -111,6 +113,7 @@ func New(config Config) *Shard {
 		store:         retention.NewStore(config.Pool, config.Retention),
 		retained:      retainedSet{deadline: stream.Never, usageAccount: account},
 		records:       recordSet{usageAccount: account},
+		deadLetters:   deadletter.NewStore(config.Generation, config.Ledger),
 		filterPins:    filterPinSet{deadline: stream.Never, usageAccount: account},
 	}
 }
@@ -135,7 +138,7 @@ func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
-		deletionMarkBytes*int64(len(s.deletions.marks))
+		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -173,6 +176,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		position = result.ConvertToPosition()
 	case wire.CommandRecord:
 		return s.applyRecord(command)
+	case wire.CommandDeadLetter:
+		return s.applyDeadLetter(command)
 	case wire.CommandSetQuota:
 		status = s.applySetQuota(command[1:])
 	case wire.CommandSetRetention:

@@ -23,7 +23,9 @@ type snapshotSection struct {
 }
 
 // version6SnapshotSections is the format of wire.Version6: that of version 5, and then one section per line.
-var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{})
+var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{
+	deadLetterSnapshotSection,
+})
 
 // version5SnapshotSections is the format of wire.MinPeerProtocolVersion.
 var version5SnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{

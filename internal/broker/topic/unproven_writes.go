@@ -27,6 +27,8 @@ func (u *UnprovenWrites) ApplyCommand(encoded []byte) {
 	case s.isInheriting || s.version == wire.InitialShardVersion:
 	case kind == wire.CommandRecord:
 		s.applyUnprovenRecord(encoded)
+	case kind == wire.CommandDeadLetter:
+		s.applyUnprovenDeadLetter(encoded)
 	case kind == wire.CommandPublish:
 		u.applyPublish(encoded)
 	}

@@ -2,6 +2,7 @@ package topic
 
 import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/deadletter"
 )
 
 // maxUsageSampleCount bounds the entries of each kind that VisitUsage reads, and so its pause.
@@ -10,7 +11,7 @@ const maxUsageSampleCount = 1024
 // UsageKind is a kind of stored state.
 type UsageKind uint8
 
-// The usage kinds. UsageRecords are sessions, wills, checkpoints and pins.
+// The usage kinds. UsageRecords are sessions, wills, checkpoints, pins and dead letters.
 const (
 	UsageMessages UsageKind = iota
 	UsageRetained
@@ -63,6 +64,11 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 		}
 		record := s.producers.get(slot)
 		return UsageSample{UsageDeduplication, findPrincipal(record.principal), nil, s.producers.countProducerBytes(record)}
+	})
+	sampleEntries(s.deadLetters.CountLetters(), func(index int) UsageSample {
+		letter := s.deadLetters.GetLetter(index)
+		principal := fairshare.DecodePrincipal([]byte(letter.Principal))
+		return UsageSample{UsageRecords, principal, nil, deadletter.CountLetterBytes(letter)}
 	})
 	sampleEntries(len(s.records.queue), func(index int) UsageSample {
 		record := s.records.queue[index]

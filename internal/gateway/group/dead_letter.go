@@ -16,6 +16,8 @@ const (
 	// permitInterval is both the duration of failures after which a message needs no evidence to become a dead letter,
 	// and the least time between two such messages of a group. A group with one topic can never have evidence.
 	permitInterval = 2 * time.Minute
+	// refusalLogInterval limits a group's warnings, since each of its shards repeats a refused dead letter.
+	refusalLogInterval = time.Minute
 
 	deadLetterHeaderPrefix = "dead-letter-"
 	// attemptsHeader is the last header that a gateway adds. In a dead letter of the previous release, the
@@ -55,32 +57,56 @@ func (m *Member) isOwnDeadLetter(topic []byte) bool {
 	return wire.IsDeadLetterTopic(topic, m.deadLetterTopic)
 }
 
-// publishDeadLetter passes the first queued message once its dead letter is stored. A refusal delays only this shard.
-func (l *lease) publishDeadLetter(reason string) {
+// giveUpHead makes the first queued message a dead letter in three steps: it stores the dead letter on the lease's
+// shard, publishes its notification, and passes the message. The next holder can repeat each step without an effect.
+// A refusal delays only this shard.
+func (l *lease) giveUpHead(reason string) {
 	m, t, waiting := l.member, l.member.tier, l.issueTicket()
 	l.head = headDeadLetter
-	finish := func(answer result) {
-		switch {
-		case !waiting.isValid():
-		case answer.status == wire.StatusAcknowledged:
-			l.passDeadLetter(reason)
-		default:
-			if l.failure.delay == 0 {
-				t.config.Logger.Warn("a dead letter is refused, so its shard waits",
-					"group", m.request.Name, "shard", l.shard, "status", answer.status.String())
+	continueWith := func(nextStep func()) func(answer result) {
+		return func(answer result) {
+			switch {
+			case !waiting.isValid():
+			case answer.status == wire.StatusAcknowledged:
+				nextStep()
+			default:
+				l.waitAfterRefusal(answer.status)
 			}
-			l.increaseBackoff()
-			l.rewind()
-			l.continueIfIdle()
 		}
 	}
-	// Two groups that fail on each other's dead letters would otherwise exchange them without end.
-	if topic, _ := l.queue.getHeadData(); bytes.HasPrefix(topic, []byte(wire.FormatDeadLetterTopic(""))) {
-		t.schedule(0, func() { finish(result{status: wire.StatusAcknowledged}) })
+	isStored, pass := t.storesDeadLetters(), continueWith(func() { l.passDeadLetter(reason) })
+	notification := l.buildNotification(reason, isStored)
+	notify := func() {
+		// Two groups that fail on each other's notifications would otherwise exchange them without end.
+		if topic, _ := l.queue.getHeadData(); bytes.HasPrefix(topic, []byte(wire.FormatDeadLetterTopic(""))) {
+			t.schedule(0, func() { pass(result{status: wire.StatusAcknowledged}) })
+			return
+		}
+		m.proposeWhileListed(t.config.Routes.FindShard(notification.Topic), notification.Append(nil), pass)
+	}
+	if !isStored {
+		notify()
 		return
 	}
-	publish := l.buildDeadLetter(reason)
-	m.proposeWhileListed(t.config.Routes.FindShard(publish.Topic), publish.Append(nil), finish)
+	addition := l.buildDeadLetter(reason)
+	m.proposeWhileListed(l.shard, addition.Append(nil), func(answer result) {
+		if waiting.isValid() && answer.status.IsRefusal() && l.failure.wasReportedSingly {
+			// Another attempt harms no worker, and frees the shard without an operator if the cause has ended.
+			l.failure.deadLetterEnd = wire.ShardCursor{}
+		}
+		continueWith(notify)(answer)
+	})
+}
+
+func (l *lease) waitAfterRefusal(status wire.Status) {
+	if m := l.member; m.tier.getTime() >= m.group.nextRefusalLogAt {
+		m.group.nextRefusalLogAt = m.tier.getTime() + refusalLogInterval
+		m.tier.config.Logger.Warn("a dead letter is refused, so its shard waits",
+			"group", m.request.Name, "shard", l.shard, "status", status.String())
+	}
+	l.increaseBackoff()
+	l.rewind()
+	l.continueIfIdle()
 }
 
 func (l *lease) passDeadLetter(reason string) {
@@ -98,7 +124,35 @@ func (l *lease) passDeadLetter(reason string) {
 	m.Resume()
 }
 
-func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
+// computeDeadLetterRequest returns a number that each holder of the lease derives for the first queued message, so that
+// shards drop a second copy of a command. The cursor tells a redelivery from its original, as the position does not.
+func (l *lease) computeDeadLetterRequest() uint64 {
+	topic, _ := l.queue.getHeadData()
+	identity := append([]byte(l.member.group.id), topic...)
+	identity = wire.AppendPosition(identity, l.queue.getHead().end.ConvertToPosition())
+	return xxhash.Sum64(wire.AppendUint64(identity, uint64(l.failure.startUnixMicro)))
+}
+
+func (l *lease) buildDeadLetter(reason string) wire.DeadLetterCommand {
+	m, head := l.member, l.queue.getHead()
+	topic, encodedContent := l.queue.getHeadData()
+	var content wire.Content
+	_ = content.Decode(encodedContent) // Ingress has encoded it.
+	// The clone keeps Add from writing into the queue.
+	content.Headers = slices.Clone(content.Headers.OmitServerHeaders())
+	content.Headers = content.Headers.Add(wire.OriginalPositionHeader, head.position.String())
+	content.Flags &^= wire.PublishRetain
+	return wire.DeadLetterCommand{
+		Operation: wire.DeadLetterAdd, Request: l.computeDeadLetterRequest(), End: head.end,
+		Letter: wire.DeadLetter{
+			Group: wire.DeadLetterGroup{ID: m.group.id, Name: m.request.Name, Filter: m.request.Filter},
+			Topic: string(topic), Position: head.position, Reason: reason, AttemptCount: l.failure.count,
+			GivenUpUnixMicro: m.tier.config.Clock.UnixMicro, Principal: m.request.Principal, Content: content.Append(nil),
+		},
+	}
+}
+
+func (l *lease) buildNotification(reason string, isStored bool) wire.PublishCommand {
 	m, position := l.member, l.queue.getHead().position
 	topic, encodedContent := l.queue.getHeadData()
 	var content wire.Content
@@ -108,8 +162,11 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 		Add(wire.OriginalPositionHeader, position.String()).
 		Add(deadLetterHeaderPrefix+"reason", reason).
 		Add(deadLetterHeaderPrefix+"publisher", string(content.Publisher)).
-		Add(wire.DeadLetterGroupHeader, m.group.id).
-		Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
+		Add(wire.DeadLetterGroupHeader, m.group.id)
+	if isStored {
+		headers = headers.Add(wire.DeadLetterStoredHeader, "true")
+	}
+	headers = headers.Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
 	for name, value := range content.Headers.All() {
 		// A reader would take a publisher's own header with the prefix for the gateway's. The origin is that of the message alone.
 		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) && !wire.IsServerHeader(name) {
@@ -121,12 +178,9 @@ func (l *lease) buildDeadLetter(reason string) wire.PublishCommand {
 	content.Flags &^= wire.PublishRetain
 	// Brokers charge a message to its publisher.
 	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject
-	// Each holder of the lease derives the same producer, so the shard drops a second copy. The cursor tells a
-	// redelivery from its original, as the position does not.
-	identity := wire.AppendPosition(append([]byte(m.group.id), topic...), l.queue.getHead().end.ConvertToPosition())
 	// The name includes the message's topic, so that permissions and topic quotas can follow it.
 	return wire.PublishCommand{
-		Producer:      xxhash.Sum64(wire.AppendUint64(identity, uint64(l.failure.startUnixMicro))),
+		Producer:      l.computeDeadLetterRequest(),
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 		Topic:         slices.Concat(m.deadLetterTopic, []byte("/"), topic), Content: content.Append(nil),
 	}

@@ -74,8 +74,8 @@ func TestRedeliveryOmitsTheDeadLettersOfAnotherGroupWithTheSameName(t *testing.T
 	h.causeDeadLetter()
 	reader.expectBatch("poison#1")
 	w.expectBatch("poison#1 valid#1")
-	report, err := h.redeliverDeadLetters()
-	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[0 <nil>]")
+	count, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{count, err}, "[0 <nil>]")
 	w.expectBatch("")
 }
 

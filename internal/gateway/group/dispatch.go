@@ -33,7 +33,7 @@ const (
 	// headAwaitsNotice and headInNotice are a gap before and after its notice is sent.
 	headAwaitsNotice
 	headInNotice
-	// headDeadLetter waits for the answer to its publish.
+	// headDeadLetter waits for the steps of giveUpHead.
 	headDeadLetter
 )
 
@@ -64,7 +64,7 @@ func (l *lease) listHead() {
 	case head.gap != wire.GapNone:
 		m.addWaitingGap(l)
 	case isDeadLetter:
-		l.publishDeadLetter(reasonFailed)
+		l.giveUpHead(reasonFailed)
 	case head.isOversize:
 		l.handleOversizeHead()
 	case !l.hasShardCredit():

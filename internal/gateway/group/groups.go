@@ -11,7 +11,8 @@
 // A member (member.go) and each of its leases are state machines. A message waits in its lease's queue (queue.go) for
 // a turn (dispatch.go) and for credit (credit.go), and the cursor passes it only after its acknowledgment (delivery.go).
 // A failure rewinds one shard and is stored in its lease record (failure.go). Repeated failures lead to another member
-// (offer.go), and with evidence against an outage to a dead letter (dead_letter.go).
+// (offer.go), and with evidence against an outage to a dead letter (dead_letter.go), which its shard stores until an
+// operator redelivers or discards it (dead_letter_operations.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group

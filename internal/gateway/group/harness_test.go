@@ -102,14 +102,17 @@ func (h *harness) checkEqual(name string, actual, expected any) {
 	}
 }
 
-// findTopic returns a topic of shard that the filter job/+ matches.
-func findTopic(shard int) string {
-	for number := 0; ; number++ {
+// findTopics returns count topics of shard that the filter job/+ matches.
+func findTopics(shard, count int) (topics []string) {
+	for number := 0; len(topics) < count; number++ {
 		if topic := fmt.Sprint("job/", number); wire.HashToShard([]byte(topic), shardCount) == wire.ShardID(shard) {
-			return topic
+			topics = append(topics, topic)
 		}
 	}
+	return topics
 }
+
+func findTopic(shard int) string { return findTopics(shard, 1)[0] }
 
 func (*harness) HandleResult(ingress.Tag, wire.Status, wire.Position, []byte) {}
 func (*harness) ResumeProposals()                                             {}

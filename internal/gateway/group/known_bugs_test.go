@@ -10,28 +10,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func TestValidMessageOutlastsALongOutage(t *testing.T) {
-	h := newHarness(t, 0, 0)
-	reader, w := h.startDeadLetterReader(), h.startWorker()
-	isAvailable, handledCount := false, 0
-	w.isValid = func(string) bool {
-		if isAvailable {
-			handledCount++
-		}
-		return isAvailable
-	}
-	h.publish(0, "valid")
-	h.runFor(3 * time.Minute)
-	isAvailable = true
-	h.runFor(5 * time.Second)
-	h.checkEqual("handled messages and dead letters", handledCount+len(reader.received), 1)
-	knownbug.Expect(t, "K6", handledCount == 0, "the dead letters are %v", reader.received)
-
-	_, err := h.redeliverDeadLetters()
-	h.checkEqual("handled messages and error after a redelivery", []any{handledCount, err}, "[1 <nil>]")
-}
-
-// MQTT 5, 4.8.2, discards the backlog, which would lose the messages of every deploy.
 func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {
 	h := newHarness(t, 0, 0)
 	h.startSharedSubscription().closeMember(group.Left)

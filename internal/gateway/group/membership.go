@@ -44,8 +44,8 @@ type membership struct {
 	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
 	readAt, writtenAt time.Duration
 	// nameRenewalAt is the time from which a write also stores the name record.
-	nameRenewalAt   time.Duration
-	nextExpiryLogAt time.Duration
+	nameRenewalAt                     time.Duration
+	nextExpiryLogAt, nextRefusalLogAt time.Duration
 	// conflictCount counts the writes that ended in a conflict since the last acknowledged one.
 	conflictCount int
 	// creatorID is the last local member that has created all lease records, or 0.

@@ -57,7 +57,7 @@ func (l *lease) handleOversizeHead() {
 		f.sizeRefusalCount = 0
 	}
 	if int(f.sizeRefusalCount) >= min(len(others), maxSizeRefusalCount) {
-		l.publishDeadLetter(reasonTooLarge)
+		l.giveUpHead(reasonTooLarge)
 		return
 	}
 	f.sizeRefusalCount++

@@ -179,7 +179,8 @@ func (t *Groups) buildDeletion(key []byte, expected wire.RecordVersion) []byte {
 	return command.Append(nil)
 }
 
-// Delete removes the records of the group with the ID id, which must have no members, and calls done once.
+// Delete removes the records and the dead letters of the group with the ID id, which must have no members, and calls
+// done once.
 func (t *Groups) Delete(id string, done func(err error)) {
 	o, outcome := t.startOperation(id, done), errNoGroup
 	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
@@ -204,8 +205,19 @@ func (t *Groups) Delete(id string, done func(err error)) {
 			})
 		})
 	}
+	// A shard stores no further dead letter once the lease is gone.
+	deleteOnShard := func(shard wire.ShardID, shardDone func()) {
+		o.replaceLease(shard, buildLeaseDeletion, func() {
+			o.removeShardDeadLetters(shard, wire.DeadLetterDiscard, func(count int) {
+				if count > 0 {
+					outcome = nil
+				}
+				shardDone()
+			})
+		})
+	}
 	o.waitUntilVacant(func() {
-		o.changeShards(func(shard wire.ShardID, shardDone func()) { o.replaceLease(shard, buildLeaseDeletion, shardDone) }, func() {
+		o.changeShards(deleteOnShard, func() {
 			o.deleteTombstone(func() {
 				o.deleteMembership(func() { o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName) })
 			})

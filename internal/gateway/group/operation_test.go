@@ -29,15 +29,24 @@ func (h *harness) seekGroup(age time.Duration) error {
 	return h.runOperation(func(groups *group.Groups, done func(error)) { groups.Seek(workGroupID, age, done) })
 }
 
-func (h *harness) redeliverDeadLetters() (report group.RedeliveryReport, err error) {
-	err = h.runOperation(func(groups *group.Groups, done func(error)) {
-		groups.Redeliver("job/+", "work", func(result group.RedeliveryReport, err error) {
-			report = result
+func (h *harness) removeDeadLetters(remove func(*group.Groups, string, string, func(int, error))) (int, error) {
+	count := 0
+	err := h.runOperation(func(groups *group.Groups, done func(error)) {
+		remove(groups, "job/+", "work", func(removedCount int, err error) {
+			count = removedCount
 			done(err)
 		})
 	})
 	h.runFor(settleDuration)
-	return report, err
+	return count, err
+}
+
+func (h *harness) redeliverDeadLetters() (int, error) {
+	return h.removeDeadLetters((*group.Groups).Redeliver)
+}
+
+func (h *harness) discardDeadLetters() (int, error) {
+	return h.removeDeadLetters((*group.Groups).Discard)
 }
 
 func TestSeek(t *testing.T) {
@@ -128,16 +137,16 @@ func TestRedeliveryReachesOnlyItsGroupAndOnlyOnce(t *testing.T) {
 	original := other.expectBatch("poison#1 valid#1")[0]
 
 	// The first copy fails too, and becomes a second dead letter.
-	report, err := h.redeliverDeadLetters()
-	h.checkEqual("count and error before the fix", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	count, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error before the fix", []any{count, err}, "[1 <nil>]")
 	h.publish(1, "valid")
 	h.runFor(2 * time.Second)
 	other.expectBatch("valid#1")
 	w.takeBatch()
 	w.isValid = func(string) bool { return true }
 
-	report, err = h.redeliverDeadLetters()
-	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	count, err = h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{count, err}, "[1 <nil>]")
 	copied := w.expectBatch("poison#1")[0]
 	h.checkEqual("topic", string(copied.Topic), findTopic(0))
 	h.checkEqual("position", copied.Position, original.Position)
@@ -146,8 +155,8 @@ func TestRedeliveryReachesOnlyItsGroupAndOnlyOnce(t *testing.T) {
 
 	// By now the shard has forgotten the producer of the copy.
 	h.runFor(4 * time.Minute)
-	report, err = h.redeliverDeadLetters()
-	h.checkEqual("count and error of a second redelivery", []any{report.RedeliveredCount, err}, "[0 <nil>]")
+	count, err = h.redeliverDeadLetters()
+	h.checkEqual("count and error of a second redelivery", []any{count, err}, "[0 <nil>]")
 	h.publish(0, "next")
 	w.expectBatch("next#1")
 	other.expectBatch("next#1")
@@ -161,8 +170,8 @@ func TestDeadLetterOfTheLongestTopicIsRedelivered(t *testing.T) {
 	h.publish((int(wire.HashToShard([]byte(topic), shardCount))+1)%shardCount, "valid")
 	h.runFor(2 * time.Second)
 	w.closeMember(group.Left)
-	report, err := h.redeliverDeadLetters()
-	h.checkEqual("count and error", []any{report.RedeliveredCount, err}, "[1 <nil>]")
+	count, err := h.redeliverDeadLetters()
+	h.checkEqual("count and error", []any{count, err}, "[1 <nil>]")
 	h.checkEqual("topic", string(h.startWorker().expectBatch("poison#1")[0].Topic), topic)
 }
 

@@ -56,7 +56,7 @@ type Backlog struct {
 	// WindowRatio is that age, on the shard where the ratio is highest, divided by the retention window of the
 	// message's topic. At 1, messages expire before they are handled.
 	WindowRatio float64 `json:"window_ratio"`
-	// DeadLetterCount counts the stored dead letters that have not been redelivered.
+	// DeadLetterCount counts the dead letters that are neither redelivered nor discarded.
 	DeadLetterCount uint64 `json:"dead_letter_count"`
 }
 

@@ -29,7 +29,12 @@ const (
 	GroupDelete    GroupAction = "delete"
 	GroupSeek      GroupAction = "seek"
 	GroupRedeliver GroupAction = "redeliver"
+	GroupDiscard   GroupAction = "discard"
+	// GroupListDeadLetters changes nothing, and returns one page.
+	GroupListDeadLetters GroupAction = "dead-letters"
 )
+
+var groupActions = []GroupAction{GroupDelete, GroupSeek, GroupRedeliver, GroupDiscard, GroupListDeadLetters}
 
 // GroupCommand changes one consumer group.
 type GroupCommand struct {
@@ -39,13 +44,15 @@ type GroupCommand struct {
 	Filter string `json:"filter,omitempty"`
 	// AgeMillis is how far GroupSeek goes back from now.
 	AgeMillis int64 `json:"age_ms,omitempty"`
+	// Cursor is where GroupListDeadLetters continues.
+	Cursor group.DeadLetterCursor `json:"cursor,omitzero"`
 }
 
 // Validate checks all fields.
 func (c GroupCommand) Validate() error {
 	switch {
-	case !slices.Contains([]GroupAction{GroupDelete, GroupSeek, GroupRedeliver}, c.Action):
-		return fmt.Errorf("action is %q, expected %q, %q or %q", c.Action, GroupDelete, GroupSeek, GroupRedeliver)
+	case !slices.Contains(groupActions, c.Action):
+		return fmt.Errorf("action is %q, expected one of %q", c.Action, groupActions)
 	case c.AgeMillis < 0 || c.AgeMillis > MaxSeekAge.Milliseconds():
 		return fmt.Errorf("age_ms is %d, expected 0 to %d", c.AgeMillis, MaxSeekAge.Milliseconds())
 	case c.Filter == "":
@@ -76,8 +83,10 @@ type GroupCommandResult struct {
 	ID     string `json:"id"`
 	Name   string `json:"name"`
 	Filter string `json:"filter"`
-	// RedeliveryReport is set for GroupRedeliver.
-	*group.RedeliveryReport
+	// These are set for GroupRedeliver, GroupDiscard and GroupListDeadLetters.
+	RedeliveredCount *int `json:"redelivered_count,omitempty"`
+	DiscardedCount   *int `json:"discarded_count,omitempty"`
+	*group.DeadLetterPage
 	// Error passes a gateway's failure to the node that forwarded the command.
 	Error string `json:"error,omitempty"`
 }
@@ -99,7 +108,7 @@ func (c *Consumers) resolveGroup(ctx context.Context, command *GroupCommand) err
 		return fmt.Errorf("%d groups have the name %q; add a filter, such as %q", len(groups), command.Name, groups[0].Filter)
 	case groups[0].Filter != "":
 		command.Name, command.Filter = groups[0].Name, groups[0].Filter
-	case command.Action == GroupRedeliver:
+	case command.Action == GroupRedeliver || command.Action == GroupDiscard:
 		return fmt.Errorf("the name of group %s is not stored; give its name and its filter", command.Name)
 	}
 	return nil
@@ -112,6 +121,9 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 		if err := c.resolveGroup(ctx, &command); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkActionVersion(ctx, command.Action); err != nil {
+		return nil, err
 	}
 	gateway, err := c.waitForGateway(ctx)
 	if err != nil {
@@ -126,6 +138,18 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 		return nil, fmt.Errorf("%s group %q: %s", command.Action, command.Name, result.Error)
 	}
 	return result, nil
+}
+
+// checkActionVersion refuses an action that a gateway of the previous release would not know.
+func (c *Consumers) checkActionVersion(ctx context.Context, action GroupAction) error {
+	if action != GroupDiscard && action != GroupListDeadLetters {
+		return nil
+	}
+	status, err := c.Topology.getStatus(ctx)
+	if err == nil && status.FinalizedVersion < wire.Version6 {
+		return fmt.Errorf("`group %s` needs a finalized cluster; see `hivelane upgrade status`", action)
+	}
+	return err
 }
 
 // waitForGateway repeats findGateway, whose cached status may not list a gateway that has just restarted.

@@ -15,12 +15,8 @@ import (
 // maxRedeliveryBytes limits the copies that wait for their proposal. On overflow, the feed stops.
 const maxRedeliveryBytes = 1 << 20
 
-// RedeliveryReport counts the dead letters of one Redeliver.
-type RedeliveryReport struct {
-	RedeliveredCount int `json:"redelivered_count"`
-}
-
-// redelivery copies a group's dead letters into the streams of their original shards; see
+// redelivery handles the dead letters from before wire.Version6, which are only messages below dead-letter/ and expire
+// with the retention window. It copies them into the streams of their original shards; see
 // wire.FormatRedeliveryTopic. A record on each shard with dead letters has the cursor up to which that is done.
 // One command is in flight at a time, which keeps each topic's copies in order and the cursor behind them.
 type redelivery struct {
@@ -31,7 +27,9 @@ type redelivery struct {
 	reads       map[wire.ShardID]deadLetterRead
 	queued      fifo.Queue[queuedCommand]
 	queuedBytes int
-	report      RedeliveryReport
+	// isDiscard moves the cursors without a copy. count is the number of dead letters that they have passed.
+	isDiscard bool
+	count     int
 }
 
 type deadLetterRead struct {
@@ -47,20 +45,25 @@ type queuedCommand struct {
 	done    func()
 }
 
-// Redeliver gives a group the stored dead letters that it has not been given again yet, and calls done once.
-func (t *Groups) Redeliver(pattern, name string, done func(report RedeliveryReport, err error)) {
-	r := &redelivery{name: name, filter: pattern, reads: make(map[wire.ShardID]deadLetterRead)}
-	subscription, err := t.config.Filters.SubscribeSelected(r, operatorPrincipal, wire.FormatDeadLetterTopic(name)+"/#")
+// removeVersion5DeadLetters redelivers or discards, and passes the number of dead letters.
+func (o *operation) removeVersion5DeadLetters(pattern, name string, removal wire.DeadLetterOperation, done func(int)) {
+	r := &redelivery{
+		operation: o, name: name, filter: pattern, reads: make(map[wire.ShardID]deadLetterRead),
+		isDiscard: removal == wire.DeadLetterDiscard,
+	}
+	topics := wire.FormatDeadLetterTopic(name) + "/#"
+	subscription, err := o.tier.config.Filters.SubscribeSelected(r, operatorPrincipal, topics)
 	if err != nil {
-		done(RedeliveryReport{}, err)
+		o.finish(err)
 		return
 	}
 	r.subscription = subscription
-	r.operation = t.startOperation(ComputeID(pattern, name), func(err error) {
+	finish := o.done
+	o.done = func(err error) {
 		subscription.Close()
-		done(r.report, err)
-	})
-	r.requireGroup(func() { r.changeShards(r.startRead, func() { r.finish(nil) }) })
+		finish(err)
+	}
+	o.changeShards(r.startRead, func() { done(r.count) })
 }
 
 func (r *redelivery) makeCursorKey() []byte { return []byte(wire.GroupRedeliveryPrefix + r.id) }
@@ -165,7 +168,12 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
 	topic, content := r.restoreMessage(deadLetter)
 	// Groups with one name and different filters share their dead-letter topics.
-	if wire.ValidateTopic(topic) != nil || !filter.Match([]byte(r.filter), topic) || wire.IsDeadLetterOfOtherGroup(deadLetter.Content, r.id) {
+	isOwn := wire.ValidateTopic(topic) == nil && filter.Match([]byte(r.filter), topic)
+	if !isOwn || !wire.IsVersion5DeadLetter(deadLetter.Content, r.id) {
+		return
+	}
+	if r.isDiscard {
+		r.count++
 		return
 	}
 	// A repeated operation derives the same producer, so the shard drops a second copy.
@@ -175,7 +183,7 @@ func (r *redelivery) copyDeadLetter(deadLetter *wire.FilterMessage) {
 		Topic:         wire.FormatRedeliveryTopic(r.id, topic), Content: content.Append(nil),
 	}
 	shard := r.tier.config.Routes.FindShard(topic)
-	r.queueCommand(queuedCommand{shard: shard, command: publish.Append(nil), done: func() { r.report.RedeliveredCount++ }})
+	r.queueCommand(queuedCommand{shard: shard, command: publish.Append(nil), done: func() { r.count++ }})
 }
 
 // HandleFilterMessage implements filterfeed.Sink.

@@ -1,0 +1,207 @@
+package topic
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/deadletter"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// This file joins a deadletter.Store to its shard. A dead letter is on the shard of its topic, so one log entry can
+// both append its redelivery and remove it. Only findGroupExpiry knows which record stands for a group.
+
+const (
+	// One command lists or redelivers dead letters until it has deadLetterBatchBytes, which bounds its pause.
+	deadLetterBatchBytes = 64 << 10
+	// discardBatchCount is the number of dead letters that one command discards.
+	discardBatchCount = 2048
+)
+
+// ChargeDeadLetter implements deadletter.Ledger.
+func (l *Ledger) ChargeDeadLetter(principal fairshare.Principal, byteCount int64) {
+	l.DeadLetterBytes += byteCount
+	l.ChargeTable(principal, byteCount)
+}
+
+// GetDeadLetters returns the shard's dead letters. The caller only reads them.
+func (s *Shard) GetDeadLetters() *deadletter.Store { return &s.deadLetters }
+
+// findGroupExpiry returns the log time at which a consumer group's state on this shard expires, or 0 if it has none.
+func (s *Shard) findGroupExpiry(groupID string) time.Duration {
+	if lease := s.records.byKey[wire.GroupLeasePrefix+groupID]; lease != nil && lease.expiresAt > s.now {
+		return lease.expiresAt
+	}
+	return 0
+}
+
+func (s *Shard) applyDeadLetter(encoded []byte) (wire.Status, wire.Position, []byte) {
+	var command wire.DeadLetterCommand
+	if command.Decode(encoded) != nil {
+		return wire.StatusInvalid, wire.Position{}, nil
+	}
+	status, value := s.runDeadLetterCommand(&command)
+	s.history.add(uint64(status), uint64(s.deadLetters.CountBytes()))
+	s.updateDeadline()
+	return status, wire.Position{}, value
+}
+
+func (s *Shard) runDeadLetterCommand(command *wire.DeadLetterCommand) (status wire.Status, value []byte) {
+	listBounded := func() []*wire.DeadLetter {
+		return s.deadLetters.ListRange(command.GroupID, wire.Position{}, command.Bound)
+	}
+	switch command.Operation {
+	case wire.DeadLetterAdd:
+		return s.addDeadLetter(command), nil
+	case wire.DeadLetterList:
+		remaining := s.deadLetters.ListRange(command.GroupID, command.Bound, wire.MaxDeadLetterID)
+		for _, letter := range selectDeadLetterBatch(remaining) {
+			value = letter.Append(value)
+		}
+		return wire.StatusAcknowledged, value
+	case wire.DeadLetterRedeliver:
+		if status := s.redeliverDeadLetters(selectDeadLetterBatch(listBounded()), command.UnixMicro); status.IsRefusal() {
+			return status, nil
+		}
+	case wire.DeadLetterDiscard:
+		if letters := listBounded(); len(letters) > 0 {
+			s.deadLetters.RemoveThrough(command.GroupID, letters[min(len(letters), discardBatchCount)-1].ID)
+		}
+	case wire.DeadLetterCount:
+	default:
+		return wire.StatusInvalid, nil
+	}
+	var progress wire.DeadLetterProgress
+	if letters := listBounded(); len(letters) > 0 {
+		progress = wire.DeadLetterProgress{Count: len(letters), LastID: letters[len(letters)-1].ID}
+	}
+	return wire.StatusAcknowledged, progress.Append(nil)
+}
+
+// selectDeadLetterBatch returns the first of letters, up to the one that reaches deadLetterBatchBytes.
+func selectDeadLetterBatch(letters []*wire.DeadLetter) []*wire.DeadLetter {
+	count := 0
+	for byteCount := int64(0); count < len(letters) && byteCount < deadLetterBatchBytes; count++ {
+		byteCount += deadletter.CountLetterBytes(letters[count])
+	}
+	return letters[:count]
+}
+
+// addDeadLetter remembers its request as a producer for as long as the message is stored, and so can be given up again.
+func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
+	letter := &command.Letter
+	expiresAt := s.findGroupExpiry(letter.Group.ID)
+	switch {
+	case !deadletter.IsValid(letter):
+		return wire.StatusInvalid
+	case !s.needsDeadLetter(command):
+		return wire.StatusAcknowledged
+	case expiresAt == 0:
+		// The command may have been in transit while its group was deleted.
+		return wire.StatusConflict
+	case s.producers.isFull():
+		return wire.StatusMemoryLimit
+	}
+	status := s.deadLetters.Add(*letter, expiresAt)
+	if status == wire.StatusAcknowledged {
+		request := wire.PublishCommand{Producer: command.Request, Content: letter.Content}
+		producer := s.addProducer(producerKey{producer: command.Request}, &request)
+		rememberedSeconds := uint32((s.topicLifetime + time.Second - 1) / time.Second)
+		s.recordRun(producer, run{lastCounter: 1, expiresAt: s.computeRunExpiry(producer, rememberedSeconds)}, 0)
+	}
+	return status
+}
+
+// needsDeadLetter is false for a repetition, and for a message that was purged while its member had it.
+func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
+	key := producerKey{producer: command.Request}
+	if s.producers.find(key, key.hash()) != nil || s.deadLetters.Contains(&command.Letter) {
+		return false
+	}
+	for _, rule := range s.removals.rules {
+		purgeEnd := wire.ShardCursor{Generation: s.config.Generation, Offset: rule.endOffset}
+		precedesPurge := rule.reason == wire.GapPurged && command.End.Compare(purgeEnd) <= 0
+		if precedesPurge && filter.Match([]byte(rule.filter), []byte(command.Letter.Topic)) {
+			return false
+		}
+	}
+	return true
+}
+
+// redeliverDeadLetters takes the oldest dead letters of one group. It stops at the first whose topic is full.
+func (s *Shard) redeliverDeadLetters(letters []*wire.DeadLetter, unixMicro int64) (status wire.Status) {
+	var last *wire.DeadLetter
+	for _, letter := range letters {
+		if status = s.appendRedelivery(letter, unixMicro); status != wire.StatusAcknowledged {
+			break
+		}
+		last = letter
+	}
+	if last != nil {
+		s.deadLetters.RemoveThrough(last.Group.ID, last.ID)
+	}
+	return status
+}
+
+// appendRedelivery needs no admission, since the removal of letter frees as much memory.
+func (s *Shard) appendRedelivery(letter *wire.DeadLetter, unixMicro int64) wire.Status {
+	var content wire.Content
+	_ = content.Decode(letter.Content) // deadletter.IsValid has decoded it.
+	content.UnixMicro = unixMicro
+	publish := wire.PublishCommand{
+		Topic: wire.FormatRedeliveryTopic(letter.Group.ID, []byte(letter.Topic)), Content: content.Append(nil),
+	}
+	if _, record := s.topics.find(publish.Topic); !s.hasQuota(record, &publish) {
+		return wire.StatusTopicQuota
+	}
+	slot, record := s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish))
+	if record == nil {
+		return wire.StatusMemoryLimit
+	}
+	s.appendMessage(slot, record, &publish)
+	return wire.StatusAcknowledged
+}
+
+// getDeadLetterDeadline is stream.Never while the shard inherits, since the groups' records may be incomplete.
+func (s *Shard) getDeadLetterDeadline() time.Duration {
+	if s.isInheriting {
+		return stream.Never
+	}
+	return s.deadLetters.GetDeadline()
+}
+
+func (s *Shard) expireDeadLetters() {
+	if s.now >= s.getDeadLetterDeadline() {
+		s.deadLetters.Expire(s.now, s.findGroupExpiry)
+	}
+}
+
+func (s *Shard) estimateDeadLetterDemand(encoded []byte) Demand {
+	var command wire.DeadLetterCommand
+	if command.Decode(encoded) != nil || command.Operation != wire.DeadLetterAdd || !s.needsDeadLetter(&command) {
+		return Demand{}
+	}
+	return Demand{
+		Principal: fairshare.DecodePrincipal([]byte(command.Letter.Principal)),
+		ByteCount: deadletter.CountLetterBytes(&command.Letter) + producerChargeBytes,
+	}
+}
+
+// applyUnprovenDeadLetter omits a redelivery, which needs a position. Its dead letters stay, and can be redelivered
+// again.
+func (s *Shard) applyUnprovenDeadLetter(encoded []byte) {
+	var command wire.DeadLetterCommand
+	if s.version >= wire.Version6 && command.Decode(encoded) == nil && command.Operation != wire.DeadLetterRedeliver {
+		s.runDeadLetterCommand(&command)
+	}
+}
+
+var deadLetterSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte { return s.deadLetters.AppendHeader(buffer) },
+	readHeader:   func(s *Shard, r *wire.Reader) (uint64, error) { return s.deadLetters.ReadHeader(r), nil },
+	findEntry:    func(s *Shard, index int) int { return findBelow(index, s.deadLetters.CountLetters()) },
+	appendEntry:  func(s *Shard, buffer []byte, index int) []byte { return s.deadLetters.AppendEntry(buffer, index, 0) },
+	readEntry:    func(s *Shard, r *wire.Reader) error { return s.deadLetters.ReadEntry(r, 0) },
+}
