@@ -57,6 +57,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [filters](filters.md) | Cursors and checkpoints for wildcards | |
 | [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-delivery: the delivery window; group-operations: the heartbeats |
 | [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
+| [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
 | [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
 | [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers |
 | [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |

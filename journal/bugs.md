@@ -144,7 +144,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K4](bugs/bug-K4-libmosquitto-loses-qos2.md) | documented | libmosquitto loses a QoS 2 delivery when its connection breaks | `TestQoS2DeliveryResumesAtItsStage` |
 | [K5](bugs/bug-K5-qos0-skipped-after-a-resume.md) | fixed | A persistent session skipped QoS 0 messages after a gateway's death | `TestQoS0MessagesFollowAResumeAfterTheGatewayDies`, `TestQoS0IsRepeatedOnceAfterTheGatewayDies` |
 | [K5b](bugs/bug-K5b-unread-qos0.md) | documented | A QoS 0 message that its client never reads is lost without a notice | `TestArrivedQoS0MessageIsNotRepeated` |
-| [K6](bugs/bug-K6-valid-dead-letter.md) | open | A valid message can become a dead letter | `TestValidMessageOutlastsALongOutage` |
+| [K6](bugs/bug-K6-valid-dead-letter.md) | fixed | A valid message can become a dead letter, and expire as one | `TestValidMessageOutlastsALongOutage` |
 | [K7](bugs/bug-K7-acknowledgment-before-work.md) | documented | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestAcknowledgedMessageIsNotRedelivered` |
 | [K8](bugs/bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
 | [K9](bugs/bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |

@@ -138,7 +138,7 @@ groups:
         expr: max by (job, id) (hivelane_consumer_dead_letters) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A group has {{ $value }} dead letters, which expire with the retention window; see `hivelane groups {{ $labels.id }}`"
+          summary: "A group has {{ $value }} dead letters; see `hivelane group dead-letters {{ $labels.id }}`"
       - alert: HivelaneGroupMessagesExpired
         expr: increase(hivelane_group_expired_messages_total[5m]) > 0
         labels: {severity: warning}

@@ -107,7 +107,7 @@ tests:
           - exp_labels: {severity: critical, job: hivelane, type: group, id: 7f}
             exp_annotations: {summary: "A group's messages are about to expire unhandled; see `hivelane groups 7f`"}
 
-  - name: dead letters alert at once, and until they are redelivered
+  - name: dead letters alert at once, and until they are removed
     interval: 1m
     input_series:
       - {series: 'hivelane_consumer_dead_letters{job="hivelane", instance="a", type="group", id="7f"}', values: 0 2 2 0}
@@ -116,7 +116,7 @@ tests:
         alertname: HivelaneDeadLetters
         exp_alerts:
           - exp_labels: {severity: warning, job: hivelane, id: 7f}
-            exp_annotations: {summary: "A group has 2 dead letters, which expire with the retention window; see `hivelane groups 7f`"}
+            exp_annotations: {summary: "A group has 2 dead letters; see `hivelane group dead-letters 7f`"}
       - {eval_time: 3m, alertname: HivelaneDeadLetters, exp_alerts: []}
 
   - name: a restart of the whole cluster alerts, although no counter was seen to rise

@@ -1,12 +1,16 @@
-# K6: a valid message can become a dead letter
+# K6: a valid message can become a dead letter, and expire as one
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestValidMessageOutlastsALongOutage` in `internal/gateway/group`
-- **Known issue:** If a group's handlers fail on a valid message for two minutes, or five members crash on it, it becomes a dead letter. It is stored, and `hivelane group redeliver` hands it back within the retention window.
+- **Change:** A dead letter lasts as long as its group. It needs `finalize`.
 
-From the project's earlier records.
+If one dependency of a handler was down while other messages succeeded, its messages were dead letters after 1.7 s. Those expired with the retention window, after which `group redeliver` printed "redelivered 0 dead letters".
 
-**Why no fix exists within the promises.** The cluster learns about a message only from the results of its deliveries: a success, a failure, a request for a retry, a timeout or the end of a connection.
+**Cause.** A dead letter was only a message on another topic. The argument below had been taken to show that the loss has no fix, but it forces only the dead letter, and not its expiry.
+
+**Fix.** Shards store dead letters; see [dead-letters](../dead-letters.md).
+
+**Why a valid message can still become one.** The cluster learns about a message only from the results of its deliveries: a success, a failure, a request for a retry, a timeout or the end of a connection.
 
 1. Take a run in which a valid message becomes a dead letter at time T. Every attempt of it before T has failed.
 2. Take a second run with the same messages and results up to T, in which that message is invalid, so that its attempts keep failing in the same way for ever.

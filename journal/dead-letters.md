@@ -1,0 +1,47 @@
+# Dead letters that last as long as their group
+
+## Problem
+
+A dead letter was a message on `dead-letter/NAME/TOPIC`, with the retention window of any other. In a run with a window of 15 s, a handler asked for a retry of three payments while other topics succeeded.
+They were dead letters after 1.6 to 1.8 s, and gone 15 s later ([K6](bugs/bug-K6-valid-dead-letter.md)). That loses acknowledged messages without any failure of a node, unless an operator reacts within 10 minutes.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| A longer retention for `dead-letter/#` | A shard's stream expires as a whole, and a rule can only shorten that |
+| Retained messages | One per topic, and they compete with clients' retained messages |
+| Keyed records with a lifetime of seven days | They share a shard's 64 MiB and 50,000 records with MQTT sessions, so a group with one topic could refuse phones. A fixed lifetime ends while the group still runs. A redelivery is a read, a publish and a deletion, between which a gateway can die |
+| A store of its own on each shard | Chosen |
+
+## Design
+
+`internal/broker/deadletter` knows a group only by its ID. `internal/broker/topic/dead_letters.go` joins it to the log, snapshots, the digest, the inheritance and purges.
+
+- **It is on the shard of the message.** The entry that stores it precedes the commit of the cursor in one log, so no survivor has the cursor without the dead letter. A redelivery is one entry that appends
+  the copy and removes the dead letter. It moves no payload over the network, happens exactly once, and needs no admission, so it works on a full broker.
+- **The store asks for the group's lifetime when its own estimate ends.** The first plan renewed the store at each write of a lease, which adds work to every record write. Now only `findGroupExpiry` and the
+  eviction of a lease know which record stands for a group.
+- **Repetitions.** The store has one dead letter per topic and position. That alone would let the next holder of a lease bring back one that an operator has removed. So the request is also remembered as a producer,
+  for as long as the message can be stored. It includes the start of the series of failures, so a message that fails again after a seek is stored again.
+- **An operation has a bound.** IDs increase, also across generations. A redelivery first reads the newest ID, so a copy that fails again is not redelivered without end, and a delayed discard removes nothing newer.
+- **Two quotas.** A shard's 32 MiB bound its snapshot, but 1,024 of those exceed any broker. A subject's fair share is no bound either, since it reaches most of the memory and dead letters do not expire.
+  So a leader also refuses them at 10% of its memory limit, or at 12% for a group's first one on a shard. They never use the reserve that admits sessions.
+- **At a quota the message is retried,** if its handler had reported the failure. Waiting for an operator alone would keep the shard stopped after the dependency has recovered, until the messages behind it expire.
+  A message that crashes its workers is not retried.
+- **A purge** matches the message's topic or that of its notification, since operators used the latter to remove dead letters. A dead letter that is in transit during a purge of its message is dropped.
+  Retention rules do not apply: they would bring the loss back for the topics with the shortest windows.
+
+A notification that a second group gives up was logged and skipped, which was a loss too. It is now stored, and only gets no further notification.
+
+## The previous release
+
+Before `finalize` nothing is stored, since the previous release rejects the command. Those dead letters remain messages, and `redelivery_v5.go` redelivers or discards them for one window.
+A stored one's notification has the header `dead-letter-stored`, so that it is neither copied nor counted twice.
+
+## Limits
+
+- A redelivered message is in the stream again, and expires if the group has no worker for a window. Keeping the dead letter until the group acknowledges the copy would tie the store to the group's progress.
+- Messages that wait behind a refused dead letter expire like any backlog, with a gap notice.
