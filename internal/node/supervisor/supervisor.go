@@ -238,10 +238,12 @@ func (s *supervisor) drainNodes() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Node.ShutdownTimeout+exitAllowance)
 	defer cancel()
-	haveNodesExited := func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.process != nil })
+	haveNodesExitedOrHung := func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool {
+			return n.process != nil && n.progress.stalledTickCount < drainStallTickCount
+		})
 	}
-	if s.superviseUntil(ctx, nil, haveNodesExited) != nil {
+	if s.superviseUntil(ctx, nil, haveNodesExitedOrHung) != nil {
 		s.logger.Warn("killing the nodes that have not stopped in time", "shutdown_timeout", s.config.Node.ShutdownTimeout)
 	}
 	s.logger.Info("host stopped", "duration", time.Since(start))

@@ -26,6 +26,9 @@ const (
 	minBusyCPUTime      = busyPeriodTickCount * tickInterval / 20
 	// brokerKillTickCount is far longer, because a broker that resumes still has its replicas.
 	brokerKillTickCount = int(30 * time.Second / tickInterval)
+	// drainStallTickCount ends the wait for a node that hangs during its drain, which --shutdown-timeout would only
+	// prolong. It outlasts the work that follows the end of a node's loop.
+	drainStallTickCount = int(20 * time.Second / tickInterval)
 	// killIntervalTickCount limits the harm when the machine is slow and no node is at fault.
 	killIntervalTickCount = uint64(time.Minute / tickInterval)
 	// killRequestTickCount is how long the answer to a kill request is valid. The request is then repeated.
