@@ -36,18 +36,19 @@ type refusal struct {
 // StatusAcknowledged if so.
 func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	b, commandBytes, isPublish := s.broker, int64(len(command)), kind == wire.CommandPublish
-	if kind == wire.CommandDeadLetter {
+	switch {
+	case kind == wire.CommandDeadLetter:
 		if refused := s.admitDeadLetter(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
-	} else if !isPublish {
+	case !isPublish:
 		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
 		if !s.admitPinVisits(command) {
 			return refusal{status: wire.StatusBusy}
 		}
-	} else if s.hasBackloggedMember() {
+	case s.hasBackloggedMember():
 		return refusal{status: wire.StatusBusy}
 	}
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}

@@ -8,8 +8,8 @@ import (
 )
 
 // Dead letters can stay for weeks, and the quotas of all shards exceed any broker's memory. So they take at most
-// maxDeadLetterPercent of the memory limit. From sharedDeadLetterPercent on, a group gets only its first one on a shard,
-// which leaves room for the groups that have not caused the shortage.
+// maxDeadLetterPercent of the memory limit. From sharedDeadLetterPercent on, a group gets only its first one on a
+// shard, which leaves room for the groups that have not caused the shortage.
 const (
 	sharedDeadLetterPercent = 10
 	maxDeadLetterPercent    = 12

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//   - A dead letter leaves only by RemoveThrough, by Purge or with its group. At a quota Add refuses, and evicts nothing.
+//   - A dead letter leaves only by RemoveThrough, by Purge or with its group. At a quota, Add refuses.
 //   - A group has at most one dead letter per topic and position, and its IDs increase in the order of Add.
 //   - Each stored byte is charged to the Ledger once.
 //

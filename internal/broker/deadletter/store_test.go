@@ -58,7 +58,8 @@ func TestQuotasRefuseAndEvictNothing(t *testing.T) {
 		expectedRefusal wire.Status
 	}{{"a", 15, wire.StatusSubjectQuota}, {"b", 15, wire.StatusSubjectQuota}, {"c", 1, wire.StatusMemoryLimit}} {
 		count, refusal := fillGroup(test.name)
-		checkEqual(t, "count and refusal of "+test.name, []any{count, refusal}, []any{test.expectedCount, test.expectedRefusal})
+		checkEqual(t, "count of "+test.name, count, test.expectedCount)
+		checkEqual(t, "refusal of "+test.name, refusal, test.expectedRefusal)
 	}
 	checkEqual(t, "dead letters", store.CountLetters(), 31)
 	checkEqual(t, "a repetition", store.Add(makeLetter("a", "a", 0, wire.MaxPayloadBytes), 0), wire.StatusAcknowledged)
