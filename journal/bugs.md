@@ -244,7 +244,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [MQTT-12](bugs/bug-MQTT-12-oversize-gap-notice.md) | fixed | A gap notice above the client's Maximum Packet Size is dropped | `TestOversizeGapNoticeEndsTheSession`, `TestOversizeRetainedMessageHasANotice` |
 | [MQTT-13](bugs/bug-MQTT-13-delayed-attempt-in-a-young-generation.md) | fixed | A QoS 2 publish was stored twice in the first seconds of a re-created shard | `TestDelayedQoS2AttemptIsStoredOnceInARecreatedShard`, `TestUnresolvedQoS2RepetitionWaitsForBrokerMemory` |
 | [MQTT-14](bugs/bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
-| [MQTT-14b](bugs/bug-MQTT-14b-quiet-topic-waits-its-turn.md) | no bug | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
+| [MQTT-14b](bugs/bug-MQTT-14b-quiet-topic-waits-its-turn.md) | fixed | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
 | [MQTT-15](bugs/bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |

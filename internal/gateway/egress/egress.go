@@ -76,7 +76,10 @@ type Egress struct {
 	nameBuffer      []byte
 	receivedCount   uint64
 	// upcoming is the scratch space of prefetchTopics.
-	upcoming   []*topic
+	upcoming []*topic
+	// lastTurn is the highest lagState.turn.
+	lastTurn uint64
+
 	statistics Statistics
 }
 

@@ -1,5 +1,7 @@
 package egress
 
+import "github.com/hivelane/hivelane/internal/wire"
+
 // maxSubscriberFetchBytes bounds the estimate of what is fetched ahead of a sink that may then be full. On overflow,
 // the Subscriber's other lagging subscriptions wait.
 const maxSubscriberFetchBytes = 4 << 20
@@ -19,13 +21,24 @@ type lagState struct {
 	// unavailable shard delays only its own topics.
 	costBytes int32
 	plan      pagePlan
+	// turn orders the runnable list, and lasts through a fetch. cursorAtTurn is the cursor when it was drawn.
+	turn         uint64
+	cursorAtTurn wire.Position
 }
 
 type lagList struct{ first, last *lagState }
 
 func (l *lagList) pushBack(lag *lagState) { l.insert(lag, l.last, nil) }
 
-func (l *lagList) pushFront(lag *lagState) { l.insert(lag, nil, l.first) }
+// insertByTurn passes only subscriptions that have fetched too, whose number maxSubscriberFetchBytes limits.
+func (l *lagList) insertByTurn(lag *lagState) {
+	var previous *lagState
+	next := l.first
+	for next != nil && next.turn < lag.turn {
+		previous, next = next, next.next
+	}
+	l.insert(lag, previous, next)
+}
 
 func (l *lagList) insert(lag, previous, next *lagState) {
 	lag.previous, lag.next = previous, next
@@ -55,8 +68,15 @@ func (e *Egress) beginLag(s *Subscription) {
 	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro, plan: firstPagePlan}
 	s.topic.laggingCount++
 	e.statistics.LaggingCount++
-	s.subscriber.runnable.pushBack(s.lag)
+	e.queueTurn(s.lag)
 	e.scheduleSubscriber(s.subscriber)
+}
+
+// queueTurn puts a subscription behind all others of its Subscriber.
+func (e *Egress) queueTurn(lag *lagState) {
+	e.lastTurn++
+	lag.turn, lag.cursorAtTurn = e.lastTurn, lag.subscription.cursor
+	lag.subscription.subscriber.runnable.pushBack(lag)
 }
 
 func (e *Egress) endLag(s *Subscription) {
@@ -73,13 +93,13 @@ func (e *Egress) endLag(s *Subscription) {
 	}
 }
 
-// leaveFetch makes a waiter runnable. It goes first, so that its page is read before it is evicted.
+// leaveFetch makes a waiter runnable. It keeps its turn, so that its page is read before it is evicted.
 func (e *Egress) leaveFetch(lag *lagState) {
 	subscriber := lag.subscription.subscriber
 	subscriber.fetchingBytes -= lag.costBytes
 	lag.fetch.waiters.remove(lag)
 	lag.fetch, lag.costBytes = nil, 0
-	subscriber.runnable.pushFront(lag)
+	subscriber.runnable.insertByTurn(lag)
 	e.scheduleSubscriber(subscriber)
 }
 
@@ -96,9 +116,15 @@ func (e *Egress) runSubscriber(subscriber *Subscriber) {
 	case progressInterrupted:
 		if lag.page == nil {
 			subscriber.runnable.remove(lag)
-			subscriber.runnable.pushBack(lag)
+			e.queueTurn(lag)
 		}
 	case progressNeedsFetch:
+		if lag.subscription.cursor != lag.cursorAtTurn {
+			// A turn has one page at most, or topics that never catch up would starve the others.
+			subscriber.runnable.remove(lag)
+			e.queueTurn(lag)
+			break
+		}
 		if lag.failureCount == 0 && subscriber.fetchingBytes >= maxSubscriberFetchBytes {
 			return
 		}
