@@ -275,8 +275,10 @@ func countQoS2DeliveriesBesideSubscribe(t *testing.T, waitDuration time.Duration
 	c.interruptWillShard(20 * time.Second)
 	driver.unsent = encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 2}}})
 	driver.process.Call(driver.flush)
-	// The second SUBSCRIBE arrives during the batch of the first.
-	c.run(100 * time.Microsecond)
+	// The second SUBSCRIBE arrives during the batch of the first, which begins with a proposal.
+	for ingress := c.gateways[0].engine.Ingress; ingress.GetStatistics().PendingCount == 0; {
+		c.run(10 * time.Microsecond)
+	}
 	driver.send(&packets.Subscribe{PacketID: 2, Subscriptions: []packets.SubOptions{{Topic: c.topic, QoS: 2}}})
 	c.run(waitDuration)
 	dispatch.publishAtQoS2(topic, "once")
