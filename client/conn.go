@@ -44,7 +44,8 @@ type Conn struct {
 	goroutines sync.WaitGroup
 	// spareWaiter is reused by blocking publishes. A pool shared by all connections would carry channels
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
-	spareWaiter atomic.Pointer[outcomeWaiter]
+	spareWaiter  atomic.Pointer[outcomeWaiter]
+	clusterClock clusterClock
 
 	// dispatchMutex serializes callbacks and guards the next two fields. It is locked before mutex.
 	dispatchMutex sync.Mutex
@@ -90,7 +91,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
-	config.ListBacklogs = c.listBacklogs
+	config.ListBacklogs, config.ObserveClusterTime = c.listBacklogs, c.clusterClock.addReading
 	if settings.tokenSource != nil {
 		c.tokens = newTokenRefresher(settings.tokenSource, c.setToken)
 		config.RenewToken = c.tokens.requestRefresh

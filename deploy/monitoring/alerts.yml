@@ -1,10 +1,30 @@
-# docs/runbook.md says what to do about each alert.
+# docs/runbook.md says what to do about each alert. The rules hold for scrape intervals of up to 1 minute: beside each
+# range that can be too short for two samples, irate or the latest sample takes over.
 groups:
   - name: hivelane
     rules:
       # A broker that lacks the catalog while others have it sees only its side of a partition.
       - record: node:catalog_cut_off
         expr: hivelane_catalog_available == 0 and on (job) hivelane_catalog_available == 1
+      # Every other rule needs metrics, so these three report their absence, also of targets that discovery has dropped.
+      - alert: HivelaneClusterUnreachable
+        expr: absent(up{job="hivelane"} == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No host of the cluster answers a scrape"
+      - alert: HivelaneHealthUnknown
+        expr: max by (job) (up{job="hivelane"}) == 1 unless on (job) hivelane_cluster_healthy
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Hosts answer, but no broker reports the cluster's health"
+      - alert: HivelaneConsumerLagUnknown
+        expr: count by (job) (hivelane_cluster_healthy) unless on (job) hivelane_consumer_backlogs_complete == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The lag of groups and checkpoints is missing or incomplete, so its alerts may not fire"
       # These two cover every reason for which `hivelane status` is not healthy, except those with an alert of their own.
       - alert: HivelaneClusterCritical
         expr: max by (job, reason) (hivelane_cluster_problems{effect="critical", reason!="shards_unavailable"} unless on (job, instance, node) node:catalog_cut_off) > 0
@@ -33,7 +53,7 @@ groups:
         expr: >-
           max by (job) (hivelane_cluster_under_replicated_shards unless on (job, instance, node) node:catalog_cut_off) > 0
           and max by (job) (hivelane_cluster_problems{reason="broker_down"}) > 0
-          unless sum by (job) (irate(hivelane_broker_backfilled_bytes_total[2m]) and hivelane_broker_backfilled_bytes_total) > 0
+          unless sum by (job) (irate(hivelane_broker_backfilled_bytes_total[5m]) and hivelane_broker_backfilled_bytes_total) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -68,6 +88,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.node $labels.instance }} is not serving"
+      - alert: HivelaneClockSkew
+        expr: abs(hivelane_clock_skew_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ or $labels.node $labels.instance }} differs from the others' by {{ $value | humanizeDuration }}"
       - alert: HivelaneGatewayCutOff
         expr: hivelane_leaderless_shards > 0 unless on (job) max by (job) (hivelane_cluster_unavailable_shards unless on (job, instance, node) node:catalog_cut_off) > 0
         for: 1m
@@ -82,7 +108,11 @@ groups:
         annotations:
           summary: "{{ or $labels.node $labels.instance }} needs {{ $value | humanizePercentage }} of its memory limit, now or after the loss of a machine"
       - alert: HivelanePublishesRefused
-        expr: sum by (job, reason) (rate(hivelane_refusals_total{reason=~"memory_limit|topic_quota|subject_quota"}[1m])) > 0
+        expr: >-
+          sum by (job, reason) (
+            (rate(hivelane_refusals_total[1m]) or irate(hivelane_refusals_total[5m]))
+            and hivelane_refusals_total{reason=~"memory_limit|topic_quota|subject_quota"}
+          ) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -94,7 +124,11 @@ groups:
         annotations:
           summary: "The clients of {{ or $labels.node $labels.instance }} hold {{ $value | humanizePercentage }} of their memory"
       - alert: HivelaneOverloaded
-        expr: sum by (job) (rate(hivelane_throttled_publishers_total[1m])) > 0
+        expr: >-
+          sum by (job) (
+            (rate(hivelane_throttled_publishers_total[1m]) or irate(hivelane_throttled_publishers_total[5m]))
+            and hivelane_throttled_publishers_total
+          ) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -118,7 +152,7 @@ groups:
         annotations:
           summary: "{{ $value }} subscriptions on {{ or $labels.node $labels.instance }} are behind"
       - alert: HivelaneSubscriberNearWindowEnd
-        expr: max_over_time(hivelane_subscriber_lag_window_ratio[30s]) > 0.5
+        expr: (max_over_time(hivelane_subscriber_lag_window_ratio[30s]) or hivelane_subscriber_lag_window_ratio) > 0.5
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -8,6 +8,9 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="hivelane", instance="a"}', values: 1 0 0 1x20}
+      - {series: 'up{job="hivelane", instance="b"}', values: 1x20}
+      - {series: 'hivelane_cluster_healthy{job="hivelane", instance="b"}', values: 1 0 0 0 1x20}
+      - {series: 'hivelane_consumer_backlogs_complete{job="hivelane", instance="b"}', values: _ _ 1x20}
       - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="b"}', values: 0 600 300 100 0x20}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x20}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="b"}', values: 1x20}
@@ -18,13 +21,15 @@ tests:
         eval_time: 20m
         exp_samples: []
 
-  - name: every alert fires on its condition
+  - name: every alert but HivelaneHealthUnknown fires on its condition, and stays, at a scrape interval of 1 minute
     input_series:
       - {series: 'hivelane_cluster_unavailable_shards{job="other", instance="a"}', values: 3x40}
       - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 3x40}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x40}
       - {series: 'hivelane_catalog_disk_failed{job="hivelane", instance="a", data_directory="/data"}', values: 1x40}
       - {series: 'up{job="hivelane", instance="b"}', values: 0x40}
+      - {series: 'hivelane_cluster_healthy{job="hivelane", instance="a"}', values: 0x40}
+      - {series: 'hivelane_clock_skew_seconds{job="hivelane", instance="g"}', values: -20x40}
       - {series: 'hivelane_leaderless_shards{job="hivelane", instance="g"}', values: 5x40}
       - {series: 'hivelane_broker_memory_bytes{job="hivelane", instance="a"}', values: 80x40}
       - {series: 'hivelane_broker_memory_limit_bytes{job="hivelane", instance="a"}', values: 100x40}
@@ -35,7 +40,7 @@ tests:
       - {series: 'hivelane_gateway_memory_bytes{job="hivelane", instance="g"}', values: 70x40}
       - {series: 'hivelane_gateway_memory_limit_bytes{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_throttled_publishers_total{job="hivelane", instance="g"}', values: 0+10x40}
-      - {series: 'hivelane_loop_busy_seconds_total{job="hivelane", instance="g"}', values: 0+29.5x40}
+      - {series: 'hivelane_loop_busy_seconds_total{job="hivelane", instance="g"}', values: 0+59x40}
       - {series: 'hivelane_lagging_subscriptions{job="hivelane", instance="g"}', values: 200x40}
       - {series: 'hivelane_subscriptions{job="hivelane", instance="g"}', values: 1000x40}
       - {series: 'hivelane_mqtt_lost_sessions_total{job="hivelane", instance="g"}', values: 0+1x40}
@@ -55,12 +60,37 @@ tests:
       - {series: 'hivelane_connection_limit{job="hivelane", instance="g"}', values: 100x40}
       - {series: 'hivelane_certificate_expiry_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 86400x40}
       - {series: 'hivelane_certificate_renewal_timestamp_seconds{job="hivelane", instance="g", certificate="peer"}', values: 60x40}
-    interval: 30s
+    interval: 1m
     promql_expr_test:
-      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+      - expr: count(count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[2m]) >= 8))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 28}
+          - {labels: "{}", value: 31}
+
+  - name: all hosts vanish from service discovery
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hivelane", instance="a"}', values: 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HivelaneClusterUnreachable, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HivelaneClusterUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No host of the cluster answers a scrape}
+
+  - name: only the gateways' hosts answer
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hivelane", instance="g"}', values: 1x10}
+      - {series: 'hivelane_cluster_healthy{job="hivelane", instance="a"}', values: 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: HivelaneHealthUnknown, exp_alerts: []}
+      - eval_time: 5m
+        alertname: HivelaneHealthUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, job: hivelane}
+            exp_annotations: {summary: "Hosts answer, but no broker reports the cluster's health"}
 
   - name: one node of a host stays down
     interval: 1m

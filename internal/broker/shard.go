@@ -55,8 +55,8 @@ type shard struct {
 	purgeRequesters []link.Session
 	// lastUpgrade is the latest one that this replica has appended.
 	lastUpgrade proposedUpgrade
-	// proposedStartUnixMicro is getStartUnixMicro at the last wire.CommandSetWallClock of this term, or 0.
-	proposedStartUnixMicro int64
+	// proposedStart is getClockStart at the last wire.CommandSetWallClock of this term, or zero.
+	proposedStart clockStart
 	// inheritanceTerm is the term in which this replica last started an inheritance.
 	inheritanceTerm uint64
 	// nextEvictionAt is a log time before which no lease record is abandoned.

@@ -3,25 +3,46 @@ package broker
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// maxWallClockDrift is the error of a will's timestamp up to which the leader does not correct its shard's wall clock.
+// maxWallClockDrift is the error of a will's times up to which the leader does not correct its shard's clocks.
 const maxWallClockDrift = 100 * time.Millisecond
 
-// getStartUnixMicro returns the wall clock that corresponds to a log time of 0.
-func (s *shard) getStartUnixMicro() int64 {
-	return s.broker.clock.UnixMicro - s.group.GetLogTime().Microseconds()
+// clockStart has the wall clock and the cluster time that correspond to a log time of 0.
+type clockStart struct {
+	unixMicro   int64
+	clusterTime clustertime.Time
+}
+
+func (c clockStart) differsFrom(other clockStart) bool {
+	wallDrift := time.Duration(c.unixMicro-other.unixMicro) * time.Microsecond
+	clusterDrift := c.clusterTime.Elapsed - other.clusterTime.Elapsed
+	return c.clusterTime.Epoch != other.clusterTime.Epoch || max(wallDrift.Abs(), clusterDrift.Abs()) > maxWallClockDrift
+}
+
+func (s *shard) getClockStart() clockStart {
+	clock, logTime := s.broker.clock, s.group.GetLogTime()
+	start := clockStart{unixMicro: clock.UnixMicro - logTime.Microseconds()}
+	if s.state.GetVersion() >= wire.Version6 {
+		start.clusterTime = clock.GetClusterTime().Add(-logTime)
+	}
+	return start
+}
+
+func (s *shard) buildWallClockCommand(start clockStart) []byte {
+	return wire.AppendWallClockCommand(nil, s.broker.clock.UnixMicro, start.clusterTime.Add(s.group.GetLogTime()))
 }
 
 // BuildNoOp implements replica.NoOpBuilder. A new leader's first entry can already publish a will.
 func (s *shard) BuildNoOp() []byte {
 	if !s.state.NeedsWallClock() {
-		s.proposedStartUnixMicro = 0
+		s.proposedStart = clockStart{}
 		return wire.TickCommand
 	}
-	s.proposedStartUnixMicro = s.getStartUnixMicro()
-	return wire.AppendWallClockCommand(nil, s.broker.clock.UnixMicro)
+	s.proposedStart = s.getClockStart()
+	return s.buildWallClockCommand(s.proposedStart)
 }
 
 // proposeWallClock precedes each command. It follows a pause of the leader, or a step of its wall clock.
@@ -29,9 +50,8 @@ func (s *shard) proposeWallClock() {
 	if !s.state.NeedsWallClock() {
 		return
 	}
-	start := s.getStartUnixMicro()
-	if drift := time.Duration(start-s.proposedStartUnixMicro) * time.Microsecond; drift.Abs() > maxWallClockDrift &&
-		s.group.Propose(s.broker.self, 0, wire.AppendWallClockCommand(nil, s.broker.clock.UnixMicro), true) == wire.StatusAcknowledged {
-		s.proposedStartUnixMicro = start
+	if start := s.getClockStart(); start.differsFrom(s.proposedStart) &&
+		s.group.Propose(s.broker.self, 0, s.buildWallClockCommand(start), true) == wire.StatusAcknowledged {
+		s.proposedStart = start
 	}
 }

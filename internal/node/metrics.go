@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,17 +27,18 @@ import (
 // statistics is a copy of the tiers' plain counters, so that the message path needs no atomic operation.
 // Those of an absent tier are zero.
 type statistics struct {
-	loop    eventloop.Statistics
-	health  health.State
-	links   link.Statistics
-	trunks  trunk.Statistics
-	routes  route.Statistics
-	broker  broker.Statistics
-	ingress ingress.Statistics
-	egress  egress.Statistics
-	gateway gateway.Statistics
-	filters filterfeed.Statistics
-	mqtt    mqtt.Statistics
+	loop      eventloop.Statistics
+	health    health.State
+	links     link.Statistics
+	trunks    trunk.Statistics
+	routes    route.Statistics
+	broker    broker.Statistics
+	ingress   ingress.Statistics
+	egress    egress.Statistics
+	gateway   gateway.Statistics
+	filters   filterfeed.Statistics
+	mqtt      mqtt.Statistics
+	clockSkew time.Duration
 	// isSubstituteObserver is the result of that function on a broker.
 	isSubstituteObserver bool
 }
@@ -44,7 +46,7 @@ type statistics struct {
 // readStatistics must run on the loop.
 func (n *node) readStatistics(e *engine.Engine) *statistics {
 	s := &statistics{loop: n.loop.GetStatistics(), links: e.Links.GetStatistics(), trunks: e.Trunks.GetStatistics()}
-	s.health = e.Health.GetStatus().State
+	s.health, s.clockSkew = e.Health.GetStatus().State, e.Links.MeasureClockSkew()
 	if e.Broker != nil {
 		s.broker, s.isSubstituteObserver = e.Broker.GetStatistics(), isSubstituteObserver(e.Links)
 	}
@@ -189,6 +191,7 @@ func (w metricWriter) writeProcessMetrics(s *statistics) {
 	for state := range health.StateCount {
 		w.writeFlag("health_state", "1 for the health state of this node, and 0 for the others.", state == s.health, "state", state.String())
 	}
+	w.writeGauge("clock_skew_seconds", "Lead of this wall clock over the median machine's.", s.clockSkew.Seconds())
 	w.writeGauge("links", "Open links to other nodes.", float64(s.links.PeerCount))
 	w.writeGauge("link_queueing_delay_seconds", "Upper quartile of the time that frames from other nodes wait in queues.", s.links.QueueingDelay.Seconds())
 	w.writeGauge("link_flush_interval_seconds", "Shortest time between two writes of a link; 0 without congestion.", s.links.FlushInterval.Seconds())
@@ -277,6 +280,8 @@ func (w metricWriter) writeMQTTMetrics(s *mqtt.Statistics) {
 	w.writeCounter("mqtt_takeovers_total", "Connections replaced by one with the same client ID.", float64(s.TakeoverCount))
 	w.writeCounter("mqtt_lost_sessions_total", "Sessions ended to tell their client of a gap.", float64(s.LostSessionCount))
 	w.writeCounter("mqtt_dropped_publishes_total", "QoS 0 publishes that were not acknowledged.", float64(s.DroppedPublishCount))
+	w.writeCounter("mqtt_expired_deliveries_total", "Deliveries dropped because their expiry interval had passed.",
+		float64(s.ExpiredDeliveryCount))
 }
 
 func (w metricWriter) writeBrokerMetrics(s *broker.Statistics) {

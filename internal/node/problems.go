@@ -20,6 +20,8 @@ const (
 	stuckLoopTimeout = 3 * time.Second
 	// gapReportDuration is how long a gap notice remains a problem.
 	gapReportDuration = 5 * time.Minute
+	// maxClockSkew is the difference from the other machines' wall clocks above which a node reports its own.
+	maxClockSkew = time.Second
 	// flushTimeout limits how long a congested session delays a shutdown.
 	flushTimeout = 200 * time.Millisecond
 )
@@ -94,6 +96,7 @@ func listEngineProblems(e *engine.Engine) (problems []problem.Problem) {
 		problems = append(problems, problem.New(problem.NodeDegraded, "machine %q answered far more slowly than the others and is "+
 			"quarantined until it has been fast for 30 s or more; if several nodes say so, check its network and CPU", machine))
 	}
+	problems = append(problems, listClockProblems(e.Links.MeasureClockSkew())...)
 	if e.Broker != nil {
 		problems = append(problems, e.Broker.ListProblems()...)
 	}
@@ -101,6 +104,21 @@ func listEngineProblems(e *engine.Engine) (problems []problem.Problem) {
 		problems = append(problems, e.Gateway.ListProblems()...)
 	}
 	return problems
+}
+
+func listClockProblems(skew time.Duration) []problem.Problem {
+	if skew.Abs() <= maxClockSkew {
+		return nil
+	}
+	direction := "ahead of"
+	if skew < 0 {
+		direction = "behind"
+	}
+	rounded := skew.Abs().Round(time.Second)
+	found := problem.New(problem.ClockSkew, "its wall clock is %s %s the other machines', which shifts timestamps, "+
+		"lags and the expiry of tokens; check its time synchronization", rounded, direction)
+	// Nodes share an entry only if the figure is theirs.
+	return []problem.Problem{found.WithMagnitude(rounded.String()+direction, 1)}
 }
 
 // gapMonitor finds the increases of a node's count of gap notices.

@@ -1,6 +1,10 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
+)
 
 // ClientProtocolVersion is the version of the client protocol that this build speaks.
 const ClientProtocolVersion = 1
@@ -83,8 +87,9 @@ type Welcome struct {
 	IsIsolated bool
 	// AcceptsRunningCalls permits GroupRunningCalls.
 	AcceptsRunningCalls bool
-	// ShardKeys and the two fields before it are encoded up to the last that is set.
-	ShardKeys ShardKeys
+	ShardKeys           ShardKeys
+	// ClusterTime is the zero Time from a gateway of the previous release.
+	ClusterTime clustertime.Time
 }
 
 // Append appends the frame.
@@ -92,16 +97,9 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeWelcome)
 	buffer = AppendUint64(append(AppendUint32(buffer, f.ClockMillis), byte(f.Roles)), f.ClusterID)
 	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
-	if f.IsIsolated || f.AcceptsRunningCalls || !f.ShardKeys.IsZero() {
-		buffer = AppendBool(buffer, f.IsIsolated)
-	}
-	if f.AcceptsRunningCalls || !f.ShardKeys.IsZero() {
-		buffer = AppendBool(buffer, f.AcceptsRunningCalls)
-	}
-	if !f.ShardKeys.IsZero() {
-		buffer = AppendBytes16(buffer, string(f.ShardKeys))
-	}
-	return EndFrame(buffer, start)
+	buffer = AppendBool(AppendBool(buffer, f.IsIsolated), f.AcceptsRunningCalls)
+	buffer = AppendBytes16(buffer, string(f.ShardKeys))
+	return EndFrame(AppendClusterTime(buffer, f.ClusterTime), start)
 }
 
 // Decode parses the frame's body.
@@ -114,6 +112,7 @@ func (f *Welcome) Decode(body []byte) error {
 	if f.ShardKeys = ""; r.HasMore() {
 		f.ShardKeys = ShardKeys(r.ReadString())
 	}
+	f.ClusterTime = r.ReadClusterTime()
 	return r.Finish("welcome frame")
 }
 
@@ -122,21 +121,16 @@ type Pong struct {
 	ClockMillis uint32
 	// WriteIntervalMillis asks the client to space its writes of publishes.
 	WriteIntervalMillis uint16
-	// IsIsolated replaces that field of the Welcome. These two fields are encoded up to the last that is not zero.
-	IsIsolated bool
+	// IsIsolated and ClusterTime replace those fields of the Welcome.
+	IsIsolated  bool
+	ClusterTime clustertime.Time
 }
 
 // Append appends the frame.
 func (f *Pong) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypePong)
-	buffer = AppendUint32(buffer, f.ClockMillis)
-	if f.WriteIntervalMillis != 0 || f.IsIsolated {
-		buffer = AppendUint16(buffer, f.WriteIntervalMillis)
-	}
-	if f.IsIsolated {
-		buffer = AppendBool(buffer, true)
-	}
-	return EndFrame(buffer, start)
+	buffer = AppendBool(AppendUint16(AppendUint32(buffer, f.ClockMillis), f.WriteIntervalMillis), f.IsIsolated)
+	return EndFrame(AppendClusterTime(buffer, f.ClusterTime), start)
 }
 
 // Decode parses the frame's body.
@@ -147,6 +141,7 @@ func (f *Pong) Decode(body []byte) error {
 		f.WriteIntervalMillis = r.ReadUint16()
 	}
 	f.IsIsolated = r.HasMore() && r.ReadBool()
+	f.ClusterTime = r.ReadClusterTime()
 	return r.Finish("pong frame")
 }
 

@@ -94,13 +94,19 @@ func (h Headers) All() iter.Seq2[[]byte, []byte] {
 
 // Validate checks the size and the encoding.
 func (h Headers) Validate() error {
+	_, err := h.Inspect()
+	return err
+}
+
+// Inspect is Validate, and reports from the same pass whether h has a MessageExpiryHeader.
+func (h Headers) Inspect() (hasExpiry bool, err error) {
 	if len(h) > MaxHeadersBytes {
-		return fmt.Errorf("headers have %d bytes, above the limit of %d bytes", len(h), MaxHeadersBytes)
+		return false, fmt.Errorf("headers have %d bytes, above the limit of %d bytes", len(h), MaxHeadersBytes)
 	}
 	r := NewReader(h)
 	for r.HasMore() {
-		r.ReadBytes16()
+		hasExpiry = string(r.ReadBytes16()) == MessageExpiryHeader || hasExpiry
 		r.ReadBytes16()
 	}
-	return r.Finish("headers")
+	return hasExpiry, r.Finish("headers")
 }

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
+)
 
 // Frames of the link itself use types 64 to 79.
 const (
@@ -78,6 +82,9 @@ type Heartbeat struct {
 	// EchoDelay is the time from the receipt of Echo to Clock.
 	EchoDelay time.Duration
 	Health    HealthReport
+	// ClusterTime is the zero Time before Version6. WallClockOffset is the sender's wall clock minus that time.
+	ClusterTime     clustertime.Time
+	WallClockOffset time.Duration
 }
 
 // Append appends the frame.
@@ -86,6 +93,9 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer = AppendUint64(AppendUint64(buffer, uint64(f.Clock)), uint64(f.Echo))
 	buffer = AppendUint64(buffer, f.DirectoryVersion)
 	buffer = f.Health.append(AppendUint64(buffer, uint64(f.EchoDelay)))
+	if !f.ClusterTime.IsZero() {
+		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
+	}
 	return EndFrame(buffer, start)
 }
 
@@ -98,6 +108,10 @@ func (f *Heartbeat) Decode(body []byte) error {
 		f.EchoDelay = time.Duration(r.ReadUint64())
 	}
 	f.Health.read(&r)
+	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
+	if !f.ClusterTime.IsZero() {
+		f.WallClockOffset = time.Duration(r.ReadUint64())
+	}
 	return r.Finish("heartbeat frame")
 }
 

@@ -1,29 +1,114 @@
 package wire
 
 import (
+	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 )
 
-// MessageExpiryHeader holds MQTT's Message Expiry Interval, in decimal seconds.
-const MessageExpiryHeader = "$message_expiry"
+const (
+	// MessageExpiryHeader holds MQTT's Message Expiry Interval, in decimal seconds.
+	MessageExpiryHeader = "$message_expiry"
+	// ExpiryStartHeader holds the cluster time at which that interval began, in hexadecimal. From Version6 on, a
+	// gateway adds it to each message with a MessageExpiryHeader.
+	ExpiryStartHeader = "$expiry_start"
+
+	clusterTimeBytes = 16
+)
+
+// AppendClusterTime appends t in 16 bytes.
+func AppendClusterTime(buffer []byte, t clustertime.Time) []byte {
+	return AppendUint64(AppendUint64(buffer, uint64(t.Epoch)), uint64(t.Elapsed))
+}
+
+// ReadClusterTime reads the result of AppendClusterTime. At the end of the input, it returns the zero Time.
+func (r *Reader) ReadClusterTime() clustertime.Time {
+	if !r.HasMore() {
+		return clustertime.Time{}
+	}
+	return clustertime.Time{Epoch: int64(r.ReadUint64()), Elapsed: time.Duration(r.ReadUint64())}
+}
 
 // GetMessageLifetime returns the time from a publish to its expiry, or false if it has no valid
 // MessageExpiryHeader. An interval of 0 lasts for 1 s, so that it reaches the connected subscribers.
 func (h Headers) GetMessageLifetime() (lifetime time.Duration, found bool) {
-	for name, value := range h.All() {
-		if string(name) == MessageExpiryHeader {
-			seconds, err := strconv.ParseUint(string(value), 10, 32)
-			return time.Duration(max(seconds, 1)) * time.Second, err == nil
-		}
+	value := h.findValue(MessageExpiryHeader)
+	if value == nil {
+		return 0, false
 	}
-	return 0, false
+	seconds, err := strconv.ParseUint(string(value), 10, 32)
+	return time.Duration(max(seconds, 1)) * time.Second, err == nil
 }
 
-// HasMessageExpired reports whether the lifetime of an encoded Content has passed at unixMicro.
-func HasMessageExpired(encodedContent []byte, unixMicro int64) bool {
+// findValue returns the first value of name, which aliases h, or nil.
+func (h Headers) findValue(name string) []byte {
+	for headerName, value := range h.All() {
+		if string(headerName) == name {
+			return value
+		}
+	}
+	return nil
+}
+
+// AddExpiryStart appends an ExpiryStartHeader.
+func (h Headers) AddExpiryStart(start clustertime.Time) Headers {
+	var encoded [clusterTimeBytes]byte
+	h = AppendUint16(AppendBytes16(h, ExpiryStartHeader), 2*clusterTimeBytes)
+	return hex.AppendEncode(h, AppendClusterTime(encoded[:0], start))
+}
+
+// GetExpiryStart returns the zero Time if h has no valid ExpiryStartHeader.
+func (h Headers) GetExpiryStart() clustertime.Time {
+	var encoded [clusterTimeBytes]byte
+	value := h.findValue(ExpiryStartHeader)
+	if len(value) != 2*clusterTimeBytes {
+		return clustertime.Time{}
+	}
+	if _, err := hex.Decode(encoded[:], value); err != nil {
+		return clustertime.Time{}
+	}
+	r := NewReader(encoded[:])
+	return r.ReadClusterTime()
+}
+
+// OverwriteExpiryStart changes the value of the ExpiryStartHeader in place, if h has one.
+func (h Headers) OverwriteExpiryStart(start clustertime.Time) {
+	var encoded [clusterTimeBytes]byte
+	if value := h.findValue(ExpiryStartHeader); len(value) == 2*clusterTimeBytes {
+		hex.Encode(value, AppendClusterTime(encoded[:0], start))
+	}
+}
+
+// StartExpiry lets the expiry interval of c begin at now, if it has one. It is for a message that does not pass
+// ingress, such as a will. It leaves the bytes of the previous Headers unchanged.
+func (c *Content) StartExpiry(now clustertime.Time, finalizedVersion int) {
+	if finalizedVersion < Version6 || c.Headers.findValue(MessageExpiryHeader) == nil {
+		return
+	}
+	c.Headers = slices.Clone(c.Headers)
+	if c.Headers.GetExpiryStart().IsZero() {
+		c.Headers = c.Headers.AddExpiryStart(now)
+	} else {
+		c.Headers.OverwriteExpiryStart(now)
+	}
+}
+
+// ComputeExpiryAge returns how much of a message's expiry interval has passed at now. unixMicro, the caller's wall
+// clock, counts only for a message from before Version6, or from before a stop of all nodes: no other clock spans that.
+func (c *Content) ComputeExpiryAge(now clustertime.Time, unixMicro int64) time.Duration {
+	if start := c.Headers.GetExpiryStart(); !start.IsZero() && start.Epoch == now.Epoch {
+		return max(now.Elapsed-start.Elapsed, 0)
+	}
+	return max(time.UnixMicro(unixMicro).Sub(time.UnixMicro(c.UnixMicro)), 0)
+}
+
+// HasMessageExpired reports whether the lifetime of an encoded Content has passed, by ComputeExpiryAge.
+func HasMessageExpired(encodedContent []byte, now clustertime.Time, unixMicro int64) bool {
 	var content Content
 	_ = content.Decode(encodedContent) // Malformed content has no headers.
 	lifetime, found := content.Headers.GetMessageLifetime()
-	return found && unixMicro-content.UnixMicro >= lifetime.Microseconds()
+	return found && content.ComputeExpiryAge(now, unixMicro) >= lifetime
 }

@@ -5,7 +5,7 @@ const OriginHeader = "$origin"
 
 // IsServerHeader reports whether only a gateway may set the header name, because gateways or handlers trust it.
 func IsServerHeader(name []byte) bool {
-	return string(name) == OriginHeader || string(name) == OriginalPositionHeader
+	return string(name) == OriginHeader || string(name) == OriginalPositionHeader || string(name) == ExpiryStartHeader
 }
 
 // OmitServerHeaders returns a client's headers without those of IsServerHeader. It removes rather than refuses them,

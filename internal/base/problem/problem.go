@@ -51,6 +51,7 @@ const (
 	NodeDegraded          Reason = "node_degraded"
 	CrashLoop             Reason = "crash_loop"
 	BrokerUnreported      Reason = "broker_unreported"
+	ClockSkew             Reason = "clock_skew"
 	DiskFailed            Reason = "disk_failed"
 	TooFewMachines        Reason = "too_few_machines"
 	NoRoom                Reason = "no_room"
@@ -71,7 +72,7 @@ var severities = map[Reason]Severity{
 
 	MessagesLost: Warning, BrokerDown: Warning, GatewayDown: Warning, AwaitingGateway: Warning, NodeDegraded: Warning,
 	CrashLoop: Warning, BrokerUnreported: Warning, DiskFailed: Warning, TooFewMachines: Warning, NoRoom: Warning,
-	MemoryHigh: Warning, ClientLimited: Warning, SubscriberLagging: Warning,
+	MemoryHigh: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
 	ConsumerLagging: Warning, GapNotices: Warning, Credentials: Warning, Configuration: Warning,
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -154,7 +155,8 @@ func (g *commandGenerator) drawCommand() []byte {
 	case draw < 86:
 		return wire.FindPastEndCommand{Age: time.Second}.Append(nil)
 	case draw < 87:
-		return wire.AppendWallClockCommand(nil, 1e15+g.random.Int64N(1e9))
+		return wire.AppendWallClockCommand(nil, 1e15+g.random.Int64N(1e9),
+			clustertime.Time{Epoch: 1, Elapsed: time.Duration(g.random.Int64N(1e12))})
 	case draw < 88:
 		return wire.AppendComparisonCommand(nil, wire.StateDigest{})
 	case draw < 92:

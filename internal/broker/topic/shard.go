@@ -15,6 +15,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/deadletter"
 	"github.com/hivelane/hivelane/internal/broker/retention"
@@ -94,6 +95,8 @@ type Shard struct {
 	deadLetters       deadletter.Store
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
+	// startClusterTime is the same for the cluster time.
+	startClusterTime clustertime.Time
 }
 
 // New returns an empty shard of wire.InitialShardVersion.

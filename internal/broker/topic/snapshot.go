@@ -25,6 +25,7 @@ type snapshotSection struct {
 // version6SnapshotSections is the format of wire.Version6: that of version 5, and then one section per line.
 var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{
 	deadLetterSnapshotSection,
+	clusterTimeSnapshotSection,
 })
 
 // version5SnapshotSections is the format of wire.MinPeerProtocolVersion.

@@ -102,6 +102,7 @@ func (s *Shard) publishWill(record *keyedRecord) {
 	if s.startUnixMicro != 0 {
 		content.UnixMicro = max(content.UnixMicro, s.startUnixMicro+s.now.Microseconds())
 	}
+	s.restartWillExpiry(&content, s.now-record.writtenAt)
 	publish := wire.PublishCommand{Topic: record.willTopic, Content: content.Append(nil)}
 	switch {
 	case s.retained.isWithinQuota(s.makeRetainedEntry(&publish, wire.Position{}), s.getWillRetainedLimit()):

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -50,7 +51,7 @@ func TestRestoredShardStampsAndOrdersWills(t *testing.T) {
 		}, wire.StatusAcknowledged)
 	}
 	createWill("first", 1)
-	f.Apply(f.now, wire.AppendWallClockCommand(nil, 7_000_000))
+	f.Apply(f.now, wire.AppendWallClockCommand(nil, 7_000_000, clustertime.Time{}))
 	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
 	f.advance(time.Second)
 	createWill("second", 2)

@@ -40,10 +40,12 @@ func (v *View) hasEnded(id wire.NodeID) bool {
 // listEarlierSurvivors returns assignment.Shard.EarlierSurvivors for next, the generation after the shard's current one.
 func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []wire.NodeID {
 	current := &v.state.Shards[id]
-	if v.state.haveArchivesExpired(id, int64(next.Generation)) {
-		return nil
-	}
-	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool { return v.hasEnded(holder) || slices.Contains(next.Survivors, holder) })
+	// The two generations can come from different wall clocks, so a survivor's own report prevails.
+	haveExpired := v.state.haveArchivesExpired(id, int64(next.Generation))
+	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool {
+		hasNoMessages := v.hasEnded(holder) || (haveExpired && len(v.listArchives(id, holder)) == 0)
+		return hasNoMessages || slices.Contains(next.Survivors, holder)
+	})
 }
 
 // hasNamedSurvivor reports whether one of survivors is the current process of a broker that satisfies isNamed.

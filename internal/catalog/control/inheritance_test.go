@@ -94,6 +94,20 @@ func TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored(t *testing.
 	}
 }
 
+func TestRecreationKeepsASurvivorThatReportsAnArchiveWhateverTheWallClock(t *testing.T) {
+	c := newInheritingCluster(t)
+	c.editReport = func(broker *testBroker, report *assignment.Report) {
+		if broker == c.brokers[0] {
+			report.Archives = []assignment.ArchiveReport{{Shard: 0, Generation: 1, EndOffset: 1}}
+		}
+	}
+	c.settle()
+	c.run(2 * time.Minute)
+	c.restartTogether(c.brokers[1:3]...)
+	isKept := slices.Contains(c.state.Shards[0].EarlierSurvivors, c.brokers[0].Info.ID)
+	checkEqual(t, "broker 0 is among EarlierSurvivors", isKept, true)
+}
+
 func TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished(t *testing.T) {
 	for _, test := range []struct {
 		name                          string

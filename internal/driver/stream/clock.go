@@ -1,6 +1,10 @@
 package stream
 
-import "time"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
+)
 
 // minPause is the shortest delay of a node that counts as a pause. Shorter ones are ordinary jitter.
 const minPause = 50 * time.Millisecond
@@ -17,6 +21,8 @@ type Clock struct {
 	Now time.Duration
 	// UnixMicro is the wall clock. It can step, so it only labels messages and orders nothing.
 	UnixMicro int64
+	// Cluster is the state of GetClusterTime. The links merge their peers' readings into it.
+	Cluster clustertime.Clock
 	// PausedTime is the part of Now for which the node should have run and did not: it was stopped, or had no CPU.
 	PausedTime time.Duration
 	// PreemptedTime is the sum of the times of a few milliseconds or more for which the machine ran something else.
@@ -35,6 +41,9 @@ type Clock struct {
 // nothing, so a timeout that judges another party, or expires its data, uses this time.
 func (c *Clock) GetRunningTime() time.Duration { return c.Now - c.PausedTime }
 
+// GetClusterTime returns the only time that may be compared with a time from another machine.
+func (c *Clock) GetClusterTime() clustertime.Time { return c.Cluster.GetTime(c.Now) }
+
 // Advance is how a driver sets the clock. deadline is the time until which the driver meant to sleep, or 0.
 func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 	if delay := now - max(c.Now, deadline); delay > minPause {
@@ -48,4 +57,5 @@ func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 		}
 	}
 	c.Now, c.UnixMicro = now, unixMicro
+	c.Cluster.Advance(now, unixMicro)
 }

@@ -165,11 +165,11 @@ func (p *shardStartup) deliverPage() bool {
 // deliverPageElement reports whether the sink took a message, or the notice of missing successors.
 func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wire.Span) (isAccepted bool) {
 	s, read := p.startup.subscription, &p.retained
-	statistics := &s.feed.tier.statistics
+	statistics, clock := &s.feed.tier.statistics, s.feed.tier.clock
 	previousTopic, _, _ := wire.SplitMessageKey(read.afterTopic)
 	isSuccessor := bytes.Equal(previousTopic, message.Topic)
 	switch reason := message.GetGapReason(); {
-	case !isSuccessor && wire.HasMessageExpired(message.Content, s.feed.tier.clock.UnixMicro):
+	case !isSuccessor && wire.HasMessageExpired(message.Content, clock.GetClusterTime(), clock.UnixMicro):
 		// A shard removes a retained message by log time, which stands still without a leader.
 		return true
 	case reason == wire.GapNone:

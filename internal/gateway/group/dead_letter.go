@@ -175,6 +175,7 @@ func (l *lease) buildNotification(reason string, isStored bool) wire.PublishComm
 	}
 	content.Headers = headers
 	content.UnixMicro = m.tier.config.Clock.UnixMicro
+	content.StartExpiry(m.tier.config.Clock.GetClusterTime(), m.tier.config.Routes.GetFinalizedVersion())
 	content.Flags &^= wire.PublishRetain
 	// Brokers charge a message to its publisher.
 	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject

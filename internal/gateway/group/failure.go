@@ -67,7 +67,7 @@ type failure struct {
 	failedEnd wire.ShardCursor
 	// messageUnixMicro is the message's timestamp, which gives the lag while the shard is not read.
 	messageUnixMicro int64
-	// The next attempt waits for delay after lastUnixMicro. A wrong clock can only shorten or restart that wait.
+	// The next attempt waits for delay after lastUnixMicro, which is cluster time.
 	lastUnixMicro int64
 	delay         time.Duration
 	// duration is the time for which the attempts have kept failing.
@@ -235,12 +235,12 @@ func (l *lease) increaseBackoff() { l.setDelay(min(max(2*l.failure.delay, minBac
 
 func (l *lease) setDelay(delay time.Duration) {
 	l.failure.delay, l.failure.interrupted = delay, interruptedCall{}
-	l.failure.lastUnixMicro = l.member.tier.config.Clock.UnixMicro
+	l.failure.lastUnixMicro = l.member.tier.config.Clock.GetClusterTime().UnixMicro()
 	l.scheduleCommit()
 }
 
 func (l *lease) measureTimeSinceFailure() time.Duration {
-	elapsedMicros := l.member.tier.config.Clock.UnixMicro - l.failure.lastUnixMicro
+	elapsedMicros := l.member.tier.config.Clock.GetClusterTime().UnixMicro() - l.failure.lastUnixMicro
 	return time.Duration(min(max(elapsedMicros, 0), wire.MaxGroupRetryDelay.Microseconds())) * time.Microsecond
 }
 

@@ -156,6 +156,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 	}
 	content.UnixMicro = r.tier.config.Clock.UnixMicro
 	content.Headers = headers.Add(wire.OriginalPositionHeader, string(added["position"]))
+	content.StartExpiry(r.tier.config.Clock.GetClusterTime(), r.tier.config.Routes.GetFinalizedVersion())
 	if publisher, found := added["publisher"]; found {
 		content.Publisher = publisher
 	}

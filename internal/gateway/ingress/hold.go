@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -25,6 +26,16 @@ type heldProposal struct {
 	command    []byte
 	heldAt     time.Duration
 	transitAge time.Duration
+	hasExpiry  bool
+}
+
+// correctExpiryStart repeats the stamp of a publish. A new node that had no link yet did not know the cluster time.
+func (p *heldProposal) correctExpiryStart(start clustertime.Time) {
+	var publish wire.PublishCommand
+	var content wire.Content
+	if p.hasExpiry && publish.Decode(p.command) == nil && content.Decode(publish.Content) == nil {
+		content.Headers.OverwriteExpiryStart(start)
+	}
 }
 
 func (p *heldProposal) countBytes() int { return len(p.command) + heldOverheadBytes }
@@ -108,6 +119,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) 
 		case i.isTooOld(shard, proposal.transitAge+heldFor):
 			i.answer(proposal.sink, proposal.tag, wire.StatusTooOld, wire.Position{}, nil)
 		default:
+			proposal.correctExpiryStart(i.clock.GetClusterTime().Add(-heldFor))
 			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, wire.AddRetryAge(proposal.command, heldFor))
 		}
 	}

@@ -96,6 +96,8 @@ type Ingress struct {
 	holding        []wire.ShardID
 	timeoutCheckAt time.Duration
 	heldLimitBytes int
+	// stampedHeaders is scratch space for the headers of a message with an expiry.
+	stampedHeaders wire.Headers
 
 	windows windowTable
 

@@ -23,31 +23,35 @@ type Publish struct {
 	wire.PublishExtension
 }
 
-func (p *Publish) validate() error {
+// validate also reports whether the message has an expiry interval.
+func (p *Publish) validate() (hasExpiry bool, err error) {
 	switch {
 	case len(p.Payload) > wire.MaxPayloadBytes:
-		return fmt.Errorf("payload has %d bytes, above the limit of %d bytes", len(p.Payload), wire.MaxPayloadBytes)
+		return false, fmt.Errorf("payload has %d bytes, above the limit of %d bytes", len(p.Payload), wire.MaxPayloadBytes)
 	case p.PreviousCounter >= p.Counter || p.LowestCounter > p.Counter:
-		return fmt.Errorf("counter %d must be above previous_counter %d and at least lowest_counter %d", p.Counter, p.PreviousCounter, p.LowestCounter)
+		return false, fmt.Errorf("counter %d must be above previous_counter %d and at least lowest_counter %d",
+			p.Counter, p.PreviousCounter, p.LowestCounter)
 	case p.Flags&^wire.PublishFlagsMask != 0:
-		return fmt.Errorf("flags %#x are not defined", p.Flags&^wire.PublishFlagsMask)
+		return false, fmt.Errorf("flags %#x are not defined", p.Flags&^wire.PublishFlagsMask)
 	}
 	if len(p.Headers) > 0 {
-		if err := p.Headers.Validate(); err != nil {
-			return err
+		if hasExpiry, err = p.Headers.Inspect(); err != nil {
+			return false, err
 		}
 	}
-	return wire.ValidatePublishedTopic(p.Topic, p.Flags&wire.PublishRetain != 0 && len(p.Payload) == 0)
+	return hasExpiry, wire.ValidatePublishedTopic(p.Topic, p.Flags&wire.PublishRetain != 0 && len(p.Payload) == 0)
 }
 
 func (p *Publish) countVariableBytes() int {
 	return len(p.Topic) + len(p.Publisher) + len(p.Headers) + len(p.Payload)
 }
 
-func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
+func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Headers) []byte {
 	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, PublishExtension: p.PublishExtension}
 	command.AddRetryAge(p.TransitAge)
-	content := &wire.Content{UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: p.Headers, Payload: p.Payload}
+	content := &wire.Content{
+		UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: headers, Payload: p.Payload,
+	}
 	content.Flags &^= wire.PublishFingerprint
 	return content.Append(command.Append(buffer))
 }
@@ -55,7 +59,8 @@ func (p *Publish) appendCommand(buffer []byte, unixMicro int64) []byte {
 // Publish validates and proposes publish. It returns false under backpressure: nothing has happened,
 // and the caller stops reading its client until sink.ResumeProposals.
 func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool) {
-	if err := publish.validate(); err != nil {
+	hasExpiry, err := publish.validate()
+	if err != nil {
 		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))
 		return true
 	}
@@ -69,13 +74,20 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		return false
 	}
 	i.statistics.PublishCount++
+	headers := publish.Headers
+	if hasExpiry && i.routes.GetFinalizedVersion() >= wire.Version6 {
+		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime())
+		headers = i.stampedHeaders
+	}
 	if leader == nil {
-		command := publish.appendCommand(make([]byte, 0, publish.countVariableBytes()+64), i.clock.UnixMicro)
-		i.holdProposal(shard, heldProposal{sink: sink, tag: tag, command: command, transitAge: publish.TransitAge})
+		command := publish.appendCommand(make([]byte, 0, publish.countVariableBytes()+64), i.clock.UnixMicro, headers)
+		i.holdProposal(shard, heldProposal{
+			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge, hasExpiry: hasExpiry,
+		})
 		return true
 	}
 	buffer, start := i.beginProposal(leader, publish.countVariableBytes(), shard, sink, tag)
-	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro), start), stream.Immediate)
+	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro, headers), start), stream.Immediate)
 	return true
 }
 

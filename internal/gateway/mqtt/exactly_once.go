@@ -25,7 +25,7 @@ type receipt struct {
 	packetID uint16
 	// counter is 0 if the client supplies its own.
 	counter uint64
-	// unixMicro is the time of the first attempt.
+	// unixMicro is the cluster time of the first attempt.
 	unixMicro int64
 	// digest (extended) identifies the message, and is 0 if the record lacks it.
 	digest uint64
@@ -158,7 +158,7 @@ func (c *connection) answerFromReceipt(known *receipt, qos uint8) {
 // dropOldReceipts follows a new publish. A client that still publishes has read the refusals of long ago, and has
 // sent the repetitions with which its connection began.
 func (c *connection) dropOldReceipts() (hasChangedRecord bool) {
-	unixMicro, age := c.server.clock.UnixMicro, c.getAge()
+	unixMicro, age := c.server.clock.GetClusterTime().UnixMicro(), c.getAge()
 	c.inbox.receipts = slices.DeleteFunc(c.inbox.receipts, func(next *receipt) bool {
 		isOldRefusal := next.isRefused() && age > refusalLifetime && unixMicro-next.unixMicro > refusalLifetime.Microseconds()
 		isDropped := isOldRefusal || next.isInherited && age > maxQueuedPublishDuration
@@ -178,7 +178,8 @@ func (c *connection) reuseEarlierCounter(packetID uint16, message *producer.Requ
 		return
 	}
 	message.Counter = earlier.counter
-	message.RetryAge = time.Duration(max(c.server.clock.UnixMicro-earlier.unixMicro, 0))*time.Microsecond + maxClockOffset
+	ageMicro := max(c.server.clock.GetClusterTime().UnixMicro()-earlier.unixMicro, 0)
+	message.RetryAge = time.Duration(ageMicro)*time.Microsecond + maxClockOffset
 	if message.RetryAge >= wire.MaxRetryAge-proposalTimeout {
 		c.inbox.lastLookupCounter = max(c.inbox.lastLookupCounter, earlier.counter)
 		// A lookup has no age limit, so its producer only needs to know that there was an earlier attempt.
@@ -216,7 +217,8 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 		return added
 	}
 	c.removeReceipt(added)
-	added = &receipt{packetID: packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, isUnresolved: true}
+	unixMicro := c.server.clock.GetClusterTime().UnixMicro()
+	added = &receipt{packetID: packetID, unixMicro: unixMicro, digest: digest, isUnresolved: true}
 	c.dropOldReceipts()
 	inbox.receipts = append(inbox.receipts, added)
 	if !hasOwnCounter {

@@ -2,11 +2,12 @@ package mqtt
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -40,7 +41,7 @@ var propertyHeaders = [...]struct {
 	name string
 }{
 	{packet.PayloadFormat, "$payload_format"},
-	{packet.MessageExpiry, "$message_expiry"},
+	{packet.MessageExpiry, wire.MessageExpiryHeader},
 	{packet.ContentType, "$content_type"},
 	{packet.ResponseTopic, "$response_topic"},
 	{packet.CorrelationData, "$correlation_data"},
@@ -85,7 +86,8 @@ func needsEscape(name []byte) bool {
 		return false
 	}
 	unescaped := name[prefixBytes-1:]
-	return string(unescaped) == headerOrigin || findPropertyHeader(unescaped) < len(propertyHeaders)
+	isAddedByGateway := string(unescaped) == headerOrigin || string(unescaped) == wire.ExpiryStartHeader
+	return isAddedByGateway || findPropertyHeader(unescaped) < len(propertyHeaders)
 }
 
 // findPropertyHeader returns an index of propertyHeaders, or their count if name is not among them.
@@ -142,15 +144,17 @@ type headerVerdict struct {
 
 // appendProperties converts headers to properties. Native publishers can store any bytes, and an invalid
 // or repeated property would make every MQTT subscriber disconnect, so such headers are left out.
-// So are those with one of serverNames. ageMicro is the time since the publish.
-func appendProperties(properties packet.Properties, content *wire.Content, ageMicro int64, serverNames []string) (packet.Properties, headerVerdict) {
+// So are those with one of serverNames.
+func appendProperties(
+	properties packet.Properties, content *wire.Content, clock *stream.Clock, serverNames []string,
+) (packet.Properties, headerVerdict) {
 	var verdict headerVerdict
 	var seen [len(propertyHeaders)]bool
 	for name, value := range content.Headers.All() {
 		switch index := findPropertyHeader(name); {
 		case string(name) == headerOrigin:
 			verdict.origin = value
-		case slices.Contains(serverNames, string(name)):
+		case string(name) == wire.ExpiryStartHeader, slices.Contains(serverNames, string(name)):
 		case index == len(propertyHeaders):
 			if needsEscape(name) {
 				name = name[1:]
@@ -160,26 +164,37 @@ func appendProperties(properties packet.Properties, content *wire.Content, ageMi
 			}
 		case propertyHeaders[index].id == packet.PayloadFormat && string(value) == "1" && !utf8.Valid(content.Payload):
 			// A client may validate a payload that is marked as UTF-8 (3.3.2.3.2).
-		case !seen[index]:
+		case seen[index]:
+		case propertyHeaders[index].id == packet.MessageExpiry:
 			seen[index] = true
-			properties = verdict.appendProperty(properties, propertyHeaders[index].id, value, ageMicro)
+			age := content.ComputeExpiryAge(clock.GetClusterTime(), clock.UnixMicro)
+			properties, verdict.isExpired = appendRemainingInterval(properties, value, age)
+		default:
+			seen[index] = true
+			properties = appendProperty(properties, propertyHeaders[index].id, value)
 		}
 	}
 	return properties, verdict
 }
 
-func (v *headerVerdict) appendProperty(properties packet.Properties, id packet.PropertyID, value []byte, ageMicro int64) packet.Properties {
+// appendRemainingInterval adds what is left of a Message Expiry Interval, which is decimal, after age.
+func appendRemainingInterval(
+	properties packet.Properties, interval []byte, age time.Duration,
+) (extended packet.Properties, isExpired bool) {
+	seconds, err := strconv.ParseUint(string(interval), 10, 32)
+	if err != nil {
+		return properties, false
+	}
+	remaining := int64(seconds) - int64(age/time.Second)
+	// An interval of 0 still reaches the subscribers that are connected.
+	return properties.AddInteger(packet.MessageExpiry, uint32(max(remaining, 0))), remaining < min(int64(seconds), 1)
+}
+
+func appendProperty(properties packet.Properties, id packet.PropertyID, value []byte) packet.Properties {
 	switch id {
 	case packet.PayloadFormat:
 		if string(value) == "0" || string(value) == "1" {
 			return properties.AddInteger(id, uint32(value[0]-'0'))
-		}
-	case packet.MessageExpiry:
-		if seconds, err := strconv.ParseUint(string(value), 10, 32); err == nil {
-			// An interval of 0 still reaches the subscribers that are connected.
-			remaining := int64(seconds) - max(ageMicro, 0)/1e6
-			v.isExpired = remaining < min(int64(seconds), 1)
-			return properties.AddInteger(id, uint32(min(max(remaining, 0), math.MaxUint32)))
 		}
 	default:
 		isInvalidTopic := id == packet.ResponseTopic && (len(value) == 0 || bytes.ContainsAny(value, "+#"))

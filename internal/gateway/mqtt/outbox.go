@@ -254,6 +254,7 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	case isOwn:
 		return true
 	case verdict.isExpired:
+		c.server.statistics.ExpiredDeliveryCount++
 		return c.replaceDelivery(next, wire.GapExpired.String())
 	case packetBytes > int(c.maxPacketBytes):
 		return c.replaceDelivery(next, reasonTooLarge)
@@ -338,7 +339,7 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
 	}
 	if len(content.Headers) > 0 {
-		properties, verdict = appendProperties(properties, content, s.clock.UnixMicro-content.UnixMicro, serverNames)
+		properties, verdict = appendProperties(properties, content, s.clock, serverNames)
 	}
 	s.properties, message.Properties = properties, properties
 	return verdict

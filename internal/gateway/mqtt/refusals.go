@@ -32,7 +32,10 @@ func (c *connection) saveRefusal(refused *pendingAck, digest uint64, isForbidden
 	if c.getStateLifetime() == 0 {
 		return
 	}
-	added := &receipt{packetID: refused.packetID, unixMicro: c.server.clock.UnixMicro, digest: digest, refusal: refused.refusal.Reason, isLocal: true}
+	added := &receipt{
+		packetID: refused.packetID, unixMicro: c.server.clock.GetClusterTime().UnixMicro(), digest: digest,
+		refusal: refused.refusal.Reason, isLocal: true,
+	}
 	inbox, refusalCount, hasSuccessor := &c.inbox, 0, false
 	inbox.receipts = append(inbox.receipts, added)
 	for _, next := range inbox.receipts {

@@ -37,6 +37,8 @@ type Statistics struct {
 	LostSessionCount uint64
 	// DroppedPublishCount counts the QoS 0 publishes that the cluster did not acknowledge.
 	DroppedPublishCount uint64
+	// ExpiredDeliveryCount counts the deliveries that were dropped because their Message Expiry Interval had passed.
+	ExpiredDeliveryCount uint64
 }
 
 // Server owns a node's MQTT connections.

@@ -135,6 +135,7 @@ func (h *handshake) storeWill() {
 		content.Headers = h.appendOriginHeader(content.Headers)
 	}
 	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
+	content.StartExpiry(h.server.clock.GetClusterTime(), h.server.gateway.Routes.GetFinalizedVersion())
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),

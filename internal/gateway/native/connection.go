@@ -176,7 +176,7 @@ func (c *connection) sendWelcome() {
 		ClockMillis: c.getClockMillis(), Roles: g.Self.Roles,
 		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
 		ShardKeys:  g.Cluster.ShardKeys,
-		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil,
+		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil, ClusterTime: g.Clock.GetClusterTime(),
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()
@@ -250,6 +250,9 @@ func (c *connection) announceWriteInterval() {
 func (c *connection) SendHeartbeat() {
 	c.lastPongAt = c.gateway.Clock.Now
 	c.writeIntervalMillis = c.getWriteIntervalMillis()
-	pong := wire.Pong{ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis, IsIsolated: c.gateway.IsIsolated()}
+	pong := wire.Pong{
+		ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis, IsIsolated: c.gateway.IsIsolated(),
+		ClusterTime: c.gateway.Clock.GetClusterTime(),
+	}
 	c.Conn.Commit(pong.Append(c.Conn.Buffer(0)), stream.Deferred)
 }

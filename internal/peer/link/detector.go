@@ -83,6 +83,9 @@ type liveness struct {
 	currentSilence time.Duration
 	// peerClock is the peer's latest clock, to be echoed. It arrived at peerClockAt, and was sent at or after peerClockSentAt.
 	peerClock, peerClockAt, peerClockSentAt time.Duration
+	// clusterEpoch and wallClockOffset are from the peer's latest heartbeat.
+	clusterEpoch    int64
+	wallClockOffset time.Duration
 	// echoedAt is a time on this node's clock that precedes the sending of every frame still to come.
 	echoedAt time.Duration
 	delay    delayEstimator
@@ -249,6 +252,9 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
+	if peer.version >= wire.Version6 {
+		heartbeat.ClusterTime, heartbeat.WallClockOffset = m.clock.GetClusterTime(), m.getWallClockOffset()
+	}
 	peer.liveness.wasReportedAsOutlier = heartbeat.Health.IsReceiverOutlier
 	if peer.tunnel != nil {
 		peer.tunnel.CommitHeartbeat(heartbeat.Append(peer.tunnel.Buffer(0)))
@@ -269,6 +275,8 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return nil
 	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
+	m.clock.Cluster.Merge(m.clock.Now, heartbeat.ClusterTime)
+	peer.liveness.clusterEpoch, peer.liveness.wallClockOffset = heartbeat.ClusterTime.Epoch, heartbeat.WallClockOffset
 	if heartbeat.Echo < m.clock.ResumedAt && !m.config.Self.Roles.Has(wire.RoleBroker) {
 		heartbeat.Health.IsReceiverOutlier = false // The silence was a pause of this gateway, which has ended.
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -175,6 +176,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 			return err
 		}
 		c.serverClockMillis, c.serverClockReadAt = pong.ClockMillis, now
+		c.reportClusterTime(pong.ClusterTime)
 		c.probe.isServerCongested = pong.WriteIntervalMillis > 0
 		c.recordIsolation(now, pong.IsIsolated)
 		if c.core.ingress == c {
@@ -217,6 +219,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
 	c.acceptsRunningCalls = welcome.AcceptsRunningCalls
+	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
 	if keepalive := c.core.config.Keepalive; keepalive > DefaultKeepalive {
@@ -224,6 +227,12 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 		c.lastPingAt += timer.AddJitter(keepalive, c.core.producerID) - max(maxPingInterval, keepalive)
 	}
 	return c.core.adoptConnection(now, c, &welcome)
+}
+
+func (c *Connection) reportClusterTime(reading clustertime.Time) {
+	if observe := c.core.config.ObserveClusterTime; observe != nil && !reading.IsZero() {
+		observe(reading)
+	}
 }
 
 func (c *Connection) resetSilence(now time.Duration) {

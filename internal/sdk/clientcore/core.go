@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -49,6 +50,8 @@ type Config struct {
 	// RenewToken, if set, is called when a server refuses the token, and the Core keeps dialing instead of
 	// closing. It must not call back into the Core.
 	RenewToken func()
+	// ObserveClusterTime, if set, gets each reading that a server sends. It must not call back into the Core.
+	ObserveClusterTime func(reading clustertime.Time)
 	// ListBacklogs, if set, supplies the backlogs of a ping. needsAnotherReport is a RequestBacklogReport. It must
 	// not call back into the Core.
 	ListBacklogs func() (backlogs []wire.Backlog, needsAnotherReport bool)

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// GetRemainingLifetime returns how much of message's expiry interval is left, or false if it has none. The result is
+// at most 0 once the message has expired. The SDK delivers expired messages too, so a handler that must not act late
+// calls this first. It uses the cluster's own clock, so the wall clock of this machine does not matter.
+func (c *Conn) GetRemainingLifetime(message Message) (remaining time.Duration, hasExpiry bool) {
+	lifetime, hasExpiry := message.Headers.encoded.GetMessageLifetime()
+	if !hasExpiry {
+		return 0, false
+	}
+	now := time.Now()
+	content := wire.Content{UnixMicro: message.Timestamp.UnixMicro(), Headers: message.Headers.encoded}
+	return lifetime - content.ComputeExpiryAge(c.clusterClock.estimateTime(now), now.UnixMicro()), true
+}
+
+// clockDriftDivisor slows a clusterClock by more than two machines' clocks drift apart.
+const clockDriftDivisor = 2000
+
+// clusterClock is a lower bound of the cluster time. A pong can wait behind deliveries for long, so it keeps the best
+// reading and not the latest.
+type clusterClock struct {
+	// mutex guards the other fields. No other mutex is locked while it is held.
+	mutex   sync.Mutex
+	reading clustertime.Time
+	readAt  time.Time
+}
+
+func (c *clusterClock) addReading(reading clustertime.Time) {
+	now := time.Now()
+	if estimate := c.estimateTime(now); reading.Epoch == estimate.Epoch && reading.Elapsed <= estimate.Elapsed {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reading, c.readAt = reading, now
+}
+
+func (c *clusterClock) estimateTime(now time.Time) clustertime.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	elapsed := now.Sub(c.readAt)
+	return c.reading.Add(elapsed - elapsed/clockDriftDivisor)
+}

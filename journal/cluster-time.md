@@ -1,0 +1,47 @@
+# A clock that all nodes share
+
+## Problem
+
+A message's age was the delivering gateway's wall clock minus the receiving gateway's. With one clock 20 s ahead, a connected subscriber got 0 of 10
+acknowledged messages whose expiry interval was 15 s, and nothing reported a fault. A tester found it by running one gateway with a shifted `time.Now`.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The shard's log time, sent with each delivery | It stands still in an outage, so a command that must not run late would. Stored messages have no log time of their own, and every feed, page, relay and cache would need the field |
+| Correct the timestamp by an offset measured on the links | A stored message does not name its gateway, and the offset at its publish is gone after a step or a restart |
+| Stamp the monotonic clocks of the shard's brokers, as a session's provisional cursor does | A retained message outlives those processes in any rolling restart |
+| Make every timestamp an agreed wall clock | It must either step, which expires messages early, or slew, which leaves timestamps wrong for days after a laptop's sleep |
+| **A shared monotonic clock, stamped only on messages with an expiry** | Chosen |
+
+## Design
+
+Cluster time is the time since the first node started. Each heartbeat carries a reading, and a node keeps the highest. A new node starts at 0, so its wall clock
+moves nobody, and it has the time before any other frame of its first link. Ingress adds the header `$expiry_start` to a message with an expiry interval, and finds that out in the pass that validates the headers.
+A heartbeat grows by 24 bytes, a pong by up to 19, and such a message by 49.
+
+- **The first draft moved the whole cluster ahead after a pause.** A node that is stopped between reading its clock and reading a heartbeat would take the pause for an offset, and the
+  maximum spreads any error. So a reading enters the offset only at the next reading of the monotonic clock.
+- **A will's interval starts when its shard publishes it.** Apply has no clock, so the leader's entry with its wall clock also carries the cluster time.
+- **A publish that waits for a leader is stamped again,** because a new gateway accepts clients before its first link.
+- Each heartbeat also has the sender's wall clock minus the cluster time. Two such offsets differ by the skew, whatever the delay, which gives `clock_skew` in `status`.
+
+## The other uses of two wall clocks
+
+| Use | Now |
+|---|---|
+| Live, stored, retained and shared deliveries; the forwarded interval; wills; redeliveries | Cluster time |
+| The SDK's advice to compare the header with the timestamp | `Conn.GetRemainingLifetime`, from the cluster time in each pong |
+| The age of a QoS 2 receipt, and a group's delay before a retry, both of which move between gateways | Cluster time |
+| Dropping a survivor of an earlier generation from a shard's record | Never while it reports an archive |
+| A message from before a stop of all nodes, or from before `finalize` | Wall clocks: nothing else spans that time |
+| Lags, the delivery latency, the DUP flag of a resumed session, and the end of the catch-up before a session's loss is reported | Timestamps, since they concern all messages. A skew shifts them, and `status` names it |
+| The expiry of tokens and certificates | The wall clock, as their issuers mean it |
+
+## A wrong guess
+
+The longer heartbeat changed the simulator's random packet splits, and two tests failed. I took both for fragile tests. One was. The other had found that a connection's
+busy topics could starve a quiet one without end, with 3 of 20 seeds before this change: a topic went first again after every fetch.
