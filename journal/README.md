@@ -55,6 +55,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [client](client.md) | Retries and reconnects in the SDK | |
 | [client-probe](client-probe.md) | Leaving a paused gateway despite a long keepalive | |
 | [filters](filters.md) | Cursors and checkpoints for wildcards | |
+| [wildcards](wildcards.md) | Thousands of wide filters in a failover: jobs, the prefix index, small pins and limits | |
 | [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-delivery: the delivery window; group-operations: the heartbeats |
 | [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |

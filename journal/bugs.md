@@ -91,7 +91,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
-| [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | open | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
+| [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
 | [FMQ-3](bugs/bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
 | [FMQ-4](bugs/bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
 | [FMQ-4b](bugs/bug-FMQ-4b-no-room-for-one-delivery.md) | open | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
@@ -393,7 +393,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [STR-3](bugs/bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [STR-4](bugs/bug-STR-4-forged-fencing-token.md) | fixed | A publisher chooses the fencing token that an MQTT member sees | `TestPublisherCannotSetAMembersProperties` |
 | [STR-5](bugs/bug-STR-5-unadmitted-removals.md) | fixed | Removals of retained messages bypassed admission | `TestRemovalsAboveTheShareStoreNoMoreThanTheyFree` |
-| [STR-6](bugs/bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsPinTheirFiltersInTurn` |
+| [STR-6](bugs/bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsShareTheCommandsThatPinTheirFilters` |
 | [STR-7](bugs/bug-STR-7-max-payload-limits-cursors.md) | fixed | `--max-payload` also limits a filter's cursors | `TestPayloadLimitEndsNoConnection` |
 | [STR-8](bugs/bug-STR-8-rate-debt.md) | fixed | A subject's rate debt did not reach its third gateway | `TestDebtReachesEveryLaterGateway` |
 | [STR-9](bugs/bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |

@@ -261,11 +261,8 @@ func (b *Broker) setCredit(node wire.NodeID, credit wire.Credit) {
 	}
 }
 
-// updateTopicQuota derives a leader's per-topic quota from its members' credit.
-func (s *shard) updateTopicQuota() {
-	if !s.group.IsLeader() {
-		return
-	}
+// findSmallestMemoryLimit returns the smallest among the brokers of the shard's members.
+func (s *shard) findSmallestMemoryLimit() int64 {
 	b := s.broker
 	limitBytes := b.config.MemoryLimitBytes
 	for _, member := range s.group.GetRecord().Members {
@@ -273,9 +270,17 @@ func (s *shard) updateTopicQuota() {
 			limitBytes = min(limitBytes, credit.LimitBytes)
 		}
 	}
-	quotaBytes := b.config.TopicQuotaBytes
+	return limitBytes
+}
+
+// updateTopicQuota derives a leader's per-topic quota from its members' credit.
+func (s *shard) updateTopicQuota() {
+	if !s.group.IsLeader() {
+		return
+	}
+	quotaBytes := s.broker.config.TopicQuotaBytes
 	if quotaBytes == 0 {
-		quotaBytes = limitBytes / defaultQuotaDivisor
+		quotaBytes = s.findSmallestMemoryLimit() / defaultQuotaDivisor
 	}
 	if quotaBytes != s.state.GetQuotaBytes() {
 		s.proposeControl(0, wire.AppendSetQuotaCommand(nil, quotaBytes))

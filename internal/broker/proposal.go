@@ -41,7 +41,8 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 		return 0, fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
 	}
 	kind := wire.CommandKind(propose.Command[0])
-	if kind != wire.CommandPublish && !kind.IsTouch() && kind != wire.CommandRecord && kind != wire.CommandDeadLetter {
+	isStateCommand := kind == wire.CommandRecord || kind == wire.CommandDeadLetter || kind == wire.CommandPinFilters
+	if kind != wire.CommandPublish && !kind.IsTouch() && !isStateCommand {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}
 	return kind, nil
@@ -65,6 +66,8 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		return s.propose(origin, propose.Cookie, propose.Command, true), nil
 	case s.state.IsInheriting():
 		return wire.StatusBusy, nil
+	case kind == wire.CommandPinFilters:
+		s.limitPins(propose.Command)
 	}
 	if refused := s.admitCommand(propose.Command, kind); refused.status != wire.StatusAcknowledged {
 		return refused.status, refused.detail

@@ -103,7 +103,7 @@ func TestRemovalPassesAtTheTopicQuota(t *testing.T) {
 
 func TestNewPinsVisitALimitedNumberOfTopicsAtOnce(t *testing.T) {
 	const topicCount, pinCount = 2000, 500
-	f := newFixture(t, 1, Config{})
+	f := newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion = wire.MinPeerProtocolVersion })
 	f.proposeTogether(makeCommands(topicCount, func(index int) []byte { return f.makeProposal(fmt.Sprint("trip/", index), []byte("x")).Command })...)
 	pins := makeCommands(pinCount, func(index int) []byte {
 		return wire.PinCommand{Filter: fmt.Appendf(nil, "user/%d/#", index), Lifetime: time.Hour}.Append(nil)

@@ -32,7 +32,7 @@ func (c *RecordCommand) ConvertToGetRetained() GetRetainedCommand {
 }
 
 // PinCommand makes the gaps of a topic or a filter exact for Lifetime: a cursor from before the retention window then
-// has a gap only if a matching message has expired after it.
+// has a gap only if a matching message has expired after it. From Version6 on, gateways send a FilterPin for a filter.
 type PinCommand struct {
 	Filter []byte
 	// Owner is as in RecordCommand.

@@ -1,12 +1,14 @@
 # FMQ-2: the pins of wildcards fill small brokers
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` in `internal/gateway/mqtt`
-- **Known issue:** Each distinct wildcard of an MQTT session whose expiry exceeds the window takes 0.8 KiB per shard for 1.25 times that expiry, even after its UNSUBSCRIBE. On three brokers of 512 MiB with 1,024 shards, 460 of them get the subject's publishes refused. Use exact topics, fewer shards or more memory.
+- **Change:** A wildcard's pin takes 48 bytes per shard, and pins never cause a refusal. It needs `finalize`.
 
 Found by an independent model tester. One persistent session subscribed to a wildcard per trip, and after 459 trips its subject's publishes were refused, on brokers of 512 MiB with 1,024 shards. With a slower client, 8b2de0e did the same.
 
 **Cause.** A wildcard has a pin on every shard, which outlives its subscription. The shards' limits added up to more than the brokers' memory, and pins count toward the share that publishes need.
+
+**Fix.** A pin is a hash and one offset, and all pins together get an eighth of the memory. At that limit a new one replaces an old one ([wildcards.md](../wildcards.md#pins)).
 
 ## Failed attempts
 

@@ -82,6 +82,7 @@ func (s *Shard) recordForgottenTopic(name []byte, headOffset uint64) {
 	set := &s.records.filters
 	raise := func(forgottenOffset *uint64) { *forgottenOffset = max(*forgottenOffset, headOffset+1) }
 	raise(&set.forgottenOffset)
+	s.raisePins(name, headOffset+1)
 	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
 		if lease := s.findLease(groupID); lease != nil {
 			raise(&lease.forgottenRedeliveryOffset)
@@ -110,8 +111,9 @@ func (s *Shard) mayHaveForgottenMatch(selector Selector, offset uint64) bool {
 			return true
 		}
 	}
+	query := NewFilterQuery(selector.Filter)
 	index, found := set.find(string(selector.Filter))
-	return !found || offset < set.filters[index].forgottenOffset
+	return offset < s.findPinnedOffset(&query) && (!found || offset < set.filters[index].forgottenOffset)
 }
 
 // findStart answers a wire.RecordGetOrStart for a key that has no record. pattern may be empty.

@@ -120,16 +120,6 @@ func (s *Shard) ReserveRemoval(command []byte, now time.Duration) bool {
 	return true
 }
 
-// EstimatePinVisits returns the number of topics that a record command would visit to create a filter's pin.
-func (s *Shard) EstimatePinVisits(command []byte) int {
-	var record wire.RecordCommand
-	if record.Decode(command) != nil || record.Operation != wire.RecordPin || s.CountTopics() > maxPinVisitCount ||
-		s.estimateRecordBytes(&record) == 0 || !s.filterPins.canAdd(string(record.Key)) {
-		return 0
-	}
-	return s.CountTopics()
-}
-
 func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	// A group's members stop without their gateway's heartbeat record, which is small and expires within seconds.
 	if bytes.HasPrefix(command.Key, []byte(wire.GroupHeartbeatPrefix)) {

@@ -128,12 +128,24 @@ func (g *commandGenerator) drawPublish() []byte {
 	return command.Append(nil)
 }
 
+func (g *commandGenerator) drawPinCommand() []byte {
+	pin := wire.PinCommand{Filter: g.drawText(determinismFilters)}
+	pin.Lifetime = time.Duration(1+g.random.IntN(20)) * time.Second
+	if g.reference.version < wire.Version6 || g.random.IntN(4) == 0 {
+		return pin.Append(nil)
+	}
+	pin.Owner = fmt.Append(nil, "mqtt/", g.random.IntN(3))
+	command := wire.PinFiltersCommand(nil).Add(convertPinCommand(pin))
+	command.SetLimit(g.random.IntN(4))
+	return command
+}
+
 func (g *commandGenerator) drawCommand() []byte {
 	switch draw := g.random.IntN(200); {
 	case draw < 50:
 		return g.drawRecordCommand()
 	case draw < 58:
-		return wire.PinCommand{Filter: g.drawText(determinismFilters), Lifetime: time.Duration(1+g.random.IntN(20)) * time.Second}.Append(nil)
+		return g.drawPinCommand()
 	case draw < 59:
 		return (&wire.PurgeCommand{Filter: g.drawText(determinismFilters)}).Append(nil)
 	case draw < 61:

@@ -49,7 +49,7 @@ func (s *Shard) expire() {
 		s.producers.releaseSpareHistories()
 	}
 	s.retained.expire(s.now)
-	s.filterPins.expire(s.now)
+	s.expirePins()
 	s.expireRecords()
 	s.expireDeadLetters()
 	s.updateDeadline()
@@ -63,7 +63,7 @@ func (s *Shard) expireMessages() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.filterPins.deadline, s.getDeadLetterDeadline())
+	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.getPinDeadline(), s.getDeadLetterDeadline())
 }
 
 // computeReplicatedDeadline returns the earliest of the deadlines that are never stale.

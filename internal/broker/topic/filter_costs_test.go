@@ -13,7 +13,7 @@ import (
 func TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot(t *testing.T) {
 	const levelCount = 256
 	const shapeCount = filter.MaxCostLevelCount / levelCount
-	f := newFixture(t, topic.Config{})
+	f := newFixtureOfVersion(t, topic.Config{}, wire.MinPeerProtocolVersion)
 	formatFilter := func(wildcardIndex int) []byte {
 		return []byte(strings.Repeat("a/", wildcardIndex) + "+" + strings.Repeat("/a", levelCount-1-wildcardIndex))
 	}

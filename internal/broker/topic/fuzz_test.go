@@ -26,6 +26,7 @@ func listSampleCommands() [][]byte {
 	return append(commands,
 		policy.Append(nil), (&wire.PurgeCommand{Filter: []byte("a")}).Append(nil),
 		wire.PinCommand{Filter: []byte("#"), Lifetime: time.Minute}.Append(nil),
+		wire.PinFiltersCommand(nil).Add(wire.FilterPin{Key: 1, Lifetime: time.Minute, Principal: []byte("phone")}),
 		wire.ListRetainedCommand{Filter: []byte("#")}.Append(nil), wire.FindPastEndCommand{Age: time.Second}.Append(nil))
 }
 

@@ -121,9 +121,7 @@ func (s *Shard) releaseCharges() {
 		record := s.producers.get(slot)
 		s.chargeRecord(fairshare.Principal{Key: record.principal}, -s.producers.countProducerBytes(record))
 	}
-	for _, pin := range s.filterPins.pins {
-		s.filterPins.chargePin(pin, -1)
-	}
+	s.releasePins()
 	s.clearRecordsAndRetained()
 }
 

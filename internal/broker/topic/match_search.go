@@ -28,11 +28,14 @@ type FilterQuery struct {
 	prefix     []byte
 	prefixHash uint32
 	prefixKey  prefixKey
+	pinKey     filter.PinKey
+	pinHash    uint32
 }
 
 // NewFilterQuery retains pattern.
 func NewFilterQuery(pattern []byte) FilterQuery {
-	query, depth, end := FilterQuery{filter: pattern}, 0, -1
+	query, depth, end := FilterQuery{filter: pattern, pinKey: filter.ComputePinKey(pattern)}, 0, -1
+	query.pinHash = hashPinKey(query.pinKey)
 	for level := range bytes.SplitSeq(pattern, []byte{'/'}) {
 		if string(level) == "+" || string(level) == "#" || depth == maxPrefixDepth {
 			break
@@ -84,7 +87,7 @@ func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
 	if !isComplete {
 		return s.GetEndOffset()
 	}
-	offset := s.records.filters.forgottenOffset
+	offset := max(s.findPinnedOffset(query), s.pins.forgottenRedeliveryOffset)
 	for _, slot := range slots {
 		record := s.topics.get(slot)
 		if record.chain.Sequence > 0 && filter.Match(query.filter, s.topics.getName(slot, record)) {

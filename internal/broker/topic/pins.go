@@ -1,206 +1,262 @@
 package topic
 
 import (
+	"hash/maphash"
+	"math/bits"
 	"slices"
-	"strings"
 	"time"
+	"unsafe"
 
-	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // A pin keeps just enough of a topic's or a filter's history beyond the retention window to tell a
 // returning subscriber whether it missed a message. Without one, the answer is always "maybe": a gap.
+//
+// A topic's pin extends the life of its record. A filter's pin is one offset, which rises when the shard forgets a
+// matching topic. Until then that topic's record has the answer (erased_range.go), so a publish never touches a pin.
+//
+// Sessions with the same filter share a pin, so none can release it. Instead, a shard at its limit replaces an old
+// pin, preferably of a principal that has many.
 const (
 	// maxPinnedTopicCount is the size of the topic table from which a shard accepts no more topic pins.
 	maxPinnedTopicCount = 65_536
-	// maxPinVisitCount bounds the topics that a new filter pin visits.
-	maxPinVisitCount = 16_384
-	// maxFilterPinBytes limits a shard's filter pins. Each is charged filterPinBytes besides its text.
-	maxFilterPinBytes = 1 << 20
-	filterPinBytes    = 768
+	// maxPinCount limits a shard's filter pins, whatever limit a command has.
+	maxPinCount = 65_536
+	// PinBytes is the charge for a filter's pin: its record and its part of a half-full hash index.
+	PinBytes = int64(unsafe.Sizeof(pinRecord{}) + 2*unsafe.Sizeof(bucket{}))
+	// evictionSampleCount is the number of pins among which a shard selects one to replace.
+	evictionSampleCount = 16
+	ownerBucketCount    = 256
 )
 
-var filterPinLimit = usage{maxFilterPinBytes / filterPinBytes, maxFilterPinBytes}
-
-// filterPin records where a filter's matches are in the stream.
-type filterPin struct {
-	filter string
-	// owner is the wire.PinCommand.Owner that created the pin.
-	owner     string
-	expiresAt time.Duration
-	// firstOffset is the offset from which matchOffsets is complete.
-	firstOffset uint64
-	// matchOffsets is ascending. Of the matches that expire together it has the last, and of those that
-	// have expired at least the last.
-	matchOffsets []uint64
+type pinRecord struct {
+	key filter.PinKey
+	// forgottenOffset is the offset from which no forgotten topic had a match.
+	forgottenOffset uint64
+	expiresAt       time.Duration
+	// principal created the pin and is charged for it.
+	principal fairshare.Key
 }
 
-func countPinBytes(pattern string) int64 {
-	return int64(filterPinBytes + 2*len(pattern))
+type shapeCount struct {
+	shape    filter.PinShape
+	pinCount int32
 }
 
-type filterPinSet struct {
-	// pins is sorted by filter.
-	pins []*filterPin
-	trie filter.Trie[*filterPin]
-	// costs is derived from the pins, by their owners.
-	costs filter.CostAccount[string]
-	// deadline is never later than the earliest expiresAt.
-	deadline time.Duration
-	// matches is scratch space.
-	matches []*filterPin
-	usageAccount
+type pinTable struct {
+	table[pinRecord]
+	sweep sweep
+	// forgottenRedeliveryOffset is the offset from which no forgotten topic had a redelivery, which no pin tracks.
+	forgottenRedeliveryOffset uint64
+	// shapes and ownedCounts are derived from the pins. The latter counts them by a hash of the principal.
+	shapes      []shapeCount
+	ownedCounts []uint32
 }
 
-// chargePin charges for a pin if sign is 1, and releases it if sign is -1.
-func (s *filterPinSet) chargePin(pin *filterPin, sign int64) {
-	s.costs.CountFilter(pin.owner, pin.filter, int(sign))
-	s.charge(pin.owner, decodeOwner([]byte(pin.owner)), usage{sign, sign * countPinBytes(pin.filter)})
-}
+// hashPinKey mixes in the seed, since a client can choose the hash in a key.
+func hashPinKey(key filter.PinKey) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
 
-func (s *filterPinSet) find(pattern string) (index int, found bool) {
-	return slices.BinarySearchFunc(s.pins, pattern, func(pin *filterPin, pattern string) int { return strings.Compare(pin.filter, pattern) })
-}
+// find returns nil if there is no pin with key.
+func (t *pinTable) find(key filter.PinKey) *pinRecord { return t.findHashed(key, hashPinKey(key)) }
 
-func (s *filterPinSet) canAdd(pattern string) bool {
-	return s.isWithinLimit(usage{1, countPinBytes(pattern)}, filterPinLimit)
-}
-
-func (s *filterPinSet) add(index int, pin *filterPin) {
-	s.pins = slices.Insert(s.pins, index, pin)
-	s.trie.Add(pin.filter, pin)
-	s.chargePin(pin, 1)
-	s.deadline = min(s.deadline, pin.expiresAt)
-}
-
-func (s *filterPinSet) expire(now time.Duration) {
-	if now < s.deadline {
-		return
-	}
-	s.deadline, s.matches = stream.Never, nil
-	s.pins = slices.DeleteFunc(s.pins, func(pin *filterPin) bool {
-		if pin.expiresAt > now {
-			s.deadline = min(s.deadline, pin.expiresAt)
-			return false
+func (t *pinTable) findHashed(key filter.PinKey, hash uint32) *pinRecord {
+	for slot, position := t.probe(hash, hash); slot != noSlot; slot, position = t.probe(hash, position) {
+		if pin := t.get(slot); pin.key == key {
+			return pin
 		}
-		s.trie.Remove(pin.filter, pin)
-		s.chargePin(pin, -1)
-		return true
-	})
+	}
+	return nil
+}
+
+// countPin follows the addition of a pin if sign is 1, and precedes its removal if sign is -1.
+func (t *pinTable) countPin(pin *pinRecord, sign int32) {
+	shape := pin.key.GetShape()
+	index := slices.IndexFunc(t.shapes, func(counted shapeCount) bool { return counted.shape == shape })
+	if index < 0 {
+		index, t.shapes = len(t.shapes), append(t.shapes, shapeCount{shape: shape})
+	}
+	if t.ownedCounts == nil {
+		t.ownedCounts = make([]uint32, ownerBucketCount)
+	}
+	t.ownedCounts[pin.principal%ownerBucketCount] += uint32(sign)
+	if t.shapes[index].pinCount += sign; t.shapes[index].pinCount == 0 {
+		t.shapes = slices.Delete(t.shapes, index, index+1)
+	}
+	if len(t.shapes) == 0 {
+		t.shapes, t.ownedCounts = nil, nil
+	}
+}
+
+// weighOwner returns the logarithm of a principal's number of pins, so that similar principals compare equal.
+func (t *pinTable) weighOwner(principal fairshare.Key) int {
+	return bits.Len32(t.ownedCounts[principal%ownerBucketCount])
+}
+
+// selectEvictedSlot returns the pin that added replaces, or noSlot if the sample has only those of lighter principals.
+func (t *pinTable) selectEvictedSlot(added *pinRecord) int {
+	if t.used.Count() == 0 {
+		return noSlot
+	}
+	selected, selectedWeight := noSlot, t.weighOwner(added.principal)
+	for index := range uint64(evictionSampleCount) {
+		// The key is a source of randomness that all replicas share.
+		slot := t.used.FindNext(int(rendezvous.MixBits(uint64(added.key)+index) % uint64(t.used.Limit())))
+		if slot < 0 {
+			slot = t.used.FindNext(0)
+		}
+		pin := t.get(slot)
+		weight, isOlder := t.weighOwner(pin.principal), selected == noSlot || pin.expiresAt < t.get(selected).expiresAt
+		if weight > selectedWeight || (weight == selectedWeight && isOlder) {
+			selected, selectedWeight = slot, weight
+		}
+	}
+	return selected
+}
+
+func (t *pinTable) getMemoryBytes() int64 {
+	return t.table.getMemoryBytes() + 4*int64(len(t.ownedCounts))
 }
 
 func (s *Shard) applyPin(command wire.PinCommand) wire.Status {
-	name, lifetime := command.Filter, command.Lifetime
-	if pattern := string(name); filter.HasWildcard(pattern) {
-		return s.pinFilter(pattern, string(command.Owner), s.computeCoarseExpiry(lifetime))
+	if filter.HasWildcard(string(command.Filter)) {
+		return s.applyVersion5Pin(command)
 	}
 	// A record that was created now would have a new epoch, and so prove nothing about an earlier cursor.
-	_, record := s.topics.find(name)
+	_, record := s.topics.find(command.Filter)
 	switch {
 	case record == nil:
 		return wire.StatusConflict
 	case s.CountTopics() > maxPinnedTopicCount && record.expiresAt <= s.now+s.topicLifetime:
 		return wire.StatusMemoryLimit
 	}
-	record.expiresAt = max(record.expiresAt, s.now+lifetime)
+	record.expiresAt = max(record.expiresAt, s.now+command.Lifetime)
 	return wire.StatusAcknowledged
 }
 
-func (s *Shard) pinFilter(pattern, owner string, expiresAt time.Duration) wire.Status {
-	set := &s.filterPins
-	switch index, found := set.find(pattern); {
-	case found:
-		set.pins[index].expiresAt = max(set.pins[index].expiresAt, expiresAt)
-	case filter.Validate(pattern) != nil:
-		return wire.StatusInvalid
-	case !set.canAdd(pattern):
-		s.extendOverflowPin(expiresAt)
-		return wire.StatusMemoryLimit
-	case !set.isWithinShare(owner, usage{1, countPinBytes(pattern)}, filterPinLimit):
-		s.extendOverflowPin(expiresAt)
-		return wire.StatusSubjectQuota
-	case !set.costs.CanAdd(owner, pattern):
-		s.extendOverflowPin(expiresAt)
-		return wire.StatusSubjectQuota
-	default:
-		set.add(index, &filterPin{filter: pattern, owner: owner, expiresAt: expiresAt, firstOffset: s.findOffsetAfterMatches([]byte(pattern))})
-		s.updateDeadline()
+func (s *Shard) applyPinFilters(command wire.PinFiltersCommand) wire.Status {
+	limitCount := min(command.GetLimit(), maxPinCount)
+	for pin := range command.All() {
+		s.pinFilter(pin, limitCount)
 	}
 	return wire.StatusAcknowledged
 }
 
-// findOffsetAfterMatches returns an offset from which no message matches pattern. A subscriber's cursor
-// lags behind EndOffset, so a pin that began there would not cover it.
-func (s *Shard) findOffsetAfterMatches(pattern []byte) uint64 {
-	if s.CountTopics() > maxPinVisitCount {
-		return s.GetEndOffset()
+// pinFilter renews a pin, or adds it. Above limitCount pins it replaces another, or is dropped.
+func (s *Shard) pinFilter(request wire.FilterPin, limitCount int) {
+	key, expiresAt := filter.PinKey(request.Key), s.now+request.Lifetime
+	if pin := s.pins.find(key); pin != nil {
+		pin.expiresAt = max(pin.expiresAt, expiresAt)
+		return
 	}
-	offset := s.GetStartOffset()
-	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
-		record := s.topics.get(slot)
-		if record.chain.Sequence > 0 && record.chain.GetHeadOffset() >= offset && filter.Match(pattern, s.topics.getName(slot, record)) {
-			offset = record.chain.GetHeadOffset() + 1
+	principal := fairshare.DecodePrincipal(request.Principal)
+	added := pinRecord{key, s.records.filters.forgottenOffset, expiresAt, principal.Key}
+	if s.pins.used.Count() >= limitCount {
+		evicted := s.pins.selectEvictedSlot(&added)
+		if evicted == noSlot {
+			return
 		}
+		s.removePin(evicted)
+	}
+	s.addPin(s.pins.used.FindFirstClear(), added, principal)
+	s.scheduleSweep(&s.pins.sweep, s.topicLifetime, request.Key^s.history.value)
+}
+
+func (s *Shard) addPin(slot int, pin pinRecord, principal fairshare.Principal) {
+	*s.pins.insert(s.config.Pool, slot, hashPinKey(pin.key)) = pin
+	s.pins.countPin(&pin, 1)
+	s.chargeRecord(principal, PinBytes)
+}
+
+func (s *Shard) removePin(slot int) {
+	pin := s.pins.get(slot)
+	s.chargeRecord(fairshare.Principal{Key: pin.principal}, -PinBytes)
+	s.pins.countPin(pin, -1)
+	s.pins.remove(s.config.Pool, slot, hashPinKey(pin.key))
+}
+
+func (s *Shard) expirePins() {
+	s.filterPins.expire(s.now)
+	getExpiry := func(slot int) time.Duration { return s.pins.get(slot).expiresAt }
+	s.sweepTable(&s.pins.sweep, &s.pins.used, s.topicLifetime, getExpiry, s.removePin)
+}
+
+func (s *Shard) getPinDeadline() time.Duration {
+	return min(s.filterPins.deadline, s.pins.sweep.deadline)
+}
+
+// releasePins precedes the release of the whole state.
+func (s *Shard) releasePins() {
+	s.releaseVersion5Pins()
+	for slot := s.pins.used.FindNext(0); slot >= 0; slot = s.pins.used.FindNext(slot + 1) {
+		s.chargeRecord(fairshare.Principal{Key: s.pins.get(slot).principal}, -PinBytes)
+	}
+	s.pins.release(s.config.Pool)
+}
+
+// raisePins precedes the deletion of a topic that has no message from endOffset on.
+func (s *Shard) raisePins(name []byte, endOffset uint64) {
+	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
+		s.pins.forgottenRedeliveryOffset = max(s.pins.forgottenRedeliveryOffset, endOffset)
+		return
+	}
+	if len(s.pins.shapes) == 0 || filter.IsReserved(name) {
+		return
+	}
+	levels := filter.HashLevels(name)
+	for _, counted := range s.pins.shapes {
+		if key, found := levels.FindPinKey(counted.shape); found {
+			if pin := s.pins.find(key); pin != nil {
+				pin.forgottenOffset = max(pin.forgottenOffset, endOffset)
+			}
+		}
+	}
+}
+
+// findPinnedOffset returns an offset from which no forgotten topic had a match of query, apart from redeliveries.
+func (s *Shard) findPinnedOffset(query *FilterQuery) uint64 {
+	offset := s.records.filters.forgottenOffset
+	if offset == 0 {
+		return 0
+	}
+	if pin := s.pins.findHashed(query.pinKey, query.pinHash); pin != nil {
+		return pin.forgottenOffset
 	}
 	return offset
 }
 
-// recordPinMatches follows the append of a message of the topic name at offset.
-func (s *Shard) recordPinMatches(name []byte, offset uint64) {
-	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
-		return
+func (s *Shard) samplePin(slot int) UsageSample {
+	if !s.pins.used.Contains(slot) {
+		return UsageSample{}
 	}
-	set := &s.filterPins
-	set.matches = set.trie.AppendMatches(set.matches[:0], name)
-	for _, pin := range set.matches {
-		if last := len(pin.matchOffsets) - 1; last >= 0 && pin.matchOffsets[last] >= s.store.GetNewestMarkOffset() {
-			pin.matchOffsets[last] = offset
-			continue
+	return UsageSample{UsageRecords, s.config.Ledger.FindPrincipal(s.pins.get(slot).principal), nil, PinBytes}
+}
+
+var pinSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		buffer = wire.AppendUint64(s.pins.sweep.append(buffer), s.pins.forgottenRedeliveryOffset)
+		return wire.AppendUint32(buffer, uint32(s.pins.used.Count()))
+	},
+	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
+		s.pins.sweep, s.pins.forgottenRedeliveryOffset = readSweep(r), r.ReadUint64()
+		return readEntryCount(s, r)
+	},
+	findEntry: func(s *Shard, index int) int { return s.pins.used.FindNext(index) },
+	appendEntry: func(s *Shard, buffer []byte, slot int) []byte {
+		pin := s.pins.get(slot)
+		buffer = wire.AppendUint64(wire.AppendUint32(buffer, uint32(slot)), uint64(pin.key))
+		return appendPrincipal(appendTime(wire.AppendUint64(buffer, pin.forgottenOffset), pin.expiresAt), pin.principal)
+	},
+	readEntry: func(s *Shard, r *wire.Reader) error {
+		slot := int(r.ReadUint32())
+		pin := pinRecord{filter.PinKey(r.ReadUint64()), r.ReadUint64(), readTime(r), readPrincipal(r)}
+		if isTruncated(r) || slot >= maxPinCount || s.pins.used.Contains(slot) || s.pins.find(pin.key) != nil {
+			return newSnapshotError("pin %#x with slot=%d is a duplicate or out of range", pin.key, slot)
 		}
-		expiredCount, _ := slices.BinarySearch(pin.matchOffsets, s.GetStartOffset())
-		pin.matchOffsets = append(slices.Delete(pin.matchOffsets, 0, max(expiredCount-1, 0)), offset)
-	}
-}
-
-// MayHaveExpiredMatch reports whether a message that matches pattern, from offset on, may have expired, as far as
-// the pins tell. It ignores redeliveries.
-func (s *Shard) MayHaveExpiredMatch(pattern []byte, offset uint64) bool {
-	index, found := s.filterPins.find(string(pattern))
-	if !found || offset < s.filterPins.pins[index].firstOffset {
-		return offset < s.GetStartOffset()
-	}
-	return slices.ContainsFunc(s.filterPins.pins[index].matchOffsets, func(matchOffset uint64) bool {
-		return offset <= matchOffset && matchOffset < s.GetStartOffset()
-	})
-}
-
-var filterPinSnapshotSection = snapshotSection{
-	appendHeader: func(s *Shard, buffer []byte) []byte { return wire.AppendUint32(buffer, uint32(len(s.filterPins.pins))) },
-	findEntry:    func(s *Shard, index int) int { return findBelow(index, len(s.filterPins.pins)) },
-	readHeader:   readEntryCount, appendEntry: (*Shard).appendFilterPin, readEntry: (*Shard).readFilterPin,
-}
-
-func (s *Shard) appendFilterPin(buffer []byte, index int) []byte {
-	pin := s.filterPins.pins[index]
-	buffer = wire.AppendUint64(appendTime(wire.AppendBytes16(wire.AppendBytes16(buffer, pin.filter), pin.owner), pin.expiresAt), pin.firstOffset)
-	buffer = wire.AppendUint16(buffer, uint16(len(pin.matchOffsets)))
-	for _, offset := range pin.matchOffsets {
-		buffer = wire.AppendUint64(buffer, offset)
-	}
-	return buffer
-}
-
-func (s *Shard) readFilterPin(r *wire.Reader) error {
-	pin := &filterPin{filter: r.ReadString(), owner: r.ReadString(), expiresAt: readTime(r), firstOffset: r.ReadUint64()}
-	for range r.ReadUint16() {
-		pin.matchOffsets = append(pin.matchOffsets, r.ReadUint64())
-	}
-	index, isDuplicate := s.filterPins.find(pin.filter)
-	if isTruncated(r) || isDuplicate || filter.Validate(pin.filter) != nil || !s.filterPins.canAdd(pin.filter) {
-		return newSnapshotError("pin of filter %q is a duplicate, invalid or above the limit", pin.filter)
-	}
-	s.filterPins.add(index, pin)
-	return nil
+		s.addPin(slot, pin, fairshare.Principal{Key: pin.principal})
+		return nil
+	},
 }

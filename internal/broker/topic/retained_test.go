@@ -95,7 +95,7 @@ func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
 
 func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	f, pattern := newFixture(t, topic.Config{}), []byte("trip/+")
+	f, pattern := newFixtureOfVersion(t, topic.Config{}, wire.MinPeerProtocolVersion), []byte("trip/+")
 	f.publish("trip/0", encodeContent("before the pin"))
 	cursors := []uint64{f.GetEndOffset()}
 	f.publish("other", encodeContent("before the pin"))

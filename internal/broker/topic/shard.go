@@ -90,6 +90,7 @@ type Shard struct {
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
+	pins              pinTable
 	overflowPin       overflowPin
 	deletions         deletionMarks
 	deadLetters       deadletter.Store
@@ -113,6 +114,7 @@ func New(config Config) *Shard {
 		isInheriting:  config.Inherits,
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
+		pins:          pinTable{sweep: sweep{deadline: stream.Never}},
 		store:         retention.NewStore(config.Pool, config.Retention),
 		retained:      retainedSet{deadline: stream.Never, usageAccount: account},
 		records:       recordSet{usageAccount: account},
@@ -141,7 +143,7 @@ func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
-		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes()
+		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -181,6 +183,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		return s.applyRecord(command)
 	case wire.CommandDeadLetter:
 		return s.applyDeadLetter(command)
+	case wire.CommandPinFilters:
+		status = s.applyPinFilters(command)
 	case wire.CommandSetQuota:
 		status = s.applySetQuota(command[1:])
 	case wire.CommandSetRetention:

@@ -26,6 +26,7 @@ type snapshotSection struct {
 var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{
 	deadLetterSnapshotSection,
 	clusterTimeSnapshotSection,
+	pinSnapshotSection,
 })
 
 // version5SnapshotSections is the format of wire.MinPeerProtocolVersion.

@@ -36,6 +36,9 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 	if s.isInitialVersion() {
 		s.startHistoryDigest()
 	}
+	if s.version < wire.Version6 && version >= wire.Version6 {
+		s.convertVersion5Pins()
+	}
 	s.version = max(s.version, uint16(version))
 	return wire.StatusAcknowledged
 }

@@ -92,6 +92,7 @@ type Feeds struct {
 	answered   fifo.Queue[*scanQueue]
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
+	pins              pinQueue
 	timers            timer.Queue[func()]
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
@@ -158,7 +159,8 @@ func (feeds *Feeds) Poll() time.Duration {
 	if feeds.changedFeeds.Len() == 0 && len(feeds.interruptedShards) > 0 {
 		feeds.moveInterruptedScans()
 	}
-	return feeds.timers.GetDeadline()
+	pinDeadline := feeds.continuePins()
+	return min(pinDeadline, feeds.timers.GetDeadline())
 }
 
 func (feeds *Feeds) schedule(delay time.Duration, task func()) {

@@ -9,13 +9,13 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
 	pinnedSessionSeconds = 600
-	// pinAge has used up the margin of a pin, which lasts for 1.25 times the session's expiry.
+	// pinAge has used up the margin of a pin, which lasts for the session's expiry and 6 more minutes.
 	pinAge = pinnedSessionSeconds * time.Second * 9 / 10
 )
 
@@ -65,11 +65,13 @@ func TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume(t *testing.T) {
 	checkSessionContinues(c, "rider")
 }
 
-// resumeWithoutPin reports whether a session that has missed nothing is ended, after topicCount other topics of one shard have expired.
-func resumeWithoutPin(t *testing.T, topicCount int) (isEnded bool) {
-	// A shard has room for fewer than 1,365 filter pins.
+// resumeAmongManyPins reports whether a session that has missed nothing is ended, after topicCount other topics of
+// one shard have expired.
+func resumeAmongManyPins(t *testing.T, version, topicCount int) (isEnded bool) {
+	// At peer protocol 5, a shard has room for fewer than 1,365 filter pins.
 	const ownerCount, filterCount = 12, 128
-	c := newCluster(t, 1, gateway.Config{})
+	setVersion := func(c *cluster) { c.finalizedVersion = version }
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, setVersion)
 	for owner := range ownerCount {
 		filler := c.connect(0, fmt.Sprint("filler-", owner), withSession(pinnedSessionSeconds))
 		for index := range filterCount {
@@ -99,15 +101,57 @@ func resumeWithoutPin(t *testing.T, topicCount int) (isEnded bool) {
 
 func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
 	t.Parallel()
-	checkEqual(t, "the session is ended", resumeWithoutPin(t, 1), false)
+	checkEqual(t, "the session is ended", resumeAmongManyPins(t, wire.MinPeerProtocolVersion, 1), false)
 }
 
 // Without a pin, the shard cannot prove that no expired message matched.
 func TestSessionWithoutAPinGetsAGap(t *testing.T) {
 	t.Parallel()
-	isEnded := resumeWithoutPin(t, 5000)
+	isEnded := resumeAmongManyPins(t, wire.MinPeerProtocolVersion, 5000)
 	checkEqual(t, "the session is ended", isEnded, true)
 }
+
+func TestSessionAmongManyPinsHasNoFalseGap(t *testing.T) {
+	t.Parallel()
+	checkEqual(t, "the session is ended", resumeAmongManyPins(t, wire.PeerProtocolVersion, 5000), false)
+}
+
+// The session cannot be offline for longer than the window, but it is idle for longer than its first pin lasts.
+func TestIdleWildcardOfAShortSessionIsPinned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider", withSession(uint32(testRetention.Seconds())))
+	rider.subscribe("trip/+")
+	driver := c.connect(1, "driver")
+	driver.publish("other", "unrelated")
+	c.run(20 * testRetention)
+
+	shard, hasGap := wire.HashToShard([]byte("other"), testShardCount), false
+	cursor := wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: 1})
+	c.gateways[1].Call(func() {
+		request := &wire.SubscribeFilter{
+			Start: wire.StartEarliest, Filter: []byte("trip/+"), Cursors: wire.Spans(nil).Add(cursor),
+			Partition: wire.Partition{Index: uint32(shard), Count: testShardCount},
+		}
+		if _, err := c.gateways[1].engine.Filters.Subscribe(gapSink{&hasGap}, "", request); err != nil {
+			t.Error(err)
+		}
+	})
+	c.run(5 * time.Second)
+	checkEqual(t, "a cursor from the SUBSCRIBE has a gap", hasGap, false)
+}
+
+// gapSink records whether a filter has a gap or fails.
+type gapSink struct{ hasGap *bool }
+
+func (gapSink) HandleFilterMessage(wire.FilterMessage) bool { return true }
+
+func (s gapSink) HandleFilterProgress(progress wire.FilterProgress) bool {
+	*s.hasGap = *s.hasGap || progress.Kind == wire.ProgressGap
+	return true
+}
+
+func (s gapSink) HandleFilterFailure(*filterfeed.RequestError) { *s.hasGap = true }
 
 func TestSessionIsPinnedIfTwoGatewaysDieInTurn(t *testing.T) {
 	t.Parallel()
@@ -241,8 +285,7 @@ func TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers(t *testing.T) {
 		return false
 	}
 	checkEqual(t, "a publish is refused without pins", isRefused(1), false)
-	hasRefusal := isRefused(pinnedSessionSeconds)
-	knownbug.Expect(t, "FMQ-2", hasRefusal, "a publish is refused: %t", hasRefusal)
+	checkEqual(t, "a publish is refused with pins", isRefused(pinnedSessionSeconds), false)
 }
 
 func TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics(t *testing.T) {

@@ -66,8 +66,9 @@ type Server struct {
 	// lateBytes is the memory of the closed connections with late publishes.
 	lateBytes int64
 
-	// pinTurns has the connections that pin a filter, and answerBytes counts the values of the results in tasks.
-	pinTurns    pinTurns
+	// pinRetryingCount closed connections wait to repeat their pins.
+	pinRetryingCount int
+	// answerBytes counts the values of the results in tasks.
 	answerBytes int
 
 	copies copyTable

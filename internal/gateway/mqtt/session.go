@@ -132,7 +132,6 @@ func (c *connection) maintainSession() {
 	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || isRenewalDue || s.mayMissNotices() && s.gateway.Routes.GetLeader(c.session.shard) != nil {
 		c.saveSessionLazily()
 	}
-	c.renewPins()
 	c.scheduleSessionSave()
 }
 

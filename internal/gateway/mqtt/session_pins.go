@@ -6,24 +6,73 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A session that can outlast the retention window pins its topics and filters (wire.PinCommand). Otherwise
-// the shards would forget whether it had missed a message, and an idle topic would look like a gap.
+// Without a pin, the shards forget after the retention window whether a session has missed a message, and an idle
+// subscription would look like a gap. A topic needs one only if the session can be offline for that long. A wildcard
+// always does: the saved cursors of an idle session can be older than the window when its gateway dies.
+//
+// A pin lasts for the session's expiry beyond its next renewal, so neither a disconnect nor a crash needs to write one.
 
-// pinRenewalsPerExpiry weighs the writes of a connected client against how long a pin outlives its session.
-const pinRenewalsPerExpiry = 4
+const (
+	// A connection renews its pins after a fraction of its expiry, which bounds how long they outlive the session, but
+	// at most once in several retention windows: 30 minutes by default.
+	pinRenewalsPerExpiry = 4
+	windowsPerPinRenewal = 3
+	// pinCheckInterval paces the check for pins that are due or have failed. A resumed session writes its pins at the
+	// first check, which spreads a reconnect storm.
+	pinCheckInterval = 30 * time.Second
+	// pinMargin covers a late renewal, and the time for which a session outlives its gateway.
+	pinMargin = 3 * time.Minute
+	// pinTimeout bounds the wait of a SUBACK for its pins.
+	pinTimeout = 500 * time.Millisecond
+	// A closed connection repeats its failed pins until its session expires. Nobody is charged for such a connection,
+	// so a gateway keeps at most maxPinRetryingCount.
+	minPinRetryDelay    = 5 * time.Second
+	maxPinRetryDelay    = 30 * time.Second
+	maxPinRetryingCount = 4096
+)
 
-// getPinLifetime returns the time to live of the session's pins, or 0 if it needs none or cannot have any.
+// pinQueue limits a connection's pin writes to maxLookupCount at a time.
+type pinQueue struct {
+	waiting       []*subscription
+	pendingCount  int
+	hasRetryTimer bool
+	// handleCompletion is set while a SUBACK waits for the queue.
+	handleCompletion func()
+}
+
+func (c *connection) getPinRenewalInterval() time.Duration {
+	return max(c.session.expiry/pinRenewalsPerExpiry, windowsPerPinRenewal*c.server.gateway.Cluster.Retention)
+}
+
+func (c *connection) canOutlastWindow() bool {
+	return c.session.expiry > c.server.gateway.Cluster.Retention
+}
+
+// getPinLifetime returns the time to live of the pins of the session's topics, or 0 if they need none.
 func (c *connection) getPinLifetime() time.Duration {
-	s, expiry := c.server, c.session.expiry
-	if expiry <= s.gateway.Cluster.Retention {
+	if !c.canOutlastWindow() {
 		return 0
 	}
-	return expiry + expiry/pinRenewalsPerExpiry + s.getSaveInterval() + s.getSessionLease()
+	return c.getFilterPinLifetime()
+}
+
+func (c *connection) getFilterPinLifetime() time.Duration {
+	return c.session.expiry + c.getPinRenewalInterval() + pinMargin
+}
+
+// needsPin is false for a shared subscription, whose cursors are those of its group.
+func (c *connection) needsPin(target *subscription) bool {
+	if target == nil || target.isRemoved || isShared(target.filter) {
+		return false
+	}
+	// The pins of peer protocol 5 are too large for every session.
+	hasSmallPins := c.server.gateway.Routes.GetFinalizedVersion() >= wire.Version6
+	return c.canOutlastWindow() || (c.isPersistent() && hasSmallPins && filter.HasWildcard(target.filter))
 }
 
 // resetPins makes the next renewPins write every pin.
@@ -38,39 +87,49 @@ func (c *connection) resetPins() {
 
 // renewPins writes the pins that this connection has not written yet, or all of them when they are due.
 func (c *connection) renewPins() {
-	if c.getPinLifetime() == 0 {
-		return
-	}
-	if c.server.clock.Now-c.session.pinnedAt >= c.session.expiry/pinRenewalsPerExpiry {
+	if c.server.clock.Now-c.session.pinnedAt >= c.getPinRenewalInterval() {
 		c.resetPins()
 	}
 	for _, next := range c.subscriptions.byID {
-		if next != nil {
-			c.pinSubscription(next)
-		}
+		c.pinSubscription(next)
 	}
 }
 
-// renewPinsAfterAbsence follows a resume. If this gateway died before the first save, old pins would end before the session.
-// A session that has just had a delivery, or whose gateway has just died, waits for that save, which spreads a reconnect storm.
+// renewPinsAfterAbsence follows the CONNACK, and starts the checks. After a long absence it renews at once: if this
+// gateway died before the first check, the old pins would end before the session.
 func (h *handshake) renewPinsAfterAbsence() {
+	if !h.isPersistent() {
+		return
+	}
 	s := h.server
 	activeUnixMicro := min(h.outbox.sentUntilUnixMicro, cmp.Or(h.savedAtUnixMicro, s.clock.UnixMicro))
-	if absence := time.Duration(s.clock.UnixMicro-activeUnixMicro) * time.Microsecond; absence > s.getSessionLease() {
+	if absence := time.Duration(s.clock.UnixMicro-activeUnixMicro) * time.Microsecond; absence > pinMargin/2 {
 		h.renewPins()
+	}
+	h.schedulePinCheck()
+}
+
+func (c *connection) schedulePinCheck() {
+	c.server.schedulePeriodic(pinCheckInterval, c.bindWeakly((*connection).checkPins))
+}
+
+func (c *connection) checkPins() {
+	if !c.IsClosed() {
+		c.renewPins()
+		c.schedulePinCheck()
 	}
 }
 
-// retryPins repeats the failed pins of a closed connection, which has no renewal, and reports whether it will.
+// retryPins repeats the failed pins of a closed connection, which has no checks, and reports whether it will.
 func (c *connection) retryPins() bool {
 	s, queue := c.server, c.session.pins
-	isUnpinned := func(next *subscription) bool { return next != nil && !next.isPinned }
 	if queue.hasRetryTimer {
 		return true
 	}
 	recordAge := s.clock.Now - c.session.writtenAt
-	if !c.session.isReleased || c.isTakenOver || recordAge >= c.session.expiry || s.pinTurns.retryingCount == maxPinWaiterCount ||
-		!slices.ContainsFunc(c.subscriptions.byID, isUnpinned) {
+	isStored := c.session.isReleased && !c.isTakenOver && recordAge < c.session.expiry
+	lacksPin := func(next *subscription) bool { return c.needsPin(next) && !next.isPinned }
+	if !isStored || s.pinRetryingCount == maxPinRetryingCount || !slices.ContainsFunc(c.subscriptions.byID, lacksPin) {
 		return false
 	}
 	delay := minPinRetryDelay
@@ -78,103 +137,46 @@ func (c *connection) retryPins() bool {
 		delay = maxPinRetryDelay
 	}
 	queue.hasRetryTimer = true
-	s.pinTurns.retryingCount++
+	s.pinRetryingCount++
 	s.schedulePeriodic(delay, func() {
 		queue.hasRetryTimer = false
-		s.pinTurns.retryingCount--
+		s.pinRetryingCount--
 		c.renewPins()
 	})
 	return true
 }
 
-// pinQueue limits a connection's pin writes to maxLookupCount at a time.
-type pinQueue struct {
-	// The first of waiting continues at its cursor nextCursorIndex.
-	waiting         []*subscription
-	nextCursorIndex int
-	pendingCount    int
-	hasRetryTimer   bool
-	// handleCompletion is set while a SUBACK waits for the queue.
-	handleCompletion func()
-	// hasTurn is set while the connection pins a filter, and isWaitingForTurn while it is in pinTurns.waiting.
-	hasTurn, isWaitingForTurn bool
-}
-
-const (
-	// A filter's pin is a command on every shard, so only maxPinTurnCount of a gateway's connections write one at a time.
-	// The commands of a thousand would fill the window in which everybody's publishes wait.
-	maxPinTurnCount = 8
-	// Beyond maxPinWaiterCount, a connection tries again when it renews its pins.
-	maxPinWaiterCount = 4096
-	// A closed connection repeats its failed pins until its session expires.
-	minPinRetryDelay = 5 * time.Second
-	maxPinRetryDelay = 30 * time.Second
-)
-
-type pinTurns struct {
-	count   int
-	waiting fifo.Queue[*connection]
-	// retryingCount closed connections wait to repeat their pins. Nobody is charged for them, so maxPinWaiterCount limits it.
-	retryingCount int
-}
-
-// requestPinTurn returns false if the connection must wait, or cannot have a turn.
-func (c *connection) requestPinTurn() bool {
-	turns, queue := &c.server.pinTurns, c.session.pins
-	switch {
-	case queue.hasTurn || queue.isWaitingForTurn:
-	case turns.count < maxPinTurnCount:
-		turns.count++
-		queue.hasTurn = true
-	case turns.waiting.Len() < maxPinWaiterCount:
-		turns.waiting.Push(c)
-		queue.isWaitingForTurn = true
-	}
-	return queue.hasTurn
-}
-
-// endPinTurn passes the connection's turn, if it has one, to the one that has waited longest.
-func (c *connection) endPinTurn() {
-	turns, queue := &c.server.pinTurns, c.session.pins
-	if !queue.hasTurn {
-		return
-	}
-	queue.hasTurn = false
-	if turns.waiting.Len() == 0 {
-		turns.count--
-		return
-	}
-	next := turns.waiting.Pop()
-	next.session.pins.hasTurn, next.session.pins.isWaitingForTurn = true, false
-	c.server.schedule(0, next.continuePins)
-}
-
+// pinSubscription accepts nil.
 func (c *connection) pinSubscription(target *subscription) {
-	if target.isPinned || target.isPinQueued || c.getPinLifetime() == 0 {
-		return
+	if c.queuePin(target) {
+		c.continuePins()
+	}
+}
+
+// queuePin reports whether target lacks a pin, which it has then queued.
+func (c *connection) queuePin(target *subscription) bool {
+	if !c.needsPin(target) || target.isPinned || target.isPinQueued {
+		return false
 	}
 	if c.session.pins == nil {
 		c.session.pins = new(pinQueue)
 	}
 	target.isPinned, target.isPinQueued = true, true
 	c.session.pins.waiting = append(c.session.pins.waiting, target)
-	c.continuePins()
+	return true
 }
 
-// pinTimeout bounds the wait of a SUBACK for its pins, which take turns with those of other connections.
-const pinTimeout = 500 * time.Millisecond
-
 // awaitFilterPins makes the batch wait for the pins of its new filters, which a gateway's death would otherwise omit.
-// A topic's lookup has written its pin.
+// A topic's lookup has written its pin. A session that cannot outlast the window does not wait, since its new cursors
+// are good until it is resumed.
 func (q *requestQueue) awaitFilterPins() {
-	hasNewFilter := false
+	hasNewPin := false
 	for _, granted := range q.applied {
-		if granted.isNew && granted.target != nil && readsAllShards(granted.Text) {
-			hasNewFilter = true
-			q.pinSubscription(granted.target)
+		if granted.isNew && q.canOutlastWindow() && filter.HasWildcard(granted.Text) && q.queuePin(granted.target) {
+			hasNewPin = true
 		}
 	}
-	if !hasNewFilter || q.session.pins == nil {
+	if !hasNewPin {
 		return
 	}
 	// Pipelined requests share one timeout, which would otherwise add up over their batches.
@@ -185,67 +187,51 @@ func (q *requestQueue) awaitFilterPins() {
 	q.pendingCount++
 	q.session.pins.handleCompletion = sync.OnceFunc(q.countConfirmation)
 	q.server.schedule(max(q.batch[0].pinDeadline-now, 0), q.session.pins.handleCompletion)
-}
-
-// getPinTarget returns the topic or filter that a subscription pins, and on how many shards.
-func (c *connection) getPinTarget(target *subscription) (pattern string, shardCount int) {
-	// The cursors of a shared subscription are those of its group.
-	if isShared(target.filter) && filter.HasWildcard(target.filter) && !target.isRemoved {
-		_, pattern = splitShared(target.filter)
-		return pattern, c.server.gateway.Cluster.ShardCount
-	}
-	return target.filter, len(target.cursors)
+	q.continuePins()
 }
 
 // continuePins goes on after the connection has closed.
 func (c *connection) continuePins() {
-	s, queue := c.server, c.session.pins
-	if queue == nil || queue.isWaitingForTurn {
-		return
-	}
-	for len(queue.waiting) > 0 && queue.pendingCount < maxLookupCount {
+	queue := c.session.pins
+	for ; len(queue.waiting) > 0 && queue.pendingCount < maxLookupCount; queue.waiting = queue.waiting[1:] {
 		target := queue.waiting[0]
-		pattern, shardCount := c.getPinTarget(target)
-		if queue.nextCursorIndex < shardCount && filter.HasWildcard(pattern) && !c.requestPinTurn() {
-			if queue.isWaitingForTurn {
-				return
-			}
-			target.isPinned, queue.nextCursorIndex = false, shardCount
-		}
-		if queue.nextCursorIndex >= shardCount {
-			if queue.hasTurn && queue.pendingCount > 0 {
-				return
-			}
-			c.endPinTurn()
-			target.isPinQueued, queue.waiting, queue.nextCursorIndex = false, queue.waiting[1:], 0
-			continue
-		}
-		command := wire.PinCommand{Filter: []byte(pattern), Owner: c.getTopicOwner(), Lifetime: c.getPinLifetime()}
-		shard := wire.ShardID(queue.nextCursorIndex)
-		if !filter.HasWildcard(pattern) {
-			shard = s.gateway.Ingress.FindShard(command.Filter)
-		}
-		queue.nextCursorIndex++
-		// Waiting for a shard without a leader would delay the pins of the others.
-		if s.gateway.Routes.GetLeader(shard) == nil {
-			target.isPinned = false
+		target.isPinQueued = false
+		if !c.needsPin(target) {
 			continue
 		}
 		queue.pendingCount++
-		s.propose(shard, command.Append(nil), func(answer result) {
-			// A shard at its limit of pins is asked again at the next renewal.
-			if answer.isOutage() || answer.isMemoryRefusal() {
-				target.isPinned = false
-			}
+		c.writePin(target, func(isComplete bool) {
+			target.isPinned = target.isPinned && isComplete
 			queue.pendingCount--
 			c.continuePins()
 		})
 	}
 	if queue.pendingCount == 0 && queue.handleCompletion != nil {
-		s.schedule(0, queue.handleCompletion)
+		c.server.schedule(0, queue.handleCompletion)
 		queue.handleCompletion = nil
 	}
 	if queue.pendingCount == 0 && !c.retryPins() {
 		c.session.pins = nil
 	}
+}
+
+// writePin calls done later, with false if the write should be repeated before the next renewal.
+func (c *connection) writePin(target *subscription, done func(isComplete bool)) {
+	s := c.server
+	if filter.HasWildcard(target.filter) {
+		s.gateway.Filters.Pin(&filterfeed.PinRequest{
+			Filter: target.filter, Principal: c.AppendPrincipal(nil), Lifetime: c.getFilterPinLifetime(),
+			IsAwaited:        c.session.pins.handleCompletion != nil,
+			HandleCompletion: func(isComplete bool) { s.schedule(0, func() { done(isComplete) }) },
+		})
+		return
+	}
+	command := wire.PinCommand{Filter: []byte(target.filter), Owner: c.getTopicOwner(), Lifetime: c.getPinLifetime()}
+	shard := s.gateway.Ingress.FindShard(command.Filter)
+	// Waiting for a shard without a leader would delay the pins of the others.
+	if s.gateway.Routes.GetLeader(shard) == nil {
+		s.schedule(0, func() { done(false) })
+		return
+	}
+	s.propose(shard, command.Append(nil), func(answer result) { done(!answer.isOutage() && !answer.isMemoryRefusal()) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
@@ -32,16 +33,16 @@ func (n *singleNode) runSteps(duration time.Duration, observe func()) {
 	}
 }
 
-func TestSessionsPinTheirFiltersInTurn(t *testing.T) {
-	const sessionCount, shardCount, pinBytes = 100, 64, 768
+func TestSessionsShareTheCommandsThatPinTheirFilters(t *testing.T) {
+	const sessionCount, shardCount, pinBytes = 100, 64, topic.PinBytes
 	n := newShardedSingleNode(gateway.Config{}, shardCount)
 	n.subscribeTogether(t, sessionCount, func(index int) packets.SubOptions {
 		return packets.SubOptions{Topic: fmt.Sprintf("user/%d/#", index), QoS: 1, RetainHandling: packets.RetainDoNotSend}
 	})
 	initialBytes, peakCount := n.engine.Broker.GetOwnMemoryBytes(), 0
 	n.runSteps(time.Second, func() { peakCount = max(peakCount, n.engine.Ingress.GetStatistics().PendingCount) })
-	if peakCount > 10*shardCount {
-		t.Errorf("%d proposals were pending at once, expected at most %d", peakCount, 10*shardCount)
+	if peakCount > 4*shardCount {
+		t.Errorf("%d proposals were pending at once, expected at most %d", peakCount, 4*shardCount)
 	}
 	if addedBytes := n.engine.Broker.GetOwnMemoryBytes() - initialBytes; addedBytes < sessionCount*shardCount*pinBytes {
 		t.Errorf("the broker has added %d bytes, expected %d pins of %d bytes", addedBytes, sessionCount*shardCount, pinBytes)

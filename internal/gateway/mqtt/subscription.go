@@ -21,7 +21,7 @@ const maxUnindexedCount = 8
 type subscription struct {
 	options                    packet.Options
 	isRemoved, hasRetainedScan bool
-	// isPinned is set from the start of a pin's writes until one fails, and isPinQueued until the last is proposed.
+	// isPinned is set from the start of a pin's writes until one fails, and isPinQueued until they start.
 	isPinned, isPinQueued bool
 	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
 	lacksRetained bool

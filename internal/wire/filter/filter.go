@@ -35,13 +35,14 @@ func cutLevel(name []byte) (level, rest []byte, hasMore bool) {
 	return bytes.Cut(name, []byte{'/'})
 }
 
-func isReserved(topic []byte) bool { return len(topic) > 0 && topic[0] == '$' }
+// IsReserved reports whether no filter matches topic, which is no redelivery.
+func IsReserved(topic []byte) bool { return len(topic) > 0 && topic[0] == '$' }
 
 // Match reports whether a valid filter matches topic. If topic is itself a filter, it reports whether
 // filter matches every name that topic does.
 func Match(filter, topic []byte) bool {
 	_, topic = wire.SplitRedeliveryTopic(topic)
-	if isReserved(topic) {
+	if IsReserved(topic) {
 		return false
 	}
 	for {

@@ -10,7 +10,7 @@ import (
 // VisitSortedMatches calls visit for each element whose filter matches topic. The elements are sorted by their filters,
 // which are valid and distinct. It takes logarithmic time per level, and unlike a Trie needs no memory.
 func VisitSortedMatches[T any](elements []T, getFilter func(T) string, topic []byte, visit func(T)) {
-	if _, topic = wire.SplitRedeliveryTopic(topic); !isReserved(topic) {
+	if _, topic = wire.SplitRedeliveryTopic(topic); !IsReserved(topic) {
 		prefixRange[T]{elements: elements, getFilter: getFilter}.visitMatches(string(topic), visit)
 	}
 }

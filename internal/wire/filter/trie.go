@@ -137,7 +137,7 @@ func (t *Trie[T]) IsEmpty() bool {
 // AppendMatches appends the values of the filters that match topic, a name without wildcards.
 func (t *Trie[T]) AppendMatches(matches []T, topic []byte) []T {
 	_, topic = wire.SplitRedeliveryTopic(topic)
-	if isReserved(topic) {
+	if IsReserved(topic) {
 		return matches
 	}
 	if t.anySuffix != nil {

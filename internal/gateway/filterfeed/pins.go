@@ -1,0 +1,169 @@
+package filterfeed
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A wide filter needs its pin on every shard. So a node collects such pins into a batch, and proposes the same command
+// to each shard: the log entries grow with the batches, and not with the filters.
+const (
+	// maxPinBatchBytes holds about 200 pins.
+	maxPinBatchBytes = 4 << 10
+	// pinLinger is how long a pin that nobody awaits may wait for others.
+	pinLinger = 250 * time.Millisecond
+	// maxPinProposalCount limits the unanswered proposals for wide filters, which share the window of all publishes.
+	maxPinProposalCount = 256
+	// A proposal that is answered "busy", or not at all, is repeated for pinRetryTimeout. That outlasts two failovers.
+	pinRetryDelay   = 50 * time.Millisecond
+	pinRetryTimeout = 5 * time.Second
+)
+
+// PinRequest asks the shards of a filter to keep its gaps exact beyond the retention window.
+type PinRequest struct {
+	// Filter is valid and has a wildcard.
+	Filter string
+	// Principal is an encoded fairshare.Principal.
+	Principal []byte
+	Lifetime  time.Duration
+	// IsAwaited means that a client waits for the pin, which then does not wait for others.
+	IsAwaited bool
+	// HandleCompletion is called once, from Poll. isComplete is false if a shard was unavailable.
+	HandleCompletion func(isComplete bool)
+}
+
+// pinBatch is one command for all shards of a partition. It is open, then sending, and then awaits its last results.
+type pinBatch struct {
+	tier      *Feeds
+	partition wire.Partition
+	command   wire.PinFiltersCommand
+	// version5Command, if set, replaces command.
+	version5Command *wire.PinCommand
+	callbacks       []func(isComplete bool)
+	// startAt is the time until which the batch stays open, unless it is full.
+	startAt time.Duration
+	// nextIndex is the first shard of the partition that has not been asked. remainingCount have no final result.
+	nextIndex, remainingCount int
+	retryDeadline             time.Duration
+	hasFailure                bool
+}
+
+type pinQueue struct {
+	// batches has those for all shards that have yet to ask one. Their callers bound it: each subscription has one pin.
+	batches fifo.Queue[*pinBatch]
+	// pendingCount counts their proposals that are unanswered or wait for a retry.
+	pendingCount int
+}
+
+// Pin writes or renews a filter's pin. It retains request.Principal.
+func (feeds *Feeds) Pin(request *PinRequest) {
+	pattern := []byte(request.Filter)
+	partition := feeds.routes.GetCluster().NarrowPartition(pattern, wire.AllShards)
+	batch := feeds.findOpenPinBatch(partition)
+	if feeds.routes.GetFinalizedVersion() < wire.Version6 {
+		batch.setVersion5Command(request)
+	} else {
+		key := uint64(filter.ComputePinKey(pattern))
+		batch.command = batch.command.Add(wire.FilterPin{Key: key, Lifetime: request.Lifetime, Principal: request.Principal})
+	}
+	batch.callbacks = append(batch.callbacks, request.HandleCompletion)
+	switch {
+	case !batch.isQueued():
+		batch.proposeNext()
+	case request.IsAwaited || !batch.isOpen():
+		batch.startAt = feeds.clock.Now
+	}
+}
+
+// findOpenPinBatch returns a batch with room for another pin, which may be a new one.
+func (feeds *Feeds) findOpenPinBatch(partition wire.Partition) *pinBatch {
+	batches := &feeds.pins.batches
+	if count := batches.Len(); count > 0 && partition == wire.AllShards && batches.Get(count-1).isOpen() {
+		return batches.Get(count - 1)
+	}
+	batch := &pinBatch{
+		tier: feeds, partition: partition, startAt: feeds.clock.Now + pinLinger,
+		remainingCount: partition.CountShards(feeds.shardCount),
+	}
+	if batch.isQueued() {
+		batches.Push(batch)
+	}
+	return batch
+}
+
+// isQueued is false for the single shard of a confined filter, whose pin is proposed at once.
+func (b *pinBatch) isQueued() bool { return b.partition == wire.AllShards }
+
+func (b *pinBatch) isOpen() bool {
+	return b.nextIndex == 0 && len(b.command) < maxPinBatchBytes && b.version5Command == nil
+}
+
+// continuePins proposes what is due, and returns the next deadline.
+func (feeds *Feeds) continuePins() time.Duration {
+	queue := &feeds.pins
+	for range maxPinProposalCount {
+		if queue.batches.Len() == 0 || queue.pendingCount >= maxPinProposalCount {
+			return stream.Never
+		}
+		batch := queue.batches.Get(0)
+		if batch.startAt > feeds.clock.Now {
+			return batch.startAt
+		}
+		queue.pendingCount++
+		batch.proposeNext()
+		if batch.nextIndex == feeds.shardCount {
+			queue.batches.Pop()
+		}
+	}
+	return feeds.clock.Now
+}
+
+func (b *pinBatch) proposeNext() {
+	b.nextIndex++
+	b.retryDeadline = b.tier.clock.Now + pinRetryTimeout
+	b.propose(b.partition.GetShard(b.nextIndex - 1))
+}
+
+func (b *pinBatch) propose(shard wire.ShardID) {
+	switch t := b.tier; {
+	case t.routes.GetLeader(shard) == nil:
+		// Waiting for it would delay the pins of the other shards.
+		b.finishShard(false)
+	case b.version5Command != nil:
+		t.proposeRecord(b, shard, b.version5Command)
+	default:
+		t.proposeRecord(b, shard, b.command)
+	}
+}
+
+// HandleResult implements ingress.Sink.
+func (b *pinBatch) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+	if t := b.tier; (status == wire.StatusRetry || status.IsTransient()) && t.clock.Now < b.retryDeadline {
+		t.schedule(pinRetryDelay, func() { b.propose(wire.ShardID(tag.Counter)) })
+		return
+	}
+	b.finishShard(status == wire.StatusAcknowledged || (b.version5Command != nil && isVersion5PinLimit(status, value)))
+}
+
+// ResumeProposals implements ingress.Sink.
+func (b *pinBatch) ResumeProposals() {}
+
+func (b *pinBatch) finishShard(isPinned bool) {
+	if b.isQueued() {
+		b.tier.pins.pendingCount--
+	}
+	b.hasFailure = b.hasFailure || !isPinned
+	b.remainingCount--
+	if b.remainingCount == 0 {
+		b.tier.schedule(0, func() {
+			for _, callback := range b.callbacks {
+				callback(!b.hasFailure)
+			}
+		})
+	}
+}
