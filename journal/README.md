@@ -30,6 +30,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [catalog](catalog.md) | Reports, status and discovery at scale | catalog-routes: no direct link to the leader is needed |
 | [catalog-routes](catalog-routes.md) | Reaching the catalog's leader through other brokers | |
 | [catalog-disk](catalog-disk.md) | A failed disk costs a vote, not the replicas | |
+| [stale-catalog](stale-catalog.md) | Old or restored voters wait for the other brokers, which detect a rollback | |
+| [recorded-purges](recorded-purges.md) | The catalog keeps a purge for the replicas that have missed it | |
 | [placement](placement.md) | Spreading a crash's load over many brokers | lanes: only within a lane |
 | [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync`; flow-window: the window's formula |
 | [congestion](congestion.md) | A network that loses capacity as a whole | |

@@ -9,10 +9,12 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 |---|---|---|---|
 | [ADM-1](bugs/bug-ADM-1-remove-unlists-a-running-gateway.md) | fixed | `remove` kept a former broker and unlisted the running gateway with its name | `TestRemovalOfABrokerKeepsTheRunningGatewayWithItsName`, `TestGatewayWithTheNameOfAStoppedBrokerRepeatsNoEvent`, `TestHostWithAFormerBrokerAndADeadGateway` |
 | [ADM-2](bugs/bug-ADM-2-old-voters-hide-a-shard.md) | fixed | A route of an abandoned catalog made a shard unavailable for good | `TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne`, `TestFinalizedLeaderAnnouncesARebuildOfTheCatalog`, `TestOnlyTheFirstRollbackDeliversAnError` |
-| [ADM-2b](bugs/bug-ADM-2b-old-voters-acknowledge-publishes.md) | open | Old voters that return without a link to the rebuilt catalog acknowledge publishes | `TestOldVotersOfARebuiltCatalogCommitNothing` |
+| [ADM-2b](bugs/bug-ADM-2b-old-voters-acknowledge-publishes.md) | fixed | Old voters that returned seconds before their link to the rebuilt catalog acknowledged publishes | `TestOldVotersOfARebuiltCatalogRecreateNothingUntilTheyFindIt`, `TestRecreationWithoutASurvivorWaitsUntilAbsentBrokersAreHeardOrLost` |
+| [ADM-2c](bugs/bug-ADM-2c-old-voters-cut-off-for-long.md) | open | Old voters that stay cut off from the rebuilt catalog for 30 s acknowledge publishes | `TestRecreationWithoutASurvivorProceedsAfterTheTimeout` |
 | [ADM-3](bugs/bug-ADM-3-restored-backup-keeps-its-vote.md) | fixed | A backup that was copied over its directory kept its catalog vote | `TestBackupThatIsRestoredOverItsDirectoryHasNoVote` |
-| [ADM-3b](bugs/bug-ADM-3b-exact-restore-keeps-its-vote.md) | open | A restored volume snapshot keeps its catalog vote | `TestExactlyRestoredDirectoryHasNoVote` |
+| [ADM-3b](bugs/bug-ADM-3b-exact-restore-keeps-its-vote.md) | fixed | Voters on restored volume snapshots undid catalog changes, and made another broker exit | `TestWitnessOfARollbackKeepsItsReplicasUntilTheRebuild`, `TestRolledBackCatalogIsReportedAndRebuiltFromTheSurvivor` |
 | [ADM-3c](bugs/bug-ADM-3c-restored-files-keep-their-vote.md) | fixed | A directory that `rsync --delete` had restored kept its catalog vote | `TestBackupThatReplacesTheFilesOfItsDirectoryHasNoVote` |
+| [ADM-3d](bugs/bug-ADM-3d-rollback-without-a-witness.md) | open | A rollback of the catalog goes unnoticed until a broker with a lost change returns | `TestRollbackWithoutAReachableWitnessIsReported` |
 | [ADM-4](bugs/bug-ADM-4-replicas-stay-outside-their-zone.md) | fixed | Replicas that had left their zone for lack of room never returned | `TestReplicasReturnToTheirZoneOnceItHasRoom` |
 | [ADM-5](bugs/bug-ADM-5-late-purge-removes-newer-messages.md) | fixed | A broker that was cut off during a purge ran it later, and removed newer messages | `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand`, `TestBrokerPurgesNothingForAnExpiredTicket` |
 | [ADM-5b](bugs/bug-ADM-5b-ticket-outlives-its-caller.md) | fixed | A purge request stayed valid for up to 10 s after its command had ended | `TestPurgeOutlastsTheTicketOfAnUnansweredRequest`, `TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand` |
@@ -491,7 +493,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [YCO-1](bugs/bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
 | [YCO-2](bugs/bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
 | [YCO-3](bugs/bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
-| [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | open | A replica that reaches no member with a purge serves the purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
+| [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | fixed | A replica that reached no member with a purge served the purged messages | `TestIsolatedReplicaServesNoPurgedMessage`, `TestLoneSurvivorAppliesAPurgeBeforeTheInheritance`, `TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt` |
+| [YCO-3c](bugs/bug-YCO-3c-replica-cut-off-from-the-catalog.md) | open | A replica that is cut off from its leader and the catalog serves purged messages to a gateway without that leader | `TestReplicaWithoutTheCatalogOrAPeerServesNoPurgedMessage` |
 | [YMQ-1](bugs/bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
 | [YMQ-2](bugs/bug-YMQ-2-closed-connections-fill-a-gateway.md) | fixed | The retried publishes of closed connections filled a gateway | `TestLatePublishesDoNotFillTheGateway` |
 | [YMQ-3](bugs/bug-YMQ-3-retry-delays-the-session-end.md) | fixed | A retried publish delayed its session's end | `TestLatePublishDelaysNeitherTheSessionsEndNorARequestedWill` |

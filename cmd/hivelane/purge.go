@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/node/admin"
 )
 
@@ -44,6 +46,7 @@ for confirmation.`,
 		if err := flags.call(ctx, http.MethodPost, admin.PurgePath, request, &report); err != nil {
 			return err
 		}
+		printPurgeWarnings(command.ErrOrStderr(), &report)
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), report)
 		}
@@ -51,6 +54,17 @@ for confirmation.`,
 		return err
 	}
 	return command
+}
+
+func printPurgeWarnings(output io.Writer, report *admin.PurgeReport) {
+	if report.RecordError != "" {
+		fmt.Fprintf(output, "Warning: the purge is unconfirmed, so a replica that has missed it can serve the messages. "+
+			"Repeat the command later. The catalog has not recorded it: %s\n", report.RecordError)
+	}
+	if names := report.UnconfirmedBrokers; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: no confirmation from %s. The catalog keeps the purge until they have applied it.\n",
+			problem.FormatNames(names))
+	}
 }
 
 func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) error {

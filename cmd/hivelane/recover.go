@@ -19,22 +19,24 @@ const recoverTimeout = 2 * adminTimeout
 
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover NODE...",
+		Use:   "recover {NODE | HOST}...",
 		Short: "Declare the replicas of brokers lost, so that their shards accept publishes again",
-		Long: `Declare that the named brokers' unreachable processes will never return, after showing what that affects.
+		Long: `Declare that the unreachable processes of the named brokers, or of the named hosts' brokers, will never return,
+after showing what that affects.
 
 Shards that cannot reach a majority without them are re-created: subscribers receive the messages that
 survived, then a gap notice. Make sure first that the processes have stopped; one that is only cut off
 can go on acknowledging publishes that the new shard will not have.
 
 A broker that restarts with its data directory needs no recovery. With --catalog, the command also
-rebuilds a catalog that has lost the majority of its voters; every unreachable broker must be named, if there is any.`,
+rebuilds a catalog that has lost the majority of its voters or was rolled back; every unreachable broker
+must be named, if there is any.`,
 		Example: "  hivelane recover broker-1 broker-3 --dry-run\n  hivelane recover broker-1 broker-3 --yes",
 	}
 	admin, asJSON := addAdminFlags(command), addJSONFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only show what would be affected")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	rebuildsCatalog := command.Flags().Bool("catalog", false, "also rebuild the catalog, which has lost its majority")
+	rebuildsCatalog := command.Flags().Bool("catalog", false, "also rebuild a lost or rolled-back catalog")
 	command.Args = func(command *cobra.Command, names []string) error {
 		if *rebuildsCatalog {
 			return nil
@@ -42,6 +44,13 @@ rebuilds a catalog that has lost the majority of its voters; every unreachable b
 		return cobra.MinimumNArgs(1)(command, names)
 	}
 	command.RunE = func(command *cobra.Command, names []string) error {
+		status, err := fetchStatus(command.Context(), admin)
+		if err != nil {
+			return err
+		}
+		if names, err = expandBrokerNames(status, names); err != nil {
+			return err
+		}
 		var result catalog.RecoverResponse
 		send := func(dryRun bool) error {
 			request := catalog.RecoverRequest{Nodes: names, DryRun: dryRun, Catalog: *rebuildsCatalog}
@@ -73,7 +82,7 @@ rebuilds a catalog that has lost the majority of its voters; every unreachable b
 		} else if result.Applied {
 			outcome = "Declared lost. Follow the repair with 'hivelane status --wait'."
 		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), outcome)
+		_, err = fmt.Fprintln(command.OutOrStdout(), outcome)
 		return err
 	}
 	return command

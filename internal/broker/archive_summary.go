@@ -7,8 +7,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// The survivors of a generation can have applied different parts of its log. They exchange summaries, so that none serves
-// a message that another has purged, and the most complete one is counted.
+// The survivors of a generation can have applied different parts of its log. They exchange summaries, so that
+// the most complete one is counted.
 
 // requestSummaries sends this archive's summary to the linked survivors whose own it lacks.
 func (a *archive) requestSummaries() {
@@ -22,7 +22,8 @@ func (a *archive) requestSummaries() {
 
 func (a *archive) sendSummary(peer link.Session, isReply bool) {
 	peer.Send(&wire.ArchiveSummary{
-		Shard: a.id, Generation: a.generation, IsReply: isReply, Completeness: a.completeness[a.broker.self], Purges: a.state.ListPurges(),
+		Shard: a.id, Generation: a.generation, IsReply: isReply, Completeness: a.completeness[a.broker.self],
+		Purges: a.listExchangedPurges(),
 	})
 }
 

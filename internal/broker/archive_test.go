@@ -125,16 +125,17 @@ func TestRestartedSurvivorLeavesTheRoute(t *testing.T) {
 }
 
 func TestLaggingSurvivorAdoptsAPurgeAndIsNotCounted(t *testing.T) {
-	f := newFixture(t, 1, Config{})
+	forEachVersion(t, testLaggingSurvivor)
+}
+
+func testLaggingSurvivor(t *testing.T, f *fixture) {
 	advanced, lagging := f.brokers[0], f.brokers[2]
 	f.publish("old", 10)
 	f.run(time.Second)
 	fenced := f.table.Shards[0]
 	fenced.Fenced = true
 	lagging.Call(func() { lagging.broker.applyRecord(0, &fenced) })
-	advanced.Call(func() {
-		advanced.broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte("old")}, func(wire.Status, wire.PurgeResult) {})
-	})
+	f.purgeTopic("old")
 	f.publish("new", 10)
 	f.recreateShard([]wire.NodeID{3, 1}, 1, 2, 3)
 	f.publishTable()

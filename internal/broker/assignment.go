@@ -17,6 +17,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		return
 	}
 	b.setRetentionPolicy(table.RetentionPolicy)
+	b.distributePurges(table)
 	b.tableVersion = table.Version
 	b.memory.absent.records = table.Shards
 	b.links.Finalize(table.FinalizedVersion)
@@ -35,7 +36,8 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	s := b.shards[id]
 	if s != nil && (s.generation != record.Generation || s.member != member.ID) {
 		b.destroyShard(s)
-		if s.generation != record.Generation {
+		// The catalog keeps no purge for a former member, which may have missed its removal.
+		if s.generation != record.Generation && slices.Contains(record.ListArchiveHolders(), b.self) {
 			b.archiveShard(s, record, member.ID != 0)
 		} else {
 			s.state.Release()
@@ -54,6 +56,9 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	}
 	if record.Fenced && !wasFenced {
 		s.group.VisitUnappliedCommands(s.state.NewUnprovenWrites().ApplyCommand)
+	}
+	if record.Fenced {
+		s.applyMissedPurges()
 	}
 }
 
@@ -124,7 +129,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.state.CountMissingBytes()
 		replica.IsDiverged, replica.IsInheriting = s.comparison.isDiverged, s.state.IsInheriting()
 		replica.HasLostMessages = s.state.HasLostMessages()
-		report.Replicas = append(report.Replicas, replica)
+		report.Replicas, report.PurgedVersion = append(report.Replicas, replica), s.limitPurgedVersion(report.PurgedVersion)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}
 	return true
@@ -138,6 +143,7 @@ func (b *Broker) beginReport() assignment.Report {
 		Replicas:         make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
 		FinalizedVersion: b.links.GetFinalizedVersion(),
 	}
+	report.PurgedVersion = b.tableVersion
 	for _, peer := range b.links.GetDirectory().Brokers {
 		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {
 			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)

@@ -148,6 +148,7 @@ func TestSurvivorServesTheEarlierGenerationBeforeTheGap(t *testing.T) {
 	f.publish("trip", 10)
 	members := []wire.Member{{ID: 11, Node: 1}, {ID: 12, Node: 2}, {ID: 13, Node: 3}}
 	f.table.Shards[0] = assignment.Shard{Generation: 2, Recreated: true, Founders: members, Members: members, Target: members}
+	f.table.Shards[0].Survivors = []wire.NodeID{1, 2, 3}
 	f.publishTable()
 	f.publish("trip", 10)
 	f.send(f.gateway, 2, makeFetch(0, false))

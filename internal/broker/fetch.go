@@ -82,7 +82,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}
-	if s.missedPurges.matchesTopic(request.Topic) {
+	if s.lacksPurgeOf(request.Topic) {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}

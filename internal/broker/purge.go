@@ -63,7 +63,9 @@ func (s *shard) completePurge(entry *wire.Entry, status wire.Status, position wi
 	s.requestErasure()
 	if request := s.purge; request != nil && entry.Origin == s.broker.self && entry.Cookie == request.cookie {
 		s.purge = nil
-		request.done(status, wire.ConvertToPurgeResult(position))
+		result := wire.ConvertToPurgeResult(position)
+		result.Generation, result.Index = s.generation, s.group.GetCommitIndex()
+		request.done(status, result)
 	}
 }
 

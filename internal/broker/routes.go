@@ -51,7 +51,9 @@ func (s *shard) listReplicas() (nodes, archiveHolders []wire.NodeID) {
 		archiveHolders = slices.Clone(nodes)
 	}
 	for _, member := range s.group.ListMembers() {
-		nodes = append(nodes, member.Node)
+		if !s.mayMissPurge(member.Node) {
+			nodes = append(nodes, member.Node)
+		}
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes), archiveHolders

@@ -55,7 +55,7 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former
 // members, which are in no route.
 func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
-	if len(s.missedPurges.rules) > 0 {
+	if s.lacksAnyPurge() {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
 	var limiter *ageLimiter

@@ -48,7 +48,8 @@ type shard struct {
 	isBackfilling           bool
 	isErasing               bool
 	purge                   *purgeRequest
-	missedPurges            missedPurges
+	purges                  recordedPurges
+	purgeExchange           purgeExchange
 	timeBound               logTimeBound
 	comparison              comparison
 	// purgeRequesters have asked for the purges, and get the later ones too.

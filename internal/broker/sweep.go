@@ -67,7 +67,7 @@ func (s *shard) maintain() {
 	}
 	// The end of a survivor or of its messages is no change of the group, and neither is a rebuild of the catalog.
 	hasNewEpoch := max(s.route.CatalogEpoch, s.offer.CatalogEpoch) != b.getCatalogEpoch()
-	if s.route.HasArchives() || s.offer.HasArchives() || hasNewEpoch {
+	if s.route.HasArchives() || s.offer.HasArchives() || hasNewEpoch || s.purges.isAnyRecorded {
 		s.updateRoute()
 		s.updateOffer()
 	}

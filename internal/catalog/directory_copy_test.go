@@ -9,7 +9,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // copyDirectory returns a copy of the stopped broker's data directory.
@@ -149,8 +148,4 @@ func TestMovedDirectoryWithNewPermissionsKeepsItsVote(t *testing.T) {
 	if !keepsVoteAfterRestore(t, moveDirectory) {
 		t.Fatal("the broker is a new voter, although its files are the same")
 	}
-}
-
-func TestExactlyRestoredDirectoryHasNoVote(t *testing.T) {
-	knownbug.Expect(t, "ADM-3b", keepsVoteAfterRestore(t, (*testNode).restoreSnapshot), "the broker is the same voter")
 }

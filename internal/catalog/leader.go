@@ -31,10 +31,12 @@ type leader struct {
 	agent       *Agent
 	node        *raftNode
 	epoch, term uint64
-	startedAt   time.Time
-	ctx         context.Context
-	cancel      context.CancelFunc
-	planSignal  wakeup.Signal
+	// timelineID is that of this leader's control.Timeline.
+	timelineID uint64
+	startedAt  time.Time
+	ctx        context.Context
+	cancel     context.CancelFunc
+	planSignal wakeup.Signal
 	// pollRequests carries the channel on which runPolls returns its result.
 	pollRequests chan chan pollResult
 	pollSignal   wakeup.Signal
@@ -90,8 +92,8 @@ func (a *Agent) runLeader(node *raftNode) {
 	l := &leader{
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
 		planSignal: wakeup.NewSignal(), pollRequests: make(chan chan pollResult), pollSignal: wakeup.NewSignal(),
-		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()),
-		sessions:   map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
+		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()), timelineID: newID(),
+		sessions: map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
 	}
 	l.hasEarlierHistory = l.history.Version > 0
 	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
@@ -184,6 +186,7 @@ func (l *leader) commit(plan func(now time.Duration, state *control.State) (*con
 	if change == nil || err != nil {
 		return false, err
 	}
+	state.SetTimeline(change, l.timelineID)
 	if err := l.replicate(change); err != nil {
 		if l.ctx.Err() == nil {
 			l.agent.logger.Warn("cannot commit a catalog change", "version", change.Version, "error", err)

@@ -25,9 +25,13 @@ type inspection struct {
 	// FormerDirectoryID is that field of the broker's identity.
 	FormerDirectoryID uint64 `json:"former_directory_id,omitempty"`
 	HasLeader         bool   `json:"has_leader"`
+	// IsRolledBack is set by a leader whose state has a RollbackWitness. It also sets HasLeader.
+	IsRolledBack bool `json:"is_rolled_back,omitempty"`
+	// Revision is that of the state by which the broker holds its replicas. It is zero if there is no replica.
+	Revision control.Revision `json:"revision,omitzero"`
 	// Report is a gob-encoded assignment.Report.
 	Report []byte `json:"report"`
-	// State is an encoded update, set if the broker's state is more recent than the requester's.
+	// State is an encoded update, set if the broker's state is more recent than the requester's or of another timeline.
 	// IsSummary marks one that an earlier process saved.
 	State      []byte              `json:"state,omitempty"`
 	IsSummary  bool                `json:"is_summary,omitempty"`
@@ -60,8 +64,16 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 	a.mutex.Unlock()
 	answer.IsStarting = a.getNow() < offerDelay
 	answer.NodeReport = a.nodeReport.Load()
-	answer.HasLeader = currentLeader != nil && currentLeader.buildView(nil).HasCatalogQuorum()
-	if answer.Report, err = encodeGob(report); err == nil && state != nil && state.Version > message.StateVersion {
+	if currentLeader != nil {
+		view := currentLeader.buildView(nil)
+		answer.HasLeader, answer.IsRolledBack = view.HasCatalogQuorum() || view.IsRolledBack(), view.IsRolledBack()
+	}
+	revision := state.GetRevision()
+	if len(report.Replicas) > 0 {
+		answer.Revision = revision
+	}
+	isNews := state != nil && (revision.Version > message.StateVersion || revision.TimelineID != message.StateTimelineID)
+	if answer.Report, err = encodeGob(report); err == nil && isNews {
 		answer.State, err = encodeGob(update{State: state})
 	}
 	return answer, err
@@ -81,17 +93,24 @@ func (a *Agent) promiseEpoch(epoch uint64) error {
 
 // clusterInspection is what the brokers know without a leader.
 type clusterInspection struct {
-	// state is the most recent. It is a summary only if no running process has had a state.
+	// state is the result of selectState. It is a summary only if no running process has had a state.
 	state     *control.State
 	isSummary bool
-	replies   []reply[inspection]
+	// latestStates has the running processes' most recent state of each timeline, by ID. summary may be nil.
+	latestStates map[uint64]*control.State
+	summary      *control.State
+	replies      []reply[inspection]
 	// policies are the newest of any reply, and may be older than the state's.
 	policies policies
 }
 
 // inspectBrokers inspects every broker that this node or the most recent state knows of. timeouts is that of callAllWithTimeouts.
 func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsPolicies bool, timeouts map[string]time.Duration) (*clusterInspection, error) {
-	result := &clusterInspection{state: a.getState()}
+	result := &clusterInspection{latestStates: map[uint64]*control.State{}}
+	if state := a.getState(); state != nil {
+		result.addState(state, false)
+	}
+	result.selectState()
 	var asked []string
 	addresses := append(a.listPeerAddresses(), a.config.Self.Address)
 	if promisedEpoch == 0 {
@@ -100,14 +119,14 @@ func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsP
 	for len(addresses) > 0 {
 		message := request{Kind: kindInspect, PromisedEpoch: promisedEpoch, NeedsPolicies: needsPolicies}
 		if result.state != nil && !result.isSummary {
-			message.StateVersion = result.state.Version
+			message.StateVersion, message.StateTimelineID = result.state.Version, result.state.GetRevision().TimelineID
 		}
 		for _, answer := range callAllWithTimeouts[inspection](ctx, a, removeDuplicates(addresses), message, nil, timeouts) {
 			if err := result.addReply(answer); err != nil {
 				return nil, err
 			}
 		}
-		if result.state == nil {
+		if result.selectState(); result.state == nil {
 			return nil, fmt.Errorf("%w, and no reachable broker has the cluster's state", errNoLeader)
 		}
 		asked, addresses = append(asked, addresses...), nil
@@ -133,10 +152,35 @@ func (s *clusterInspection) addReply(answer reply[inspection]) error {
 	if err != nil {
 		return err
 	}
-	if s.state == nil || s.isSummary && !answer.body.IsSummary || s.isSummary == answer.body.IsSummary && state.Version > s.state.Version {
-		s.state, s.isSummary = state, answer.body.IsSummary
-	}
+	s.addState(state, answer.body.IsSummary)
 	return nil
+}
+
+func (s *clusterInspection) addState(state *control.State, isSummary bool) {
+	timelineID := state.GetRevision().TimelineID
+	switch {
+	case isSummary && state.Version > s.summary.GetRevision().Version:
+		s.summary = state
+	case !isSummary && state.Version > s.latestStates[timelineID].GetRevision().Version:
+		s.latestStates[timelineID] = state
+	}
+}
+
+// selectState takes the most recent state that includes the latest one by which a broker holds replicas. The condition
+// matters only after a rollback, when a higher version can be on another timeline.
+func (s *clusterInspection) selectState() {
+	var held control.Revision
+	for _, answer := range s.replies {
+		if answer.body.Revision.Version > held.Version {
+			held = answer.body.Revision
+		}
+	}
+	s.state, s.isSummary = s.summary, true
+	for _, state := range s.latestStates {
+		if state.Includes(held) && (s.isSummary || state.Version > s.state.Version) {
+			s.state, s.isSummary = state, false
+		}
+	}
 }
 
 // buildView joins the inspections' reports with state.
@@ -288,8 +332,12 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 
 // planRebuild checks that each broker on record has answered, is provably gone or is named as lost.
 func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*control.State, error) {
-	if slices.ContainsFunc(s.replies, func(answer reply[inspection]) bool { return answer.body.HasLeader }) {
+	hasValidLeader := func(answer reply[inspection]) bool { return answer.body.HasLeader && !answer.body.IsRolledBack }
+	if slices.ContainsFunc(s.replies, hasValidLeader) {
 		return nil, errors.New("the catalog has a leader and needs no rebuild; run the command without --catalog")
+	}
+	if err := s.checkSingleTimeline(); err != nil {
+		return nil, err
 	}
 	var missingNames []string
 	for _, broker := range s.state.Brokers {
@@ -318,7 +366,9 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 		return nil, err
 	}
 	base, newest := *s.state, getStatePolicies(s.state)
-	newest.adoptNewer(s.policies)
+	if !s.hasAbandonedTimeline() {
+		newest.adoptNewer(s.policies)
+	}
 	base.Bans, base.RetentionPolicy = newest.Bans, newest.Retention
 	return base.Rebuild(epoch, lostNames)
 }

@@ -101,6 +101,9 @@ func (l *leader) checkGatewayName(registration control.Registration) error {
 }
 
 func (l *leader) registerBroker(registration control.Registration) error {
+	if err := l.refuseRollbackWitness(&registration); err != nil {
+		return err
+	}
 	info := registration.Info
 	// A broker on record must not wait behind a slow commit, during which it would count as silent.
 	broker, _ := l.node.fsm.getState().FindBroker(info.Name)

@@ -74,6 +74,8 @@ type request struct {
 	Term uint64 `json:"term,omitempty"`
 	// StateVersion is that of the sender's state, for kindDescribe, kindSession and kindInspect.
 	StateVersion uint64 `json:"state_version,omitempty"`
+	// StateTimelineID completes StateVersion to a control.Revision, for kindInspect.
+	StateTimelineID uint64 `json:"state_timeline_id,omitempty"`
 	// Registration and ExplicitSettings are set for kindSession.
 	Registration     control.Registration `json:"registration,omitzero"`
 	ExplicitSettings wire.Cluster         `json:"explicit_settings,omitzero"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -43,6 +44,7 @@ const (
 	operationUnban        operation = "unban"
 	operationListBans     operation = "list_bans"
 	operationRetention    operation = "retention"
+	operationPurge        operation = "purge"
 )
 
 // query is an operator's request. Each operation reads only its own fields.
@@ -55,6 +57,7 @@ type query struct {
 	Node          wire.NodeID        `json:"node,omitempty"`
 	DryRun        bool               `json:"dry_run,omitempty"`
 	RetentionRule wire.RetentionRule `json:"retention_rule,omitzero"`
+	Purge         assignment.Purge   `json:"purge,omitzero"`
 	// IsLeaderSuspected makes a broker inspect the others at once, instead of waiting for its session's leader first.
 	IsLeaderSuspected bool `json:"leader_suspected,omitempty"`
 }
@@ -253,6 +256,8 @@ func (l *leader) answerQuery(q query) (any, error) {
 			defer l.waitForSaves()
 		}
 		return l.changeRetention(q.RetentionRule)
+	case operationPurge:
+		return l.recordPurge(q.Purge)
 	case operationListBans:
 		return l.node.fsm.getState().Bans, nil
 	case operationCachedStatus:

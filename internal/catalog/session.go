@@ -139,11 +139,12 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 		message.Registration.RetryDuration = time.Since(retryingSince)
 	}
 	state := a.state
+	message.Registration.Revision = cmp.Or(state, a.savedState).GetRevision()
 	message.BanVersion = new(a.bans.Version)
 	a.pendingSession = current
 	a.mutex.Unlock()
 	if state != nil {
-		message.StateVersion = state.Version
+		message.StateVersion, message.Registration.HasReplicas = state.Version, state.HasMemberOn(a.config.Self.ID)
 	}
 
 	conn, term, err := a.dialSession(current, message)

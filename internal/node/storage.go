@@ -13,6 +13,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -25,9 +26,7 @@ const concurrentPurgeCount = 8
 func (n *node) newStorage(topology *admin.Topology) *admin.Storage {
 	return &admin.Storage{
 		Topology: topology, ReadUsage: n.readUsage, Purge: n.purgeShards, PurgeArchives: n.purgeArchives, DescribeKey: n.describePrincipalKey,
-		CheckPurge: func() error {
-			return nil
-		},
+		RecordPurge: n.agent.RecordPurge,
 	}
 }
 
@@ -155,21 +154,15 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 			continue
 		}
 		purges.Go(func() error {
-			status, purgedBytes := wire.StatusAcknowledged, int64(0)
-			var recreation shardRecreation
+			outcome := shardPurge{status: wire.StatusAcknowledged}
 			if filter.CanMatchShard(request.Filter, id, &n.cluster) {
-				status, purgedBytes, recreation = n.purgeShard(ctx, id, request)
+				outcome = n.purgeShard(ctx, id, request)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			progress.PurgedBytes += purgedBytes
-			switch status {
+			switch outcome.status {
 			case wire.StatusAcknowledged:
-				progress.DoneShards = append(progress.DoneShards, id)
-				if recreation.generation != 0 {
-					progress.RecreatedShards = append(progress.RecreatedShards, admin.RecreatedShard{Shard: id, Generation: recreation.generation})
-					progress.HolderNames = append(progress.HolderNames, recreation.holderNames...)
-				}
+				outcome.addTo(progress, id)
 			case wire.StatusTopicQuota:
 				progress.Refusal = fmt.Sprintf("shard %d has had too many purges within the retention window; use a filter that covers earlier ones", id)
 			default:
@@ -207,43 +200,50 @@ func (n *node) purgeArchives(ctx context.Context, request admin.ArchivePurgeRequ
 	return result, nil
 }
 
-// shardRecreation is the result of broker.Broker.DescribeRecreation.
-type shardRecreation struct {
-	generation  wire.Generation
-	holderNames []string
+// shardPurge is the outcome of a purge in one shard. It has no Index if the filter cannot match the shard.
+type shardPurge struct {
+	status wire.Status
+	wire.PurgeResult
+	// recreatedGeneration and holderNames are the results of broker.Broker.DescribeRecreation.
+	recreatedGeneration wire.Generation
+	holderNames         []string
 }
 
-func (n *node) purgeShard(ctx context.Context, id wire.ShardID, request admin.PurgeRequest) (status wire.Status, purgedBytes int64, recreation shardRecreation) {
-	type answer struct {
-		status     wire.Status
-		recreation shardRecreation
-		wire.PurgeResult
-	}
-	for firstSlot := uint32(0); ; {
-		answers, command := make(chan answer, 1), wire.PurgeCommand{FirstSlot: firstSlot, Filter: []byte(request.Filter)}
-		err := n.callEngine(ctx, func(e *engine.Engine) {
-			// The process can have been paused since the request arrived.
-			if request.HasExpired(time.Now()) {
-				answers <- answer{status: wire.StatusRetry}
-				return
-			}
-			generation, holderNames := e.Broker.DescribeRecreation(id)
-			e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) {
-				answers <- answer{status, shardRecreation{generation, holderNames}, result}
-			})
+func (n *node) purgeShard(ctx context.Context, id wire.ShardID, request admin.PurgeRequest) shardPurge {
+	outcomes, failure := make(chan shardPurge, 1), shardPurge{status: wire.StatusRetry}
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		// The process can have been paused since the request arrived.
+		if request.HasExpired(time.Now()) {
+			outcomes <- failure
+			return
+		}
+		generation, holderNames := e.Broker.DescribeRecreation(id)
+		command := wire.PurgeCommand{Filter: []byte(request.Filter)}
+		e.Broker.ProposePurge(id, &command, func(status wire.Status, result wire.PurgeResult) {
+			outcomes <- shardPurge{status, result, generation, holderNames}
 		})
-		if err != nil {
-			return wire.StatusRetry, purgedBytes, recreation
-		}
-		select {
-		case received := <-answers:
-			purgedBytes += received.PurgedBytes
-			if received.status != wire.StatusAcknowledged || received.NextSlot == 0 {
-				return received.status, purgedBytes, received.recreation
-			}
-			firstSlot = received.NextSlot
-		case <-time.After(failover.MaxPause):
-			return wire.StatusRetry, purgedBytes, recreation
-		}
+	})
+	if err != nil {
+		return failure
+	}
+	select {
+	case outcome := <-outcomes:
+		return outcome
+	case <-time.After(failover.MaxPause):
+		return failure
+	}
+}
+
+// addTo adds an acknowledged purge to progress.
+func (p *shardPurge) addTo(progress *admin.PurgeProgress, id wire.ShardID) {
+	progress.DoneShards, progress.PurgedBytes = append(progress.DoneShards, id), progress.PurgedBytes+p.PurgedBytes
+	if p.Index != 0 {
+		entry := assignment.PurgeEntry{Shard: id, Generation: p.Generation, Index: p.Index}
+		progress.Entries = append(progress.Entries, entry)
+	}
+	if p.recreatedGeneration != 0 {
+		recreated := admin.RecreatedShard{Shard: id, Generation: p.recreatedGeneration}
+		progress.RecreatedShards = append(progress.RecreatedShards, recreated)
+		progress.HolderNames = append(progress.HolderNames, p.holderNames...)
 	}
 }

@@ -2,7 +2,7 @@ package wire
 
 // PurgeCommand removes the stored and the retained messages of the topics that match Filter.
 type PurgeCommand struct {
-	// FirstSlot is 0, or the NextSlot of the previous result.
+	// FirstSlot is 0. The encoding keeps the field, and a command with another value has no effect.
 	FirstSlot uint32
 	Filter    []byte
 }
@@ -23,16 +23,17 @@ func (c *PurgeCommand) Decode(command []byte) error {
 // PurgeResult is the outcome of a PurgeCommand.
 type PurgeResult struct {
 	PurgedBytes int64
-	// NextSlot continues the visit of a large topic table in another command. It is 0 at the end.
-	NextSlot uint32
+	// Generation and Index name the command's log entry. The broker adds them.
+	Generation Generation
+	Index      uint64
 }
 
 // ConvertToPosition returns the result in the form that applying a command has.
 func (r PurgeResult) ConvertToPosition() Position {
-	return Position{Epoch: uint64(r.PurgedBytes), Sequence: uint64(r.NextSlot)}
+	return Position{Epoch: uint64(r.PurgedBytes)}
 }
 
 // ConvertToPurgeResult reverses PurgeResult.ConvertToPosition.
 func ConvertToPurgeResult(position Position) PurgeResult {
-	return PurgeResult{PurgedBytes: int64(position.Epoch), NextSlot: uint32(position.Sequence)}
+	return PurgeResult{PurgedBytes: int64(position.Epoch)}
 }

@@ -1,9 +1,13 @@
-# ADM-2b: old voters that return without a link to the rebuilt catalog acknowledge publishes
+# ADM-2b: old voters that returned seconds before their link to the rebuilt catalog acknowledged publishes
 
-- **State:** open
-- **Test:** `TestOldVotersOfARebuiltCatalogCommitNothing` in `internal/catalog`
-- **Known issue:** If most old voters start with their directories after `recover --catalog`, and reach each other seconds before any other node, they acknowledge publishes that are then lost. Empty the named brokers' directories before they start.
+- **State:** fixed
+- **Test:** `TestOldVotersOfARebuiltCatalogRecreateNothingUntilTheyFindIt` in `internal/catalog`; `TestRecreationWithoutASurvivorWaitsUntilAbsentBrokersAreHeardOrLost` in `internal/catalog/control`
+- **Change:** A new catalog leader re-creates a shard without a survivor only once it has heard every broker with a member on record, or after 30 s.
 
-What remains of [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md). A subscriber that got such a message later ends with an invalid position. A filter with a cursor of their generation gets nothing more from that shard.
+What remained of [ADM-2](bug-ADM-2-old-voters-hide-a-shard.md). A subscriber that got such a message later ended with an invalid position. A filter with a cursor of their generation got nothing more from that shard.
 
-**No fix is possible within the promises.** Their disks and their input are the same as after a power loss from which only they have returned. O13 requires them to re-create their shards then, without an operator.
+**Cause.** The old voters revived their catalog, which re-created the shards that had all their members there at once.
+
+**Fix.** See [stale-catalog](../stale-catalog.md). [ADM-2c](bug-ADM-2c-old-voters-cut-off-for-long.md) remains.
+
+**Cost.** If a host does not return after a power cut, the shards without a member on it resume 30 s later, unless `recover` names it first.

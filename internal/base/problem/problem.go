@@ -39,6 +39,7 @@ const (
 	NoGateway             Reason = "no_gateway"
 	BrokerMemoryFull      Reason = "broker_memory_full"
 	SecondCluster         Reason = "second_cluster"
+	CatalogRolledBack     Reason = "catalog_rolled_back"
 	CatalogUnavailable    Reason = "catalog_unavailable"
 	ShardsUnderReplicated Reason = "shards_under_replicated"
 	PublishesRefused      Reason = "publishes_refused"
@@ -66,6 +67,7 @@ const (
 
 var severities = map[Reason]Severity{
 	ShardsUnavailable: Critical, NoGateway: Critical, BrokerMemoryFull: Critical, SecondCluster: Critical,
+	CatalogRolledBack: Critical,
 
 	CatalogUnavailable: Degraded, ShardsUnderReplicated: Degraded, PublishesRefused: Degraded, NodeIsolated: Degraded,
 	NoTokenKeys: Degraded,

@@ -17,16 +17,9 @@ import (
 
 func (f *fixture) purge(pattern string) (purgedBytes int64) {
 	f.t.Helper()
-	for command := (wire.PurgeCommand{Filter: []byte(pattern)}); ; {
-		status, position, _ := f.Apply(f.now, command.Append(nil))
-		checkEqual(f.t, "purge status", status, wire.StatusAcknowledged)
-		result := wire.ConvertToPurgeResult(position)
-		purgedBytes += result.PurgedBytes
-		if result.NextSlot == 0 {
-			return purgedBytes
-		}
-		command.FirstSlot = result.NextSlot
-	}
+	status, position, _ := f.Apply(f.now, (&wire.PurgeCommand{Filter: []byte(pattern)}).Append(nil))
+	checkEqual(f.t, "purge status", status, wire.StatusAcknowledged)
+	return wire.ConvertToPurgeResult(position).PurgedBytes
 }
 
 func eraseAll(shard *topic.Shard) {

@@ -30,6 +30,8 @@ type Table struct {
 	// DownBrokers are the brokers in Directory that are excluded from the placement as unreachable or partitioned.
 	DownBrokers     []wire.NodeID        `json:"down_brokers,omitempty"`
 	RetentionPolicy wire.RetentionPolicy `json:"retention_policy,omitzero"`
+	// Purges are those that some broker has yet to apply, the oldest first.
+	Purges []Purge `json:"purges,omitempty"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
 	Shards []Shard `json:"shards"`
 }
@@ -94,6 +96,8 @@ type Report struct {
 	ReplicaBytes  []int64 `json:"replica_bytes,omitempty"`
 	// FinalizedVersion is the highest one that the broker knows of.
 	FinalizedVersion int `json:"finalized_version,omitempty"`
+	// PurgedVersion is the Table version through which all of the broker's replicas and archives have applied each Purge.
+	PurgedVersion uint64 `json:"purged_version,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// IsNetworkCongested is set while the round trips between most machines are long.

@@ -146,6 +146,9 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	if report.TableVersion != o.report.TableVersion || report.IsStopping != o.report.IsStopping || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
 		c.hasNewEvidence = true
 	}
+	if report.PurgedVersion != o.report.PurgedVersion {
+		c.hasNewEvidence = true
+	}
 	if !report.HasFastLinks {
 		o.slowLinksUptime = c.uptime
 	}
@@ -206,6 +209,9 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 	c.hasNewEvidence = false
 	view := c.NewView(now, state)
 	change := state.newChange()
+	if change.EndedPurges = view.listEndedPurges(); len(change.EndedPurges) > 0 {
+		return change
+	}
 	resets := c.planMembers(view, unixSeconds, change)
 	if len(change.Shards) > 0 {
 		return change

@@ -28,6 +28,10 @@ type Registration struct {
 	FormerDirectoryID uint64
 	// WasRegistered is set if the catalog has accepted this process before.
 	WasRegistered bool
+	// Revision is that of the latest state that the process has received, or else of the one in its directory.
+	Revision Revision
+	// HasReplicas is set if a received state has a member on the process.
+	HasReplicas bool
 	// RetryDuration is how long this request has been answered with ErrRetry.
 	RetryDuration time.Duration
 }
@@ -64,6 +68,8 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	case exists && previous.Info.ID == info.ID:
 		// This is not contact yet: it would make the previous session's report count as current.
 		return nil, nil
+	case registration.WasRegistered && !registration.HasReplicas && !state.Includes(registration.Revision):
+		// Only a catalog that a rebuild has abandoned knew the process, which holds nothing of it. So it joins as a new one.
 	case registration.WasRegistered:
 		return nil, fmt.Errorf("this process is no longer broker %q: the name was removed, or taken by another process while this one was unreachable", info.Name)
 	}

@@ -19,6 +19,10 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 	for id := range view.state.iterateShardIDs() {
 		shard := view.state.Shards[id]
 		switch {
+		case view.IsRolledBack() && (view.isTerminated(id) || view.isQuorumImpossible(id)):
+			// The record can omit the members that the lost changes have added, and those may be running.
+		case view.isTerminated(id) && view.awaitsAbsentBrokers(id):
+			c.hasNewEvidence = true
 		case view.isTerminated(id):
 			if int64(shard.Generation) == unixSeconds {
 				// A generation ahead of the clock could be issued again after the loss of every disk.

@@ -48,6 +48,11 @@ type State struct {
 	RetentionPolicy wire.RetentionPolicy
 	// UnsetRules is oldest first.
 	UnsetRules []UnsetRule `json:",omitempty"`
+	// Purges and Timelines are oldest first.
+	Purges    []assignment.Purge `json:",omitempty"`
+	Timelines []Timeline         `json:",omitempty"`
+	// RollbackWitness is the first broker that has proved a rollback of the catalog. Only a rebuild clears it.
+	RollbackWitness string `json:",omitempty"`
 }
 
 // Incarnation identifies one process start of a broker.
@@ -102,6 +107,12 @@ type Change struct {
 	RetentionRule wire.RetentionRule
 	// RuleUnixSeconds is the time of the change of RetentionRule.
 	RuleUnixSeconds int64
+	// Purge, which may be nil, is added to State.Purges. EndedPurges has the versions of those to delete.
+	Purge       *assignment.Purge
+	EndedPurges []uint64
+	// NewTimelineID starts a Timeline unless it is 0, and RollbackWitness is stored unless it is empty.
+	NewTimelineID   uint64
+	RollbackWitness string
 	// HasLoss advances State.LossVersion.
 	HasLoss      bool
 	NextMemberID wire.MemberID
@@ -145,6 +156,8 @@ func (s *State) Apply(change *Change) (*State, error) {
 	next.applyBrokers(change)
 	next.applyBans(change)
 	next.applyRetention(change)
+	next.applyPurges(change)
+	next.applyTimeline(change)
 	if len(change.Shards) > 0 {
 		next.Shards = make([]assignment.Shard, s.Cluster.ShardCount)
 		copy(next.Shards, s.Shards)
@@ -233,6 +246,7 @@ func (s *State) BuildDirectory() wire.Directory {
 // BuildTable returns the state as brokers need it. The table shares the state's immutable shards.
 func (s *State) BuildTable() *assignment.Table {
 	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), FinalizedVersion: s.GetFinalizedVersion(), Shards: s.Shards, RetentionPolicy: s.RetentionPolicy}
+	table.Purges = s.Purges
 	for _, broker := range s.Brokers {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)
@@ -251,7 +265,7 @@ func (s *State) Rebuild(epoch uint64, lostNames []string) (*State, error) {
 	base := *s
 	base.Version = epoch << assignment.EpochShift
 	base.DirectoryVersion, base.Bans.Version, base.RetentionPolicy.Version = base.Version, base.Version, base.Version
-	base.NextMemberID = wire.MemberID(base.Version)
+	base.NextMemberID, base.RollbackWitness = wire.MemberID(base.Version), ""
 	change := base.newChange()
 	for _, name := range lostNames {
 		broker, err := s.getBroker(name)

@@ -165,7 +165,9 @@ func (v *View) BuildStatus() *Status {
 	}
 	status.Settled = status.UnderReplicatedShardCount == 0 && status.MovingShardCount == 0 && status.NoRoomShardCount == 0 && !v.hasPendingTargets &&
 		len(v.describeStoppingBrokers(nil)) == 0
+	v.describeRollback(status)
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
+	v.describeAwaitedBrokers(status)
 	v.describeDivergence(status)
 	v.describeLostMessages(status)
 	if len(linkedNames) > 0 {

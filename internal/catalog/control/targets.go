@@ -299,17 +299,7 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 		return
 	}
 	shard := buildNewShard(v.state, generation, group, change)
-	shard.Recreated = true
-	for _, member := range v.state.Shards[id].Members {
-		if !v.nodes[member.Node].isGone {
-			shard.Survivors = append(shard.Survivors, member.Node)
-		}
-	}
-	for _, survivor := range v.listNeededSurvivors(id) {
-		if !slices.Contains(shard.Survivors, survivor) {
-			shard.Survivors = append(shard.Survivors, survivor)
-		}
-	}
+	shard.Recreated, shard.Survivors = true, v.listSurvivors(id)
 	shard.Inherits, shard.EarlierSurvivors = len(shard.Survivors) > 0, v.listEarlierSurvivors(id, &shard)
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }

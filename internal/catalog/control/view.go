@@ -22,6 +22,8 @@ type View struct {
 	noRoomShards        map[wire.ShardID]bool
 	misplacedShardCount int
 	unixSeconds         int64
+	// awaitedNames is the result of Controller.listAwaitedBrokers.
+	awaitedNames []string
 	// earlier is set by Include.
 	earlier *View
 	// These results are computed once, because hundreds of starting brokers ask for them.
@@ -74,6 +76,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		index, _ := state.findBrokerIndex(predecessor.Name)
 		view.nodes[predecessor.Node] = nodeView{brokerIndex: index, isGone: predecessor.Gone}
 	}
+	view.awaitedNames = c.listAwaitedBrokers(view)
 	return view
 }
 

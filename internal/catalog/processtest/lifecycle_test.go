@@ -258,7 +258,7 @@ func TestRecoverLostBrokers(t *testing.T) {
 	if c.runJSON(&impact, "recover", "broker-0", "broker-1", "--dry-run"); impact.Applied || impact.RecreatedShardCount == 0 || affectedCount == 0 {
 		t.Fatalf("impact = %+v with %d affected topics", impact, affectedCount)
 	}
-	c.run(0, "Declared lost", "recover", "broker-0", "broker-1", "--yes")
+	c.run(0, "Without the replicas of broker-0, broker-1", "recover", "machine="+c.brokers[0].Machine, "broker-1", "--yes")
 	c.waitUntilSettled()
 	c.checkGapCount(affectedCount)
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -29,7 +31,7 @@ type PurgeRequest struct {
 	Filter string `json:"filter"`
 	// DoneShards are left out.
 	DoneShards []wire.ShardID `json:"done_shards,omitempty"`
-	// deadline is zero for a request without a purgeTicket.
+	// deadline is that of the request's purgeTicket.
 	deadline time.Time
 }
 
@@ -40,6 +42,8 @@ func (r PurgeRequest) Validate() error { return filter.Validate(r.Filter) }
 type PurgeProgress struct {
 	DoneShards  []wire.ShardID `json:"done_shards"`
 	PurgedBytes int64          `json:"purged_bytes"`
+	// Entries has one element for each of DoneShards that the filter can match.
+	Entries []assignment.PurgeEntry `json:"entries,omitempty"`
 	// RecreatedShards are among DoneShards. HolderNames are the brokers that may have their earlier generations.
 	RecreatedShards []RecreatedShard `json:"recreated_shards,omitempty"`
 	HolderNames     []string         `json:"holder_names,omitempty"`
@@ -52,6 +56,11 @@ type PurgeReport struct {
 	Filter string `json:"filter"`
 	// PurgedBytes is an estimate for one replica.
 	PurgedBytes int64 `json:"purged_bytes"`
+	// UnconfirmedBrokers have not reported the purge as applied. The catalog keeps it for them.
+	UnconfirmedBrokers []string `json:"unconfirmed_brokers,omitempty"`
+	// RecordError is the reason why the catalog has not recorded the purge, if so. A replica that missed it can then
+	// serve the messages.
+	RecordError string `json:"record_error,omitempty"`
 }
 
 // waitForCaches returns once no gateway's cache serves a message that the shards have just removed.
@@ -64,54 +73,96 @@ func waitForCaches(ctx context.Context) error {
 	}
 }
 
-func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (report *PurgeReport, err error) {
-	if err := s.CheckPurge(); err != nil {
-		return nil, err
+// clusterPurge is the progress of one command.
+type clusterPurge struct {
+	request        PurgeRequest
+	archiveRequest ArchivePurgeRequest
+	holderNames    []string
+	entries        map[wire.ShardID]assignment.PurgeEntry
+	report         PurgeReport
+	// progressAt is the last time at which a shard was purged for the first time.
+	progressAt time.Time
+	isRepeated bool
+}
+
+// addRound returns the refusal of a shard, if there is one.
+func (p *clusterPurge) addRound(responses []PurgeProgress) (refusal error) {
+	for _, progress := range responses {
+		if len(progress.DoneShards) > 0 && !p.isRepeated {
+			p.progressAt = time.Now()
+		}
+		p.request.DoneShards = append(p.request.DoneShards, progress.DoneShards...)
+		p.report.PurgedBytes += progress.PurgedBytes
+		p.archiveRequest.Shards = append(p.archiveRequest.Shards, progress.RecreatedShards...)
+		p.holderNames = append(p.holderNames, progress.HolderNames...)
+		for _, entry := range progress.Entries {
+			if known := p.entries[entry.Shard]; entry.Follows(known.Generation, known.Index) {
+				p.entries[entry.Shard] = entry
+			}
+		}
+		if progress.Refusal != "" {
+			refusal = errors.New(progress.Refusal)
+		}
 	}
-	report = &PurgeReport{Filter: request.Filter}
-	request.DoneShards = nil
-	archiveRequest := ArchivePurgeRequest{Filter: request.Filter}
-	var holderNames []string
+	// A shard whose leader changed during the round can be reported twice.
+	slices.Sort(p.request.DoneShards)
+	p.request.DoneShards = slices.Compact(p.request.DoneShards)
+	return refusal
+}
+
+// completePurge follows the purge of the last shard. It purges the archives, and records the purge in the catalog.
+// It returns false if the generations of some shards have ended meanwhile, so that those need another round.
+func (s *Storage) completePurge(ctx context.Context, p *clusterPurge) (isComplete bool, err error) {
+	archivedBytes, err := s.purgeArchives(ctx, p.archiveRequest, p.holderNames)
+	if err != nil {
+		return false, err
+	}
+	p.report.PurgedBytes += archivedBytes
+	confirmation, err := s.RecordPurge(ctx, p.request.Filter, slices.Collect(maps.Values(p.entries)))
+	if err != nil {
+		// The memory is free, which can be what lets the cluster recover.
+		p.report.RecordError = err.Error()
+	}
+	p.report.UnconfirmedBrokers, p.isRepeated = confirmation.UnconfirmedBrokers, true
+	p.request.DoneShards = slices.DeleteFunc(p.request.DoneShards, func(id wire.ShardID) bool {
+		return slices.Contains(confirmation.OutdatedShards, id)
+	})
+	return len(confirmation.OutdatedShards) == 0, nil
+}
+
+func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (report *PurgeReport, err error) {
+	p := &clusterPurge{
+		request: PurgeRequest{Filter: request.Filter}, archiveRequest: ArchivePurgeRequest{Filter: request.Filter},
+		entries: map[wire.ShardID]assignment.PurgeEntry{}, report: PurgeReport{Filter: request.Filter},
+		progressAt: time.Now(),
+	}
 	var ticketsExpireAt time.Time
 	defer func() {
 		if !wakeup.Wait(ctx, time.Until(ticketsExpireAt), nil) {
 			report, err = nil, context.Cause(ctx)
 		}
 	}()
-	for progressAt := time.Now(); ; {
-		round, err := s.runPurgeRound(ctx, request)
+	for {
+		round, err := s.runPurgeRound(ctx, p.request)
 		if !round.ticketsExpireAt.IsZero() {
 			ticketsExpireAt = round.ticketsExpireAt
 		}
-		for _, progress := range round.responses {
-			if len(progress.DoneShards) > 0 {
-				request.DoneShards, progressAt = append(request.DoneShards, progress.DoneShards...), time.Now()
-			}
-			report.PurgedBytes += progress.PurgedBytes
-			archiveRequest.Shards, holderNames = append(archiveRequest.Shards, progress.RecreatedShards...), append(holderNames, progress.HolderNames...)
-			if progress.Refusal != "" {
-				err = errors.New(progress.Refusal)
+		err = errors.Join(err, p.addRound(round.responses))
+		if err == nil && len(p.request.DoneShards) == round.shardCount {
+			var isComplete bool
+			if isComplete, err = s.completePurge(ctx, p); isComplete {
+				return &p.report, waitForCaches(ctx)
 			}
 		}
-		// A shard whose leader changed during the round can be reported twice.
-		slices.Sort(request.DoneShards)
-		request.DoneShards = slices.Compact(request.DoneShards)
-		if err == nil && len(request.DoneShards) == round.shardCount {
-			var archivedBytes int64
-			if archivedBytes, err = s.purgeArchives(ctx, archiveRequest, holderNames); err == nil {
-				report.PurgedBytes += archivedBytes
-				return report, waitForCaches(ctx)
-			}
-		}
-		if err == nil && time.Since(progressAt) > purgeStallTimeout {
-			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available", round.shardCount-len(request.DoneShards))
+		doneCount := len(p.request.DoneShards)
+		if err == nil && time.Since(p.progressAt) > purgeStallTimeout {
+			err = fmt.Errorf("%d shards have no leader that answers; repeat the command once they are available",
+				round.shardCount-doneCount)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("the purge of %q stopped after %d shards: %w", request.Filter, len(request.DoneShards), err)
+			return nil, fmt.Errorf("the purge of %q stopped after %d shards: %w", request.Filter, doneCount, err)
 		}
-		select {
-		case <-time.After(purgeRetryDelay):
-		case <-ctx.Done():
+		if !wakeup.Wait(ctx, purgeRetryDelay, nil) {
 			return nil, context.Cause(ctx)
 		}
 	}

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -11,12 +12,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+type purgeRecorder func(entries []assignment.PurgeEntry) (catalog.PurgeConfirmation, error)
+
+func confirmPurge([]assignment.PurgeEntry) (catalog.PurgeConfirmation, error) {
+	return catalog.PurgeConfirmation{}, nil
+}
+
 // runPurge purges a cluster whose only broker is server.
-func runPurge(t *testing.T, server *httptest.Server) {
+func runPurge(t *testing.T, server *httptest.Server, record purgeRecorder) *PurgeReport {
 	node := control.NewNodeStatus(wire.NodeInfo{Roles: wire.RoleBroker, Address: server.Listener.Addr().String()})
 	topology := NewTopology(
 		func(context.Context) (*control.Status, error) {
@@ -25,48 +34,68 @@ func runPurge(t *testing.T, server *httptest.Server) {
 		func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		})
-	if _, err := (&Storage{Topology: topology, CheckPurge: func() error { return nil }}).purgeCluster(t.Context(), PurgeRequest{Filter: "#"}); err != nil {
+	storage := &Storage{Topology: topology}
+	storage.RecordPurge = func(
+		_ context.Context, _ string, entries []assignment.PurgeEntry,
+	) (catalog.PurgeConfirmation, error) {
+		return record(entries)
+	}
+	report, err := storage.purgeCluster(t.Context(), PurgeRequest{Filter: "#"})
+	if err != nil {
 		t.Fatal(err)
 	}
+	return report
 }
 
 func TestDelayedPurgeRequestKeepsTheDeadlineOfItsCommand(t *testing.T) {
-	for name, isPreviousRelease := range map[string]bool{"upgraded broker": false, "previous release": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			requests, mux := make(chan PurgeRequest, 2), http.NewServeMux()
-			broker := &Storage{Purge: func(_ context.Context, request PurgeRequest) (*PurgeProgress, error) {
-				requests <- request
-				return &PurgeProgress{DoneShards: []wire.ShardID{0}}, nil
-			}}
-			broker.AddPeerRoutes(mux)
-			var lastBody atomic.Pointer[[]byte]
-			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-				body, _ := io.ReadAll(request.Body)
-				lastBody.Store(&body)
-				if request.Body = io.NopCloser(bytes.NewReader(body)); isPreviousRelease && string(body) != `{"filter":"#"}` {
-					http.NotFound(response, request)
-					return
-				}
-				mux.ServeHTTP(response, request)
-			}))
-			defer server.Close()
-			runPurge(t, server)
-			first := <-requests
-			if first.HasExpired(time.Now().Add(-storageCallTimeout / 2)) {
-				t.Error("the request has expired during its command")
-			}
-			if isPreviousRelease {
-				return
-			}
-			if !first.HasExpired(time.Now().Add(storageCallTimeout)) {
-				t.Error("the request is valid after its caller's timeout")
-			}
-			mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, PurgePath, bytes.NewReader(*lastBody.Load())))
-			if len(requests) > 0 && !(<-requests).HasExpired(time.Now()) {
-				t.Error("a delayed copy of the request is valid after its command has ended")
-			}
-		})
+	t.Parallel()
+	requests, mux := make(chan PurgeRequest, 2), http.NewServeMux()
+	broker := &Storage{Purge: func(_ context.Context, request PurgeRequest) (*PurgeProgress, error) {
+		requests <- request
+		return &PurgeProgress{DoneShards: []wire.ShardID{0}}, nil
+	}}
+	broker.AddPeerRoutes(mux)
+	var lastBody atomic.Pointer[[]byte]
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		lastBody.Store(&body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		mux.ServeHTTP(response, request)
+	}))
+	defer server.Close()
+	runPurge(t, server, confirmPurge)
+	first := <-requests
+	if first.HasExpired(time.Now().Add(-storageCallTimeout / 2)) {
+		t.Error("the request has expired during its command")
+	}
+	if !first.HasExpired(time.Now().Add(storageCallTimeout)) {
+		t.Error("the request is valid after its caller's timeout")
+	}
+	delayed := httptest.NewRequest(http.MethodPost, PurgePath, bytes.NewReader(*lastBody.Load()))
+	mux.ServeHTTP(httptest.NewRecorder(), delayed)
+	if len(requests) > 0 && !(<-requests).HasExpired(time.Now()) {
+		t.Error("a delayed copy of the request is valid after its command has ended")
+	}
+}
+
+func TestPurgeIsRepeatedInALaterGenerationAndReportsAMissingRecord(t *testing.T) {
+	t.Parallel()
+	var generation atomic.Uint32
+	broker, mux := &Storage{Purge: func(context.Context, PurgeRequest) (*PurgeProgress, error) {
+		entry := assignment.PurgeEntry{Generation: wire.Generation(generation.Add(1)), Index: 7}
+		return &PurgeProgress{DoneShards: []wire.ShardID{0}, Entries: []assignment.PurgeEntry{entry}}, nil
+	}}, http.NewServeMux()
+	broker.AddPeerRoutes(mux)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	report := runPurge(t, server, func(entries []assignment.PurgeEntry) (catalog.PurgeConfirmation, error) {
+		if entries[0].Generation == 1 {
+			return catalog.PurgeConfirmation{OutdatedShards: []wire.ShardID{0}}, nil
+		}
+		return catalog.PurgeConfirmation{}, errors.New("no leader")
+	})
+	if generation.Load() != 2 || report.RecordError != "no leader" {
+		t.Errorf("%d purges gave the report %+v, expected 2 and a RecordError", generation.Load(), report)
 	}
 }
 
@@ -90,7 +119,7 @@ func TestPurgeOutlastsTheTicketOfAnUnansweredRequest(t *testing.T) {
 		mux.ServeHTTP(response, request)
 	}))
 	defer server.Close()
-	runPurge(t, server)
+	runPurge(t, server, confirmPurge)
 	validRequestCount.Store(0)
 	mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, PurgePath, bytes.NewReader(*delayedBody.Load())))
 	if validRequestCount.Load() > 0 {

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +26,7 @@ type purgeTicket struct {
 	Uptime time.Duration `json:"uptime"`
 }
 
-// ticketedPurgeRequest has the tickets of all brokers, so that they can share a relay. The previous release sends and accepts none.
+// ticketedPurgeRequest has the tickets of all brokers, so that they can share a relay.
 type ticketedPurgeRequest struct {
 	PurgeRequest
 	Tickets []purgeTicket `json:"tickets,omitempty"`
@@ -36,7 +34,7 @@ type ticketedPurgeRequest struct {
 
 // HasExpired reports whether a broker must append no further purge for the request.
 func (r PurgeRequest) HasExpired(now time.Time) bool {
-	return !r.deadline.IsZero() && !now.Before(r.deadline)
+	return !now.Before(r.deadline)
 }
 
 // ticketIssuer has the tickets of one process.
@@ -80,11 +78,9 @@ func (s *Storage) addPurgeRoutes(mux *http.ServeMux) {
 	issuer := &ticketIssuer{id: rand.Uint64(), startedAt: time.Now(), unused: map[purgeTicket]bool{}}
 	mux.Handle("POST "+purgeTicketPath, newJSONHandler(issuer.issueTicket))
 	mux.Handle("POST "+PurgePath, newRequestHandler(func(ctx context.Context, request ticketedPurgeRequest) (*PurgeProgress, error) {
-		if len(request.Tickets) > 0 {
-			var err error
-			if request.deadline, err = issuer.redeemTicket(request.Tickets); err != nil {
-				return nil, err
-			}
+		var err error
+		if request.deadline, err = issuer.redeemTicket(request.Tickets); err != nil {
+			return nil, err
 		}
 		return s.Purge(ctx, request.PurgeRequest)
 	}))
@@ -105,25 +101,18 @@ func (s *Storage) runPurgeRound(ctx context.Context, request PurgeRequest) (roun
 	}
 	brokers := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !s.Topology.mayLead(node) })
 	ticketed := ticketedPurgeRequest{PurgeRequest: request}
-	var upgradedAddresses, outdatedAddresses []string
+	var addresses []string
 	for index, answer := range s.Topology.callNodes(ctx, brokers, newNodeCall(purgeTicketPath, nil, clientsTimeout)) {
 		var ticket purgeTicket
 		if answer.decode(&ticket) == nil {
-			upgradedAddresses, ticketed.Tickets = append(upgradedAddresses, brokers[index].Address), append(ticketed.Tickets, ticket)
-		} else if strings.HasPrefix(answer.Error, strconv.Itoa(http.StatusNotFound)) {
-			outdatedAddresses = append(outdatedAddresses, brokers[index].Address)
+			addresses, ticketed.Tickets = append(addresses, brokers[index].Address), append(ticketed.Tickets, ticket)
 		}
 	}
 	ticketsExpireAt := time.Now().Add(storageCallTimeout)
-	callPurge := func(addresses []string, body any) (responses []PurgeProgress, unansweredNames []string) {
-		isSelected := func(node control.NodeStatus) bool { return slices.Contains(addresses, node.Address) }
-		return collectAnswers[PurgeProgress](ctx, s.Topology, status, isSelected, newNodeCall(PurgePath, body, storageCallTimeout))
-	}
-	var outdatedCall sync.WaitGroup
-	outdatedCall.Go(func() { round.responses, _ = callPurge(outdatedAddresses, request) })
-	upgradedResponses, unansweredNames := callPurge(upgradedAddresses, ticketed)
-	outdatedCall.Wait()
-	round.responses, round.shardCount = append(round.responses, upgradedResponses...), status.ShardCount
+	hasTicket := func(node control.NodeStatus) bool { return slices.Contains(addresses, node.Address) }
+	call := newNodeCall(PurgePath, ticketed, storageCallTimeout)
+	responses, unansweredNames := collectAnswers[PurgeProgress](ctx, s.Topology, status, hasTicket, call)
+	round.responses, round.shardCount = responses, status.ShardCount
 	if len(unansweredNames) > 0 {
 		round.ticketsExpireAt = ticketsExpireAt
 	}

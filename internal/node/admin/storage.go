@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 )
 
 const (
@@ -22,8 +25,8 @@ type Storage struct {
 	Purge     func(ctx context.Context, request PurgeRequest) (*PurgeProgress, error)
 	// PurgeArchives acts on the earlier generations that this node holds.
 	PurgeArchives func(ctx context.Context, request ArchivePurgeRequest) (*ArchivePurgeResult, error)
-	// CheckPurge fails unless every node can apply a purge.
-	CheckPurge func() error
+	// RecordPurge is catalog.Agent.RecordPurge.
+	RecordPurge func(context.Context, string, []assignment.PurgeEntry) (catalog.PurgeConfirmation, error)
 	// DescribeKey names a principal whose subject no broker knows.
 	DescribeKey func(key uint32) string
 }

@@ -125,7 +125,7 @@ func (w *World) BuildReport(node wire.NodeID) assignment.Report {
 	if table == nil {
 		return report
 	}
-	report.TableVersion = table.Version
+	report.TableVersion, report.PurgedVersion = table.Version, table.Version
 	for index := range table.Shards {
 		shard := &table.Shards[index]
 		for _, member := range shard.Members {

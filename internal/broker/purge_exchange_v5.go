@@ -9,22 +9,23 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A replica that is not live still serves reads, and may have missed a purge. So it asks the other members for theirs.
-// It cannot apply one outside the log, and leaves the reads that one affects to them.
+// Until wire.Version6 is finalized, the catalog records no purge (recorded_purges.go). So a replica that is not live
+// asks the other members for theirs, and leaves the reads that one affects to them. Survivors add theirs to their
+// wire.ArchiveSummary. wire.PurgeList and topic.Shard's ListPurges, LacksPurge and MergePurges serve only this file.
 
-// missedPurges is the zero value while the replica is live.
-type missedPurges struct {
+// purgeExchange is the zero value while the replica is live.
+type purgeExchange struct {
 	askedPeers []link.Session
 	rules      []wire.PurgeRule
 }
 
 // requestPurges asks each member once per session.
 func (s *shard) requestPurges() {
-	if s.isLive() || !s.group.HasState() {
-		s.missedPurges = missedPurges{}
+	if s.isLive() || !s.group.HasState() || s.broker.recordsPurges() {
+		s.purgeExchange = purgeExchange{}
 		return
 	}
-	m := &s.missedPurges
+	m := &s.purgeExchange
 	m.askedPeers = slices.DeleteFunc(m.askedPeers, link.Session.IsClosed)
 	for _, member := range s.group.GetRecord().Members {
 		peer := s.broker.links.GetPeer(member.Node)
@@ -49,8 +50,8 @@ func (b *Broker) handlePurgeList(peer link.Session, body []byte) error {
 	}
 	if s != nil && !s.isLive() {
 		for _, purge := range list.Purges {
-			if s.state.LacksPurge(purge) && !slices.Contains(s.missedPurges.rules, purge) {
-				s.missedPurges.rules = append(s.missedPurges.rules, purge)
+			if s.state.LacksPurge(purge) && !slices.Contains(s.purgeExchange.rules, purge) {
+				s.purgeExchange.rules = append(s.purgeExchange.rules, purge)
 			}
 		}
 	}
@@ -65,6 +66,16 @@ func sendPurges(id wire.ShardID, state *topic.Shard, peers ...link.Session) {
 	}
 }
 
-func (m *missedPurges) matchesTopic(name []byte) bool {
+func (m *purgeExchange) matchesTopic(name []byte) bool {
 	return slices.ContainsFunc(m.rules, func(purge wire.PurgeRule) bool { return filter.Match([]byte(purge.Filter), name) })
+}
+
+func (b *Broker) recordsPurges() bool { return b.links.GetFinalizedVersion() >= wire.Version6 }
+
+// listExchangedPurges returns wire.ArchiveSummary.Purges.
+func (a *archive) listExchangedPurges() []wire.PurgeRule {
+	if a.broker.recordsPurges() {
+		return nil
+	}
+	return a.state.ListPurges()
 }

@@ -1,0 +1,134 @@
+package processtest
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+)
+
+func (c *processCluster) retainMessages(topics ...string) {
+	c.t.Helper()
+	for _, topic := range topics {
+		_, err := c.conn.Publish(c.ctx, topic, []byte("value"), client.WithRetain())
+		c.check(err)
+	}
+	c.waitUntilSettled()
+}
+
+// checkInheritedTopics requires exactly the expected retained messages below "state".
+func (c *processCluster) checkInheritedTopics(expected ...string) {
+	c.t.Helper()
+	messages, err := c.conn.ReadRetained(c.ctx, "state/#")
+	c.check(err)
+	var topics []string
+	for _, message := range messages {
+		topics = append(topics, message.Topic)
+	}
+	if !slices.Equal(topics, expected) {
+		c.t.Fatalf("the retained topics are %q, expected %q", topics, expected)
+	}
+}
+
+func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
+	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 4, PeerProxy: true})
+	survivor, others := c.brokers[2], c.brokers[:2]
+	c.retainMessages("state/kept", "state/purged")
+	c.Isolate(survivor)
+	for tryCommand(t, c.addAdminFlag([]string{"purge", "other", "--yes"})...) != nil {
+		c.check(c.ctx.Err())
+	}
+	c.run(0, "no confirmation from broker-2", "purge", "state/purged/#", "--yes")
+	c.kill(others...)
+	c.Heal()
+	c.start(others...)
+	c.waitUntilSettled()
+
+	c.checkInheritedTopics("state/kept")
+	c.publishUntilAcknowledged(c.conn, "state/purged", "new")
+	subscription, err := c.conn.Subscribe(c.ctx, "state/purged", client.WithEarliest())
+	c.check(err)
+	for message, err := range subscription.ReceiveMessages(c.ctx) {
+		if _, isGap := errors.AsType[*client.GapError](err); isGap {
+			continue
+		}
+		if c.check(err); string(message.Payload) != "new" {
+			t.Fatalf("the oldest stored message is %q, expected the one after the purge", message.Payload)
+		}
+		break
+	}
+}
+
+// takeSnapshot copies a running broker's directory. restore, which needs the broker stopped, acts like the restore of
+// a block device: the lock file keeps its inode, and each marker has the birth time that it contains.
+func (c *processCluster) takeSnapshot(broker *devcluster.Node) (restore func()) {
+	backup := c.t.TempDir()
+	c.check(broker.Pause())
+	c.check(os.CopyFS(backup, os.DirFS(broker.DataDirectory)))
+	c.check(broker.Resume())
+	c.check(os.Remove(filepath.Join(backup, "lock")))
+	return func() {
+		entries, err := os.ReadDir(broker.DataDirectory)
+		c.check(err)
+		for _, entry := range entries {
+			if entry.Name() != "lock" {
+				c.check(os.RemoveAll(filepath.Join(broker.DataDirectory, entry.Name())))
+			}
+		}
+		c.check(os.CopyFS(broker.DataDirectory, os.DirFS(backup)))
+		markers, err := filepath.Glob(filepath.Join(broker.DataDirectory, "raft-*", "marker-*"))
+		c.check(err)
+		for _, path := range markers {
+			c.check(os.WriteFile(path, []byte(raftstore.ReadBirthTime(path).Format(time.RFC3339Nano)), 0o600))
+		}
+	}
+}
+
+func (c *processCluster) waitForStatus(isExpected func(*control.Status) bool) {
+	c.t.Helper()
+	for status := new(control.Status); !isExpected(status); time.Sleep(100 * time.Millisecond) {
+		c.check(c.ctx.Err())
+		status = new(control.Status)
+		c.runJSON(status, "status")
+	}
+}
+
+func TestRolledBackCatalogIsReportedAndRebuiltFromTheSurvivor(t *testing.T) {
+	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 4, PeerProxy: true})
+	survivor, restored := c.brokers[2], c.brokers[:2]
+	c.waitForStatus(func(status *control.Status) bool { return status.Settled && len(status.Catalog.Voters) == 3 })
+	restores := []func(){c.takeSnapshot(restored[0]), c.takeSnapshot(restored[1])}
+	c.run(0, "", "retention", "set", "location/#", "30s")
+	c.retainMessages("state/kept")
+	// The survivor's Raft log is the longest, so it must not take part in the election.
+	c.Isolate(survivor)
+	c.kill(restored...)
+	for index, broker := range restored {
+		restores[index]()
+		c.check(broker.Start())
+	}
+	for tryCommand(t, c.addAdminFlag([]string{"retention", "set", "other/#", "30s"})...) != nil {
+		c.check(c.ctx.Err())
+	}
+	c.Heal()
+	c.waitForStatus(func(status *control.Status) bool {
+		return slices.ContainsFunc(status.ProblemDetails, func(listed problem.Problem) bool {
+			return listed.Reason == problem.CatalogRolledBack && strings.Contains(listed.Text, survivor.Name)
+		})
+	})
+
+	c.run(0, "Rebuilt the catalog", "recover", "--catalog", "--yes")
+	c.waitUntilSettled()
+	c.run(0, "location/#", "retention", "list")
+	c.checkInheritedTopics("state/kept")
+	c.checkGapCount(topicCount)
+}
