@@ -36,7 +36,7 @@ latency, the delivery pause, and whether every subscriber received every message
 		if *isJSON {
 			d.progressOutput = command.ErrOrStderr()
 		}
-		options := devcluster.Options{Brokers: 5, Gateways: 2}
+		options := devcluster.Options{Brokers: 5, Gateways: 2, ShardKeys: verify.ShardKeys}
 		d.printStep("Starting %d brokers and %d gateways, one process each; every topic has %d replicas.", options.Brokers, options.Gateways, node.DefaultReplicaCount)
 		return runWithLocalCluster(command.Context(), options, func(ctx context.Context, cluster *devcluster.Cluster) error {
 			config := verify.Config{Limits: history.Limits{Retention: node.DefaultRetention, MaxPause: promisedPause}}

@@ -66,6 +66,7 @@ also lists the hosts, and follows the process IDs of their nodes.`,
 	addHostFlags(flags, &options)
 	flags.IntVar(&options.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each shard, 2f+1 to survive f crashes")
 	flags.IntVar(&options.Shards, "shards", node.DefaultShardCount, "shards that the topics are hashed to")
+	addShardKeyFlag(flags, &options.ShardKeys, "")
 	flags.DurationVar(&options.Retention, "retention", node.DefaultRetention, "how long a subscriber can be away and resume without a gap")
 	flags.Var(newByteSize(&options.BrokerMemoryBytes), "memory-limit", "message memory of each broker or host (default 60% of the memory, divided among them)")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of five ports per node, and one more per further core; 0 picks free ports")
@@ -85,7 +86,10 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 		return usageError{err}
 	}
 	// The nodes get only the explicit settings, so that the others are those of an existing cluster.
-	explicit := selectExplicitSettings(command.Flags(), wire.Cluster{ShardCount: options.Shards, ReplicaCount: options.Replicas, Retention: options.Retention})
+	explicit := selectExplicitSettings(command.Flags(), wire.Cluster{
+		ShardCount: options.Shards, ReplicaCount: options.Replicas, Retention: options.Retention,
+		ShardKeys: options.ShardKeys,
+	})
 	options.Shards, options.Replicas, options.Retention = explicit.ShardCount, explicit.ReplicaCount, explicit.Retention
 	if err := checkDevDirectory(options.Directory, explicit); err != nil {
 		return usageError{err}

@@ -115,6 +115,8 @@ func selectExplicitSettings(flags *pflag.FlagSet, settings wire.Cluster) (explic
 	if flags.Changed("shards") {
 		explicit.ShardCount = settings.ShardCount
 	}
+	// Shard keys have no default.
+	explicit.ShardKeys = settings.ShardKeys
 	if flags.Changed("replicas") {
 		explicit.ReplicaCount = settings.ReplicaCount
 	}
@@ -135,6 +137,7 @@ func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.BoolVar(&config.RequireZone, "require-zone", false, "refuse to start with an empty --zone, for deployments that fill it in from a label")
 	flags.IntVar(&config.Cluster.ReplicaCount, "replicas", node.DefaultReplicaCount, "for a new cluster: replicas of each shard, 2f+1 to survive f crashes")
 	flags.IntVar(&config.Cluster.ShardCount, "shards", node.DefaultShardCount, "for a new cluster: shards that the topics are hashed to")
+	addShardKeyFlag(flags, &config.Cluster.ShardKeys, "for a new cluster: ")
 	flags.DurationVar(&config.Cluster.Retention, "retention", node.DefaultRetention, "for a new cluster: how long a subscriber can be away and resume without a gap")
 	flags.DurationVar(&config.RepairDelay, "repair-delay", control.DefaultRepairDelay, "how long a broker is unreachable before its replicas are rebuilt elsewhere")
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/placement"
 	"github.com/hivelane/hivelane/internal/node"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // maxPlacementBrokers bounds the pair counters, whose size is quadratic in the number of brokers.
@@ -27,7 +29,17 @@ type placementOutput struct {
 	BrokerZones    []int             `json:"broker_zones"`
 	Quality        placement.Quality `json:"quality"`
 	// MovedReplicaCount is set with --from-brokers.
-	MovedReplicaCount *int `json:"moved_replica_count,omitempty"`
+	MovedReplicaCount *int             `json:"moved_replica_count,omitempty"`
+	ShardKeys         wire.ShardKeys   `json:"shard_keys,omitzero"`
+	Topics            []topicPlacement `json:"topics,omitempty"`
+}
+
+// topicPlacement locates a topic or a filter.
+type topicPlacement struct {
+	Topic    string `json:"topic"`
+	ShardKey string `json:"shard_key,omitempty"`
+	// Shard is nil for a filter that reads all shards.
+	Shard *wire.ShardID `json:"shard"`
 }
 
 type shardPlacement struct {
@@ -36,14 +48,17 @@ type shardPlacement struct {
 
 func newPlacementCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "placement --brokers N",
+		Use:   "placement --brokers N [TOPIC | FILTER]...",
 		Short: "Compute the placement for a fleet, without a cluster",
 		Long: `Compute the placement that a cluster of the given size would have, and how evenly it spreads load.
 
 Brokers are assigned to machines, and machines to zones, round-robin. With --json, each shard lists
-its brokers in order of leader preference.`,
-		Example: "  hivelane placement --brokers 60 --machines 20\n  hivelane placement --brokers 70 --machines 20 --from-brokers 60",
-		Args:    cobra.NoArgs,
+its brokers in order of leader preference.
+
+For each TOPIC or FILTER, the command shows the shard and its brokers. That tests a choice of shard keys.`,
+		Example: `  hivelane placement --brokers 60 --machines 20
+  hivelane placement --brokers 70 --machines 20 --from-brokers 60
+  hivelane placement --brokers 6 --shard-key 'trip/+' trip/42/status 'trip/42/#' 'trip/+/status'`,
 	}
 	var size fleet
 	flags := command.Flags()
@@ -53,15 +68,22 @@ its brokers in order of leader preference.`,
 	flags.IntVar(&size.shardCount, "shards", node.DefaultShardCount, "`number` of shards")
 	flags.IntVar(&size.replicaCount, "replicas", node.DefaultReplicaCount, "`number` of replicas of each shard")
 	flags.IntVar(&size.previousBrokerCount, "from-brokers", 0, "start from the placement for this `number` of brokers and count the replicas that move")
+	var keys wire.ShardKeys
+	addShardKeyFlag(flags, &keys, "")
 	asJSON := addJSONFlag(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := size.validate(); err != nil {
 			return err
+		}
+		topics, err := locateTopics(&wire.Cluster{ShardCount: size.shardCount, ShardKeys: keys}, arguments)
+		if err != nil {
+			return usageError{err}
 		}
 		output, err := size.computePlacement()
 		if err != nil {
 			return err
 		}
+		output.ShardKeys, output.Topics = keys, topics
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), output)
 		}
@@ -138,6 +160,23 @@ func (f *fleet) computePlacement() (*placementOutput, error) {
 	return output, nil
 }
 
+func locateTopics(cluster *wire.Cluster, names []string) (topics []topicPlacement, err error) {
+	for _, name := range names {
+		if err := filter.Validate(name); err != nil {
+			return nil, err
+		}
+		located := topicPlacement{Topic: name}
+		if shard, isConfined := cluster.FindFilterShard([]byte(name)); isConfined {
+			located.Shard = &shard
+			located.ShardKey, _ = cluster.ShardKeys.Match([]byte(name))
+		} else if !filter.HasWildcard(name) {
+			located.Shard = new(cluster.FindShard([]byte(name)))
+		}
+		topics = append(topics, located)
+	}
+	return topics, nil
+}
+
 func printPlacement(writer io.Writer, output *placementOutput) error {
 	quality := output.Quality
 	table := newTableWriter(writer)
@@ -148,6 +187,19 @@ func printPlacement(writer io.Writer, output *placementOutput) error {
 	fmt.Fprintf(table, "Leaderships that a survivor gains in a crash:\tat most %d\n", quality.MaxSuccessorCount)
 	if output.MovedReplicaCount != nil {
 		fmt.Fprintf(table, "Replicas moved:\t%d\n", *output.MovedReplicaCount)
+	}
+	if !output.ShardKeys.IsZero() {
+		fmt.Fprintf(table, "Shard keys:\t%s\n", output.ShardKeys)
+	}
+	if len(output.Topics) > 0 {
+		fmt.Fprintln(table, "\nTOPIC\tSHARD KEY\tSHARD\tBROKERS")
+	}
+	for _, topic := range output.Topics {
+		location := "all\tall"
+		if topic.Shard != nil {
+			location = fmt.Sprintf("%d\t%v", *topic.Shard, output.Shards[*topic.Shard].Replicas)
+		}
+		fmt.Fprintf(table, "%q\t%s\t%s\n", topic.Topic, cmp.Or(topic.ShardKey, "-"), location)
 	}
 	return table.Flush()
 }

@@ -57,6 +57,9 @@ func printTopic(output io.Writer, report *admin.TopicReport) error {
 	formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ", "), "none") }
 	table := newTableWriter(output)
 	fmt.Fprintf(table, "Topic:\t%q\nShard:\t%d (generation %d)\nAvailable:\t%t\n", report.Topic, report.Shard, report.Generation, report.Available)
+	if report.ShardKey != "" {
+		fmt.Fprintf(table, "Shard key:\t%q\n", report.ShardKey)
+	}
 	fmt.Fprintf(table, "Leader:\t%s\nReplicas:\t%s\nIn sync:\t%s\nTarget:\t%s\n",
 		formatNames(report.Leader), formatNames(report.Replicas...), formatNames(report.InSync...), formatNames(report.Target...))
 	rate := report.Rate

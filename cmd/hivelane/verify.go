@@ -56,6 +56,7 @@ With --server it uses a running cluster and injects no fault: fail its nodes you
 before --duration ends. The exit code is 1 if a guarantee was broken.`,
 		Example: `  hivelane verify
   hivelane verify --hosts 3 --cores 3 --broker-cores 1
+  hivelane verify --shard-key 'verify/+/+/+'
   hivelane verify --duration 30m --brokers 7 --replicas 5 --record run.jsonl.gz
   hivelane verify --server 10.0.0.1:7400,10.0.0.2:7400 --duration 10m
   hivelane verify --check run.jsonl.gz`,
@@ -86,6 +87,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	addHostFlags(flags, &f.cluster)
 	flags.IntVar(&f.cluster.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each local shard, 2f+1")
 	flags.IntVar(&f.cluster.Shards, "shards", node.DefaultShardCount, "local shards")
+	addShardKeyFlag(flags, &f.cluster.ShardKeys, "for the local cluster: ")
 	flags.StringSliceVar(&f.faultNames, "faults", listSupportedFaults(false), "`kinds` of local faults; empty for none")
 	flags.StringVar(&f.cluster.Directory, "data-dir", "", "`directory` that keeps the local nodes' data and logs (default a temporary one)")
 	for _, name := range []string{"brokers", "gateways", "hosts", "cores", "broker-cores", "replicas", "shards", "faults", "data-dir", "check"} {
@@ -97,6 +99,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	} {
 		command.MarkFlagsMutuallyExclusive("check", name)
 	}
+	command.MarkFlagsMutuallyExclusive(shardKeyFlagName, "server", "check")
 	return command
 }
 

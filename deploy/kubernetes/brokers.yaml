@@ -55,6 +55,8 @@ spec:
             - --advertise=$(HIVELANE_NAME).hivelane-brokers:7404
             # A pod that is not in the list joins the cluster that the listed ones create.
             - --bootstrap=hivelane-broker-0.hivelane-brokers,hivelane-broker-1.hivelane-brokers,hivelane-broker-2.hivelane-brokers
+            # The prefixes to which devices subscribe with wildcards; see docs/shard-keys.md. Only a new cluster takes them.
+            - --shard-key=driver/+,rider/+,trip/+
             - --data-dir=/var/lib/hivelane/broker
             - --credentials=/etc/hivelane/credentials
             - --safe-stop-timeout=720h

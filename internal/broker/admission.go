@@ -174,7 +174,7 @@ func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
 
 // ListProblems describes the broker's memory pressure and the refusals of the last minute.
 func (b *Broker) ListProblems() []problem.Problem {
-	problems := b.listAbsentProblems()
+	problems := append(b.listAbsentProblems(), b.listShardKeyProblems()...)
 	switch {
 	case b.memory.isExhausted:
 		problems = append(problems, problem.New(problem.BrokerMemoryFull,

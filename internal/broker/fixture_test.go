@@ -206,7 +206,7 @@ func (f *fixture) makeProposal(topic string, content []byte) *wire.Propose {
 	command := wire.PublishCommand{
 		Producer: 1, PublishHeader: wire.PublishHeader{Counter: f.lastCounter, LowestCounter: f.lastCounter}, Topic: []byte(topic), Content: content,
 	}
-	shard := wire.HashToShard(command.Topic, len(f.routes))
+	shard := f.cluster.FindShard(command.Topic)
 	return &wire.Propose{Shard: shard, Generation: f.routes[shard].Generation, Cookie: f.lastCounter, Command: command.Append(nil)}
 }
 

@@ -291,10 +291,12 @@ func (a *Agent) createCluster(replies []reply[description], hasListened bool) er
 			return fmt.Errorf("a new cluster needs every founder, and %s has not answered: %w", result.address, result.err)
 		case !slices.Equal(result.body.Founders, a.seeds):
 			return fatalError{fmt.Errorf("founder %q has --bootstrap %v, but this node has %v", result.sender.Node.Name, result.body.Founders, a.seeds)}
+		case !settings.ShardKeys.IsZero() && result.sender.MaxVersion < wire.Version6:
+			return fatalError{fmt.Errorf("--shard-key needs this release on every founder, but %q runs the previous one",
+				result.sender.Node.Name)}
 		case result.body.Cluster != settings:
-			other := result.body.Cluster
-			return fatalError{fmt.Errorf("founder %q has --shards %d --replicas %d --retention %s, but this node has --shards %d --replicas %d --retention %s",
-				result.sender.Node.Name, other.ShardCount, other.ReplicaCount, other.Retention, settings.ShardCount, settings.ReplicaCount, settings.Retention)}
+			return fatalError{fmt.Errorf("founder %q has %s, but this node has %s",
+				result.sender.Node.Name, formatSettings(result.body.Cluster), formatSettings(settings))}
 		}
 		founders[result.sender.DirectoryID] = true
 	}
@@ -325,8 +327,10 @@ func (a *Agent) enterCluster(members []description) error {
 	current := a.getIdentity()
 	next := current
 	for _, member := range members {
-		next.Cluster = cmp.Or(next.Cluster, member.Cluster)
-		next.FormatVersion = max(next.FormatVersion, getDirectoryFormat(wire.MinPeerProtocolVersion))
+		if next.Cluster.ID == 0 {
+			// The settings come with their version, since the previous release would ignore the shard keys.
+			next.Cluster, next.FormatVersion = member.Cluster, getDirectoryFormat(member.FinalizedVersion)
+		}
 		if a.isBroker && !a.hasEnteredCluster.Load() && member.RecordedStartCount >= current.StartCount {
 			// The directory may have forgotten Raft votes and entries, so it becomes a new voter.
 			a.logger.Warn("the data directory is an old copy; discarding its catalog data", "start_count", current.StartCount, "recorded_start_count", member.RecordedStartCount)

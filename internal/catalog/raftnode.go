@@ -77,6 +77,7 @@ func (a *Agent) replaceIdentity(next identity, seed *control.State) (err error) 
 	a.store = store
 	a.mutex.Lock()
 	a.identity = next
+	a.raiseFinalizedVersion(next.FormatVersion + directoryFormatOffset)
 	if a.session != nil {
 		a.session.cancel()
 	}

@@ -13,6 +13,10 @@ func CheckSettings(explicit, cluster wire.Cluster) error {
 	if explicit.ShardCount != 0 && explicit.ShardCount != cluster.ShardCount {
 		conflicts = append(conflicts, fmt.Sprintf("--shards=%d differs from the cluster's %d", explicit.ShardCount, cluster.ShardCount))
 	}
+	if !explicit.ShardKeys.IsZero() && explicit.ShardKeys != cluster.ShardKeys {
+		conflicts = append(conflicts,
+			fmt.Sprintf("--shard-key=%s differs from the cluster's %s", explicit.ShardKeys, cluster.ShardKeys))
+	}
 	if explicit.ReplicaCount != 0 && explicit.ReplicaCount != cluster.ReplicaCount {
 		conflicts = append(conflicts, fmt.Sprintf("--replicas=%d differs from the cluster's %d", explicit.ReplicaCount, cluster.ReplicaCount))
 	}
@@ -40,4 +44,14 @@ func CheckSavedSettings(explicit wire.Cluster, path string) error {
 		return fmt.Errorf("the data directory %s belongs to an existing cluster: %w", path, err)
 	}
 	return nil
+}
+
+// formatSettings returns the flags that create a cluster with settings.
+func formatSettings(settings wire.Cluster) string {
+	flags := fmt.Sprintf("--shards %d --replicas %d --retention %s",
+		settings.ShardCount, settings.ReplicaCount, settings.Retention)
+	if settings.ShardKeys.IsZero() {
+		return flags
+	}
+	return fmt.Sprintf("%s --shard-key %s", flags, settings.ShardKeys)
 }

@@ -239,6 +239,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		n.logger.Info("serving clients", "protocol", listener.protocol, "address", listener.GetAddress())
 	}
 	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
+		"shard_keys", cluster.ShardKeys,
 		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)
 }
 

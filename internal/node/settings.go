@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"strconv"
+	"strings"
 
 	"github.com/hivelane/hivelane/internal/node/admin"
 )
@@ -17,5 +18,6 @@ func (n *node) getSettings(context.Context) (*admin.NodeSettings, error) {
 	maps.Copy(values, n.config.Settings)
 	values["shards"], values["replicas"] = strconv.Itoa(n.cluster.ShardCount), strconv.Itoa(n.cluster.ReplicaCount)
 	values["retention"] = n.cluster.Retention.String()
+	values["shard-key"] = "[" + strings.Join(n.cluster.ShardKeys.List(), ",") + "]"
 	return &admin.NodeSettings{Node: n.self.Name, Values: values}, nil
 }

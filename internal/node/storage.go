@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -155,7 +156,9 @@ func (n *node) purgeShards(ctx context.Context, request admin.PurgeRequest) (*ad
 		}
 		purges.Go(func() error {
 			outcome := shardPurge{status: wire.StatusAcknowledged}
-			if filter.CanMatchShard(request.Filter, id, &n.cluster) {
+			// A dead letter is stored on its message's shard, and not on that of its own name.
+			isOfDeadLetters := strings.HasPrefix(request.Filter, wire.FormatDeadLetterTopic(""))
+			if isOfDeadLetters || filter.CanMatchShard(request.Filter, id, &n.cluster) {
 				outcome = n.purgeShard(ctx, id, request)
 			}
 			mutex.Lock()

@@ -56,6 +56,9 @@ func validateShardKey(pattern string) error {
 				`its own, so "trip/+" is the key for "trip/42/#"`, pattern, level)
 		}
 	}
+	if strings.Contains(pattern, ",") || strings.TrimSpace(pattern) != pattern {
+		return fmt.Errorf("shard key %q has a comma, or starts or ends with a space", pattern)
+	}
 	if strings.HasSuffix(pattern, "/") {
 		return fmt.Errorf(`shard key %q ends with "/", expected a last level such as in "trip/+"`, pattern)
 	}

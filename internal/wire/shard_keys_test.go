@@ -29,6 +29,7 @@ func TestInvalidShardKeysAreRefused(t *testing.T) {
 		{[]string{"trip/#"}, `has the level "#"`},
 		{[]string{"trip+"}, `has the level "trip+"`},
 		{[]string{"trip/"}, `ends with "/"`},
+		{[]string{" trip/+"}, "with a space"},
 		{[]string{"$share/+"}, "reserved"},
 		{[]string{"trip\n/+"}, "control character"},
 		{[]string{"trip/+", "trip/+/leg/+"}, "overlap"},

@@ -57,6 +57,7 @@ const (
 	TooFewMachines        Reason = "too_few_machines"
 	NoRoom                Reason = "no_room"
 	MemoryHigh            Reason = "memory_high"
+	HotShard              Reason = "hot_shard"
 	ClientLimited         Reason = "client_limited"
 	SubscriberLagging     Reason = "subscriber_lagging"
 	ConsumerLagging       Reason = "consumer_lagging"
@@ -74,7 +75,7 @@ var severities = map[Reason]Severity{
 
 	MessagesLost: Warning, BrokerDown: Warning, GatewayDown: Warning, AwaitingGateway: Warning, NodeDegraded: Warning,
 	CrashLoop: Warning, BrokerUnreported: Warning, DiskFailed: Warning, TooFewMachines: Warning, NoRoom: Warning,
-	MemoryHigh: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
+	MemoryHigh: Warning, HotShard: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
 	ConsumerLagging: Warning, GapNotices: Warning, Credentials: Warning, Configuration: Warning,
 }
 

@@ -301,8 +301,10 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 
 // TopicStatus describes the group that holds a topic.
 type TopicStatus struct {
-	Topic      string          `json:"topic"`
-	Shard      wire.ShardID    `json:"shard"`
+	Topic string       `json:"topic"`
+	Shard wire.ShardID `json:"shard"`
+	// ShardKey is the key that selects Shard, or empty if the whole name does.
+	ShardKey   string          `json:"shard_key,omitempty"`
 	Generation wire.Generation `json:"generation"`
 	Available  bool            `json:"available"`
 	// Leader is empty while the group has none.
@@ -318,6 +320,7 @@ type TopicStatus struct {
 func (v *View) BuildTopicStatus(topic string) *TopicStatus {
 	id := v.state.Cluster.FindShard([]byte(topic))
 	status := &TopicStatus{Topic: topic, Shard: id, Replicas: []string{}, InSync: []string{}, Target: []string{}}
+	status.ShardKey, _ = v.state.Cluster.ShardKeys.Match([]byte(topic))
 	if len(v.state.Shards) == 0 {
 		return status
 	}

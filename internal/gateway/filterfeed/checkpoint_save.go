@@ -89,8 +89,9 @@ func (feeds *Feeds) SaveCheckpoint(history *SaveHistory, principal []byte, reque
 	save.isForwardOnly = request.Request&wire.ForwardSaveFlag != 0
 	if isDeletion {
 		save.command.Operation, save.nameCommand.Operation = wire.RecordDelete, wire.RecordDelete
-		for shard := range feeds.shardCount {
-			cursors = cursors.Add(wire.Span{Shard: wire.ShardID(shard)})
+		partition := feeds.routes.GetCluster().NarrowPartition(request.Filter, wire.AllShards)
+		for index := range partition.CountShards(feeds.shardCount) {
+			cursors = cursors.Add(wire.Span{Shard: partition.GetShard(index)})
 		}
 	} else {
 		save.prepareCommands(principal, request)

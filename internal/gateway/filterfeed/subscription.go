@@ -117,14 +117,18 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 	if err := feeds.validateSubscribe(request); err != nil {
 		return nil, newInvalidError(err)
 	}
-	count := request.Partition.CountShards(feeds.shardCount)
+	partition := request.Partition
+	if selectionID == 0 {
+		partition = feeds.routes.GetCluster().NarrowPartition(request.Filter, partition)
+	}
+	count := partition.CountShards(feeds.shardCount)
 	if feeds.cursorCount+count > maxCursorCount {
 		detail := fmt.Sprintf("the node has %d filter subscriptions, which is its limit", feeds.statistics.SubscriptionCount)
 		return nil, &RequestError{Status: wire.StatusRateLimit, Detail: detail}
 	}
 	feeds.cursorCount += count
 	feeds.statistics.SubscriptionCount++
-	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: request.Partition, selectionID: selectionID})
+	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: partition, selectionID: selectionID})
 	s := &Subscription{feed: f, sink: sink, principal: principal, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
 	s.order.cutoff = noCutoff
 	f.subscriptions = append(f.subscriptions, s)

@@ -37,8 +37,7 @@ func (c *connection) recordArrivals(copies []*subscription) {
 			continue
 		}
 		source := c.subscriptions.byID[id]
-		for index, arrivedUntil := range source.cursors {
-			shard := wire.ShardID(index)
+		for shard, arrivedUntil := range source.listCursors {
 			if first, found := firstUndelivered[cursorKey{source, shard}]; found {
 				arrivedUntil = first
 			}
@@ -46,7 +45,7 @@ func (c *connection) recordArrivals(copies []*subscription) {
 			if inherited := source.arrivedUntil[shard]; arrivedUntil.precedes(inherited) {
 				arrivedUntil = inherited
 			}
-			if saved.cursors[index].precedes(arrivedUntil) {
+			if findCursor(saved.cursors, shard).precedes(arrivedUntil) {
 				saved.setArrivedUntil(shard, arrivedUntil)
 			}
 			if source.lacksRetained || source.hasRetainedScan || source.isRetainedOmittedAfter([]sessionCursor{ownArrivedUntil}) {

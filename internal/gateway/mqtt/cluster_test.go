@@ -46,6 +46,7 @@ type cluster struct {
 	table     assignment.Table
 	config    gateway.Config
 	retention time.Duration
+	shardKeys wire.ShardKeys
 	// brokerMemoryBytes is 0 for the default limit.
 	brokerMemoryBytes int64
 	brokers           []*node
@@ -98,7 +99,9 @@ func newClusterWithRetention(t testing.TB, seed uint64, config gateway.Config, b
 func (c *cluster) startNode(info wire.NodeInfo) *node {
 	process := c.world.StartProcess(info.Address)
 	started := engine.New(engine.Config{
-		Self: info, Cluster: wire.Cluster{ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention},
+		Self: info, Cluster: wire.Cluster{
+			ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention, ShardKeys: c.shardKeys,
+		},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		FinalizedVersion: c.finalizedVersion,
 		Logger:           slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes, MemoryLimitBytes: c.brokerMemoryBytes}, Gateway: c.config,

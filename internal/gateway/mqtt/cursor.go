@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // sessionCursor is the one form in which a session keeps a topic's wire.Position and a filter's wire.ShardCursor.
@@ -53,4 +54,30 @@ func (s *subscription) hasProvisionalCursor() bool {
 
 func (r *sessionRecord) hasProvisionalCursor() bool {
 	return slices.ContainsFunc(r.subscriptions, (*subscription).hasProvisionalCursor)
+}
+
+// findCursor returns the element of a subscription's cursors for a shard that it reads. It has one cursor, or one for
+// each shard.
+func findCursor(cursors []sessionCursor, shard wire.ShardID) *sessionCursor {
+	if len(cursors) == 1 {
+		return &cursors[0]
+	}
+	return &cursors[shard]
+}
+
+// listCursors yields the cursors with their shards. A topic's counts as that of shard 0.
+func (s *subscription) listCursors(yield func(wire.ShardID, sessionCursor) bool) {
+	for index, cursor := range s.cursors {
+		if !yield(s.firstShard+wire.ShardID(index), cursor) {
+			return
+		}
+	}
+}
+
+// findFirstShard returns subscription.firstShard for the text of a SUBSCRIBE, and whether a shard key confines it.
+func (s *Server) findFirstShard(text string) (shard wire.ShardID, isConfined bool) {
+	if !filter.HasWildcard(text) {
+		return 0, false
+	}
+	return s.gateway.Cluster.FindFilterShard([]byte(text))
 }

@@ -44,7 +44,7 @@ func (r *gapReceipts) recordSpan(span wire.Span) {
 func (r *gapReceipts) selectValid(cursors []sessionCursor) gapReceipts {
 	valid := maps.Clone(*r)
 	maps.DeleteFunc(valid, func(shard wire.ShardID, held gapReceipt) bool {
-		cursor := wire.ConvertToShardCursor(wire.Position(cursors[shard]))
+		cursor := wire.ConvertToShardCursor(wire.Position(*findCursor(cursors, shard)))
 		return cursor.Compare(held.notice) < 0 || held.end.Generation != 0 && cursor.Compare(held.end) >= 0
 	})
 	return valid

@@ -34,8 +34,8 @@ func (c *connection) findOmittedMessages(s *subscription) {
 	if !s.hasRetainedScan {
 		return
 	}
-	for index, cursor := range s.cursors {
-		switch shard := wire.ShardID(index); {
+	for shard, cursor := range s.listCursors {
+		switch {
 		case s.isNewToClient:
 			s.feed.FindAllOmittedMessages(shard, s.ensureOmittedMessages(shard))
 		case cursor.precedes(s.arrivedUntil[shard]):

@@ -33,7 +33,7 @@ func (s *subscription) addPendingGap(spans wire.Spans) origin {
 		added.cursorsBefore = []indexedCursor{{0, s.cursors[0]}}
 	}
 	for span := range spans.All() {
-		added.cursorsBefore = append(added.cursorsBefore, indexedCursor{span.Shard, s.cursors[span.Shard]})
+		added.cursorsBefore = append(added.cursorsBefore, indexedCursor{span.Shard, *findCursor(s.cursors, span.Shard)})
 	}
 	s.pendingGaps = append(s.pendingGaps, added)
 	return origin{subscription: s, kind: kindGapNotice, cursorBefore: sessionCursor{Sequence: added.id}}
@@ -51,7 +51,7 @@ func (s *subscription) removePendingGap(notice *origin) {
 func (g pendingGaps) rewindCursors(cursors []sessionCursor) {
 	for _, gap := range slices.Backward(g) {
 		for _, before := range gap.cursorsBefore {
-			cursors[before.index] = before.cursor
+			*findCursor(cursors, before.index) = before.cursor
 		}
 	}
 }

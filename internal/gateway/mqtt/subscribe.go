@@ -306,7 +306,12 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 	switch {
 	case isShared(granted.Text):
 	case isFilter:
-		created.cursors = make([]sessionCursor, q.server.gateway.Cluster.ShardCount)
+		var isConfined bool
+		if created.firstShard, isConfined = q.server.findFirstShard(granted.Text); isConfined {
+			created.cursors = created.topicCursor[:]
+		} else {
+			created.cursors = make([]sessionCursor, q.server.gateway.Cluster.ShardCount)
+		}
 		created.hasRetainedScan = granted.needsRetained()
 	default:
 		start := sessionCursor(granted.head)

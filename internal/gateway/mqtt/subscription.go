@@ -11,7 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// maxFilterCount limits a connection's wildcard subscriptions, each of which has a cursor per shard.
+// maxFilterCount limits a connection's wildcard subscriptions, each of which can have a cursor per shard.
 const maxFilterCount = 128
 
 // maxUnindexedCount saves a phone's connection the memory of a map.
@@ -36,10 +36,12 @@ type subscription struct {
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
 	idBase uint16
+	// firstShard is the shard of cursors[0] for a wildcard that a shard key confines, and otherwise 0.
+	firstShard wire.ShardID
 	// identifier is the client's Subscription Identifier, or 0.
 	identifier uint32
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
-	// shard, with the generation as its epoch and the offset as its sequence.
+	// shard that it reads, with the generation as its epoch and the offset as its sequence.
 	cursors []sessionCursor
 	// topicCursor holds the cursors of a topic, which saves each delivery a cache miss.
 	topicCursor [1]sessionCursor
@@ -86,7 +88,9 @@ type subscriptionSet struct {
 	// progressBytes and sentTopicBytes are the sums over lastTopics and sent of the subscriptions' retainedProgress.
 	progressBytes, sentTopicBytes int32
 	// memberBytes is what the shared subscriptions buffer. filterCount includes their memberCount.
-	memberBytes              int32
+	memberBytes int32
+	// filterCursorCount is the number of cursors of the wildcards.
+	filterCursorCount        int32
 	filterCount, memberCount int16
 	usesNoLocal              bool
 	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
@@ -140,6 +144,7 @@ func (c *connection) addSubscription(added *subscription) {
 	set.usesNoLocal = set.usesNoLocal || added.options&packet.OptionNoLocal != 0
 	if readsAllShards(added.filter) {
 		set.filterCount++
+		set.filterCursorCount += int32(len(added.cursors))
 	}
 	if isShared(added.filter) {
 		set.memberCount++
@@ -164,11 +169,12 @@ func (c *connection) removeSubscription(removed *subscription) {
 	case removed.feed != nil:
 		removed.feed.Close()
 		set.filterCount--
+		set.filterCursorCount -= int32(len(removed.cursors))
 	default:
 		c.server.gateway.Egress.Unsubscribe(&c.subscriber, removed.id)
 	}
-	for cursorIndex := range removed.cursors {
-		removed.releaseWithheldDeliveries(wire.ShardID(cursorIndex))
+	for shard := range removed.listCursors {
+		removed.releaseWithheldDeliveries(shard)
 	}
 	c.cancelRetainedScan(removed)
 	removed.resetRetainedProgress()
@@ -232,9 +238,9 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 		start = wire.StartRetained
 	}
 	request := wire.SubscribeFilter{Start: start, Partition: wire.AllShards, Filter: []byte(opened.filter), Retained: opened.retainedProgress.encodeLastTopics()}
-	for shard, cursor := range opened.cursors {
+	for shard, cursor := range opened.listCursors {
 		if cursor != (sessionCursor{}) {
-			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.convertToSpan(wire.ShardID(shard), cursor)))
+			request.Cursors = request.Cursors.Add(opened.gapReceipts.attachTo(c.convertToSpan(shard, cursor)))
 		}
 	}
 	feed, failure := c.server.gateway.Filters.Subscribe(opened, string(c.AppendPrincipal(nil)), &request)
@@ -282,7 +288,8 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		case unacknowledged.kind == kindRetained:
 			copies[source.id].lacksRetained = true
 		case unacknowledged.kind == kindLive:
-			if cursor := &copies[source.id].cursors[unacknowledged.cursorIndex]; unacknowledged.cursorBefore.precedes(*cursor) {
+			cursor := findCursor(copies[source.id].cursors, unacknowledged.cursorIndex)
+			if unacknowledged.cursorBefore.precedes(*cursor) {
 				*cursor = unacknowledged.cursorBefore
 			}
 		}
@@ -352,7 +359,7 @@ func (c *connection) FailSubscription(_ *egress.Subscription, status wire.Status
 }
 
 func (s *subscription) advanceCursor(span wire.Span) {
-	s.cursors[span.Shard] = s.connection.convertToCursor(span)
+	*findCursor(s.cursors, span.Shard) = s.connection.convertToCursor(span)
 	s.gapReceipts.recordSpan(span)
 }
 

@@ -202,6 +202,7 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 			if !h.isSessionPresent {
 				resumed.options |= optionReportedAbsent
 			}
+			resumed.firstShard, _ = h.server.findFirstShard(resumed.filter)
 			h.addSubscription(resumed)
 		}
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)

@@ -16,7 +16,8 @@ const (
 func (c *connection) MeasureUsage() gateway.Usage {
 	set, o, shardCount := &c.subscriptions, &c.outbox, c.server.gateway.Cluster.ShardCount
 	usage := gateway.Usage{
-		SubscriptionCount: set.countSubscriptions(), CursorCount: int(set.filterCount-set.memberCount)*shardCount + int(set.memberCount)*gateway.CountMemberCursors(shardCount),
+		SubscriptionCount: set.countSubscriptions(),
+		CursorCount:       int(set.filterCursorCount) + int(set.memberCount)*gateway.CountMemberCursors(shardCount),
 		// The names and cursors are kept once here, and once at egress or in a save.
 		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes + len(set.freeIDs)*freeIDBytes + len(c.inbox.receipts)*receiptBytes + cap(c.inbox.receipts)*8,
 		MessageBytes:      c.inbox.own.countBufferedBytes() + c.inbox.named.countBufferedBytes(),
@@ -55,7 +56,7 @@ func estimateUsage(created *subscription, shardCount int) gateway.Usage {
 	if isShared(created.filter) {
 		usage.CursorCount = gateway.CountMemberCursors(shardCount)
 	} else if readsAllShards(created.filter) {
-		usage.CursorCount = shardCount
+		usage.CursorCount = len(created.cursors)
 	}
 	return usage
 }

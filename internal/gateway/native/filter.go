@@ -57,7 +57,7 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	usage := gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Filter)}
 	// Subscribe reports an invalid partition.
 	if shardCount := c.gateway.Cluster.ShardCount; refusal == nil && request.Partition.Validate(shardCount) == nil {
-		usage.CursorCount = request.Partition.CountShards(shardCount)
+		usage.CursorCount = c.gateway.Cluster.NarrowPartition(request.Filter, request.Partition).CountShards(shardCount)
 		refusal = c.CheckUsage(usage)
 	}
 	if refusal != nil {

@@ -234,6 +234,9 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 		if options.Shards != 0 {
 			command = append(command, "--shards", strconv.Itoa(options.Shards))
 		}
+		for _, key := range options.ShardKeys.List() {
+			command = append(command, "--shard-key="+key)
+		}
 		if options.Retention != 0 {
 			command = append(command, "--retention", options.Retention.String())
 		}

@@ -6,6 +6,8 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Role names, as `hivelane node --roles` takes them.
@@ -39,6 +41,7 @@ type Options struct {
 
 	Replicas  int
 	Shards    int
+	ShardKeys wire.ShardKeys
 	Retention time.Duration
 	// BrokerMemoryBytes is each broker's or host's memory limit. 0 divides one node's default among the brokers.
 	BrokerMemoryBytes int64

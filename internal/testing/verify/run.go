@@ -17,6 +17,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // settleTimeout is how long Finish waits for outcomes and deliveries. It exceeds the SDK's publish timeout.
@@ -72,6 +73,9 @@ func NewRun(config Config) *Run {
 	r.generating, r.stopGenerating = context.WithCancel(r.operations)
 	return r
 }
+
+// ShardKeys puts each result of FormatTopic on one shard with the topics below it.
+var ShardKeys, _ = wire.ParseShardKeys("verify/+/+/+")
 
 // FormatTopic returns a topic name that no other Run uses.
 func (r *Run) FormatTopic(kind string, index int) string {

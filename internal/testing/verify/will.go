@@ -33,9 +33,10 @@ func (r *Run) newStatusTopic(index int) statusTopic {
 	prefix := r.FormatTopic("status", index)
 	topic := statusTopic{name: prefix + "/state", filter: prefix + "/+"}
 	// A shard is a range of hashes, so topics that share one of the most shards nearly always share one of fewer.
+	// The common prefix has that effect under a shard key.
 	shard := wire.HashToShard([]byte(topic.name), control.MaxShardCount)
 	for candidate := 0; ; candidate++ {
-		topic.retainedName = r.FormatTopic(fmt.Sprint("location/", index), candidate)
+		topic.retainedName = fmt.Sprint(prefix, "/location/", candidate)
 		if wire.HashToShard([]byte(topic.retainedName), control.MaxShardCount) == shard {
 			return topic
 		}
