@@ -61,6 +61,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-delivery: the delivery window; group-operations: the heartbeats |
 | [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
+| [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |
 | [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
 | [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers |
 | [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |

@@ -41,7 +41,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CLI-4](bugs/bug-CLI-4-overlapping-notices.md) | fixed | Completed QoS 2 deliveries repeat if two gap notices overlap | `TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending` |
 | [CLI-5](bugs/bug-CLI-5-refusal-reorders-qos2.md) | fixed | A refusal for memory reordered an MQTT 3.1.1 session's QoS 2 publishes | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [CLI-6](bugs/bug-CLI-6-retained-will-at-quota.md) | fixed | A retained will left the old status at the retained quota | `TestRetainedWillReplacesTheStateOfAFullShard` |
-| [CLI-7](bugs/bug-CLI-7-lost-membership.md) | fixed | Beyond f, an MQTT member's group skips messages from after the recovery | `TestGroupThatLostItsMembershipRecordSkipsNoLaterMessage` |
+| [CLI-7](bugs/bug-CLI-7-lost-membership.md) | fixed | Beyond f, an MQTT member's group skips messages from after the recovery | `TestLostGroupSkipsNoLaterMessage` |
 | [CLI-8](bugs/bug-CLI-8-retained-scan-restarts.md) | fixed | A wildcard session with short connections never finishes its retained messages | `TestShortConnectionsReceiveAllRetainedMessages` |
 | [CLI-9](bugs/bug-CLI-9-evicted-backlog.md) | fixed | `groups` reported an evicted group's acknowledged messages as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
 | [CLI-10](bugs/bug-CLI-10-sub-ignores-sigterm.md) | fixed | `sub` does not exit at SIGTERM while its stdout is blocked | `TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead` |

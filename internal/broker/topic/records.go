@@ -170,6 +170,12 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 			s.updateDeadline()
 			return wire.StatusAcknowledged, wire.Position(s.findFence(&command)), nil
 		}
+	case wire.RecordGetOrLoss:
+		command.Operation = wire.RecordGet
+		if s.findRecord(command.Key) == nil && s.mayHaveLostGroups() {
+			s.updateDeadline()
+			return wire.StatusUnknown, wire.Position{}, nil
+		}
 	case wire.RecordGetOrStart:
 		command.Operation = wire.RecordGet
 		if s.findRecord(command.Key) == nil {

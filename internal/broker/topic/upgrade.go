@@ -17,7 +17,9 @@ func (s *Shard) isKnownKind(kind wire.CommandKind) bool {
 }
 
 // version6RecordOperations lists the record operations that wire.Version6 adds, one per line.
-var version6RecordOperations = []wire.RecordOperation{}
+var version6RecordOperations = []wire.RecordOperation{
+	wire.RecordGetOrLoss,
+}
 
 func (s *Shard) isKnownOperation(operation wire.RecordOperation) bool {
 	return operation <= wire.RecordSettlePublishes ||

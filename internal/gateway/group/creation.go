@@ -34,23 +34,51 @@ func (m *Member) createLeaseRecords() {
 		case wire.GroupTombstones(answer.value).Contains(m.group.id):
 			// The group is not new, so the acquisition of each evicted lease reports a gap.
 			m.finishCreation()
-		case m.group.record.startsAtEnd:
-			m.searchLeaseRecords()
-		default:
+		case !m.group.record.startsAtEnd:
 			m.readStarts()
+		case m.request.IsResumed:
+			m.searchDeletion()
+		default:
+			m.searchLeaseRecords()
 		}
 	})
 }
 
-// searchLeaseRecords tells a new group from one whose membership record was lost with a re-created shard. A start at the
-// end would skip the messages of the lost leases, whose acquisition instead reports a gap.
+// A start at the end is only for a group that is known to be new. Without a membership record, the group may also be
+// expired, evicted or lost, and would then skip its backlog silently. So the searches below look for proof. If they
+// find none, the creation writes no record, and each absent lease starts at the oldest message with a gap notice.
+
+// searchDeletion is for a member that knows of an earlier group. A new one needs an operator to have deleted that.
+func (m *Member) searchDeletion() {
+	g := m.group
+	// The fence of a generation's start is valid for a key until that is deleted.
+	fence := wire.RecordVersion{Epoch: g.version.Epoch}.ConvertToFence()
+	read := wire.RecordCommand{Operation: wire.RecordGetOrFence, Key: g.leaseKey, Expected: fence}
+	m.tier.propose(g.shard, read.Append(nil), &m.isRemoved, func(answer result) {
+		if answer.getVersion() == fence {
+			m.finishCreation()
+		} else {
+			m.searchLeaseRecords()
+		}
+	})
+}
+
+// searchLeaseRecords finds the group new if no member has acquired a lease on any shard, and at least one of the shards
+// cannot have lost its lease. One suffices, since a group has a lease on every shard.
 func (m *Member) searchLeaseRecords() {
-	c, isNew := &creation{member: m, pendingCount: m.tier.shardCount}, true
+	read := buildRead(wire.RecordGet, m.group.leaseKey)
+	if m.tier.config.Routes.GetFinalizedVersion() >= wire.Version6 {
+		read = buildRead(wire.RecordGetOrLoss, m.group.leaseKey)
+	}
+	c, hasAcquiredLease, hasIntactShard := &creation{member: m, pendingCount: m.tier.shardCount}, false, false
 	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
-		m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(answer result) {
-			isNew = isNew && (answer.isAbsent() || isUnreadLease(answer))
+		m.tier.propose(shard, read, &m.isRemoved, func(answer result) {
+			if answer.status == wire.StatusAcknowledged {
+				hasIntactShard = true
+				hasAcquiredLease = hasAcquiredLease || (!answer.isAbsent() && !isUnreadLease(answer))
+			}
 			c.countAnswer(answer, func() {
-				if isNew {
+				if hasIntactShard && !hasAcquiredLease {
 					m.readStarts()
 				} else {
 					m.finishCreation()

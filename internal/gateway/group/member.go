@@ -98,6 +98,8 @@ type JoinRequest struct {
 	FindQueueProgress func() time.Duration
 	// StartsAtEnd makes a new group skip the messages that precede it.
 	StartsAtEnd bool
+	// IsResumed means that the worker has joined the group before, so the group is new only if it was deleted.
+	IsResumed bool
 	// LacksRecall means that Sink.RecallShards has no effect, so the worker runs every delivery that it has received.
 	LacksRecall bool
 	// NeedsNoticePerShard means that the worker would take a gap notice for that of its first shard alone.

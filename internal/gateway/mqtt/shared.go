@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -71,10 +72,12 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	if c.outbox.turns == nil {
 		c.outbox.turns = new(memberTurns)
 	}
+	// A SUBSCRIBE adds its subscription after the join, so one that is listed already comes from a stored session.
+	isResumed := slices.Contains(c.subscriptions.byID, joined)
 	member, refusal := c.JoinGroup(sink, group.JoinRequest{
 		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true, LacksRecall: true,
 		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
-		FindQueueProgress: sink.findQueueProgress,
+		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed,
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
