@@ -123,13 +123,18 @@ func (s *shard) estimateHeldBytes(principal fairshare.Principal) int64 {
 }
 
 func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes int64, mayUseReserve bool) refusal {
-	if demand.IsTemporaryGrowth && b.getMemoryBytes()+demand.ByteCount <= b.config.MemoryLimitBytes/100*temporaryGrowthPercent {
-		return refusal{}
+	if demand.IsOptional && demand.ByteCount > 0 && !pool.AdmitsAnyone(demand.ByteCount) {
+		// The writer loses nothing by it, so this refusal is not reported.
+		return refusal{status: wire.StatusMemoryLimit}
 	}
 	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
 	isWithinMargin := demand.IsConnectionState && pool.Capacity-pool.Used > pool.Capacity/connectionMarginDivisor
 	if demand.ByteCount == 0 || isWithinMargin || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
 		return refusal{}
+	}
+	if demand.FollowsUnappliedWrite {
+		// The write may not enlarge the record at all, and must then never be refused.
+		return refusal{status: wire.StatusBusy}
 	}
 	status, detail := wire.StatusMemoryLimit, b.memory.detail[:0]
 	if pool.IsHeavy(heldBytes) {

@@ -40,6 +40,54 @@ func TestRetryAboveTheShareIsAcknowledgedIfStoredAndOtherwiseBusy(t *testing.T) 
 	}
 }
 
+func (f *fixture) sendRecord(command wire.RecordCommand) wire.Status {
+	f.lastCounter++
+	proposal := &wire.Propose{Generation: 1, Cookie: f.lastCounter, Command: command.Append(nil)}
+	f.send(f.gateway, f.routes[0].Leader, proposal)
+	return f.results[f.lastCounter]
+}
+
+func TestGrowthOfARecordAtScarceMemory(t *testing.T) {
+	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
+	f.sendRecord(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("session"), Value: make([]byte, 4<<10)})
+	f.fillShare()
+	for _, test := range []struct {
+		name string
+		// expectedSequence is that of the version to replace. The first write has 1.
+		expectedSequence uint64
+		valueBytes       int
+		flags            wire.PublishFlags
+		expected         wire.Status
+	}{
+		{"optional growth", 1, 8 << 10, wire.RecordGrowsOptionally, wire.StatusMemoryLimit},
+		{"the same size", 1, 4 << 10, wire.RecordGrowsOptionally, wire.StatusAcknowledged},
+		{"required growth", 2, 8 << 10, 0, wire.StatusAcknowledged},
+		{"growth beyond the share", 3, 1 << 20, 0, wire.StatusMemoryLimit},
+	} {
+		status := f.sendRecord(wire.RecordCommand{
+			Operation: wire.RecordSwap, Key: []byte("session"), Value: make([]byte, test.valueBytes), WillFlags: test.flags,
+			Expected: wire.RecordVersion{Epoch: wire.MakeEpoch(1, 0), Sequence: test.expectedSequence},
+		})
+		if status != test.expected {
+			t.Errorf("%s: status = %q, expected %q", test.name, status, test.expected)
+		}
+	}
+}
+
+// A follower has acknowledged the write of version 2, whose size the leader does not know yet.
+func TestWriteAfterAnUnappliedOneIsNotRefused(t *testing.T) {
+	f := newFixture(t, 1, Config{MemoryLimitBytes: 8 << 20})
+	f.sendRecord(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("session")})
+	f.fillShare()
+	status := f.sendRecord(wire.RecordCommand{
+		Operation: wire.RecordSwap, Key: []byte("session"), Value: make([]byte, 1<<20),
+		Expected: wire.RecordVersion{Epoch: wire.MakeEpoch(1, 0), Sequence: 2},
+	})
+	if status != wire.StatusBusy {
+		t.Fatalf("status = %q, expected busy", status)
+	}
+}
+
 func TestShareFollowsTheFullestBrokerOfTheGroup(t *testing.T) {
 	const followerLimitBytes = 8 << 20
 	f := newFixture(t, 1, Config{MemoryLimitBytes: 64 << 20})

@@ -16,9 +16,6 @@ const (
 	// The rest is reserved for entries in flight, control entries, and what was published while this broker was unreachable.
 	refusalPercent = assignment.RefusalPercent
 	resumePercent  = 78
-	// The QoS 2 deliveries of MQTT sessions may use the reserve up to temporaryGrowthPercent. From busyPercent on, they
-	// would get the other writes of their principal's sessions refused.
-	temporaryGrowthPercent = 86
 	// Transient memory comes from the reserve, and causes no refusal. From busyPercent on, the publishes of heavy
 	// principals wait for it, and at the limit all do.
 	busyPercent = 88

@@ -94,9 +94,9 @@ const (
 	RecordChecksMark PublishFlags = 1 << 5
 )
 
-// RecordGrowsTemporarily is a flag of the RecordCommand.WillFlags of an MQTT session. It lets a stored session grow into the
-// brokers' reserve. Only a leader's admission reads it, and every version stores it, so it needs no version.
-const RecordGrowsTemporarily PublishFlags = 1 << 3
+// RecordGrowsOptionally is a flag of the RecordCommand.WillFlags of a record that is no will. Its writer can do with a
+// smaller value, so a leader refuses the growth as soon as memory is scarce. Apply only stores the flag.
+const RecordGrowsOptionally PublishFlags = 1 << 4
 
 // WillFenced is a flag of RecordCommand.WillFlags. A WillFence then follows the Content in Value.
 const WillFenced PublishFlags = 1 << 7

@@ -30,8 +30,11 @@ type Demand struct {
 	ExemptBytes int64
 	// IsConnectionState means that the command adds a small MQTT session, will or fence, without which a client cannot go on.
 	IsConnectionState bool
-	// IsTemporaryGrowth means that the command writes a stored MQTT session with wire.RecordGrowsTemporarily.
-	IsTemporaryGrowth bool
+	// IsOptional means that the command has wire.RecordGrowsOptionally.
+	IsOptional bool
+	// FollowsUnappliedWrite means that the command replaces a record's version that this replica has yet to apply.
+	// ByteCount then includes the growth of that write.
+	FollowsUnappliedWrite bool
 	// IsRetry means that an earlier copy of a publish may be in a log.
 	IsRetry bool
 	// IsTakeoverNotice means that a publish closes a replaced MQTT connection.
@@ -135,7 +138,8 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
 	}
 	isSession := bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix))
-	demand.IsTemporaryGrowth = isWrite && isSession && command.WillFlags&wire.RecordGrowsTemporarily != 0 && s.records.byKey[string(command.Key)] != nil
+	demand.IsOptional = isWrite && len(command.WillTopic) == 0 && command.WillFlags&wire.RecordGrowsOptionally != 0
+	demand.FollowsUnappliedWrite = command.Operation == wire.RecordSwap && s.isUnappliedVersion(command.Expected)
 	isNewAndSmall := isWrite && s.records.byKey[string(command.Key)] == nil && demand.ByteCount < recordGrowthStepBytes
 	demand.IsConnectionState = isNewAndSmall && len(command.Owner) > 0 && (isSession || len(command.WillTopic) > 0)
 	if demand.IsConnectionState && isSession && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
@@ -147,6 +151,12 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		demand.OwnedLeaseCount = int(s.records.byOwner[string(command.Owner)].count)
 	}
 	return demand
+}
+
+// isUnappliedVersion can be true on a leader, since a follower acknowledges a write before the leader applies it.
+func (s *Shard) isUnappliedVersion(version wire.RecordVersion) bool {
+	isWritten := version.GetGeneration() == s.config.Generation && !version.IsFence() && !version.IsInherited()
+	return isWritten && version.Sequence > s.records.lastVersion
 }
 
 func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {

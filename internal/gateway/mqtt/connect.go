@@ -120,7 +120,7 @@ func (h *handshake) begin() {
 	s.connections[h.session.token] = h.connection
 	s.subscribeToNotices()
 	h.admitWill(0, func() {
-		h.awaitAbandonedClose(func() { h.claimSession(wire.RecordVersion{}, nil) })
+		h.awaitAbandonedClose(func() { h.claimSession(result{}, nil) })
 	})
 }
 
@@ -172,7 +172,6 @@ func (h *handshake) accept() {
 	h.sendAnswer(&packet.Answer{Type: packet.TypeConnack, SessionPresent: h.isSessionPresent, Properties: properties}, "", stream.Normal)
 	h.session.confirmation.connackBytes = uint16(h.outbox.writtenBytes)
 	h.changePhase(phaseConnecting, phaseConnected)
-	h.updateExactlyOnceLimit()
 	s.statistics.ConnectionCount++
 	if h.session.wasPersistent {
 		s.statistics.PersistentSessionCount++

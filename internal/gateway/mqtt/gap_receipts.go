@@ -24,8 +24,8 @@ const receiptIndexFlag = wire.MaxFilterShardCount
 // maxSavedReceiptCount keeps a session record below wire.MaxRecordValueBytes. Further receipts are not saved.
 const maxSavedReceiptCount = 16 << 10
 
-// savedReceiptBytes is an index and a position.
-const savedReceiptBytes = 2 + 16
+// savedArrivalBytes is an index and a position.
+const savedArrivalBytes = 2 + 16
 
 func (r *gapReceipts) recordSpan(span wire.Span) {
 	value, isCursor := span.GetGapReceipt()

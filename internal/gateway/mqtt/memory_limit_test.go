@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestSubscribeAtAFullGatewayClosesOnlyALightClient(t *testing.T) {
@@ -100,104 +99,4 @@ func TestReleasedPublishesAreNoLongerCharged(t *testing.T) {
 	conn.deliver(t, publishes)
 	conn.deliver(t, releases)
 	checkEqual(t, "charged bytes", n.engine.Gateway.GetMemoryBytes(), idleBytes)
-}
-
-// startSessionsAtFullBrokers leaves sessionCount offline sessions with messageCount waiting QoS 2 messages each. Without tokens,
-// all sessions have one principal, which is then above its share.
-func startSessionsAtFullBrokers(t *testing.T, sessionCount, messageCount int) (c *cluster, driver *client) {
-	c = newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
-	for index := range sessionCount {
-		rider := c.connect(0, formatRiderID(index), withSession(600))
-		rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
-		rider.closeSocket()
-	}
-	for index := range 4 {
-		c.connect(0, fmt.Sprint("large-", index), withSession(600)).trySubscribe(nil, makeLongFilters(500)...)
-	}
-	driver = c.connect(1, "driver")
-	for index := range messageCount {
-		driver.publishAtQoS2("trip", fmt.Sprint(index))
-	}
-	for _, filler := range []*client{c.connect(1, "filler-1"), c.connect(1, "filler-2"), c.connect(1, "filler-3")} {
-		for index := 0; filler.tryPublish(packets.Publish{Topic: fmt.Sprint("filler/", index), Payload: make([]byte, 64<<10)}).ReasonCode == 0; {
-			index++
-		}
-	}
-	c.run(5 * time.Second)
-	return c, driver
-}
-
-// formatRiderID gives the sessions' records different sizes.
-func formatRiderID(index int) string { return fmt.Sprintf("%0*d", index%32*32, index) }
-
-func makeLongFilters(count int) (filters []packets.SubOptions) {
-	for index := range count {
-		filters = append(filters, packets.SubOptions{Topic: fmt.Sprintf("%01000d", index), QoS: 1})
-	}
-	return filters
-}
-
-func TestQoS2SessionResumesAtFullBrokers(t *testing.T) {
-	t.Parallel()
-	const messageCount = 200
-	c, _ := startSessionsAtFullBrokers(t, 2, messageCount)
-	rider := c.resume(0, formatRiderID(0), withSession(600))
-	delivered := rider.deliverAtRelease(map[uint16][]string{})
-	c.run(time.Second)
-	checkEqual(t, "closed", rider.isClosed, false)
-	checkEqual(t, "deliveries", len(*delivered), messageCount)
-
-	// Deliveries in flight do not exempt new subscriptions from the share.
-	rider = c.resume(0, formatRiderID(1), withSession(600))
-	c.run(time.Second)
-	checkEqual(t, "deliveries in flight", len(rider.received), messageCount)
-	rider.received = nil
-	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: makeLongFilters(100)})
-	rider.expectPlainClose()
-}
-
-func TestQoS2SessionResumesAtBrokersWithoutAReserve(t *testing.T) {
-	t.Parallel()
-	const resumedCount, sessionCount, messageCount = 32, 182, 1000
-	c, _ := startSessionsAtFullBrokers(t, sessionCount, messageCount)
-	// These sessions fill the reserve, since they leave with their deliveries in flight.
-	for index := resumedCount; index < sessionCount; index++ {
-		// The smaller windows take the last bytes.
-		receiveMaximum := uint16(4096 >> (max(index-sessionCount+36, 0) / 4))
-		interrupted := c.resume(0, formatRiderID(index), withSession(600), withReceiveMaximum(receiveMaximum))
-		c.run(100 * time.Millisecond)
-		interrupted.closeSocket()
-	}
-	refusedCount := 0
-	for index := range resumedCount {
-		deliveryCount, isClosed, stored := 0, true, map[uint16][]string{}
-		for attempt := 0; attempt < 2 && isClosed; attempt++ {
-			rider := c.resume(0, formatRiderID(index), withSession(600))
-			delivered := rider.deliverAtRelease(stored)
-			c.waitUntil("deliveries or close", func() bool { return rider.isClosed || deliveryCount+len(*delivered) == messageCount })
-			deliveryCount, isClosed = deliveryCount+len(*delivered), rider.isClosed
-		}
-		if isClosed {
-			refusedCount++
-		}
-	}
-	checkEqual(t, "over a quarter of the sessions are closed again", refusedCount > resumedCount/4, false)
-	knownbug.Expect(t, "FMQ-4b", refusedCount > 0, "%d of %d sessions are closed again", refusedCount, resumedCount)
-}
-
-func TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher(t *testing.T) {
-	t.Parallel()
-	const sessionCount = 150
-	c, driver := startSessionsAtFullBrokers(t, sessionCount, 1000)
-	driver.publish("light", "before")
-	for index := range sessionCount {
-		interrupted := c.resume(0, formatRiderID(index), withSession(600), withReceiveMaximum(4096))
-		c.run(100 * time.Millisecond)
-		interrupted.closeSocket()
-	}
-	c.run(5 * time.Second)
-	reason := driver.tryPublish(packets.Publish{Topic: "light"}).ReasonCode
-	isRefused := reason == packets.PubackQuotaExceeded
-	checkEqual(t, "the publish is acknowledged or refused for a quota", reason == 0 || isRefused, true)
-	knownbug.Expect(t, "HMQ-1", isRefused, "a light client's publish got reason %#x", reason)
 }

@@ -98,8 +98,6 @@ type outbox struct {
 	isInFlightMapSmall bool
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
-	// isExactlyOnceLimited is set while the session is in Server.refusedSaves.
-	isExactlyOnceLimited bool
 	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
 	lacksFinalSave bool
 	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
@@ -122,6 +120,11 @@ func (o *outbox) ensureBacklog() *backlog {
 		o.backlog = new(backlog)
 	}
 	return o.backlog
+}
+
+// getExactlyOnceWindow returns the client's limit of unreleased deliveries.
+func (o *outbox) getExactlyOnceWindow() int {
+	return max(int(o.receiveMaximum)/exactlyOnceWindowDivisor, 1)
 }
 
 func (o *outbox) isWindowFull() bool {
@@ -242,6 +245,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return false
 	}
 	if c.isStoppingDeliveries(message.QoS) || message.QoS == 2 && c.awaitConfirmation() || !c.releasePassedReservations(next) {
+		return false
+	}
+	if message.QoS == 2 && !c.hasDeliverySlot(next) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)

@@ -68,6 +68,19 @@ type savedPacketID struct {
 	source          *deliverySource
 }
 
+// These are the sizes in a session record of a savedPacketID, and of its source.
+const (
+	savedPacketIDBytes = 8 + 2 + 3
+	savedSourceBytes   = 8 + 8 + 16
+)
+
+func (p savedPacketID) countBytes() int {
+	if p.source == nil {
+		return savedPacketIDBytes
+	}
+	return savedPacketIDBytes + savedSourceBytes
+}
+
 func (d *delivery) computeKey() deliveryKey {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	key := xxhash.Sum64String(d.subscription.filter)

@@ -72,6 +72,11 @@ func (p *retainedProgress) getByteCount() int32 {
 	return p.byteCount
 }
 
+// countSavedBytes returns the size of both encoded lists. It accepts a nil receiver.
+func (p *retainedProgress) countSavedBytes() int {
+	return len(p.encodeLastTopics()) + len(p.encodeArrivedTopics())
+}
+
 func (p *retainedProgress) hasArrived(shard wire.ShardID, topic []byte) bool {
 	return p != nil && string(topic) <= p.arrivedTopics[shard]
 }
@@ -111,7 +116,12 @@ func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *re
 	}
 	p := &retainedProgress{arrivedTopics: make(map[wire.ShardID]string)}
 	for shard, topic := range arrivedTopics.All() {
-		p.arrivedTopics[shard] = string(topic)
+		if len(topic) > 0 {
+			p.arrivedTopics[shard] = string(topic)
+		}
+	}
+	if len(lastTopics)+len(p.arrivedTopics) == 0 {
+		return nil // The list has only padding.
 	}
 	for shard, topic := range lastTopics.All() {
 		p.setLastTopic(shard, string(topic), math.MaxInt32)

@@ -61,8 +61,6 @@ type Server struct {
 	notices     noticeSink
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
-	// refusedSaves has the hashes of the keys of the sessions whose QoS 2 deliveries a shard has recently had no room for.
-	refusedSaves map[uint64]bool
 	// lateBytes is the memory of the closed connections with late publishes.
 	lateBytes int64
 

@@ -58,8 +58,7 @@ type session struct {
 	rememberedUntil time.Duration
 
 	confirmation confirmation
-	// writtenSubscriptionBytes is subscriptionSet.savedBytes at the last successful write.
-	writtenSubscriptionBytes int32
+	capacity     recordCapacity
 
 	shard                          wire.ShardID
 	wasPersistent, isLost          bool
@@ -126,7 +125,7 @@ func (c *connection) maintainSession() {
 		return
 	}
 	c.trimInFlight()
-	c.updateExactlyOnceLimit()
+	c.session.capacity.firstLevel = growthOptional
 	isRenewalDue := s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval()
 	// Without notices, only a save finds out about a takeover.
 	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || isRenewalDue || s.mayMissNotices() && s.gateway.Routes.GetLeader(c.session.shard) != nil {
@@ -213,12 +212,12 @@ func (c *connection) writeSession() {
 	}
 	c.swapSession(state.isReleased, func(answer result) {
 		state.hasMetOutage = answer.isOutage()
-		c.recordRefusedSave(answer)
 		if answer.status == wire.StatusConflict {
 			stored := decodeSessionRecord(answer.value)
 			if stored != nil && stored.owner == state.token {
 				// An earlier write that timed out took effect after all.
 				state.version, state.waiters = answer.getVersion(), append(waiters, state.waiters...)
+				state.capacity.storedBytes = int32(len(answer.value))
 				c.writeSession()
 				return
 			}
@@ -240,15 +239,20 @@ func (c *connection) writeSession() {
 
 // swapSession writes the current state on the condition that the record is at session.version.
 func (c *connection) swapSession(isReleased bool, done func(answer result)) {
+	c.swapSessionAtLevel(isReleased, c.session.capacity.firstLevel, done)
+}
+
+func (c *connection) swapSessionAtLevel(isReleased bool, level growthLevel, done func(answer result)) {
 	s, state := c.server, &c.session
 	timeToLive := c.getStateLifetime() + s.getSessionLease()
 	if isReleased {
 		timeToLive = c.getReleasedTimeToLive()
 	}
 	record := c.buildSessionRecord(isReleased)
+	sized := c.encodeAtCapacity(record, level)
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
-		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: record.encode(),
+		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: sized.value,
 	}
 	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
 	switch {
@@ -257,17 +261,23 @@ func (c *connection) swapSession(isReleased bool, done func(answer result)) {
 	case record.isUnconfirmed && state.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark
 	}
-	// No QoS 2 delivery proceeds without this write, so a refusal would let stored messages expire.
-	subscriptionBytes := c.subscriptions.savedBytes
-	if c.outbox.exactlyOnce != nil && subscriptionBytes <= state.writtenSubscriptionBytes {
-		command.WillFlags |= wire.RecordGrowsTemporarily
+	if sized.isGrowthOptional {
+		command.WillFlags |= wire.RecordGrowsOptionally
 	}
 	c.renewRememberedTopics(record)
 	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
 	s.proposeRecord(state.shard, command, func(answer result) {
-		if answer.isAcknowledged() {
-			state.version, state.writtenAt, state.writtenSubscriptionBytes = answer.getVersion(), startedAt, subscriptionBytes
+		switch answer.status {
+		case wire.StatusAcknowledged:
+			state.version, state.writtenAt = answer.getVersion(), startedAt
+			c.recordStoredSize(sized)
 			c.settleRememberedTopics(settledCounter, isReleased)
+		case wire.StatusSubjectQuota, wire.StatusMemoryLimit:
+			if nextLevel, canRepeat := c.reduceGrowth(sized); canRepeat {
+				c.swapSessionAtLevel(isReleased, nextLevel, done)
+				return
+			}
+		default:
 		}
 		done(answer)
 	})

@@ -1,7 +1,9 @@
 package mqtt
 
 import (
+	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -64,6 +66,8 @@ type sessionRecord struct {
 	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
 	subscriptions      []*subscription
+	// paddingBytes is only written, and only with a subscription (session_capacity.go).
+	paddingBytes int
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
@@ -126,15 +130,18 @@ func (r *sessionRecord) encode() []byte {
 	}
 	buffer = r.appendDeliveryExtension(buffer)
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
-	for _, saved := range r.subscriptions {
+	for index, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
 		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
 		}
 		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
-		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeArrivedTopics())
-		buffer = saved.appendOmittedMessages(buffer)
+		arrivedTopics := saved.retainedProgress.encodeArrivedTopics()
+		if index == 0 {
+			arrivedTopics = padTopicList(arrivedTopics, r.paddingBytes)
+		}
+		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
 			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), wire.Position(saved.arrivedUntil[cursorIndex]))
@@ -147,6 +154,13 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
 	}
 	return buffer
+}
+
+// padTopicList appends byteCount bytes that every reader ignores: empty topics of a shard that does not exist, of which
+// the last may be truncated. The format has no other place for padding.
+func padTopicList(list wire.RetainedProgress, byteCount int) wire.RetainedProgress {
+	element := wire.RetainedProgress(nil).Add(math.MaxUint16, "")
+	return append(list, bytes.Repeat(element, byteCount/len(element)+1)[:byteCount]...)
 }
 
 // appendExtension appends the fields with which extendedSessionFormat starts.

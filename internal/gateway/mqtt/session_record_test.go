@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,6 +31,36 @@ func TestEarlierSessionFormatIsRead(t *testing.T) {
 	record.isExtended = true
 	if rewritten := decodeSessionRecord(record.encode()); !reflect.DeepEqual(rewritten, record) {
 		t.Errorf("the rewritten record is %+v, expected %+v", rewritten, record)
+	}
+}
+
+func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
+	makeRecord := func() *sessionRecord {
+		saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2)}
+		saved.gapReceipts = gapReceipts{1: {value: wire.MakeGapReceipt(7)}}
+		saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})
+		saved.ensureOmittedMessages(0)[wire.Position{Epoch: 1, Sequence: 2}] = wire.ShardCursor{}
+		saved.retainedProgress = decodeRetainedProgress(
+			wire.RetainedProgress(nil).Add(0, "a"), wire.RetainedProgress(nil).Add(1, "b"))
+		return &sessionRecord{isExtended: true, subscriptions: []*subscription{saved}, packetIDs: []savedPacketID{
+			{key: 1, packetID: 1}, {key: 2, packetID: 2, stage: stageAwaitsPubrec, source: new(deliverySource)},
+			{key: 3, packetID: 3},
+		}}
+	}
+	whole := makeRecord().encode()
+	minBytes := new(connection).measureRecord(makeRecord(), len(whole)).byLevel[growthEssential]
+	for byteCount := minBytes; byteCount < len(whole)+10; byteCount++ {
+		record := makeRecord()
+		record.resize(len(whole), byteCount)
+		value := record.encode()
+		decoded := decodeSessionRecord(value)
+		hasQoS2Delivery := slices.ContainsFunc(decoded.packetIDs, func(next savedPacketID) bool { return next.key == 2 })
+		if len(value) != byteCount || !hasQoS2Delivery {
+			t.Errorf("resize(%d) gives %d bytes and hasQoS2Delivery=%t", byteCount, len(value), hasQoS2Delivery)
+		}
+		if byteCount >= len(whole) && !bytes.Equal(decoded.encode(), whole) {
+			t.Errorf("resize(%d) changes the record to %+v", byteCount, decoded)
+		}
 	}
 }
 

@@ -390,7 +390,7 @@ func (q *requestQueue) answerBatch() {
 			next.retained = nil
 		}
 	}
-	q.keptBytes = 0
+	q.applied, q.keptBytes = nil, 0
 	q.UpdateUsage()
 	q.resumeDeliveries()
 	q.server.schedule(0, q.startBatch)

@@ -301,7 +301,7 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 	}
 	c.recordArrivals(copies)
 	// The retained progress takes its excess from the receipts' part of the record.
-	receiptCount := c.saveRetainedProgress(copies) / savedReceiptBytes
+	receiptCount := c.saveRetainedProgress(copies) / savedArrivalBytes
 	for id, saved := range copies {
 		if saved != nil && receiptCount+len(saved.cursors) <= maxSavedReceiptCount {
 			saved.gapReceipts = c.subscriptions.byID[id].gapReceipts.selectValid(saved.cursors)

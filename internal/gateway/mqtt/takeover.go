@@ -34,9 +34,10 @@ const (
 	maxForgottenConnectionCount = 1024
 )
 
-// claimSession takes the session from stored, its record at version, or creates it if stored is nil.
+// claimSession takes the session from stored, the decoded record in current, or creates it if stored is nil.
 // The first attempt assumes that there is no record; a conflict returns the current one.
-func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionRecord) {
+func (h *handshake) claimSession(current result, stored *sessionRecord) {
+	version := current.getVersion()
 	if stored != nil && version.IsInherited() {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
 		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
@@ -49,6 +50,9 @@ func (h *handshake) claimSession(version wire.RecordVersion, stored *sessionReco
 	}
 	h.adoptSession(stored)
 	h.session.version = version
+	h.session.capacity = recordCapacity{
+		storedBytes: int32(len(current.value)), subscriptionBytes: h.subscriptions.savedBytes,
+	}
 	h.swapSession(false, func(answer result) {
 		if answer.status == wire.StatusConflict {
 			// Only a mark conflicts with a creation that finds no record.
@@ -85,7 +89,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 		return
 	case stored == nil:
 		h.will.earlier = nil
-		h.claimSession(current.getVersion(), nil)
+		h.claimSession(current, nil)
 		return
 	}
 	mayBeSuperseded := h.mayBeSuperseded(stored, max(recordAge, 0))
@@ -107,7 +111,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	h.shiftProvisionalCursors(stored)
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
 	stored.isResumable = stored.isResumable && !isExpired
-	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current.getVersion(), stored) })
+	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current, stored) })
 }
 
 // readSession continues with prepareTakeover. Only a cluster with an extended record can read its age.
