@@ -176,6 +176,9 @@ func (h *handshake) accept() {
 	if h.session.wasPersistent {
 		s.statistics.PersistentSessionCount++
 	}
+	if h.session.lossCause != nil {
+		h.endSessionAfterBacklog(h.session.lossCause)
+	}
 	h.repeatReleases()
 	h.startResumedSubscriptions(h.isSessionPresent)
 	h.resumeDeliveries()

@@ -133,7 +133,8 @@ func TestInheritedReceiptOutlastsABrokenConnection(t *testing.T) {
 	c.storeWithoutAnswer(fare, 3600)
 	c.recreateShards(0)
 	c.resume(1, c.clientID, withSession(3600)).closeSocket()
-	checkEqual(t, "second copies", c.repeatAndCountCopies(fare), 0)
+	// The inherited session has ended, and Paho repeats its publishes all the same.
+	checkEqual(t, "second copies", c.repeatOnConnection(c.connect(1, c.clientID, withSession(3600)), fare), 0)
 }
 
 func TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow(t *testing.T) {

@@ -61,6 +61,9 @@ func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
 	if notice := expect[*packets.Publish](sleeper); notice.Topic != "$hivelane/gap" || !strings.Contains(string(notice.Payload), "lost") {
 		t.Fatalf("received %s on %q, expected a gap notice", notice.Payload, notice.Topic)
 	}
+	sleeper.expectPlainClose()
+	sleeper = c.connect(1, "sleeper", withSession(60))
+	sleeper.subscribe("trip")
 	observer := c.connect(1, "observer")
 	observer.subscribe("state")
 	observer.expectPayloads("retained")

@@ -11,8 +11,9 @@ import (
 // maxFinalDeliveryDuration bounds the time from a gap to the close that reports it.
 const maxFinalDeliveryDuration = time.Minute
 
-// sessionLoss is the last phase of a connection that has met a gap and takes no gap notices. MQTT can
-// tell it only by ending the session, so it first gets all the messages that the cluster still has.
+// sessionLoss is the last phase of a session that is incomplete: it has met a gap and takes no gap notices, or may
+// lack a subscription. MQTT can tell its client only by ending it, so the client first gets all the messages that
+// the cluster still has. The connection then closes with err, and the next one gets Session Present = 0.
 type sessionLoss struct {
 	err      *packet.Error
 	deadline time.Duration
@@ -39,14 +40,18 @@ func (c *connection) reportGap(target *subscription, reason wire.GapReason, posi
 
 // beginSessionLoss ends the session of a client that cannot get a gap notice, after its final deliveries.
 func (c *connection) beginSessionLoss(target *subscription, cause string) {
+	c.endSessionAfterBacklog(packet.NewError(packet.ReasonUnspecified,
+		"the session has ended, because it may have missed messages of %q (%s)", target.filter, cause))
+}
+
+// endSessionAfterBacklog starts the final deliveries, unless they have begun.
+func (c *connection) endSessionAfterBacklog(err *packet.Error) {
 	if c.session.loss != nil {
 		return
 	}
 	clock := c.server.clock
-	c.session.loss = &sessionLoss{
-		err:      packet.NewError(packet.ReasonUnspecified, "the session has ended, because it may have missed messages of %q (%s)", target.filter, cause),
-		deadline: clock.Now + maxFinalDeliveryDuration, gapUnixMicro: clock.UnixMicro,
-	}
+	c.session.loss = &sessionLoss{err: err, deadline: clock.Now + maxFinalDeliveryDuration}
+	c.session.loss.gapUnixMicro = clock.UnixMicro
 	// No save from now on is resumable, so the client learns of the gap however the connection ends.
 	c.endSession()
 	c.requireSavedSession(func() {

@@ -75,7 +75,9 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	c.updateConfirmation()
 	if c.getStateLifetime() > 0 {
 		state := &c.session
-		record.isUnconfirmed, record.needsSubscribe = state.confirmation.isPending || state.isLost, state.confirmation.needsSubscribe || state.isLost
+		hasEnded := state.isLost || state.lossCause != nil
+		record.isUnconfirmed = state.confirmation.isPending || hasEnded
+		record.needsSubscribe = state.confirmation.needsSubscribe || hasEnded
 		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent()
 	}
 	// The next connection could not tell these from the other receipts, or does not need them.

@@ -53,7 +53,10 @@ func (c *willCluster) storeWithoutAnswer(request *packets.Publish, expirySeconds
 
 // repeatAndCountCopies returns how many more copies of request the subscriber receives.
 func (c *willCluster) repeatAndCountCopies(request *packets.Publish) int {
-	driver := c.resume(1, c.clientID, withSession(3600))
+	return c.repeatOnConnection(c.resume(1, c.clientID, withSession(3600)), request)
+}
+
+func (c *willCluster) repeatOnConnection(driver *client, request *packets.Publish) (copyCount int) {
 	c.dispatch = c.connect(1, "monitor")
 	c.dispatch.subscribe(request.Topic)
 	request.Duplicate = true

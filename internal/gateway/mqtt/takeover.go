@@ -48,7 +48,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 			inherited.isInherited, inherited.isOrphaned, inherited.isPublished = true, true, false
 		}
 	}
-	h.adoptSession(stored)
+	h.adoptSession(stored, version.IsInherited())
 	h.session.version = version
 	h.session.capacity = recordCapacity{
 		storedBytes: int32(len(current.value)), subscriptionBytes: h.subscriptions.savedBytes,
@@ -168,7 +168,7 @@ func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
 }
 
 // adoptSession continues the producer of stored, and its state too if the client may resume it.
-func (h *handshake) adoptSession(stored *sessionRecord) {
+func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	h.session.producer, h.inbox.lastCounter = h.server.drawID(), 0
 	if stored != nil && stored.lastCounter < maxInheritedCounter {
 		h.session.producer, h.inbox.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
@@ -180,12 +180,16 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 	h.outbox.pool = continuePool(stored, h.session.token)
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
 	isResumed := isContinued && stored.isResumable && h.checkPermissions(stored.subscriptions) == nil
+	h.session.lossCause = nil
+	if isResumed {
+		h.session.lossCause = findLossCause(stored, isInherited)
+	}
 	h.isSessionPresent = isResumed && !stored.isUnconfirmed
 	notice := &h.session.confirmation
 	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
 	hasEnded := h.hasExpiryMark
 	if stored != nil {
-		hasEnded = stored.needsSubscribe || !isResumed && len(stored.subscriptions) > 0
+		hasEnded = stored.needsSubscribe || isInherited || (!isResumed && len(stored.subscriptions) > 0)
 	}
 	notice.needsSubscribe = notice.isPending && hasEnded
 	if isContinued {
@@ -211,6 +215,16 @@ func (h *handshake) adoptSession(stored *sessionRecord) {
 		}
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
 	}
+}
+
+// findLossCause returns why a resumed session must end after its backlog, or nil. The reason code is a transient one,
+// since stock clients do not reconnect after any other.
+func findLossCause(stored *sessionRecord, isInherited bool) *packet.Error {
+	if isInherited && !stored.isUnconfirmed {
+		return packet.NewError(packet.ReasonUnspecified,
+			"the session has ended, because its shard was re-created and may lack its last changes")
+	}
+	return nil
 }
 
 // formatNoticeTopic returns the reserved topic on which a gateway learns of takeovers.
