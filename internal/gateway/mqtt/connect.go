@@ -177,7 +177,7 @@ func (h *handshake) accept() {
 		s.statistics.PersistentSessionCount++
 	}
 	if h.session.lossCause != nil {
-		h.endSessionAfterBacklog(h.session.lossCause)
+		h.endSessionAfterBacklog(*h.session.lossCause)
 	}
 	h.repeatReleases()
 	h.startResumedSubscriptions(h.isSessionPresent)

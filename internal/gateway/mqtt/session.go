@@ -54,7 +54,7 @@ type session struct {
 	pins *pinQueue
 	// lossCause is set by a handshake that resumes an incomplete session. The loss begins after the CONNACK, so that
 	// a handshake that fails leaves the backlog to the next one.
-	lossCause *packet.Error
+	lossCause *lossCause
 	// pinnedAt precedes the pin of each subscription that has isPinned.
 	pinnedAt time.Duration
 	// rememberedUntil is the time up to which a save needs no renewRememberedTopics.

@@ -1,6 +1,8 @@
 package mqtt
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -11,9 +13,17 @@ import (
 // maxFinalDeliveryDuration bounds the time from a gap to the close that reports it.
 const maxFinalDeliveryDuration = time.Minute
 
+// lossCause is why a session cannot continue.
+type lossCause struct {
+	// err closes the connection.
+	err *packet.Error
+	// isRevocation means that a token has taken a subscription, which is no fault of the cluster.
+	isRevocation bool
+}
+
 // sessionLoss is the last phase of a session that is incomplete: it has met a gap and takes no gap notices, or may
 // lack a subscription. MQTT can tell its client only by ending it, so the client first gets all the messages that
-// the cluster still has. The connection then closes with err, and the next one gets Session Present = 0.
+// the cluster still has. The connection then closes, and the next one gets Session Present = 0.
 type sessionLoss struct {
 	err      *packet.Error
 	deadline time.Duration
@@ -40,20 +50,62 @@ func (c *connection) reportGap(target *subscription, reason wire.GapReason, posi
 
 // beginSessionLoss ends the session of a client that cannot get a gap notice, after its final deliveries.
 func (c *connection) beginSessionLoss(target *subscription, cause string) {
-	c.endSessionAfterBacklog(packet.NewError(packet.ReasonUnspecified,
-		"the session has ended, because it may have missed messages of %q (%s)", target.filter, cause))
+	c.endSessionAfterBacklog(lossCause{err: packet.NewError(packet.ReasonUnspecified,
+		"the session has ended, because it may have missed messages of %q (%s)", target.filter, cause)})
+}
+
+// checkResumedSession removes the subscriptions of stored that the token does not permit. It returns why the session
+// must end after its backlog, or nil. The reason code is a transient one, after which stock clients reconnect.
+func (c *connection) checkResumedSession(stored *sessionRecord, isInherited bool) *lossCause {
+	var refusal *packet.Error
+	stored.subscriptions = slices.DeleteFunc(stored.subscriptions, func(saved *subscription) bool {
+		next := c.checkFilter(saved.filter)
+		refusal = cmp.Or(refusal, next)
+		return next != nil
+	})
+	switch {
+	case isInherited:
+		return &lossCause{err: packet.NewError(packet.ReasonUnspecified,
+			"the session has ended, because its shard was re-created and may lack its last changes")}
+	case refusal != nil:
+		err := packet.NewError(packet.ReasonUnspecified, "the session has ended: %s", refusal.Detail)
+		return &lossCause{err: err, isRevocation: true}
+	}
+	return nil
+}
+
+// revokeForbiddenSubscriptions follows a token refresh, and ends the session if it removes any. The others still get
+// their backlog. If there are none, it returns the cause with which the caller closes the connection.
+func (c *connection) revokeForbiddenSubscriptions() (closeCause *packet.Error) {
+	for _, existing := range c.subscriptions.byID {
+		if existing == nil {
+			continue
+		}
+		if refusal := c.checkFilter(existing.filter); refusal != nil {
+			closeCause = cmp.Or(closeCause, refusal)
+			c.removeSubscription(existing)
+		}
+	}
+	if closeCause == nil {
+		return nil
+	}
+	c.endSessionAfterBacklog(lossCause{err: closeCause, isRevocation: true})
+	if c.subscriptions.countSubscriptions() > 0 {
+		return nil
+	}
+	return closeCause
 }
 
 // endSessionAfterBacklog starts the final deliveries, unless they have begun.
-func (c *connection) endSessionAfterBacklog(err *packet.Error) {
+func (c *connection) endSessionAfterBacklog(cause lossCause) {
 	if c.session.loss != nil {
 		return
 	}
 	clock := c.server.clock
-	c.session.loss = &sessionLoss{err: err, deadline: clock.Now + maxFinalDeliveryDuration}
+	c.session.loss = &sessionLoss{err: cause.err, deadline: clock.Now + maxFinalDeliveryDuration}
 	c.session.loss.gapUnixMicro = clock.UnixMicro
 	// No save from now on is resumable, so the client learns of the gap however the connection ends.
-	c.endSession()
+	c.endSession(cause)
 	c.requireSavedSession(func() {
 		c.session.loss.isSaved = true
 		c.server.schedule(0, c.resumeDeliveries)
@@ -88,16 +140,19 @@ func (c *connection) checkFinalDeliveries() {
 // loseSession tells a client at once that its session cannot be continued.
 func (c *connection) loseSession(err *packet.Error) {
 	if !c.IsClosed() {
-		c.endSession()
+		c.endSession(lossCause{err: err})
 		c.disconnect(err)
 	}
 }
 
 // endSession saves at once. Until then the stored cursors precede the gap, so a resume meets it again.
-func (c *connection) endSession() {
-	if !c.session.isLost {
-		c.server.statistics.LostSessionCount++
-		c.session.isLost, c.session.endedExpiry, c.session.expiry = true, c.session.expiry, 0
-		c.saveSessionLazily()
+func (c *connection) endSession(cause lossCause) {
+	if c.session.isLost {
+		return
 	}
+	if !cause.isRevocation {
+		c.server.statistics.LostSessionCount++
+	}
+	c.session.isLost, c.session.endedExpiry, c.session.expiry = true, c.session.expiry, 0
+	c.saveSessionLazily()
 }

@@ -2,11 +2,13 @@ package mqtt_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
@@ -69,4 +71,58 @@ func TestConnectedSessionOutlivesTheRecreationOfItsShard(t *testing.T) {
 	rider.expectPayloads("a")
 	c.run(10 * time.Second)
 	checkEqual(t, "closed", rider.isClosed, false)
+}
+
+// topicListVerifier takes a token as the list of topics that its subject may use.
+type topicListVerifier struct{ getTime func() time.Time }
+
+func (v *topicListVerifier) VerifyToken(token string) (*auth.Identity, error) {
+	topics := strings.Fields(token)
+	return auth.NewIdentity("rider", v.getTime().Add(time.Hour), auth.Permissions{Publish: topics, Subscribe: topics})
+}
+
+// startRiderWithBacklog returns a client that has subscribed to "inbox" and "trip", and holds the first of three
+// messages on "inbox" unacknowledged. One waits on "trip".
+func startRiderWithBacklog(t *testing.T) (c *cluster, rider *client) {
+	verifier := &topicListVerifier{}
+	c = newCluster(t, 1, gateway.Config{Verifier: verifier})
+	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
+	rider = c.connect(0, "phone", withToken("inbox trip"), withSession(600), withReceiveMaximum(1))
+	rider.subscribe("inbox")
+	rider.subscribe("trip")
+	billing := c.connect(1, "billing", withToken("inbox trip"))
+	billing.publish("inbox", "1", "2", "3")
+	billing.publish("trip", "forbidden")
+	c.run(100 * time.Millisecond)
+	return c, rider
+}
+
+func TestResumeWithANarrowerTokenDeliversThePermittedBacklogFirst(t *testing.T) {
+	c, rider := startRiderWithBacklog(t)
+	rider.closeSocket()
+	rider = c.resume(1, "phone", withToken("inbox"), withSession(600))
+	rider.expectPayloads("1", "2", "3")
+	rider.expectPlainClose()
+	c.connect(0, "phone", withToken("inbox trip"), withSession(600)).expectPayloads()
+	checkEqual(t, "sessions lost to a gap", c.gateways[1].engine.MQTT.GetStatistics().LostSessionCount, 0)
+}
+
+func TestResumeWithATokenThatPermitsNoSubscriptionHasNoSession(t *testing.T) {
+	c, rider := startRiderWithBacklog(t)
+	rider.closeSocket()
+	rider = c.connect(1, "phone", withToken("other"), withSession(600))
+	c.run(10 * time.Second)
+	rider.expectPayloads()
+	checkEqual(t, "closed", rider.isClosed, false)
+}
+
+func TestRefreshWithANarrowerTokenDeliversThePermittedBacklogFirst(t *testing.T) {
+	c, rider := startRiderWithBacklog(t)
+	first := expect[*packets.Publish](rider)
+	rider.publish("$hivelane/token", "inbox")
+	c.run(5 * time.Second)
+	rider.send(&packets.Puback{PacketID: first.PacketID})
+	rider.expectPayloads("2", "3")
+	rider.expectDisconnect(packets.DisconnectNotAuthorized)
+	c.connect(1, "phone", withToken("inbox"), withSession(600))
 }

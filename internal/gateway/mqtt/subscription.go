@@ -184,19 +184,6 @@ func (c *connection) removeSubscription(removed *subscription) {
 	}
 }
 
-// checkPermissions returns nil if the connection's token permits all of subscriptions, which may contain nil.
-func (c *connection) checkPermissions(subscriptions []*subscription) *packet.Error {
-	for _, next := range subscriptions {
-		if next == nil {
-			continue
-		}
-		if refusal := c.checkFilter(next.filter); refusal != nil {
-			return refusal
-		}
-	}
-	return nil
-}
-
 // checkFilter validates a topic or a filter and checks its permission.
 func (c *connection) checkFilter(text string) *packet.Error {
 	var refusal *packet.Error

@@ -179,17 +179,22 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
 	h.outbox.pool = continuePool(stored, h.session.token)
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
-	isResumed := isContinued && stored.isResumable && h.checkPermissions(stored.subscriptions) == nil
+	isResumed, hadSubscriptions := isContinued && stored.isResumable, stored != nil && len(stored.subscriptions) > 0
 	h.session.lossCause = nil
 	if isResumed {
-		h.session.lossCause = findLossCause(stored, isInherited)
+		cause := h.checkResumedSession(stored, isInherited)
+		// A session that has lost all of its subscriptions has no backlog, and ends at once.
+		isResumed = cause == nil || (!stored.isUnconfirmed && (len(stored.subscriptions) > 0 || !hadSubscriptions))
+		if isResumed {
+			h.session.lossCause = cause
+		}
 	}
 	h.isSessionPresent = isResumed && !stored.isUnconfirmed
 	notice := &h.session.confirmation
 	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
 	hasEnded := h.hasExpiryMark
 	if stored != nil {
-		hasEnded = stored.needsSubscribe || isInherited || (!isResumed && len(stored.subscriptions) > 0)
+		hasEnded = stored.needsSubscribe || isInherited || (!isResumed && hadSubscriptions)
 	}
 	notice.needsSubscribe = notice.isPending && hasEnded
 	if isContinued {
@@ -215,16 +220,6 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 		}
 		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
 	}
-}
-
-// findLossCause returns why a resumed session must end after its backlog, or nil. The reason code is a transient one,
-// since stock clients do not reconnect after any other.
-func findLossCause(stored *sessionRecord, isInherited bool) *packet.Error {
-	if isInherited && !stored.isUnconfirmed {
-		return packet.NewError(packet.ReasonUnspecified,
-			"the session has ended, because its shard was re-created and may lack its last changes")
-	}
-	return nil
 }
 
 // formatNoticeTopic returns the reserved topic on which a gateway learns of takeovers.

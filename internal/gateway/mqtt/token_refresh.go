@@ -55,15 +55,9 @@ func (c *connection) revokeForbiddenState() (closeCause *packet.Error) {
 	if willRefusal != nil {
 		c.discardWill()
 	}
-	for _, existing := range c.subscriptions.byID {
-		if existing == nil {
-			continue
-		}
-		if refusal := c.checkFilter(existing.filter); refusal != nil {
-			closeCause = cmp.Or(closeCause, refusal)
-			c.endSession()
-			c.removeSubscription(existing)
-		}
+	closeCause = c.revokeForbiddenSubscriptions()
+	if closeCause == nil && c.session.loss != nil {
+		return nil // The close follows the final deliveries.
 	}
 	return cmp.Or(closeCause, willRefusal)
 }
