@@ -139,10 +139,17 @@ func (s *Simulation) chooseNode() *node {
 
 // triggerFault is called from inside n's loop iteration, after each change of one of its groups.
 func (s *Simulation) triggerFault(n *node) {
-	if s.world.Now() >= s.faults.phaseEndTime || s.faults.triggeredCount >= maxTriggeredFaultCount ||
-		s.random.Float64() >= s.config.TriggerProbability {
-		return
+	if s.canTriggerFault() && s.random.Float64() < s.config.TriggerProbability {
+		s.scheduleTriggeredFault(n)
 	}
+}
+
+func (s *Simulation) canTriggerFault() bool {
+	return s.world.Now() < s.faults.phaseEndTime && s.faults.triggeredCount < maxTriggeredFaultCount
+}
+
+// scheduleTriggeredFault starts a fault that concerns n within a few network delays.
+func (s *Simulation) scheduleTriggeredFault(n *node) {
 	s.faults.triggeredCount++
 	s.faults.activeCount++
 	s.world.Schedule(s.world.DrawDuration(3*(s.config.Network.Latency+s.config.Network.Jitter)), func() {
@@ -196,7 +203,7 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 			return s.stopGracefully(n, duration)
 		}
 	case FaultStopGateway:
-		return s.stopGateway(duration)
+		s.stopGateway(min(duration, time.Second))
 	case FaultPause:
 		n.process.Pause()
 		return n.process.Resume

@@ -103,11 +103,14 @@ func (s *Simulation) runMQTTAction() {
 		return
 	}
 	config := &s.config.MQTT
-	s.world.Schedule(s.drawInterval(config.ActionInterval), s.runMQTTAction)
+	s.world.Schedule(s.drawSlowingInterval(config.ActionInterval), s.runMQTTAction)
 	c := chooseOne(s.random, s.mqtt.clients...)
 	if s.random.Float64() >= config.ChurnProbability {
 		s.publishMQTTBurst(c)
 		return
+	}
+	if s.random.Float64() < config.FaultProbability {
+		s.aimFault(c.GetGateway())
 	}
 	switch s.random.IntN(10) {
 	case 0, 1:
@@ -146,9 +149,12 @@ func (s *Simulation) publishMQTTBurst(c *mqttclient.Client) {
 			Topic: topic, QoS: uint8(s.random.IntN(3)), Retain: s.random.Float64() < s.config.MQTT.RetainProbability,
 			HasCounter: c.IsVersion5 && s.random.Float64() < s.config.MQTT.CounterProbability,
 		}
-		payloadBytes := chooseOne(s.random, 1, 1, 1, 1, 1, 1, 1, 1, 1, 300)
+		payloadBytes := chooseOne(s.random, 1, 1, 1, 1, 1, 1, 1, 1, 1, largeMQTTPayloadBytes)
+		if c.IsVersion5 && s.random.Float64() < s.config.MQTT.ExpiryProbability {
+			publish.Expiry = chooseOne(s.random, time.Second, 3*time.Second)
+		}
 		if publish.Retain && s.random.IntN(10) == 0 {
-			payloadBytes = 0
+			payloadBytes, publish.Expiry = 0, 0
 		}
 		c.Publish(publish, payloadBytes)
 	}

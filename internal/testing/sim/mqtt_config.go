@@ -11,6 +11,9 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 )
 
+// largeMQTTPayloadBytes exceeds the Maximum Packet Size of some clients.
+const largeMQTTPayloadBytes = 300
+
 // MQTTConfig describes the MQTT clients of a simulation. The zero value has none.
 type MQTTConfig struct {
 	ClientCount, TopicCount int
@@ -18,8 +21,10 @@ type MQTTConfig struct {
 	// connection or changes a subscription. Otherwise it is a burst of publishes.
 	ActionInterval   time.Duration
 	ChurnProbability float64
-	// RetainProbability and CounterProbability apply to each publish.
-	RetainProbability, CounterProbability float64
+	// FaultProbability is the chance that such a change also starts a fault, within the milliseconds that it takes.
+	FaultProbability float64
+	// These apply to each publish.
+	RetainProbability, CounterProbability, ExpiryProbability float64
 	// IdleDuration passes between the last action and the check.
 	IdleDuration time.Duration
 }
@@ -40,7 +45,7 @@ func DrawMQTTConfig(seed uint64) Config {
 		ActionInterval:    c.FaultPhase / time.Duration(chooseOne(random, 60, 250, 600)),
 		ChurnProbability:  chooseOne(random, 0.05, 0.2, 0.5),
 		RetainProbability: chooseOne(random, 0, 0.05, 0.4), CounterProbability: chooseOne(random, 0, 0, 0.3, 1),
-		IdleDuration: chooseOne(random, 0, 0, 0, 20*time.Second),
+		ExpiryProbability: chooseOne(random, 0, 0, 0.2), IdleDuration: chooseOne(random, 0, 0, 0, 20*time.Second),
 	}
 	c.IsUpgrading = seed%7 == 0
 	if seed%4 != 0 {
@@ -60,7 +65,14 @@ func drawMQTTFaults(random *rand.Rand, c *Config) {
 		c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, chooseOne(random, 0, 0, 0, 0, 0, 1))...)
 	}
 	c.CombinedCount, c.TriggerProbability = chooseOne(random, 0, 0, 2), chooseOne(random, 0, 0, 0.02)
-	if random.IntN(8) == 0 {
+	c.MQTT.FaultProbability = chooseOne(random, 0, 0.02, 0.1)
+	switch random.IntN(16) {
+	case 0:
+		c.ReplicaCount, c.BrokerCount = 5, 5+random.IntN(2)
+	case 1:
+		// Faults that outlast the records of sessions, wills and producers.
+		c.MaxFaultDuration, c.FaultInterval = 4*time.Minute, 5*time.Second
+	case 2, 3:
 		c.PermitLoss, c.FaultKinds = true, append(c.FaultKinds, FaultKill, FaultKill, FaultKill)
 	}
 	if random.IntN(2) == 0 {
@@ -91,6 +103,8 @@ func (s *Simulation) drawMQTTOptions(clientID, willTopic string) mqttclient.Opti
 		o.SessionExpiry = chooseOne(random, 0, 2*time.Second, time.Hour, time.Hour, time.Hour)
 		o.ReceiveMaximum = chooseOne[uint16](random, 0, 1, 2, 8)
 		o.WillDelay = chooseOne(random, 0, time.Second, 3*time.Second)
+		o.MaximumPacketSize = chooseOne[uint32](random, 0, 0, 0, largeMQTTPayloadBytes-1)
+		o.TopicAliasMaximum = chooseOne[uint16](random, 0, 0, 2, 16)
 		o.HasPositions, o.HasSubscriptionIDs = random.IntN(2) == 0, random.IntN(2) == 0
 	}
 	for _, text := range s.drawMQTTFilters(o.HasSubscriptionIDs) {

@@ -8,7 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// FaultStopGateway drains a gateway and then kills it, as SIGTERM does.
+// FaultStopGateway drains a gateway and then restarts it, as SIGTERM does.
 const FaultStopGateway FaultKind = "stop-gateway"
 
 const (
@@ -16,6 +16,9 @@ const (
 	// of its rules again. It covers the gateways' backoffs, and their return from isolation.
 	recoveryDuration     = 5 * time.Second
 	recoveryPollInterval = 250 * time.Millisecond
+	// A stopping gateway exits drainGracePeriod after it has asked its last client to move.
+	drainGracePeriod  = 2 * time.Second
+	drainPollInterval = 10 * time.Millisecond
 )
 
 // recordMQTTFault tells the model of a fault that starts now.
@@ -23,7 +26,9 @@ func (s *Simulation) recordMQTTFault(kind FaultKind, n *node) {
 	switch kind {
 	case FaultSlowClient, FaultCutClient:
 		// They concern only the SDK clients of the other workload.
-	case FaultSplit, FaultCutLink, FaultCongestion, FaultStopGateway, FaultDelay, FaultCap:
+	case FaultStopGateway:
+		// It chooses its own node.
+	case FaultSplit, FaultCutLink, FaultCongestion, FaultDelay, FaultCap:
 		s.addMQTTFault(mqttmodel.ScopeGateway, "")
 	default:
 		s.addMQTTFault(mqttmodel.ScopeBrokers, "")
@@ -63,19 +68,47 @@ func (s *Simulation) watchRecovery() {
 	}
 }
 
-// stopGateway spreads the drain over a part of duration, and kills the gateway at its end.
-func (s *Simulation) stopGateway(duration time.Duration) (undo func()) {
-	n := chooseOne(s.random, s.selectNodes(wire.RoleIngress)...)
-	if n.isDead() || n.isBroker() {
-		return nil
+// aimFault starts a fault on a client's gateway or on a broker.
+func (s *Simulation) aimFault(gateway string) {
+	target := s.chooseNode()
+	for _, n := range s.nodes {
+		if n.info.Address == gateway && s.random.IntN(2) == 0 {
+			target = n
+		}
 	}
-	process, period := n.process, s.world.DrawDuration(duration/2)
+	if s.canTriggerFault() {
+		s.scheduleTriggeredFault(target)
+	}
+}
+
+// stopGateway drains a gateway over period, and restarts it once its MQTT connections have ended or are overdue.
+func (s *Simulation) stopGateway(period time.Duration) {
+	n := chooseOne(s.random, s.selectNodes(wire.RoleIngress)...)
+	process := n.process
+	if n.isDead() || n.isBroker() || process.AcceptMQTT == nil {
+		return
+	}
 	s.logger.Info("drain", "node", n.info.Name, "period", period)
+	s.addMQTTFault(mqttmodel.ScopeDrain, "")
+	s.faults.activeCount++
+	process.AcceptClient, process.AcceptMQTT = nil, nil
 	process.Call(func() { n.engine.Gateway.Drain(period) })
-	return func() {
+	deadline := s.world.Now() + period + drainGracePeriod
+	var poll func()
+	poll = func() {
 		if !process.IsDead() {
+			isDrained := process.CountClientConnections() == 0 && n.engine.MQTT.GetStatistics().ClosingCount == 0
+			if !isDrained && s.world.Now() < deadline {
+				s.world.Schedule(drainPollInterval, poll)
+				return
+			}
+			if !isDrained {
+				s.addMQTTFault(mqttmodel.ScopeGateway, n.info.Address)
+			}
 			n.crash(false)
 			n.start()
 		}
+		s.faults.activeCount--
 	}
+	s.world.Schedule(drainPollInterval, poll)
 }

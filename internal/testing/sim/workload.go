@@ -60,10 +60,14 @@ func (s *Simulation) drawInterval(mean time.Duration) time.Duration {
 	return time.Duration(s.random.ExpFloat64() * float64(mean))
 }
 
-// drawActionInterval slows down after the fault phase: only long faults remain, and a lower rate keeps such a run short.
 func (s *Simulation) drawActionInterval() time.Duration {
+	return s.drawSlowingInterval(s.config.ActionInterval)
+}
+
+// drawSlowingInterval grows after the fault phase: only long faults remain, and a lower rate keeps such a run short.
+func (s *Simulation) drawSlowingInterval(mean time.Duration) time.Duration {
 	slowdown := 1 + int(max(s.world.Now()-s.faults.phaseEndTime, 0).Seconds()/2)
-	return s.drawInterval(s.config.ActionInterval * time.Duration(slowdown))
+	return s.drawInterval(mean * time.Duration(slowdown))
 }
 
 func (s *Simulation) runClientAction() {

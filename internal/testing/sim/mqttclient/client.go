@@ -32,6 +32,9 @@ type Options struct {
 	SessionExpiry, KeepAlive, ConnectTimeout time.Duration
 	ReceiveMaximum                           uint16
 	HasPositions                             bool
+	MaximumPacketSize                        uint32
+	// TopicAliasMaximum applies to both directions.
+	TopicAliasMaximum uint16
 	// Will has the topic, the QoS and the RETAIN flag of each connection's will, or is nil.
 	Will      *mqttmodel.Packet
 	WillDelay time.Duration
@@ -92,6 +95,14 @@ func New(environment *Environment, options Options) *Client {
 
 // GetRecord returns the client's record, which it keeps extending.
 func (c *Client) GetRecord() *mqttmodel.Client { return &c.record }
+
+// GetGateway returns the address of the latest connection, or "" before the first.
+func (c *Client) GetGateway() string {
+	if connections := c.record.Connections; len(connections) > 0 {
+		return connections[len(connections)-1].Gateway
+	}
+	return ""
+}
 
 // Settle makes the client get and stay connected.
 func (c *Client) Settle() {
@@ -188,6 +199,7 @@ func (c *Client) buildConnect() *mqttmodel.Packet {
 	packet := &mqttmodel.Packet{
 		Type: mqttmodel.Connect, CleanStart: c.needsCleanStart || c.SessionExpiry == 0, SessionExpiry: c.SessionExpiry,
 		KeepAlive: c.KeepAlive, HasPositions: c.HasPositions, ReceiveMaximum: c.ReceiveMaximum,
+		MaximumPacketSize: c.MaximumPacketSize, TopicAliasMaximum: c.TopicAliasMaximum,
 	}
 	if packet.CleanStart && !c.IsVersion5 {
 		packet.SessionExpiry = 0

@@ -2,6 +2,7 @@ package mqttclient
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -33,24 +34,45 @@ func countPacketBytes(data []byte) int {
 	return 0
 }
 
-func (o *Options) encode(packet *mqttmodel.Packet) ([]byte, error) {
+// codec translates the packets of one connection.
+type codec struct {
+	*Options
+	// sentAliases has the topic of each alias from 1 on.
+	sentAliases     []string
+	receivedAliases map[uint16]string
+}
+
+func (c *codec) encode(packet mqttmodel.Packet) ([]byte, error) {
 	var buffer bytes.Buffer
-	var err error
-	if o.IsVersion5 {
-		_, err = buildVersion5(o.ID, packet).WriteTo(&buffer)
-	} else {
-		err = buildVersion3(o.ID, packet).Write(&buffer)
+	if !c.IsVersion5 {
+		err := buildVersion3(c.ID, &packet).Write(&buffer)
+		return buffer.Bytes(), err
 	}
+	switch index := slices.Index(c.sentAliases, packet.Topic); {
+	case index >= 0:
+		packet.Topic, packet.TopicAlias = "", uint16(index+1)
+	case packet.Type == mqttmodel.Publish && len(c.sentAliases) < int(c.TopicAliasMaximum):
+		c.sentAliases = append(c.sentAliases, packet.Topic)
+		packet.TopicAlias = uint16(len(c.sentAliases))
+	}
+	_, err := buildVersion5(c.ID, &packet).WriteTo(&buffer)
 	return buffer.Bytes(), err
 }
 
-func (o *Options) decode(data []byte) (*mqttmodel.Packet, error) {
+func (c *codec) decode(data []byte) (*mqttmodel.Packet, error) {
 	packet, decodeVersion := &mqttmodel.Packet{Type: mqttmodel.Type(data[0] >> 4)}, decodeVersion3
-	if o.IsVersion5 {
+	if c.IsVersion5 {
 		decodeVersion = decodeVersion5
 	}
 	if err := decodeVersion(bytes.NewReader(data), packet); err != nil {
 		return nil, fmt.Errorf("decode %x: %w", data, err)
+	}
+	if packet.TopicAlias > c.TopicAliasMaximum {
+		return nil, fmt.Errorf("topic alias %d exceeds the maximum of %d", packet.TopicAlias, c.TopicAliasMaximum)
+	}
+	if packet.TopicAlias != 0 {
+		packet.Topic = cmp.Or(packet.Topic, c.receivedAliases[packet.TopicAlias])
+		c.receivedAliases[packet.TopicAlias] = packet.Topic
 	}
 	if packet.Topic == gapTopic {
 		return packet, json.Unmarshal([]byte(packet.Payload), &packet.Notice)
@@ -126,6 +148,12 @@ func buildVersion5(clientID string, p *mqttmodel.Packet) io.WriterTo {
 		if p.HasCounter {
 			properties.User = []v5.User{{Key: "producer_id", Value: clientID}, {Key: "counter", Value: strconv.Itoa(p.Serial)}}
 		}
+		if p.Expiry > 0 {
+			properties.MessageExpiry = new(uint32(p.Expiry / time.Second))
+		}
+		if p.TopicAlias != 0 {
+			properties.TopicAlias = &p.TopicAlias
+		}
 		return &v5.Publish{
 			PacketID: p.ID, Topic: p.Topic, Payload: []byte(p.Payload), QoS: p.QoS, Retain: p.Retain, Duplicate: p.Duplicate,
 			Properties: properties,
@@ -161,6 +189,10 @@ func buildVersion5Connect(clientID string, p *mqttmodel.Packet) *v5.Connect {
 	if p.ReceiveMaximum > 0 {
 		built.Properties.ReceiveMaximum = &p.ReceiveMaximum
 	}
+	if p.MaximumPacketSize > 0 {
+		built.Properties.MaximumPacketSize = &p.MaximumPacketSize
+	}
+	built.Properties.TopicAliasMaximum = &p.TopicAliasMaximum
 	if p.HasPositions {
 		built.Properties.User = []v5.User{{Key: "positions", Value: "true"}}
 	}
@@ -217,6 +249,9 @@ func decodeVersion5(input io.Reader, p *mqttmodel.Packet) error {
 		p.Reason = slices.Max(content.Reasons)
 	case *v5.Disconnect:
 		p.Reason = content.ReasonCode
+	}
+	if properties.TopicAlias != nil {
+		p.TopicAlias = *properties.TopicAlias
 	}
 	if properties.SubscriptionIdentifier != nil {
 		p.SubscriptionID = *properties.SubscriptionIdentifier

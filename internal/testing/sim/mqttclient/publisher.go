@@ -29,8 +29,8 @@ func (p *publisher) forgetSession() {
 	p.pending = slices.DeleteFunc(p.pending, func(publish *pendingPublish) bool { return publish.attemptCount > 0 })
 }
 
-// Publish sends a message with the Topic, QoS, Retain and HasCounter of template, and a unique payload of at least
-// payloadBytes, or an empty one for 0. While the client is offline, it drops a message at QoS 0 and queues any other.
+// Publish sends a message with the Topic, QoS, Retain, Expiry and HasCounter of template, and a unique payload of at
+// least payloadBytes, or an empty one for 0. While offline, it drops a message at QoS 0 and queues any other.
 func (c *Client) Publish(template mqttmodel.Packet, payloadBytes int) {
 	p := &c.publisher
 	if len(p.pending) >= maxPendingCount {

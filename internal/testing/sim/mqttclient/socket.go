@@ -45,6 +45,7 @@ type socket struct {
 	client  *Client
 	record  *mqttmodel.Connection
 	process *simnet.Process
+	codec   codec
 	// conn is nil during the dial.
 	conn stream.Conn
 	// output and end wait for the process's next iteration. end is nil until the socket is to be closed.
@@ -61,7 +62,7 @@ func (c *Client) dial(gateway string) *socket {
 	address := fmt.Sprintf("%s/%d", c.ID, len(c.record.Connections))
 	s := &socket{
 		client: c, record: mqttmodel.NewConnection(gateway, c.World.Now()), process: c.World.StartProcess(address),
-		sendLimit: noLimit, receiveLimit: noLimit,
+		codec: codec{Options: &c.Options, receivedAliases: map[uint16]string{}}, sendLimit: noLimit, receiveLimit: noLimit,
 	}
 	c.record.Connections = append(c.record.Connections, s.record)
 	s.process.Machine = s
@@ -98,7 +99,7 @@ func (s *socket) send(packet *mqttmodel.Packet) {
 	if !s.isOpen() || s.hasPartialPacket {
 		return
 	}
-	encoded, err := s.client.encode(packet)
+	encoded, err := s.codec.encode(*packet)
 	if err != nil {
 		invariant.Panicf("%s cannot encode %v: %v", s.process.Address, packet, err)
 	}
@@ -140,7 +141,7 @@ func (s *socket) HandleData(data []byte) (consumedBytes int) {
 		if packetBytes == 0 {
 			return consumedBytes
 		}
-		packet, err := s.client.decode(data[consumedBytes : consumedBytes+packetBytes])
+		packet, err := s.codec.decode(data[consumedBytes : consumedBytes+packetBytes])
 		if err != nil {
 			invariant.Panicf("%s has received an invalid packet: %v", s.process.Address, err)
 		}

@@ -80,12 +80,22 @@ func (k *checker) describeConnections(client *Client) (connections []*connection
 	return connections
 }
 
-// hasReadDisconnect reports whether the server must have read a DISCONNECT on c, and had the time to act on it.
-func (k *checker) hasReadDisconnect(c *connection) bool {
+// isUninterrupted reports whether neither a fault nor a gap can have made the server close c around its DISCONNECT.
+func (k *checker) isUninterrupted(c *connection) bool {
+	end := c.disconnect.Time + k.getStepTimeout()
+	return k.mustServe(c.DialedAt, end) && (c.connect.HasPositions || (end < k.Retention && !k.hasLoss(0, end)))
+}
+
+// hasReadDisconnect reports whether the server must have read a DISCONNECT on c, and acted on it by the given time.
+func (k *checker) hasReadDisconnect(c *connection, at time.Duration) bool {
 	if c.disconnect == nil || !c.isAccepted() || c.disconnect.Time+k.MaxDelay >= c.BrokenAt {
 		return false
 	}
-	// The server may have closed for a reason of its own while the DISCONNECT was on its way.
-	start, end := c.DialedAt, c.disconnect.Time+k.getStepTimeout()
-	return k.isFaultFree(start, end) && k.Retention > k.now
+	if k.isUninterrupted(c) {
+		return true
+	}
+	// Only the server's FIN shows that it did not close first.
+	closedAt := c.ClosedByServerAt
+	isInTime := closedAt != Never && closedAt > c.disconnect.Time+2*k.MaxDelay
+	return isInTime && k.findFault(ScopeGateway, c.Gateway, c.DialedAt, max(at, closedAt)) == Never
 }

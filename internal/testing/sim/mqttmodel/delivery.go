@@ -9,7 +9,8 @@ import (
 const (
 	// RuleSubscribed says that a delivery belongs to a subscription, and was published during it by a permitted client.
 	RuleSubscribed Rule = "subscribed"
-	// RuleDeliveryFields says that a delivery has the lower of the two QoS levels, and its message's position.
+	// RuleDeliveryFields says that a delivery has the lower of the two QoS levels and its message's position, and is
+	// neither too large nor expired.
 	RuleDeliveryFields Rule = "delivery-fields"
 	// RuleDeliveryOrder says that a subscription gets each topic's messages in order.
 	RuleDeliveryOrder Rule = "delivery-order"
@@ -146,6 +147,11 @@ func (s *session) checkMessage(flow *stream, d *delivery, sent *message) bool {
 			d.Packet, sent.QoS, sub.QoS)
 	case c.connect.HasPositions && isLogComplete && !slices.ContainsFunc(sent.indexes, hasPosition):
 		s.report(RuleDeliveryFields, c, d.Time, "%v is stored at %s", d.Packet, flow.Entries[sent.indexes[0]].Position)
+	case sent.isTooLarge(c):
+		s.report(RuleDeliveryFields, c, d.Time, "%v exceeds the Maximum Packet Size", sent)
+	case sent.Expiry > 0 && len(sent.indexes) == 1 && flow.getStoredAt(sent.indexes[0])+sent.Expiry+timerTimeout < d.Time &&
+		d.Time < c.BrokenAt && s.isFaultFree(d.Time-timerTimeout, d.Time):
+		s.report(RuleDeliveryFields, c, d.Time, "%v has expired", sent)
 	case sub.state == stateAbsent && sent.sentAt > sub.endedAt:
 		s.report(RuleSubscribed, c, d.Time, "%v follows the end of subscription %q", d.Packet, sub.Text)
 	case sub.NoLocal && sent.sender.client == c.client && sub.state == stateActive && sent.sentAt > sub.confirmedAt:

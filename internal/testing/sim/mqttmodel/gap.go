@@ -32,6 +32,9 @@ func (s *session) checkSkippedEntries(flow *stream, endIndex int, at time.Durati
 			continue
 		}
 		missed := flow.stored[index]
+		if missed.mayBeDropped(s.current, at) && !s.current.connect.HasPositions {
+			continue
+		}
 		detail := fmt.Sprintf("%s: subscription %q lacks %v", s.current.name, flow.subscription.Text, missed)
 		violation := Violation{Rule: RuleDelivered, Time: at, Detail: detail}
 		mayBeGone := missed.sentAt+s.Retention <= at || s.hasLoss(missed.sentAt, at)
@@ -47,13 +50,17 @@ func (s *session) checkSkippedEntries(flow *stream, endIndex int, at time.Durati
 
 func (s *session) handleNotice(d *delivery) {
 	excusedUntil, isJustified := d.Time-s.Retention, false
-	if d.Notice.Reason == "lost" {
+	switch d.Notice.Reason {
+	case "lost":
 		excusedUntil = d.Time
+	case "too_large":
+		excusedUntil = -1
 	}
 	for _, sub := range s.subscriptions {
 		for _, flow := range sub.streams {
 			if d.Notice.Topic == sub.Text || d.Notice.Topic == flow.Topic {
 				flow.excusedUntil = max(flow.excusedUntil, excusedUntil)
+				isJustified = s.excuseDroppedMessage(flow, d) || isJustified
 			}
 		}
 		isNamed := d.Notice.Topic == sub.Text || matchFilter(sub.Text, d.Notice.Topic)
@@ -64,12 +71,26 @@ func (s *session) handleNotice(d *delivery) {
 	}
 }
 
+// excuseDroppedMessage reports whether the notice d can stand for one message. Only a retained one has no position.
+func (s *session) excuseDroppedMessage(flow *stream, d *delivery) (isFound bool) {
+	for index, stored := range flow.stored {
+		isNamed := d.Notice.Position == flow.Entries[index].Position.String()
+		if stored != nil && stored.mayBeDropped(s.current, d.Time) && (isNamed || (d.Notice.Position == "" && stored.Retain)) {
+			isFound = true
+			if isNamed {
+				flow.arrivals[stored] = Discarded
+			}
+		}
+	}
+	return isFound || flow.HasGap
+}
+
 // mayHaveGap reports whether the server may have found by the given time that sub has missed an expired message.
 func (s *session) mayHaveGap(sub *subscription, at time.Duration) bool {
 	switch {
 	case sub.state == stateAbsent && sub.endedAt == 0:
 		return false
-	case s.hasLoss(s.startedAt, at):
+	case sub.mayHaveHadGap || s.hasLoss(s.startedAt, at):
 		return true
 	case !sub.After.IsZero():
 		return at >= s.Retention // Without a session, the cluster does not know that nothing was missed.

@@ -97,8 +97,10 @@ type Entry struct {
 type Scope int
 
 const (
+	// ScopeDrain is the planned stop of a gateway. It closes connections, and otherwise counts as no fault.
+	ScopeDrain Scope = iota
 	// ScopeBrokers can make shards unavailable.
-	ScopeBrokers Scope = iota
+	ScopeBrokers
 	// ScopeGateway can also kill, pause, delay or cut off a gateway.
 	ScopeGateway
 	// ScopeLoss is the crash of more than f replicas of a shard.
@@ -128,6 +130,11 @@ func (h *History) findFault(scope Scope, gateway string, start, end time.Duratio
 
 func (h *History) isFaultFree(start, end time.Duration) bool {
 	return h.findFault(ScopeBrokers, "", start, end) == Never
+}
+
+// mustServe reports whether the server has no reason of its own to stop reading a connection from start to end.
+func (h *History) mustServe(start, end time.Duration) bool {
+	return h.findFault(ScopeDrain, "", start, end) == Never
 }
 
 func (h *History) hasLoss(start, end time.Duration) bool {

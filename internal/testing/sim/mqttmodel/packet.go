@@ -60,6 +60,8 @@ type Packet struct {
 	SessionExpiry, KeepAlive, WillDelay   time.Duration
 	ReceiveMaximum                        uint16
 	Will                                  *Packet
+	MaximumPacketSize                     uint32
+	TopicAliasMaximum                     uint16
 	// SessionPresent belongs to CONNACK.
 	SessionPresent bool
 
@@ -69,6 +71,9 @@ type Packet struct {
 	QoS                           uint8
 	Retain, Duplicate, HasCounter bool
 	Serial                        int
+	Expiry                        time.Duration
+	// TopicAlias comes with Topic even if the packet omits that.
+	TopicAlias uint16
 	// Notice is the decoded payload of a gap notice.
 	Notice *Notice
 
@@ -119,6 +124,7 @@ func (p *Packet) String() string {
 	addField(p.EndsSession, "expiry=0s")
 	addField(p.Type == Connack, "session_present=%t", p.SessionPresent)
 	addField(p.Type == Publish, "%s %q qos=%d", p.Topic, strings.TrimSpace(p.Payload), p.QoS)
+	addField(p.Expiry > 0, "message_expiry=%s", p.Expiry)
 	addField(p.Retain, "retain")
 	addField(p.Duplicate, "dup")
 	addField(p.HasCounter, "counter=%d", p.Serial)

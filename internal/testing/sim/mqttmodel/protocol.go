@@ -66,7 +66,7 @@ func (k *checker) checkAnswers(c *connection) {
 	}
 	for _, request := range unanswered {
 		deadline := request.Time + timerTimeout + k.getStepTimeout()
-		isOverdue := deadline < c.getLeftAt() && k.isFaultFree(request.Time, deadline)
+		isOverdue := deadline < c.getLeftAt() && k.mustServe(request.Time, deadline)
 		if isOverdue || (c.getLeftAt() == Never && request.Type != Pingreq) {
 			k.report(RuleAnswer, c, request.Time, "%v has no answer", request.Packet)
 		}

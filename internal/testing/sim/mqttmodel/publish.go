@@ -88,8 +88,8 @@ func (k *checker) checkUnacknowledgedPublish(c *connection, transfer Transfer, s
 	// The server may drop it if the connection breaks, is closed or is taken over before then.
 	deadline := max(transfer.Time, c.acceptedAt) + k.getStepTimeout()
 	isUninterrupted := deadline < c.BrokenAt && (c.next == nil || deadline < c.next.DialedAt) &&
-		(deadline < c.getLeftAt() || k.hasReadDisconnect(c))
-	if isUninterrupted && k.isFaultFree(c.DialedAt, deadline) {
+		(deadline < c.getLeftAt() || k.hasReadDisconnect(c, deadline))
+	if isUninterrupted && k.mustServe(c.DialedAt, deadline) {
 		k.report(RuleStored, c, transfer.Time, "%v is not stored, although nothing failed", sent)
 	}
 }
@@ -105,7 +105,8 @@ func (k *checker) checkStoredMessages(t *topic, sentOrder []*message, permittedC
 		}
 		observedAt := t.Entries[index].ObservedAt
 		if copyIndex := slices.Index(stored.indexes, index); copyIndex >= permittedCounts[stored] {
-			if !stored.isWill() || !k.hasLoss(stored.sentAt, observedAt) {
+			// Beyond f, a gateway repeats a QoS 2 publish whose first copy may be lost, and a will may be inherited.
+			if mayRepeat := stored.isWill() || stored.QoS == 2; !mayRepeat || !k.hasLoss(stored.sentAt, observedAt) {
 				k.report(RuleStoredOnce, stored.sender, observedAt, "%v is stored %d times, expected at most %d",
 					stored, len(stored.indexes), permittedCounts[stored])
 			}

@@ -44,6 +44,7 @@ func (k *checker) checkSession(connections []*connection) {
 			s.handleTransfer(transfer)
 		}
 		s.checkClose()
+		s.checkProgress()
 		if c.isAccepted() {
 			s.accepted = c
 		}
@@ -63,6 +64,12 @@ func (s *session) beginConnection(c *connection) {
 	}
 	switch {
 	case !c.isAccepted():
+		// A client that has ended its session needs no notice of that, so the arrival of the CONNACK can suffice.
+		isAbsence := func(transfer Transfer) bool { return transfer.Type == Connack && !transfer.SessionPresent }
+		if s.accepted != nil && s.accepted.mayEndSession() && slices.ContainsFunc(c.Transfers, isAbsence) {
+			s.accepted, s.isConfirmed = nil, false
+			s.restartSession()
+		}
 	case c.isSessionPresent:
 		s.checkPresentSession()
 		s.isConfirmed = true
@@ -111,7 +118,8 @@ func (s *session) checkPresentSession() {
 	}
 	isFaultFree := s.isFaultFree(previous.DialedAt, c.acceptedAt)
 	switch {
-	case s.hasReadDisconnect(previous) && previous.disconnect.EndsSession && !s.hasLoss(0, c.acceptedAt):
+	case s.hasReadDisconnect(previous, c.acceptedAt) && previous.disconnect.EndsSession &&
+		!s.hasLoss(0, c.acceptedAt):
 		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a DISCONNECT with an expiry of 0")
 	case isFaultFree && c.DialedAt > expiresAt:
 		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1, but the session expired before %s", expiresAt)
@@ -147,7 +155,7 @@ func (s *session) restartSession() {
 	if !mayContinue {
 		s.startedAt = c.DialedAt
 	}
-	s.isConfirmed, s.untoldGap = c.connect.CleanStart, nil
+	s.isConfirmed, s.untoldGap = c.connect.CleanStart && c.isAccepted(), nil
 	clear(s.unreleased)
 }
 
@@ -172,8 +180,31 @@ func (s *session) checkClose() {
 	c := s.current
 	closedAt := c.ClosedByServerAt
 	hasClientEnded := min(c.BrokenAt, c.ClosedAt) <= closedAt || c.disconnect != nil
-	if !hasClientEnded && s.isFaultFree(c.DialedAt, closedAt) && !s.mayEndByGap(closedAt) {
+	if !hasClientEnded && s.mustServe(c.DialedAt, closedAt) && !s.mayEndByGap(closedAt) {
 		s.report(RuleConnectionKept, c, closedAt, "the server closed the connection")
+	}
+}
+
+// checkProgress requires that a connection without traffic has got its messages, which a reconnect would bring anyway.
+func (s *session) checkProgress() {
+	c := s.current
+	leftAt, timeout := c.getLeftAt(), timerTimeout+s.getStepTimeout()
+	isRecent := func(transfer Transfer) bool {
+		return transfer.Time > leftAt-timeout && transfer.Type != Pingreq && transfer.Type != Pingresp
+	}
+	if leftAt == Never || slices.ContainsFunc(c.Transfers, isRecent) || !s.mustServe(leftAt-timeout, leftAt) {
+		return
+	}
+	for _, sub := range s.subscriptions {
+		for _, flow := range sub.streams {
+			endIndex := 0
+			for endIndex < len(flow.stored) && flow.getStoredAt(endIndex) < leftAt-timeout {
+				endIndex++
+			}
+			if sub.state == stateActive && c.isAccepted() {
+				s.checkSkippedEntries(flow, endIndex, leftAt)
+			}
+		}
 	}
 }
 

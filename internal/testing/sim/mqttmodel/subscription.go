@@ -30,6 +30,8 @@ type subscription struct {
 	requestedAt, endedAt time.Duration
 	// confirmedAt is the time of the SUBACK that began stateActive.
 	confirmedAt time.Duration
+	// mayHaveHadGap is the result of mayHaveGap for the session's earlier subscriptions to the filter.
+	mayHaveHadGap bool
 	// retainedRequestCount counts the SUBSCRIBE packets since requestedAt that may bring the retained messages.
 	retainedRequestCount int
 	// streams has one element for each matching topic.
@@ -90,6 +92,7 @@ func (s *session) handleRequest(request Transfer) {
 		}
 		sub.Filter, sub.id = filter, request.SubscriptionID
 		if sub.state == stateAbsent {
+			sub.mayHaveHadGap = s.mayHaveGap(sub, request.Time)
 			sub.resetStreams()
 			sub.state, sub.isNew, sub.requestedAt, sub.retainedRequestCount = stateUncertain, true, request.Time, 0
 		}

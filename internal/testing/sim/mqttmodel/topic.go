@@ -23,6 +23,16 @@ type message struct {
 
 func (m *message) isWill() bool { return m.Packet == m.sender.connect.Will }
 
+// mayBeDropped reports whether m is too large for c, or may have passed its Message Expiry Interval by the given time.
+// A payload is either above the Maximum Packet Size or far below it.
+func (m *message) mayBeDropped(c *connection, at time.Duration) bool {
+	return m.isTooLarge(c) || (m.Expiry > 0 && m.sentAt+m.Expiry <= at)
+}
+
+func (m *message) isTooLarge(c *connection) bool {
+	return c.connect.MaximumPacketSize > 0 && len(m.Payload) > int(c.connect.MaximumPacketSize)
+}
+
 func (m *message) String() string { return m.Topic + " " + strings.TrimSpace(m.Payload) }
 
 // topic is a Log with the messages that were sent to it.

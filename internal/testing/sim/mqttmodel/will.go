@@ -1,6 +1,9 @@
 package mqttmodel
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The rules of wills. RuleStoredOnce and RulePublishOrder cover them too.
 const (
@@ -46,7 +49,7 @@ func (k *checker) checkPublishedWill(c *connection, publishedAt time.Duration) {
 	if k.hasLoss(c.DialedAt, publishedAt) {
 		return
 	}
-	if c.hasNormalDisconnect() && k.hasReadDisconnect(c) {
+	if c.hasNormalDisconnect() && k.hasReadDisconnect(c, publishedAt) && !k.mayHaveDroppedLastState(c) {
 		k.report(RuleWillCancelled, c, publishedAt, "the will is published after a DISCONNECT at %s", c.disconnect.Time)
 	}
 	dueAt, resumedAt := c.earliestEnd+c.getWillDelay(), Never
@@ -69,6 +72,21 @@ func (k *checker) checkPublishedWill(c *connection, publishedAt time.Duration) {
 	} else if resumedAt < dueAt {
 		k.report(RuleWillCancelled, c, publishedAt, "the will is published, although the session resumed at %s", resumedAt)
 	}
+}
+
+// mayHaveDroppedLastState reports whether the server may have closed c before it read a publish to the will's topic.
+// The will then stands in for that publish.
+func (k *checker) mayHaveDroppedLastState(c *connection) bool {
+	isUnread := func(transfer Transfer) bool {
+		if transfer.Direction != Sent || transfer.Topic != c.connect.Will.Topic {
+			return false
+		}
+		// A copy that is stored before the will has been read on this connection, unless it is a repetition.
+		sent, will := k.findMessage(transfer.Packet), k.findMessage(c.connect.Will)
+		return sent == nil || len(sent.indexes) == 0 || sent.indexes[0] > will.indexes[0] ||
+			(transfer.Duplicate && sent.acknowledgedAt > c.ClosedByServerAt)
+	}
+	return !k.isUninterrupted(c) && slices.ContainsFunc(c.Transfers, isUnread)
 }
 
 // checkDueWill takes an accepted connection without a normal DISCONNECT.

@@ -85,6 +85,16 @@ func (p *Process) IsDead() bool { return p.isDead }
 // IsRunning reports whether the process is neither dead nor paused.
 func (p *Process) IsRunning() bool { return !p.isDead && p.pauseCount == 0 }
 
+// CountClientConnections returns the number of open connections on the client and MQTT ports.
+func (p *Process) CountClientConnections() (count int) {
+	for _, c := range p.conns {
+		if c.isFromClient {
+			count++
+		}
+	}
+	return count
+}
+
 // Call runs action in the process's next loop iteration, or never if it crashes first.
 func (p *Process) Call(action func()) {
 	p.calls = append(p.calls, action)
