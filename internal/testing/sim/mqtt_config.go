@@ -51,6 +51,9 @@ func DrawMQTTConfig(seed uint64) Config {
 	if seed%4 != 0 {
 		drawMQTTFaults(random, &c)
 	}
+	if c.IsUpgrading && slices.Contains(c.FaultKinds, FaultClockStep) {
+		c.MQTT.ExpiryProbability = 0 // Before the finalization, wall clocks decide a message's expiry.
+	}
 	return c
 }
 
@@ -59,9 +62,6 @@ func drawMQTTFaults(random *rand.Rand, c *Config) {
 	c.MaxFaultDuration = chooseOne(random, 600*time.Millisecond, 2*time.Second, 6*time.Second, 20*time.Second)
 	c.FaultKinds = []FaultKind{chooseOne(random, FaultKill, FaultPause, FaultIsolate, FaultStopGateway)}
 	for _, kind := range allFaultKinds {
-		if kind == FaultClockStep {
-			continue // Sessions still compare the wall clocks of two gateways, for the DUP flag and for QoS 2.
-		}
 		c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, chooseOne(random, 0, 0, 0, 0, 0, 1))...)
 	}
 	c.CombinedCount, c.TriggerProbability = chooseOne(random, 0, 0, 2), chooseOne(random, 0, 0, 0.02)

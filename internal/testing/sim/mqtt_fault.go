@@ -31,7 +31,7 @@ func (s *Simulation) recordMQTTFault(kind FaultKind, n *node) {
 	case FaultSplit, FaultCutLink, FaultCongestion, FaultDelay, FaultCap:
 		s.addMQTTFault(mqttmodel.ScopeGateway, "")
 	default:
-		s.addMQTTFault(mqttmodel.ScopeBrokers, "")
+		s.addMQTTFault(mqttmodel.ScopeBrokers, "").StepsClock = kind == FaultClockStep
 		for _, other := range n.listHostNodes() {
 			if other.info.Roles.Has(wire.RoleIngress) {
 				s.addMQTTFault(mqttmodel.ScopeGateway, other.info.Address)
@@ -40,13 +40,13 @@ func (s *Simulation) recordMQTTFault(kind FaultKind, n *node) {
 	}
 }
 
-// addMQTTFault does nothing in a simulation without MQTT clients.
-func (s *Simulation) addMQTTFault(scope mqttmodel.Scope, gateway string) {
+// addMQTTFault has no effect in a simulation without MQTT clients.
+func (s *Simulation) addMQTTFault(scope mqttmodel.Scope, gateway string) *mqttmodel.Fault {
+	fault := &mqttmodel.Fault{Scope: scope, Gateway: gateway, StartedAt: s.world.Now(), EndedAt: mqttmodel.Never}
 	if m := s.mqtt; m != nil {
-		m.unstableAt = s.world.Now()
-		fault := &mqttmodel.Fault{Scope: scope, Gateway: gateway, StartedAt: s.world.Now(), EndedAt: mqttmodel.Never}
-		m.history.Faults = append(m.history.Faults, fault)
+		m.history.Faults, m.unstableAt = append(m.history.Faults, fault), s.world.Now()
 	}
+	return fault
 }
 
 // watchRecovery ends the model's faults once the cluster has recovered from all of them.
