@@ -139,6 +139,8 @@ func (s *session) checkMessage(flow *stream, d *delivery, sent *message) bool {
 	sub, c := flow.subscription, s.current
 	hasPosition := func(index int) bool { return flow.Entries[index].Position == d.GetPosition(0) }
 	isLogComplete := !flow.HasGap && !s.hasLoss(sent.sentAt, s.now)
+	isExpired := sent.Expiry > 0 && len(sent.indexes) == 1 &&
+		flow.getStoredAt(sent.indexes[0])+sent.Expiry+timerTimeout < d.Time
 	switch {
 	case len(sent.indexes) == 0 && isLogComplete:
 		s.report(RuleUnknownMessage, c, d.Time, "%v is delivered, and an SDK subscriber does not get it", sent)
@@ -149,8 +151,7 @@ func (s *session) checkMessage(flow *stream, d *delivery, sent *message) bool {
 		s.report(RuleDeliveryFields, c, d.Time, "%v is stored at %s", d.Packet, flow.Entries[sent.indexes[0]].Position)
 	case sent.isTooLarge(c):
 		s.report(RuleDeliveryFields, c, d.Time, "%v exceeds the Maximum Packet Size", sent)
-	case sent.Expiry > 0 && len(sent.indexes) == 1 && flow.getStoredAt(sent.indexes[0])+sent.Expiry+timerTimeout < d.Time &&
-		d.Time < c.BrokenAt && s.isFaultFree(d.Time-timerTimeout, d.Time):
+	case isExpired && d.Time < c.BrokenAt && s.isFaultFree(d.Time-timerTimeout, d.Time):
 		s.report(RuleDeliveryFields, c, d.Time, "%v has expired", sent)
 	case sub.state == stateAbsent && sent.sentAt > sub.endedAt:
 		s.report(RuleSubscribed, c, d.Time, "%v follows the end of subscription %q", d.Packet, sub.Text)

@@ -75,12 +75,13 @@ func (s *session) handleNotice(d *delivery) {
 func (s *session) excuseDroppedMessage(flow *stream, d *delivery) (isFound bool) {
 	for index, stored := range flow.stored {
 		isNamed := d.Notice.Position == flow.Entries[index].Position.String()
-		if stored != nil && stored.mayBeDropped(s.current, d.Time) && (isNamed || (d.Notice.Position == "" && stored.Retain)) {
-			isFound = true
-			if isNamed {
-				flow.arrivals[stored] = Discarded
-			}
+		if stored == nil || !stored.mayBeDropped(s.current, d.Time) {
+			continue
 		}
+		if isNamed {
+			flow.arrivals[stored] = Discarded
+		}
+		isFound = isFound || isNamed || (d.Notice.Position == "" && stored.Retain)
 	}
 	return isFound || flow.HasGap
 }
