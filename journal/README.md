@@ -67,6 +67,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |
 | [mqtt-redelivery](mqtt-redelivery.md) | What a session repeats at each QoS | |
 | [cluster-time](cluster-time.md) | A shared monotonic clock, so that no expiry depends on wall clocks | |
+| [mqtt-session-present](mqtt-session-present.md) | When a session is present, and how an incomplete one ends | |
 | [mqtt-session-capacity](mqtt-session-capacity.md) | A session reserves the space of its deliveries | |
 | [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
 | [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |

@@ -232,7 +232,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LOG-3](bugs/bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bugs/bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
-| [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` |
+| [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
 | [MQTT-3](bugs/bug-MQTT-3-ended-session-returns.md) | fixed | An ended session returned after its gateway's death | `TestEndedSessionDoesNotReturnAfterAGatewaysDeath` |
 | [MQTT-4](bugs/bug-MQTT-4-late-connect.md) | fixed | An abandoned CONNECT took the session from a later connection | `TestLateConnectReplacesNoLaterConnection`, `TestDelayedConnectReplacesAnEarlierConnection` |
@@ -329,11 +329,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [R5](bugs/bug-R5-missing-position.md) | fixed | An MQTT acknowledgment lacked its position | `TestRepeatedPubrecHasThePosition` |
 | [R6](bugs/bug-R6-repeats-beyond-f.md) | fixed | Beyond f, repeats without DUP, repeated group calls, and a retained subscription without a notice | `TestInheritedRetainedMessageIsFollowedByALossNotice` |
 | [RCD-1](bugs/bug-RCD-1-last-publish-and-will-dropped.md) | fixed | A closing gateway dropped both a client's last publish and its will | `TestDrainStoresThePublishesBeforeADisconnect`, `TestWillStandsIfACloseDropsAPublishToItsTopic` |
-| [RCD-2](bugs/bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` |
-| [RCD-2b](bugs/bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` |
-| [RCD-2c](bugs/bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` |
-| [RCD-2d](bugs/bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | open | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestLateSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestLateSubscribeAfterSessionPresentStartsWithTheRetainedMessage` |
-| [RCD-2e](bugs/bug-RCD-2e-qos2-before-a-late-confirmation.md) | open | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
+| [RCD-2](bugs/bug-RCD-2-absent-session-keeps-state.md) | fixed | After Session Present = 0, a QoS 2 message was repeated and a retained one omitted | `TestQoS2DeliveryConfirmsANewSession`, `TestRepeatedAbsenceIsAnEmptySession` |
+| [RCD-2b](bugs/bug-RCD-2b-qos2-after-an-ended-session.md) | fixed | A repeated Session Present = 0 duplicated a QoS 2 message | `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` |
+| [RCD-2c](bugs/bug-RCD-2c-retained-after-a-repeated-absence.md) | fixed | After a repeated Session Present = 0, the retained message came twice or late | `TestRepeatedAbsenceIsAnEmptySession` |
+| [RCD-2d](bugs/bug-RCD-2d-late-subscribe-after-a-repeated-absence.md) | fixed | A late SUBSCRIBE after a repeated Session Present = 0 repeats the retained message | `TestPipelinedSubscribeConfirmsANewSession`, `TestRepeatedAbsenceIsAnEmptySession` |
+| [RCD-2e](bugs/bug-RCD-2e-qos2-before-a-late-confirmation.md) | fixed | A session that stays unconfirmed can duplicate a QoS 2 message | `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated`, `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated` |
 | [RCD-3](bugs/bug-RCD-3-disconnect-in-the-socket-at-a-drain.md) | fixed | A drain published the will of a client whose DISCONNECT was in its socket | `TestDrainStoresThePublishesBeforeADisconnect` |
 | [RCD-4](bugs/bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bugs/bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |

@@ -1,7 +1,7 @@
 # MQTT-2: a PUBLISH hid the Session Present = 0 that reports a gap
 
 - **State:** fixed
-- **Test:** `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestPingBehindAWaitingSubscribeConfirmsNoSession` in `internal/gateway/mqtt`
+- **Test:** `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` in `internal/gateway/mqtt`
 - **Change:** After a gap has ended an MQTT session, every CONNACK has Session Present = 0 until the client has subscribed again, and a packet that was sent before the CONNACK confirms no new session. It needs `finalize`. The record of an ended session stays for its expiry. A client that no longer subscribes gets that flag until it has disconnected normally, been idle or stayed for 15 minutes.
 
 Found by an independent model tester. After a gap, a client lost the connection with Session Present = 0, but had published on it: Paho Python

@@ -1,7 +1,7 @@
 # RCD-2: after Session Present = 0, a QoS 2 message was repeated and a retained one omitted
 
 - **State:** fixed
-- **Test:** `TestQoS2DeliveryConfirmsANewSession`, `TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage` in `internal/gateway/mqtt`
+- **Test:** `TestQoS2DeliveryConfirmsANewSession`, `TestRepeatedAbsenceIsAnEmptySession` in `internal/gateway/mqtt`
 - **Change:** None: no release had this bug.
 
 Found by two independent model testers; the second part also as PHO-10. The client had sent its SUBSCRIBE with its CONNECT, so its session was unconfirmed when the connection broke.

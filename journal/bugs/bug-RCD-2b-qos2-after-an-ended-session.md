@@ -1,7 +1,7 @@
 # RCD-2b: a repeated Session Present = 0 duplicated a QoS 2 message
 
 - **State:** fixed
-- **Test:** `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated`, `TestQoS2DeliveryFollowsAnUnansweredProbe` in `internal/gateway/mqtt`
+- **Test:** `TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated`, `TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated` in `internal/gateway/mqtt`
 - **Change:** A new MQTT session's first QoS 2 delivery, and those behind it, wait up to 5 s for its unanswered SUBSCRIBE packets and for the arrival of its CONNACK. After an ended session, a client whose SUBSCRIBE preceded the CONNACK gets a PUBREL of an unused identifier.
 
 The rest of [RCD-2](bug-RCD-2-absent-session-keeps-state.md), reproduced in the simulator and on real processes.

@@ -1,7 +1,7 @@
 # RCD-2c: after a repeated Session Present = 0, the retained message came twice or late
 
 - **State:** fixed
-- **Test:** `TestSubscribeAfterARepeatedAbsenceStartsWithTheRetainedMessage`, `TestAbsentSubscriptionWaitsForASubscribeBehindASlowOne` in `internal/gateway/mqtt`
+- **Test:** `TestRepeatedAbsenceIsAnEmptySession` in `internal/gateway/mqtt`
 - **Change:** After a repeated Session Present = 0, the messages of a subscription that the client does not repeat start 1 s later.
 
 Found by an independent model tester's checker, in 11 of about 12,000 subscriptions to a topic. It had kept five traces, and each had a SUBSCRIBE after a second Session Present = 0.

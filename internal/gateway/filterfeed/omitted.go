@@ -30,11 +30,6 @@ func (s *Subscription) FindOmittedMessages(shard wire.ShardID, before wire.Shard
 	s.startup.shards[s.feed.partition.GetShardIndex(shard)].retained.omissions = search
 }
 
-// FindAllOmittedMessages is FindOmittedMessages for all topics, up to the end of the shard's stream.
-func (s *Subscription) FindAllOmittedMessages(shard wire.ShardID, found OmittedMessages) {
-	s.FindOmittedMessages(shard, streamEnd, "", found)
-}
-
 // isReading accepts a nil receiver.
 func (o *omissionSearch) isReading() bool { return o != nil && o.isPending }
 

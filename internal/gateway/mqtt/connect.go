@@ -180,7 +180,7 @@ func (h *handshake) accept() {
 		h.endSessionAfterBacklog(*h.session.lossCause)
 	}
 	h.repeatReleases()
-	h.startResumedSubscriptions(h.isSessionPresent)
+	h.startResumedSubscriptions()
 	h.resumeDeliveries()
 	h.renewPinsAfterAbsence()
 	h.scheduleSessionSave()

@@ -31,6 +31,8 @@ type receipt struct {
 	digest uint64
 	// topicHash (extended) is the XXH64 of the topic's name, and is 0 if the record lacks it.
 	topicHash uint64
+	// shard (version 6) is that of the topic.
+	shard wire.ShardID
 	// position (extended) is set with isPublished.
 	position    wire.Position
 	isPublished bool
@@ -225,6 +227,7 @@ func (c *connection) addReceipt(packetID uint16, message *producer.Request, dige
 		return added
 	}
 	added.counter, added.topicHash = message.Counter, xxhash.Sum64(message.Topic)
+	added.shard = c.server.gateway.Ingress.FindShard(message.Topic)
 	if c.getStateLifetime() > 0 && inbox.awaitedSaveCount == 0 {
 		inbox.isSaveBatchOpen = true
 		c.holdAttemptsUntilSaved()

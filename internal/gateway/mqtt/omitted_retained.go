@@ -35,14 +35,10 @@ func (c *connection) findOmittedMessages(s *subscription) {
 		return
 	}
 	for shard, cursor := range s.listCursors {
-		switch {
-		case s.isNewToClient:
-			s.feed.FindAllOmittedMessages(shard, s.ensureOmittedMessages(shard))
-		case cursor.precedes(s.arrivedUntil[shard]):
-			if afterTopic := s.retainedProgress.getLastArrivedTopic(shard); afterTopic != wire.AfterAllTopics {
-				before := wire.ConvertToShardCursor(wire.Position(s.arrivedUntil[shard]))
-				s.feed.FindOmittedMessages(shard, before, afterTopic, s.ensureOmittedMessages(shard))
-			}
+		afterTopic := s.retainedProgress.getLastArrivedTopic(shard)
+		if cursor.precedes(s.arrivedUntil[shard]) && afterTopic != wire.AfterAllTopics {
+			before := wire.ConvertToShardCursor(wire.Position(s.arrivedUntil[shard]))
+			s.feed.FindOmittedMessages(shard, before, afterTopic, s.ensureOmittedMessages(shard))
 		}
 	}
 }

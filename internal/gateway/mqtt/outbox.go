@@ -237,14 +237,14 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	}
 	hasArrived := message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next)
 	if next.replacesRetained && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
-		message.Retain = message.Retain || hasArrived || next.subscription.isNewToClient
+		message.Retain = message.Retain || hasArrived
 	} else if hasArrived {
 		return true
 	}
 	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
 		return false
 	}
-	if c.isStoppingDeliveries(message.QoS) || message.QoS == 2 && c.awaitConfirmation() || !c.releasePassedReservations(next) {
+	if c.isStoppingDeliveries(message.QoS) || !c.releasePassedReservations(next) {
 		return false
 	}
 	if message.QoS == 2 && !c.hasDeliverySlot(next) {

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -60,21 +61,23 @@ func (c *connection) renewRememberedTopics(record *sessionRecord) {
 	if s.clock.Now < state.rememberedUntil && !state.hasFinalExpiry {
 		return
 	}
-	var topicHashes []uint64
+	var unresolved []*receipt
 	for _, next := range record.receipts {
 		isEarlier := next.counter/countersPerConnection < record.lastCounter/countersPerConnection
 		if isEarlier && next.topicHash != 0 && !next.isPublished && !next.isRefused() {
-			topicHashes = append(topicHashes, next.topicHash)
+			unresolved = append(unresolved, next)
 		}
 	}
-	if len(topicHashes) == 0 || c.getRememberedSeconds() == 0 {
+	if len(unresolved) == 0 || c.getRememberedSeconds() == 0 {
 		return
 	}
 	state.rememberedUntil = s.clock.Now + producer.DefaultTimeout
-	slices.Sort(topicHashes)
-	for _, topicHash := range slices.Compact(topicHashes) {
-		command := wire.SettlePublishesCommand{Producer: record.producer, TopicHash: topicHash, RememberedSeconds: c.getRememberedSeconds()}
-		s.propose(wire.FindShardOfHash(topicHash, s.gateway.Cluster.ShardCount), command.Append(nil), func(result) {})
+	slices.SortFunc(unresolved, func(a, b *receipt) int { return cmp.Compare(a.topicHash, b.topicHash) })
+	for _, next := range slices.CompactFunc(unresolved, func(a, b *receipt) bool { return a.topicHash == b.topicHash }) {
+		command := wire.SettlePublishesCommand{
+			Producer: record.producer, TopicHash: next.topicHash, RememberedSeconds: c.getRememberedSeconds(),
+		}
+		s.propose(next.shard, command.Append(nil), func(result) {})
 	}
 }
 

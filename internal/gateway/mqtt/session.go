@@ -70,6 +70,8 @@ type session struct {
 	isRecordLost bool
 	// hasFinalExpiry means that a DISCONNECT has set expiry, and hasMetOutage that the last write had no answer.
 	hasFinalExpiry, hasMetOutage bool
+	// hasReadVersion6 means that the claimed record had version6SessionFormat.
+	hasReadVersion6 bool
 }
 
 func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
@@ -259,7 +261,7 @@ func (c *connection) swapSessionAtLevel(isReleased bool, level growthLevel, done
 	}
 	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
 	switch {
-	case record.needsSubscribe || len(record.subscriptions) > 0:
+	case record.needsSubscribe || record.hasSubscriptions():
 		command.WillFlags = wire.RecordMarksExpiry
 	case record.isUnconfirmed && state.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark

@@ -137,6 +137,11 @@ func (c *connection) reduceGrowth(refused sizedRecord) (level growthLevel, canRe
 	}
 	// New subscriptions must not take the space of the deliveries.
 	hasNewSubscriptions := c.subscriptions.savedBytes > capacity.subscriptionBytes
+	if hasNewSubscriptions && c.requests.hasResumedRequest() && c.isPersistent() {
+		// A close would leave the pending entry in the record, and each resume would fail in the same way.
+		c.endSessionForEntry("its shard has no space for the session")
+		return growthReserved, true
+	}
 	isSmaller := refused.selectSize(growthEssential, capacity.storedBytes) < len(refused.value)
 	return growthEssential, isSmaller && !hasNewSubscriptions
 }

@@ -1,13 +1,13 @@
 package mqtt_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestNewSessionIsPresentOnlyOnceItsClientHasSentAPacket(t *testing.T) {
@@ -124,13 +124,10 @@ func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
 	dispatch.subscribe("fares")
 	fare := &packets.Publish{Topic: "fares", Payload: []byte("12"), QoS: 2, PacketID: 1}
 	c.connectPipelined(fare)
-	c.connectPipelined(&packets.Subscribe{PacketID: 2, Subscriptions: []packets.SubOptions{{Topic: "offers", QoS: 1}}})
 	dispatch.expectPayloads("12")
-	dispatch.publish("offers", "kept")
 
-	// The repeated notice loses neither the subscription nor the receipt.
+	// The repeated notice keeps the receipt.
 	driver := c.connect(1, "driver", withSession(600))
-	driver.expectPayloads("kept")
 	fare.Duplicate = true
 	driver.send(fare)
 	expect[*packets.Pubrec](driver)
@@ -138,18 +135,56 @@ func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
 	c.resume(0, "driver", withSession(600))
 }
 
-func TestPingBehindAWaitingSubscribeConfirmsNoSession(t *testing.T) {
-	c := newClusterWithBrokers(t, 1, gateway.Config{}, 5)
-	clientID, topic := findClientID(0, ""), findTopic("trip/", 3)
-	c.brokers[3].PowerOff()
-	c.brokers[4].PowerOff()
-	c.run(5 * time.Second)
-	rider := c.connect(0, clientID, withSession(60))
-	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 1}}})
-	rider.send(new(packets.Pingreq))
-	expect[*packets.Pingresp](rider)
-	rider.closeSocket()
-	c.connect(1, clientID, withSession(60))
+func makeSubscribe(packetID uint16, filter packets.SubOptions) *packets.Subscribe {
+	return &packets.Subscribe{PacketID: packetID, Subscriptions: []packets.SubOptions{filter}}
+}
+
+func TestPipelinedSubscribeConfirmsANewSession(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"offers", "offers/#"} {
+		// The program subscribes again at once, late, or never.
+		for _, delay := range []time.Duration{0, 2 * time.Second, -1} {
+			t.Run(fmt.Sprint(filter, " delay=", delay), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				options := packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: packets.RetainSendOnSubscribeIfNew}
+				dispatch := c.connect(1, "dispatch")
+				dispatch.retain("offers", "1")
+				c.connectPipelined(makeSubscribe(1, options))
+				dispatch.publish("offers", "2")
+				// This connection ends before it has acknowledged anything.
+				c.resume(1, "driver", withSession(600)).closeSocket()
+				driver := c.resume(0, "driver", withSession(600))
+				messages := driver.recordMessages()
+				if delay >= 0 {
+					c.run(delay)
+					driver.send(makeSubscribe(1, options))
+				}
+				c.run(3 * time.Second)
+				checkEqual(t, "deliveries", formatPayloads(messages["offers"]), "1* 2")
+			})
+		}
+	}
+}
+
+func TestRepeatedAbsenceIsAnEmptySession(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"state", "state/#"} {
+		c := newCluster(t, 1, gateway.Config{})
+		c.resumeAfterGap(func(*client) {}).expectPlainClose()
+		dispatch := c.connect(1, "dispatch")
+		dispatch.retain("state", "1")
+		options := packets.SubOptions{Topic: filter, QoS: 1, RetainHandling: packets.RetainSendOnSubscribeIfNew}
+		c.connectPipelined(makeSubscribe(1, options))
+		dispatch.publish("state", "2")
+
+		driver := c.connect(0, "driver", withSession(600))
+		c.run(5 * time.Second)
+		driver.expectPayloads()
+		driver.trySubscribe(nil, options)
+		checkEqual(t, "RETAIN", driver.expectPayloads("1")[0].Retain, true)
+		driver.trySubscribe(nil, options)
+		driver.expectPayloads()
+	}
 }
 
 func TestPacketsBehindAnUnansweredPublishHideNoGap(t *testing.T) {
@@ -248,66 +283,23 @@ func (c *cluster) countQoS2Deliveries(driver *client, clientID string) (count in
 
 func TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated(t *testing.T) {
 	t.Parallel()
-	for _, sendsPubcomp := range []bool{false, true} {
+	t.Run("the client has sent a packet", func(t *testing.T) {
 		c := newCluster(t, 1, gateway.Config{})
 		driver := c.subscribePipelinedAfterGap()
-		if probe, isPubrel := driver.received[0].(*packets.Pubrel); isPubrel && sendsPubcomp {
-			driver.send(&packets.Pubcomp{PacketID: probe.PacketID, ReasonCode: packets.PubcompPacketIdentifierNotFound})
-		}
+		driver.send(new(packets.Pingreq))
 		count, isSessionPresent := c.countQoS2Deliveries(driver, "driver")
 		checkEqual(t, "deliveries to the program", count, 1)
-		checkEqual(t, "session present", isSessionPresent, sendsPubcomp)
-	}
-}
-
-func TestQoS2DeliveryFollowsAnUnansweredProbe(t *testing.T) {
-	t.Parallel()
-	driver := newCluster(t, 1, gateway.Config{}).subscribePipelinedAfterGap()
-	expect[*packets.Pubrel](driver)
-	driver.expectPayloads("once")
-}
-
-// countQoS2DeliveriesBesideSubscribe publishes while a new session's second SUBSCRIBE has waited for waitDuration.
-func countQoS2DeliveriesBesideSubscribe(t *testing.T, waitDuration time.Duration) int {
-	c := newWillCluster(t)
-	topic := findTopic("offers/", 0)
-	dispatch, driver := c.connect(1, findClientID(0, "dispatch")), c.connect(0, c.clientID, withSession(600))
-	c.interruptWillShard(20 * time.Second)
-	driver.unsent = encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: topic, QoS: 2}}})
-	driver.process.Call(driver.flush)
-	// The second SUBSCRIBE arrives during the batch of the first, which begins with a proposal.
-	for ingress := c.gateways[0].engine.Ingress; ingress.GetStatistics().PendingCount == 0; {
-		c.run(10 * time.Microsecond)
-	}
-	driver.send(&packets.Subscribe{PacketID: 2, Subscriptions: []packets.SubOptions{{Topic: c.topic, QoS: 2}}})
-	c.run(waitDuration)
-	dispatch.publishAtQoS2(topic, "once")
-	checkEqual(t, "answered SUBSCRIBE", expect[*packets.Suback](driver).PacketID, 1)
-	count, isSessionPresent := c.countQoS2Deliveries(driver, c.clientID)
-	checkEqual(t, "session present", isSessionPresent, false)
-	return count
-}
-
-func TestQoS2DeliveryBesideAnUnansweredSubscribeIsNotDuplicated(t *testing.T) {
-	checkEqual(t, "deliveries to the program", countQoS2DeliveriesBesideSubscribe(t, 20*time.Millisecond), 1)
-}
-
-func TestQoS2DeliveryBesideASubscribeToAnUnavailableShardIsNotDuplicated(t *testing.T) {
-	count := countQoS2DeliveriesBesideSubscribe(t, 8*time.Second)
-	knownbug.Expect(t, "RCD-2e", count == 2, "the program gets the message %d times", count)
-}
-
-func TestSubscriptionOfAnAbsentSessionIsNewForItsRetainedMessage(t *testing.T) {
-	for _, filter := range []string{"state", "state/#"} {
+		checkEqual(t, "session present", isSessionPresent, true)
+	})
+	t.Run("the client has sent nothing", func(t *testing.T) {
 		c := newCluster(t, 1, gateway.Config{})
-		c.connect(1, "dispatch").retain("state", "current")
-		options := packets.SubOptions{Topic: filter, RetainHandling: 1}
-		c.connectPipelined(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{options}})
-		c.connect(1, "driver", withSession(600)).publish("location", "1")
-		driver := c.resume(0, "driver", withSession(600))
-		driver.trySubscribe(nil, options)
-		driver.expectPayloads("current")
-		driver.trySubscribe(nil, options)
+		driver := c.subscribePipelinedAfterGap()
+		checkEqual(t, "payload", string(expect[*packets.Publish](driver).Payload), "once")
+		c.run(10 * time.Second)
+		driver.process.PowerOff()
+		driver = c.connect(1, "driver", withSession(600))
+		driver.trySubscribe(nil, packets.SubOptions{Topic: "offers", QoS: 2})
+		c.run(5 * time.Second)
 		driver.expectPayloads()
-	}
+	})
 }

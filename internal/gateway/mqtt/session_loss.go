@@ -17,8 +17,8 @@ const maxFinalDeliveryDuration = time.Minute
 type lossCause struct {
 	// err closes the connection.
 	err *packet.Error
-	// isRevocation means that a token has taken a subscription, which is no fault of the cluster.
-	isRevocation bool
+	// isRefusal means that a token or a limit has refused a subscription, and that no message is missing.
+	isRefusal bool
 }
 
 // sessionLoss is the last phase of a session that is incomplete: it has met a gap and takes no gap notices, or may
@@ -54,24 +54,36 @@ func (c *connection) beginSessionLoss(target *subscription, cause string) {
 		"the session has ended, because it may have missed messages of %q (%s)", target.filter, cause)})
 }
 
-// checkResumedSession removes the subscriptions of stored that the token does not permit. It returns why the session
-// must end after its backlog, or nil. The reason code is a transient one, after which stock clients reconnect.
-func (c *connection) checkResumedSession(stored *sessionRecord, isInherited bool) *lossCause {
+// checkResumedSession removes the subscriptions of stored that the token does not permit. cause is set if the session
+// must end after its backlog. Its reason code is a transient one, after which stock clients reconnect.
+func (c *connection) checkResumedSession(stored *sessionRecord, isInherited bool) (isPresent bool, cause *lossCause) {
 	var refusal *packet.Error
-	stored.subscriptions = slices.DeleteFunc(stored.subscriptions, func(saved *subscription) bool {
-		next := c.checkFilter(saved.filter)
+	isForbidden := func(filter string) bool {
+		next := c.checkFilter(filter)
 		refusal = cmp.Or(refusal, next)
 		return next != nil
-	})
-	switch {
-	case isInherited:
-		return &lossCause{err: packet.NewError(packet.ReasonUnspecified,
-			"the session has ended, because its shard was re-created and may lack its last changes")}
-	case refusal != nil:
-		err := packet.NewError(packet.ReasonUnspecified, "the session has ended: %s", refusal.Detail)
-		return &lossCause{err: err, isRevocation: true}
 	}
-	return nil
+	stored.subscriptions = slices.DeleteFunc(stored.subscriptions, func(saved *subscription) bool {
+		return isForbidden(saved.filter)
+	})
+	stored.pendingEntries = slices.DeleteFunc(stored.pendingEntries, func(saved *entry) bool {
+		return !saved.isUnsubscribe && isForbidden(saved.Text)
+	})
+	var detail string
+	switch {
+	case (stored.isUnconfirmed || refusal != nil) && len(stored.subscriptions) == 0:
+		return false, nil
+	case isInherited:
+		detail = "its shard was re-created, and may lack its last changes"
+	case stored.isUnconfirmed:
+		detail = "an earlier connection found it incomplete"
+	case refusal != nil:
+		detail = refusal.Detail
+	default:
+		return true, nil
+	}
+	err := packet.NewError(packet.ReasonUnspecified, "the session has ended: %s", detail)
+	return true, &lossCause{err: err, isRefusal: refusal != nil && !isInherited}
 }
 
 // revokeForbiddenSubscriptions follows a token refresh, and ends the session if it removes any. The others still get
@@ -89,7 +101,7 @@ func (c *connection) revokeForbiddenSubscriptions() (closeCause *packet.Error) {
 	if closeCause == nil {
 		return nil
 	}
-	c.endSessionAfterBacklog(lossCause{err: closeCause, isRevocation: true})
+	c.endSessionAfterBacklog(lossCause{err: closeCause, isRefusal: true})
 	if c.subscriptions.countSubscriptions() > 0 {
 		return nil
 	}
@@ -150,7 +162,7 @@ func (c *connection) endSession(cause lossCause) {
 	if c.session.isLost {
 		return
 	}
-	if !cause.isRevocation {
+	if !cause.isRefusal {
 		c.server.statistics.LostSessionCount++
 	}
 	c.session.isLost, c.session.endedExpiry, c.session.expiry = true, c.session.expiry, 0

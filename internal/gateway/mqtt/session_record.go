@@ -1,9 +1,7 @@
 package mqtt
 
 import (
-	"bytes"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -13,6 +11,8 @@ import (
 
 const (
 	// The first byte of a session record is its format. A record of an unknown format is no session.
+	version6SessionFormat = 6
+	// extendedSessionFormat lacks the fields that are marked as version 6 (session_record_v5.go).
 	extendedSessionFormat = 5
 	// sessionFormat is only read: a record from before the finalization at peer protocol 5 lasts until its session
 	// expires. It lacks the fields that sessionRecord and receipt mark as extended.
@@ -27,8 +27,8 @@ const (
 
 // sessionRecord is the replicated state of a session.
 type sessionRecord struct {
-	// isExtended is false for a record that was read in an earlier format.
-	isExtended bool
+	// isExtended is false for a record that was read in an earlier format. isVersion6 selects version6SessionFormat.
+	isExtended, isVersion6 bool
 	// owner is the token of the connection on ownerNode, or 0 once that has closed.
 	owner     uint64
 	ownerNode wire.NodeID
@@ -55,6 +55,7 @@ type sessionRecord struct {
 	isWillImmediate, isWillDelayed bool
 
 	// isUnconfirmed and needsSubscribe (extended) are isPending and needsSubscribe of the session's confirmation.
+	// With both and a subscription, the session has ended and has yet to deliver its backlog.
 	isUnconfirmed, needsSubscribe bool
 	receipts                      []*receipt
 
@@ -66,19 +67,23 @@ type sessionRecord struct {
 	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
 	subscriptions      []*subscription
-	// paddingBytes is only written, and only with a subscription (session_capacity.go).
+	// pendingEntries (version 6) follow subscriptions.
+	pendingEntries []*entry
+	// paddingBytes is only written (session_capacity.go). Before version 6, that needs a subscription.
 	paddingBytes int
 }
 
 func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	record := &sessionRecord{isExtended: true, producer: c.session.producer, lastCounter: c.inbox.lastCounter}
+	record.isVersion6 = c.writesVersion6()
 	c.updateConfirmation()
 	if c.getStateLifetime() > 0 {
 		state := &c.session
-		hasEnded := state.isLost || state.lossCause != nil
-		record.isUnconfirmed = state.confirmation.isPending || hasEnded
-		record.needsSubscribe = state.confirmation.needsSubscribe || hasEnded
-		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent()
+		// The next connection gets none of an unconfirmed session's subscriptions, which ends it too.
+		isPending := state.confirmation.isPending
+		hasEnded := state.isLost || state.lossCause != nil || (isPending && c.subscriptions.countSubscriptions() > 0)
+		record.isUnconfirmed, record.needsSubscribe = isPending || hasEnded, state.confirmation.needsSubscribe || hasEnded
+		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent() && !isPending
 	}
 	// The next connection could not tell these from the other receipts, or does not need them.
 	record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool {
@@ -103,12 +108,17 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	record.lastPooledID = c.outbox.pool.getSavedID(isReleased)
 	if record.isResumable {
 		c.settleTransit()
-		record.subscriptions = c.listAcknowledgedCursors()
+		record.subscriptions, record.pendingEntries = c.listAcknowledgedCursors(), c.session.confirmation.entries
 		record.packetIDs = c.outbox.listPacketIDs()
 		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
 		c.recordClocks(record)
 	}
 	return record
+}
+
+// hasSubscriptions includes those that are pending.
+func (r *sessionRecord) hasSubscriptions() bool {
+	return len(r.subscriptions)+len(r.pendingEntries) > 0
 }
 
 // countSavedBytes returns the encoded size of a subscription.
@@ -117,7 +127,14 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 }
 
 func (r *sessionRecord) encode() []byte {
-	buffer := r.appendExtension(append(make([]byte, 0, 256), extendedSessionFormat))
+	buffer := make([]byte, 0, 256+r.paddingBytes)
+	if r.isVersion6 {
+		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
+		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
+	} else {
+		buffer = append(buffer, extendedSessionFormat)
+	}
+	buffer = r.appendExtension(buffer)
 	buffer = wire.AppendBool(buffer, r.isWillImmediate)
 	buffer = wire.AppendUint64(buffer, 0) // No reader uses this field.
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
@@ -140,7 +157,7 @@ func (r *sessionRecord) encode() []byte {
 		}
 		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 		arrivedTopics := saved.retainedProgress.encodeArrivedTopics()
-		if index == 0 {
+		if index == 0 && !r.isVersion6 {
 			arrivedTopics = padTopicList(arrivedTopics, r.paddingBytes)
 		}
 		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
@@ -154,15 +171,11 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendBool(buffer, saved.isPublished)
 		buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
 		buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
+		if r.isVersion6 {
+			buffer = wire.AppendUint16(buffer, uint16(saved.shard))
+		}
 	}
 	return buffer
-}
-
-// padTopicList appends byteCount bytes that every reader ignores: empty topics of a shard that does not exist, of which
-// the last may be truncated. The format has no other place for padding.
-func padTopicList(list wire.RetainedProgress, byteCount int) wire.RetainedProgress {
-	element := wire.RetainedProgress(nil).Add(math.MaxUint16, "")
-	return append(list, bytes.Repeat(element, byteCount/len(element)+1)[:byteCount]...)
 }
 
 // appendExtension appends the fields with which extendedSessionFormat starts.
@@ -229,6 +242,10 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	record := new(sessionRecord)
 	format := r.ReadUint8()
 	switch format {
+	case version6SessionFormat:
+		r.ReadBytes32() // The padding.
+		record.isVersion6, record.pendingEntries = true, readPendingEntries(&r)
+		fallthrough
 	case extendedSessionFormat:
 		record.readExtension(&r)
 		fallthrough
@@ -279,6 +296,9 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 			saved.digest, saved.position, saved.refusal = r.ReadUint64(), r.ReadPosition(), packet.Reason(r.ReadUint8())
 			saved.isInherited, saved.topicHash = r.ReadBool(), r.ReadUint64()
 			saved.isOrphaned = saved.isInherited
+		}
+		if record.isVersion6 {
+			saved.shard = wire.ShardID(r.ReadUint16())
 		}
 		record.receipts = append(record.receipts, saved)
 	}

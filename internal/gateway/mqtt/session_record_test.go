@@ -35,6 +35,11 @@ func TestEarlierSessionFormatIsRead(t *testing.T) {
 }
 
 func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
+	t.Run("format 5", func(t *testing.T) { testResizedRecord(t, false) })
+	t.Run("format 6", func(t *testing.T) { testResizedRecord(t, true) })
+}
+
+func testResizedRecord(t *testing.T, isVersion6 bool) {
 	makeRecord := func() *sessionRecord {
 		saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2)}
 		saved.gapReceipts = gapReceipts{1: {value: wire.MakeGapReceipt(7)}}
@@ -42,7 +47,7 @@ func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
 		saved.ensureOmittedMessages(0)[wire.Position{Epoch: 1, Sequence: 2}] = wire.ShardCursor{}
 		saved.retainedProgress = decodeRetainedProgress(
 			wire.RetainedProgress(nil).Add(0, "a"), wire.RetainedProgress(nil).Add(1, "b"))
-		return &sessionRecord{isExtended: true, subscriptions: []*subscription{saved}, packetIDs: []savedPacketID{
+		return &sessionRecord{isVersion6: isVersion6, subscriptions: []*subscription{saved}, packetIDs: []savedPacketID{
 			{key: 1, packetID: 1}, {key: 2, packetID: 2, stage: stageAwaitsPubrec, source: new(deliverySource)},
 			{key: 3, packetID: 3},
 		}}
@@ -68,6 +73,9 @@ func FuzzSessionRecord(f *testing.F) {
 	saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2), gapReceipts: gapReceipts{1: {value: wire.MakeGapReceipt(7)}}}
 	saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})
 	f.Add((&sessionRecord{subscriptions: []*subscription{saved}}).encode())
+	f.Add((&sessionRecord{
+		isVersion6: true, paddingBytes: 3, pendingEntries: []*entry{{identifier: 1}}, receipts: []*receipt{{shard: 2}},
+	}).encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		record := decodeSessionRecord(value)
 		if record == nil {

@@ -28,6 +28,8 @@ type request struct {
 	deadline time.Duration
 	// pinDeadline is set once the request, or one that it waits behind, awaits pins.
 	pinDeadline time.Duration
+	// isResumed means that the entries are from the session's record, and get no answer.
+	isResumed bool
 }
 
 // entry is one filter of a request.
@@ -94,6 +96,9 @@ func (c *connection) handleSubscribe(raw packet.Packet) (isHandled bool, err *pa
 	}
 	if raw.Type == packet.TypeSubscribe {
 		c.checkEntries(next.entries, decoded.Properties)
+	}
+	if state := &c.session.confirmation; state.isPending {
+		state.entries = append(state.entries, next.entries...)
 	}
 	c.queueRequest(next)
 	return true, nil
@@ -276,12 +281,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 			return refusal
 		}
 	}
-	if existing.options&optionReportedAbsent != 0 {
-		granted.Options &^= packet.OptionRetainedIfNew
-	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
-	existing.isNewToClient = existing.awaitsSubscribe
-	existing.endSubscribeWait()
 	existing.holdCount++
 	existing.isPinned = existing.isPinned || granted.isPinned
 	// The save precedes the retained message, which a gateway's death must not lose.
@@ -373,10 +373,13 @@ func (q *requestQueue) answerBatch() {
 		return
 	}
 	for _, next := range q.batch {
-		if next.isDone() {
-			q.sendReasons(next)
-		} else {
+		switch {
+		case !next.isDone():
 			q.deferRequest(next)
+		case next.isResumed:
+			q.completeResumedRequest(next)
+		default:
+			q.sendReasons(next)
 		}
 	}
 	for _, granted := range q.applied {

@@ -29,10 +29,7 @@ type subscription struct {
 	hasRetainedRequest bool
 	// repeatsRetained (extended) is set with it, and is saved for a topic until the requested message has arrived.
 	repeatsRetained bool
-	// awaitsSubscribe is set after Session Present = 0. If a SUBSCRIBE ends that wait, it sets isNewToClient, and the
-	// live copy of an omitted retained message then has the RETAIN flag.
-	awaitsSubscribe, isNewToClient bool
-	// holdCount is the number of reasons for which messages wait: awaitsSubscribe, the SUBACK, and retained messages.
+	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
 	idBase uint16
@@ -200,6 +197,18 @@ func (c *connection) checkFilter(text string) *packet.Error {
 		refusal.Reason = packet.ReasonInvalidFilter
 	}
 	return refusal
+}
+
+// startResumedSubscriptions follows the CONNACK.
+func (c *connection) startResumedSubscriptions() {
+	for _, resumed := range c.subscriptions.byID {
+		if resumed.lacksRetained {
+			resumed.lacksRetained = false
+			c.addRetainedScan(resumed)
+		}
+		c.startSubscription(resumed)
+	}
+	c.resumePendingEntries()
 }
 
 // startSubscription starts the messages after the cursors.

@@ -38,6 +38,9 @@ const (
 // The first attempt assumes that there is no record; a conflict returns the current one.
 func (h *handshake) claimSession(current result, stored *sessionRecord) {
 	version := current.getVersion()
+	if h.session.hasReadVersion6 = stored != nil && stored.isVersion6; stored != nil && !stored.isVersion6 {
+		stored.convertFromVersion5(h.server.gateway.Cluster.ShardCount)
+	}
 	if stored != nil && version.IsInherited() {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
 		stored.lastCounter += maxForgottenConnectionCount * countersPerConnection
@@ -179,31 +182,25 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
 	h.outbox.pool = continuePool(stored, h.session.token)
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
-	isResumed, hadSubscriptions := isContinued && stored.isResumable, stored != nil && len(stored.subscriptions) > 0
-	h.session.lossCause = nil
-	if isResumed {
-		cause := h.checkResumedSession(stored, isInherited)
-		// A session that has lost all of its subscriptions has no backlog, and ends at once.
-		isResumed = cause == nil || (!stored.isUnconfirmed && (len(stored.subscriptions) > 0 || !hadSubscriptions))
-		if isResumed {
-			h.session.lossCause = cause
-		}
-	}
-	h.isSessionPresent = isResumed && !stored.isUnconfirmed
-	notice := &h.session.confirmation
-	notice.isPending = h.isPersistent() && !h.cleanStart && !h.isSessionPresent
 	hasEnded := h.hasExpiryMark
 	if stored != nil {
-		hasEnded = stored.needsSubscribe || isInherited || (!isResumed && hadSubscriptions)
+		hasEnded = stored.needsSubscribe || isInherited || stored.hasSubscriptions()
 	}
-	notice.needsSubscribe = notice.isPending && hasEnded
+	h.isSessionPresent, h.session.lossCause = false, nil
+	if isContinued && stored.isResumable {
+		h.isSessionPresent, h.session.lossCause = h.checkResumedSession(stored, isInherited)
+	}
+	state := &h.session.confirmation
+	state.isPending, state.entries = h.isPersistent() && !h.cleanStart && !h.isSessionPresent, nil
+	state.needsSubscribe = state.isPending && hasEnded
 	if isContinued {
 		h.inbox.receipts = stored.receipts
 		for _, adopted := range stored.receipts {
 			adopted.isOrphaned = adopted.isOrphaned || !h.isSessionPresent
 		}
 	}
-	if isResumed {
+	if h.isSessionPresent {
+		state.entries = stored.pendingEntries
 		h.outbox.sentUntilUnixMicro, h.savedAtUnixMicro = stored.sentUntilUnixMicro, stored.writtenAtUnixMicro
 		if stored.owner != 0 {
 			// The previous connection made no final save, so it may have sent anything until now.
@@ -212,9 +209,6 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 		}
 		for _, resumed := range stored.subscriptions {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
-			if !h.isSessionPresent {
-				resumed.options |= optionReportedAbsent
-			}
 			resumed.firstShard, _ = h.server.findFirstShard(resumed.filter)
 			h.addSubscription(resumed)
 		}

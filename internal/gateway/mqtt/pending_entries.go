@@ -1,0 +1,81 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A pending entry is a filter of a SUBSCRIBE or an UNSUBSCRIBE that a session stores before it has taken effect, as
+// while its shard is unavailable. The next connection completes it as a request without an answer.
+
+const (
+	// maxPendingEntryBytes limits the pending entries of a record. On overflow, the session stays unconfirmed.
+	maxPendingEntryBytes = 64 << 10
+	// savedEntryBytes is the size of one besides its filter.
+	savedEntryBytes = 2 + 1 + 4 + 1 + 16
+)
+
+// hasTakenEffect reports whether a save needs no pending entry for e.
+func (e *entry) hasTakenEffect() bool {
+	if e.state != entryDone {
+		return !e.isUnsubscribe && !e.isSubscription()
+	}
+	lacksCursors := e.target != nil && !e.target.isRemoved && e.target.handleConfirmation != nil
+	return !lacksCursors
+}
+
+func (c *connection) canSaveEntries(entries []*entry) bool {
+	byteCount := 0
+	for _, next := range entries {
+		byteCount += savedEntryBytes + len(next.Text)
+	}
+	return len(entries) == 0 || (byteCount <= maxPendingEntryBytes && c.writesVersion6())
+}
+
+func appendPendingEntries(buffer []byte, entries []*entry) []byte {
+	buffer = wire.AppendUint16(buffer, uint16(len(entries)))
+	for _, next := range entries {
+		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, next.Text), byte(next.Options)), next.identifier)
+		buffer = wire.AppendPosition(wire.AppendBool(buffer, next.isUnsubscribe), next.after)
+	}
+	return buffer
+}
+
+func readPendingEntries(r *wire.Reader) (entries []*entry) {
+	for count := r.ReadUint16(); count > 0 && r.HasMore(); count-- {
+		next := &entry{Filter: packet.Filter{Text: r.ReadString(), Options: packet.Options(r.ReadUint8())}}
+		next.identifier, next.isUnsubscribe, next.after = r.ReadUint32(), r.ReadBool(), r.ReadPosition()
+		entries = append(entries, next)
+	}
+	return entries
+}
+
+// resumePendingEntries follows the CONNACK.
+func (c *connection) resumePendingEntries() {
+	entries := slices.Clone(c.session.confirmation.entries)
+	if len(entries) > 0 {
+		c.queueRequest(&request{entries: entries, isResumed: true})
+	}
+}
+
+// completeResumedRequest replaces the answer. If the request has a refusal, the client learns of it by the end of its
+// session, and gets its reason when it subscribes again.
+func (c *connection) completeResumedRequest(completed *request) {
+	for _, next := range completed.entries {
+		if next.reason.IsFailure() {
+			c.endSessionForEntry(next.detail)
+		}
+	}
+}
+
+func (c *connection) endSessionForEntry(detail string) {
+	err := packet.NewError(packet.ReasonUnspecified, "the session has ended, because a SUBSCRIBE failed: %s", detail)
+	c.endSessionAfterBacklog(lossCause{err: err, isRefusal: true})
+}
+
+// hasResumedRequest accepts a nil receiver.
+func (q *requestQueue) hasResumedRequest() bool {
+	return q != nil && slices.ContainsFunc(q.batch, func(next *request) bool { return next.isResumed })
+}

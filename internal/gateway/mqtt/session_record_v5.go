@@ -1,0 +1,42 @@
+package mqtt
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Until a cluster is finalized at peer protocol 6, sessions are written in extendedSessionFormat, which the previous
+// release reads.
+
+// optionReportedAbsent is a bit that MQTT reserves. The previous release sets it in a stored subscription.
+const optionReportedAbsent packet.Options = 1 << 7
+
+// writesVersion6 is also true for a gateway that learns of the finalization from a record, before its routes do.
+func (c *connection) writesVersion6() bool {
+	return c.session.hasReadVersion6 || c.server.gateway.Routes.GetFinalizedVersion() >= wire.Version6
+}
+
+// convertFromVersion5 completes a record in an earlier format.
+func (r *sessionRecord) convertFromVersion5(shardCount int) {
+	// Such a cluster has no shard keys.
+	for _, next := range r.receipts {
+		next.shard = wire.FindShardOfHash(next.topicHash, shardCount)
+	}
+	for _, saved := range r.subscriptions {
+		saved.options &^= optionReportedAbsent
+	}
+	// The previous release keeps the subscriptions of an unconfirmed session. A SUBSCRIBE now confirms a new one.
+	if len(r.subscriptions) > 0 && !r.needsSubscribe {
+		r.isUnconfirmed = false
+	}
+}
+
+// padTopicList appends byteCount bytes that every reader ignores: empty topics of a shard that does not exist, of which
+// the last may be truncated. extendedSessionFormat has no field for padding.
+func padTopicList(list wire.RetainedProgress, byteCount int) wire.RetainedProgress {
+	element := wire.RetainedProgress(nil).Add(math.MaxUint16, "")
+	return append(list, bytes.Repeat(element, byteCount/len(element)+1)[:byteCount]...)
+}
