@@ -1,9 +1,9 @@
 package broker
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
@@ -71,6 +71,7 @@ type filterTable struct {
 	scans            scanQueue
 	// These are scratch space.
 	matches []*filterFeed
+	entries []filterShard
 	spans   wire.Spans
 	frames  []byte
 }
@@ -88,11 +89,10 @@ func (b *Broker) registerFilterHandlers() {
 
 func (f *filterFeed) countBytes() int64 { return int64(filterFeedBytes + 2*len(f.filter)) }
 
-func compareFilterShard(entry filterShard, id wire.ShardID) int { return cmp.Compare(entry.id, id) }
-
 // findFilterShard returns nil if shards has no entry for id.
 func findFilterShard(shards []filterShard, id wire.ShardID) *filterShard {
-	if index, found := slices.BinarySearchFunc(shards, id, compareFilterShard); found {
+	index := sort.Search(len(shards), func(index int) bool { return shards[index].id >= id })
+	if index < len(shards) && shards[index].id == id {
 		return &shards[index]
 	}
 	return nil
@@ -199,9 +199,10 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 		previousID = int(span.Shard)
 	}
 	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
-	opened, refused, sortedCount := b.filters.spans[:0], wire.Spans(nil), len(f.shards)
+	opened, refused := b.filters.spans[:0], wire.Spans(nil)
 	query := topic.NewFilterQuery([]byte(f.filter))
-	f.shards = slices.Grow(f.shards, added.Count())
+	// Both lists ascend, so one pass merges them.
+	merged, unmerged := b.filters.entries[:0], f.shards
 	for span := range added.All() {
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
@@ -209,21 +210,20 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 		case !hasRoom || !s.isLive():
 			refused = refused.Add(s.getHeadSpan())
 		default:
-			entry := findFilterShard(f.shards[:sortedCount], s.id)
-			if entry == nil {
-				f.shards = append(f.shards, filterShard{id: s.id})
-				entry = &f.shards[len(f.shards)-1]
+			for len(unmerged) > 0 && unmerged[0].id <= s.id {
+				merged, unmerged = append(merged, unmerged[0]), unmerged[1:]
 			}
-			s.openFilterShard(entry)
+			if len(merged) == 0 || merged[len(merged)-1].id != s.id {
+				merged = append(merged, filterShard{id: s.id})
+			}
+			s.openFilterShard(&merged[len(merged)-1])
 			quiet := s.getHeadSpan()
 			quiet.StartOffset = s.state.FindQuietOffset(&query)
 			opened = opened.Add(quiet)
 		}
 	}
-	if sortedCount > 0 {
-		slices.SortFunc(f.shards, func(first, second filterShard) int { return compareFilterShard(first, second.id) })
-	}
-	b.filters.spans = opened
+	b.filters.spans, b.filters.entries = opened, append(merged, unmerged...)
+	f.shards = append(f.shards[:0], b.filters.entries...)
 	b.updateFilterTable(f)
 	f.sendProgress(wire.ProgressWatermark, opened)
 	f.sendProgress(wire.ProgressClosure, refused)

@@ -2,8 +2,10 @@ package wire
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // The frames of filter subscriptions. FilterMessage and FilterProgress also travel from broker to egress.
@@ -68,7 +70,10 @@ func (s Span) GetStart() ShardCursor { return ShardCursor{s.Generation, s.StartO
 func (s Span) GetEnd() ShardCursor { return ShardCursor{s.Generation, s.EndOffset} }
 
 func (r *Reader) readSpan() Span {
-	return Span{ShardID(r.ReadUint16()), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint64()}
+	if encoded := r.ReadBytes(spanBytes); len(encoded) == spanBytes {
+		return decodeSpan((*[spanBytes]byte)(encoded))
+	}
+	return Span{}
 }
 
 // Spans is an encoded list of spans.
@@ -76,18 +81,28 @@ type Spans []byte
 
 // Add appends span.
 func (s Spans) Add(span Span) Spans {
-	s = AppendUint32(AppendUint16(s, uint16(span.Shard)), uint32(span.Generation))
-	return AppendUint64(AppendUint64(s, span.StartOffset), span.EndOffset)
+	s = slices.Grow(s, spanBytes)[:len(s)+spanBytes]
+	encoded := (*[spanBytes]byte)(s[len(s)-spanBytes:])
+	binary.LittleEndian.PutUint16(encoded[0:], uint16(span.Shard))
+	binary.LittleEndian.PutUint32(encoded[2:], uint32(span.Generation))
+	binary.LittleEndian.PutUint64(encoded[6:], span.StartOffset)
+	binary.LittleEndian.PutUint64(encoded[14:], span.EndOffset)
+	return s
 }
 
-// Count returns the number of spans.
-func (s Spans) Count() int { return len(s) / spanBytes }
+// decodeSpan needs no Reader, whose checks would take a tenth of a wide filter's resume.
+func decodeSpan(encoded *[spanBytes]byte) Span {
+	return Span{
+		ShardID(binary.LittleEndian.Uint16(encoded[0:])), Generation(binary.LittleEndian.Uint32(encoded[2:])),
+		binary.LittleEndian.Uint64(encoded[6:]), binary.LittleEndian.Uint64(encoded[14:]),
+	}
+}
 
 // All iterates over the spans in order.
 func (s Spans) All() iter.Seq[Span] {
 	return func(yield func(Span) bool) {
-		for r := NewReader(s[:len(s)/spanBytes*spanBytes]); r.HasMore(); {
-			if !yield(r.readSpan()) {
+		for rest := s; len(rest) >= spanBytes; rest = rest[spanBytes:] {
+			if !yield(decodeSpan((*[spanBytes]byte)(rest))) {
 				return
 			}
 		}

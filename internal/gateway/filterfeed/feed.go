@@ -124,11 +124,11 @@ func (f *feed) reconcile() {
 	t := f.tier
 	for index := range f.shards {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
-		expected := noSource
-		if f.needsShard(index) {
-			expected = t.shards[span.Shard].source
+		expected, keptSources := noSource, []sourceID(nil)
+		if state := &t.shards[span.Shard]; f.needsShard(index) {
+			expected, keptSources = state.source, state.keptSources
 		}
-		if expected == shard.source {
+		if expected == shard.source || slices.Contains(keptSources, shard.source) {
 			continue
 		}
 		if update := t.sources.prepareUpdate(shard.source); update != nil {

@@ -84,6 +84,7 @@ type Feeds struct {
 	reconcileJob           stream.Job
 	changedFeeds           fifo.Queue[*feed]
 	mustReconcileWideFeeds bool
+	isRebalanceScheduled   bool
 	scanQueues             map[link.Session]*scanQueue
 	// catchUpJob serves runnable, whose subscriptions may start a scan, and answered, which has a queue
 	// once for each of its undelivered results.

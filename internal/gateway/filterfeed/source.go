@@ -1,6 +1,7 @@
 package filterfeed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/reader"
@@ -11,6 +12,10 @@ import (
 
 // A failover changes the routes of hundreds of shards, one at a time. So a route change only queues the feeds that
 // have the shard, and only if they must move. A job then visits each queued feed once for all changes so far.
+
+// rebalanceInterval is how long feeds stay on a source that works, once another is better. A failover changes the best
+// source of most shards, often twice. Moving the feeds each time would compete with the resumes of its clients.
+const rebalanceInterval = 5 * time.Second
 
 // sourceID names a session with a broker in a feedShard, without a pointer.
 type sourceID uint32
@@ -82,6 +87,10 @@ func (t *sourceTable) sendUpdates(f *feed) (hasSent bool) {
 type shardState struct {
 	// source is the one on which a feed opens the shard.
 	source sourceID
+	// keptSources are earlier ones that still deliver. A feed stays on them until rebalanceFeeds.
+	keptSources []sourceID
+	// changedAt is the time of the last change of source.
+	changedAt time.Duration
 	// hasClosure means that a feed may be closed, or on another source, until the next refreshSource.
 	hasClosure bool
 	// retryAt is the end of the backoff after the last closure.
@@ -100,16 +109,62 @@ func (feeds *Feeds) HandleRouteChange(change route.Change) {
 	}
 }
 
-// refreshSource moves the shard's feeds to the reader's choice, and ends the backoff of the closed ones.
+// refreshSource follows the reader's choice. It moves the feeds whose source has failed or is bypassed, and ends the
+// backoff of the closed ones.
 func (feeds *Feeds) refreshSource(id wire.ShardID) {
 	state, chosen := &feeds.shards[id], feeds.sources.findID(feeds.reader.GetSource(id))
-	if chosen == state.source && !state.hasClosure {
-		return
+	if chosen != state.source {
+		state.keptSources = slices.DeleteFunc(state.keptSources, func(kept sourceID) bool { return kept == chosen })
+		state.keptSources = append(state.keptSources, state.source)
+		state.source, state.changedAt = chosen, feeds.clock.Now
 	}
-	state.source, state.hasClosure, state.retryAt = chosen, false, 0
+	keptCount := len(state.keptSources)
+	state.keptSources = slices.DeleteFunc(state.keptSources, func(keptID sourceID) bool {
+		kept := feeds.sources.byID[keptID]
+		return kept == nil || kept.peer.IsClosed() || feeds.reader.IsBypassed(id, kept.peer)
+	})
+	if len(state.keptSources) < keptCount || state.hasClosure {
+		state.hasClosure, state.retryAt = false, 0
+		feeds.markShardChanged(state)
+	}
+	if len(state.keptSources) > 0 {
+		feeds.scheduleRebalance()
+	}
+}
+
+func (feeds *Feeds) markShardChanged(state *shardState) {
 	feeds.mustReconcileWideFeeds = true
 	for _, f := range state.narrowFeeds {
 		f.markChanged()
+	}
+}
+
+func (feeds *Feeds) scheduleRebalance() {
+	if !feeds.isRebalanceScheduled {
+		feeds.isRebalanceScheduled = true
+		feeds.schedule(rebalanceInterval, feeds.rebalanceFeeds)
+	}
+}
+
+// rebalanceFeeds releases the kept sources of all settled shards at once, so that a feed moves them in one frame.
+func (feeds *Feeds) rebalanceFeeds() {
+	feeds.isRebalanceScheduled = false
+	settledBefore := feeds.clock.Now - feeds.reader.GetSettleDelay()
+	for index := range feeds.shards {
+		switch state := &feeds.shards[index]; {
+		case len(state.keptSources) == 0:
+		case state.changedAt > settledBefore:
+			feeds.scheduleRebalance()
+		default:
+			feeds.releaseKeptSources(state)
+		}
+	}
+}
+
+func (feeds *Feeds) releaseKeptSources(state *shardState) {
+	if len(state.keptSources) > 0 {
+		state.keptSources = nil
+		feeds.markShardChanged(state)
 	}
 }
 
@@ -139,5 +194,6 @@ func (feeds *Feeds) settleShard(id wire.ShardID) {
 	if feeds.routes.GetLeader(id) != nil {
 		feeds.reader.Settle(id)
 		feeds.refreshSource(id)
+		feeds.releaseKeptSources(state)
 	}
 }
