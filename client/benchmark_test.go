@@ -145,7 +145,7 @@ func BenchmarkPublishBlocking(b *testing.B) {
 // BenchmarkSubscribeFilters subscribes one filter after another, and then resumes them
 // from cursors that precede messages on every shard.
 func BenchmarkSubscribeFilters(b *testing.B) {
-	for _, filterCount := range []int{1, 100, 1000, 10_000} {
+	for _, filterCount := range []int{1, 100, 1000, 2500} {
 		b.Run(fmt.Sprint("filters=", filterCount), func(b *testing.B) {
 			cluster, cursors := startBenchmarkCluster(b), make([]client.Cursor, filterCount)
 			conn, r := connectTo(b, cluster), newReceiver(filterCount)

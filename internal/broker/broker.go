@@ -57,6 +57,8 @@ type Statistics struct {
 	RetainedBytes, MissingBytes         int64
 	MessageCount, FetchCount            uint64
 	BackfilledBytes                     uint64
+	// WideSessionBytes is the size of the stored MQTT sessions that have a wide filter.
+	WideSessionBytes int64
 }
 
 // Broker is one node's broker tier.
@@ -172,6 +174,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.sendAllRoutes(peer)
+		b.sendReachedFilterLimit(peer)
 		b.awaitSlowReport(peer)
 	}
 }
@@ -219,6 +222,7 @@ func (b *Broker) GetStatistics() Statistics {
 	statistics := b.statistics
 	statistics.Statistics = b.groups.GetStatistics()
 	statistics.MemoryBytes, statistics.MemoryLimitBytes = b.getMemoryBytes(), b.config.MemoryLimitBytes
+	statistics.WideSessionBytes = b.memory.ledger.WideSessionBytes
 	for _, s := range b.shards {
 		if s != nil {
 			statistics.TopicCount += s.state.CountTopics()

@@ -38,6 +38,9 @@ type filterFeed struct {
 	// chargedBytes is 0 unless the feed is in the table.
 	chargedBytes int64
 	watermarkAt  time.Duration
+	// isWide means that no shard key confines the filter. wideCost is the feed's part of filterTable.wideCost.
+	isWide   bool
+	wideCost int
 }
 
 // filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of three
@@ -69,6 +72,9 @@ type filterTable struct {
 	unvisited        []*filterFeed
 	needsClosurePass bool
 	scans            scanQueue
+	// wideCost is limited by maxWideFeedCost, and the gateways know announcedLimit.
+	wideCost       int
+	announcedLimit wire.WideFilterLimit
 	// These are scratch space.
 	matches []*filterFeed
 	entries []filterShard
@@ -176,6 +182,8 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	}
 	if f == nil || len(f.shards) == 0 {
 		f = &filterFeed{filterFeedKey: key, filter: string(request.Filter), account: findFilterAccount(charged.Principal)}
+		_, isConfined := b.cluster.FindFilterShard(request.Filter)
+		f.isWide = !isConfined
 		if refused := b.admitFilterFeed(f, charged); refused.status != wire.StatusAcknowledged {
 			peer.Send(&wire.FilterRefusal{ID: f.id, Status: refused.status, Principal: charged.Principal, Detail: string(refused.detail), Spans: request.Added})
 			return nil
@@ -288,4 +296,5 @@ func (b *Broker) updateFilterTable(f *filterFeed) {
 	}
 	b.chargeFilterFeed(f, byteCount-f.chargedBytes)
 	f.chargedBytes = byteCount
+	table.updateWideCost(f)
 }

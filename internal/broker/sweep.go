@@ -38,6 +38,7 @@ func (b *Broker) continueSweep() {
 	w.policyBytes = 0
 	b.updateBacklog()
 	b.updateAbsentCredits()
+	b.announceWideFilterLimit()
 	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
 	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)
 	const stepCount = int(sweepPeriod / sweepStepInterval)

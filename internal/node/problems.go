@@ -100,6 +100,9 @@ func listEngineProblems(e *engine.Engine) (problems []problem.Problem) {
 	if e.Broker != nil {
 		problems = append(problems, e.Broker.ListProblems()...)
 	}
+	if e.Filters != nil {
+		problems = append(problems, e.Filters.ListProblems()...)
+	}
 	if e.Gateway != nil {
 		problems = append(problems, e.Gateway.ListProblems()...)
 	}

@@ -44,7 +44,7 @@ func (f *UpdateFilterFeed) Decode(body []byte) error {
 type ChargedFilterFeed struct {
 	// Principal is an encoded fairshare.Principal.
 	Principal []byte
-	// IsNew is false for a feed that only moves to the broker, as in a failover.
+	// IsNew is false for a feed that only moves to the broker or resumes, as in a failover.
 	IsNew  bool
 	Update UpdateFilterFeed
 }

@@ -29,6 +29,8 @@ type Ledger struct {
 	MembershipBytes int64
 	// DeadLetterBytes is the part for their dead letters.
 	DeadLetterBytes int64
+	// WideSessionBytes is the part for the values of the records with wire.RecordHasWideFilter.
+	WideSessionBytes int64
 	fairshare.Sketch
 }
 
@@ -36,6 +38,13 @@ type Ledger struct {
 func (l *Ledger) ChargeTable(principal fairshare.Principal, byteCount int64) {
 	l.TableBytes += byteCount
 	l.Charge(principal, byteCount)
+}
+
+// countWideSession follows the addition of any record if sign is 1, and its removal if sign is -1.
+func (l *Ledger) countWideSession(record *keyedRecord, sign int) {
+	if record.willFlags&wire.RecordHasWideFilter != 0 && len(record.willTopic) == 0 {
+		l.WideSessionBytes += int64(sign * len(record.value))
+	}
 }
 
 // streamCharge charges a message for the chunks that start within it. That samples the stream in proportion

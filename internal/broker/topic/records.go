@@ -92,6 +92,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
 	s.countGroupRecord(record, 1)
+	s.ledger.countWideSession(record, 1)
 	s.indexWill(record)
 	s.filters.countRecord(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
@@ -104,6 +105,7 @@ func (s *recordSet) remove(record *keyedRecord) {
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
 	s.countGroupRecord(record, -1)
+	s.ledger.countWideSession(record, -1)
 	s.unindexWill(record)
 	s.filters.countRecord(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())

@@ -59,6 +59,23 @@ func TestFeedReturnsToTheFirstCommitPointAfterARefusal(t *testing.T) {
 	f.waitUntilCaughtUp(time.Millisecond, sink)
 }
 
+func TestManyFeedsStayOnAWorkingSourceUntilTheRoutesHaveSettled(t *testing.T) {
+	f := newFixture(t)
+	sink, previous, better := f.subscribeAfter(0, noLimit), f.brokers[1], f.brokers[2]
+	f.feeds.cursorCount += minKeepingCursorCount
+	f.AnnounceRoutes(1, 3, 2)
+	f.RunFor(rebalanceInterval / 2)
+	f.publish(1)
+	f.waitUntilCaughtUp(time.Millisecond, sink)
+	if previous.feedPeer == nil || better.openCount != 0 {
+		t.Fatalf("the better source was asked %d times, expected the feed to stay", better.openCount)
+	}
+	f.RunFor(rebalanceInterval)
+	if previous.feedPeer != nil || better.feedPeer == nil {
+		t.Fatalf("the feed is not only on the better source after %s", rebalanceInterval)
+	}
+}
+
 func TestRefusedFeedIsRetriedWithBackoffAndEndsWithItsSubscription(t *testing.T) {
 	f := newFixture(t)
 	for _, b := range f.brokers {

@@ -15,6 +15,7 @@ package filterfeed
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/base/timer"
@@ -27,8 +28,8 @@ import (
 )
 
 const (
-	// maxCursorCount bounds the memory of a node's subscriptions and feeds to 48 bytes times this:
-	// 16,384 subscriptions with 1,024 shards. Further ones are refused.
+	// maxCursorCount bounds the memory of a node's subscriptions and feeds to 48 bytes times this. It leaves room to
+	// resume the subscriptions of four other nodes that are at wideCursorCapacity.
 	maxCursorCount = 1 << 24
 	// tasksPerPoll bounds one Poll; a task visits the shards of one subscription.
 	tasksPerPoll          = 16
@@ -93,6 +94,7 @@ type Feeds struct {
 	answered   fifo.Queue[*scanQueue]
 	// interruptedShards may have scans on a silent broker. They move once every feed has its new source.
 	interruptedShards map[wire.ShardID]bool
+	limit             wideLimit
 	pins              pinQueue
 	timers            timer.Queue[func()]
 
@@ -114,12 +116,17 @@ func New(config Config) *Feeds {
 		interruptedShards: make(map[wire.ShardID]bool),
 		sources:           sourceTable{byID: make(map[sourceID]*source), ids: make(map[link.Session]sourceID)},
 	}
+	t.limit = wideLimit{
+		cursors:    fairshare.Pool{Capacity: wideCursorCapacity},
+		heldCounts: make(map[string]int64), brokers: make(map[link.Session]wire.WideFilterLimit),
+	}
 	t.shards = make([]shardState, t.shardCount)
 	t.reconcileJob = stream.Job{Class: stream.Handshake, RunStep: t.runReconcileStep}
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
 	config.Links.Handle(wire.TypeFilterRefusal, t.handleRefusal)
+	config.Links.Handle(wire.TypeWideFilterLimit, t.handleWideFilterLimit)
 	config.Links.Handle(wire.TypeScanResult, t.handleScanResult)
 	config.Links.Observe(t)
 	config.Routes.Observe(t)
@@ -135,6 +142,7 @@ func (feeds *Feeds) HandlePeerUp(link.Session) {}
 // HandlePeerDown implements link.Observer.
 func (feeds *Feeds) HandlePeerDown(peer link.Session) {
 	feeds.sources.remove(peer)
+	delete(feeds.limit.brokers, peer)
 	feeds.abortScans(peer)
 }
 

@@ -46,8 +46,11 @@ type fixture struct {
 }
 
 // newFixture has three brokers. Broker 1 leads, and broker 2 is the only commit point.
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: routetest.NewCluster(t, 3, 1), test: t}
+func newFixture(t *testing.T) *fixture { return newShardedFixture(t, 1) }
+
+// newShardedFixture has further shards, which its brokers never answer for.
+func newShardedFixture(t *testing.T, shardCount int) *fixture {
+	f := &fixture{Cluster: routetest.NewCluster(t, 3, shardCount), test: t}
 	for _, node := range f.Brokers {
 		broker := &mockBroker{Node: node, fixture: f}
 		node.Links.Handle(wire.TypeUpdateFilterFeed, broker.handleUpdate)

@@ -10,7 +10,9 @@ import (
 func (f *feed) sendUpdate(peer link.Session, update *wire.UpdateFilterFeed) {
 	buffer := peer.Buffer(len(update.Filter) + len(update.Added) + len(update.Removed))
 	if len(f.subscriptions) > 0 && f.subscriptions[0].principal != "" {
-		charged := wire.ChargedFilterFeed{Principal: []byte(f.subscriptions[0].principal), IsNew: !f.wasRequested, Update: *update}
+		oldest := f.subscriptions[0]
+		isNew := !f.wasRequested && !oldest.hasCursors
+		charged := wire.ChargedFilterFeed{Principal: []byte(oldest.principal), IsNew: isNew, Update: *update}
 		buffer = charged.Append(buffer)
 	} else {
 		buffer = update.Append(buffer)

@@ -13,9 +13,13 @@ import (
 // A failover changes the routes of hundreds of shards, one at a time. So a route change only queues the feeds that
 // have the shard, and only if they must move. A job then visits each queued feed once for all changes so far.
 
-// rebalanceInterval is how long feeds stay on a source that works, once another is better. A failover changes the best
-// source of most shards, often twice. Moving the feeds each time would compete with the resumes of its clients.
-const rebalanceInterval = 5 * time.Second
+// A failover changes the best source of most shards, often twice, and moving many feeds each time would compete with
+// the resumes of its clients. So from minKeepingCursorCount on, whose move takes about 10 ms, a node's feeds stay on
+// a source that works for up to rebalanceInterval.
+const (
+	minKeepingCursorCount = 1 << 16
+	rebalanceInterval     = 5 * time.Second
+)
 
 // sourceID names a session with a broker in a feedShard, without a pointer.
 type sourceID uint32
@@ -118,10 +122,10 @@ func (feeds *Feeds) refreshSource(id wire.ShardID) {
 		state.keptSources = append(state.keptSources, state.source)
 		state.source, state.changedAt = chosen, feeds.clock.Now
 	}
-	keptCount := len(state.keptSources)
+	keptCount, isMoveCheap := len(state.keptSources), feeds.cursorCount < minKeepingCursorCount
 	state.keptSources = slices.DeleteFunc(state.keptSources, func(keptID sourceID) bool {
 		kept := feeds.sources.byID[keptID]
-		return kept == nil || kept.peer.IsClosed() || feeds.reader.IsBypassed(id, kept.peer)
+		return isMoveCheap || kept == nil || kept.peer.IsClosed() || feeds.reader.IsBypassed(id, kept.peer)
 	})
 	if len(state.keptSources) < keptCount || state.hasClosure {
 		state.hasClosure, state.retryAt = false, 0

@@ -104,6 +104,9 @@ type Subscription struct {
 	catchUpState
 	lag lagEstimate
 
+	// hasCursors means that the request had some, so the subscription continues an earlier one.
+	hasCursors bool
+
 	isConfirmed, isBlocked, isClosed, sendsReceipts bool
 }
 
@@ -126,11 +129,20 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 		detail := fmt.Sprintf("the node has %d filter subscriptions, which is its limit", feeds.statistics.SubscriptionCount)
 		return nil, &RequestError{Status: wire.StatusRateLimit, Detail: detail}
 	}
+	key := feedKey{filter: string(request.Filter), partition: partition, selectionID: selectionID}
+	// A group's member, and a reader of a checkpoint, continue at stored cursors.
+	isResumed := len(request.Cursors) > 0 || len(request.Checkpoint) > 0 || selectionID != 0
+	if !isResumed {
+		if refusal := feeds.admitSubscription(principal, key); refusal != nil {
+			return nil, refusal
+		}
+	}
+	feeds.limit.countCursors(principal, count)
 	feeds.cursorCount += count
 	feeds.statistics.SubscriptionCount++
-	f := feeds.findOrCreateFeed(feedKey{filter: string(request.Filter), partition: partition, selectionID: selectionID})
+	f := feeds.findOrCreateFeed(key)
 	s := &Subscription{feed: f, sink: sink, principal: principal, cursors: make([]shardCursor, count), start: request.Start, openedAt: feeds.clock.Now}
-	s.order.cutoff = noCutoff
+	s.order.cutoff, s.hasCursors = noCutoff, len(request.Cursors) > 0
 	f.subscriptions = append(f.subscriptions, s)
 	f.markChanged()
 	for span := range request.Cursors.All() {
@@ -199,6 +211,7 @@ func (s *Subscription) Close() {
 	}
 	t := s.feed.tier
 	t.cursorCount -= len(s.cursors)
+	t.limit.countCursors(s.principal, -len(s.cursors))
 	if s.startup != nil {
 		s.startup.closePreviewer()
 		s.startup.chargePage(-s.startup.answeredBytes)

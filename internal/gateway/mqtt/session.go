@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -268,6 +269,9 @@ func (c *connection) swapSessionAtLevel(isReleased bool, level growthLevel, done
 	}
 	if sized.isGrowthOptional {
 		command.WillFlags |= wire.RecordGrowsOptionally
+	}
+	if slices.ContainsFunc(record.subscriptions, func(saved *subscription) bool { return len(saved.cursors) > 1 }) {
+		command.WillFlags |= wire.RecordHasWideFilter
 	}
 	c.renewRememberedTopics(record)
 	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()

@@ -230,6 +230,11 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	if isShared(opened.filter) {
 		return c.joinGroup(opened)
 	}
+	if start == wire.StartNext && c.isPersistent() {
+		if refusal := c.server.gateway.Filters.AdmitStoredSubscription(opened.filter); refusal != nil {
+			return &packet.Error{Reason: translateStatus(refusal.Status), Detail: refusal.Detail}
+		}
+	}
 	if opened.hasRetainedScan {
 		start = wire.StartRetained
 	}

@@ -49,7 +49,8 @@ func (s *joinScenario) addJoiner() {
 	j := &joiner{firstRequired: -1, hasLoss: make(map[wire.ShardID]bool)}
 	j.filterService = filterService{
 		sim: s.Simulation, filter: pattern, cursor: cursors.NewFilterCursor(wire.AllShards), checkGap: j.checkGap,
-		delivered: make(map[topicPosition]history.MessageID), gapCounts: make(map[wire.ShardID]int),
+		mayBeRefused: true,
+		delivered:    make(map[topicPosition]history.MessageID), gapCounts: make(map[wire.ShardID]int),
 	}
 	j.deployInstances(1, wire.StartNext)
 	s.joiners = append(s.joiners, j)
@@ -58,6 +59,12 @@ func (s *joinScenario) addJoiner() {
 // checkGap accepts the gap of a purge or a rule only in a shard in which the filter has a removable topic.
 func (j *joiner) checkGap(shard wire.ShardID, reason wire.GapReason) {
 	s := j.sim
+	// A gateway without any route confirms a subscription with a guess of the generation, whose scan reports a loss.
+	for cursor := range j.cursor.ListCursors(nil).All() {
+		if cursor.Shard == shard && cursor.Generation == 1 && reason == wire.GapLost {
+			return
+		}
+	}
 	// One notice can stand for purged and expired messages.
 	j.hasLoss[shard] = j.hasLoss[shard] || s.mayHaveGap(reason)
 	if reason != wire.GapPurged && s.mayHaveGap(reason) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -32,6 +33,8 @@ type filterService struct {
 	delivered          map[topicPosition]history.MessageID
 	// gapCounts counts the gap notices by shard.
 	gapCounts map[wire.ShardID]int
+	// mayBeRefused is for a service that first subscribes during the faults.
+	mayBeRefused bool
 	// checkGap, if set, replaces the check that a gap follows a loss or an expiry.
 	checkGap func(shard wire.ShardID, reason wire.GapReason)
 }
@@ -110,7 +113,11 @@ func (i *filterInstance) handleFilterEvent(event clientcore.Event) {
 			}
 		}
 	case clientcore.EventSubscriptionEnded:
-		f.sim.failf("the subscription to %q ended: %v", f.filter, event.Err)
+		// A full broker may refuse a new subscription, but no resume.
+		isNew := !i.isConfirmed && len(i.cursor.ListCursors(nil)) == 0 && f.mayBeRefused
+		if !isNew || !errors.Is(event.Err, &clientcore.StatusError{Status: wire.StatusMemoryLimit}) {
+			f.sim.failf("the subscription to %q ended: %v", f.filter, event.Err)
+		}
 	}
 	i.cursor.AdvanceAll(spans)
 	f.cursor.AdvanceAll(spans)

@@ -1,0 +1,28 @@
+package wire
+
+// TypeWideFilterLimit needs Version6.
+const TypeWideFilterLimit Type = 166
+
+// WideFilterLimit tells a gateway which of a broker's limits on wide filters are reached. A session starts with none,
+// and the broker sends each change. The gateway then refuses new subscriptions; the broker itself refuses nothing.
+type WideFilterLimit struct {
+	// HasMaxFeeds concerns the feeds that the broker serves, and HasMaxSessions the MQTT sessions that it stores.
+	HasMaxFeeds, HasMaxSessions bool
+}
+
+// Append appends the frame.
+func (f *WideFilterLimit) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeWideFilterLimit)
+	return EndFrame(AppendBool(AppendBool(buffer, f.HasMaxFeeds), f.HasMaxSessions), start)
+}
+
+// Decode parses the frame's body.
+func (f *WideFilterLimit) Decode(body []byte) error {
+	r := NewReader(body)
+	f.HasMaxFeeds, f.HasMaxSessions = r.ReadBool(), r.ReadBool()
+	return r.Finish("wide filter limit frame")
+}
+
+// RecordHasWideFilter is a flag of the RecordCommand.WillFlags of an MQTT session that has a cursor for every shard.
+// Apply only stores it, and a broker sums the sizes of such records for WideFilterLimit.HasMaxSessions.
+const RecordHasWideFilter PublishFlags = 1 << 3
