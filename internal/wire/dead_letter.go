@@ -1,6 +1,10 @@
 package wire
 
-import "math"
+import (
+	"math"
+
+	"github.com/hivelane/hivelane/internal/base/clustertime"
+)
 
 // CommandDeadLetter is a DeadLetterCommand. It needs Version6.
 const CommandDeadLetter CommandKind = 64
@@ -83,6 +87,8 @@ type DeadLetterCommand struct {
 	GroupID   string
 	Bound     Position
 	UnixMicro int64
+	// ClusterTime starts the expiry interval of a redelivered message.
+	ClusterTime clustertime.Time
 }
 
 // Append appends the command with its kind.
@@ -91,7 +97,8 @@ func (c *DeadLetterCommand) Append(buffer []byte) []byte {
 	if c.Operation == DeadLetterAdd {
 		return c.Letter.Append(AppendPosition(AppendUint64(buffer, c.Request), c.End.ConvertToPosition()))
 	}
-	return AppendUint64(AppendPosition(AppendBytes16(buffer, c.GroupID), c.Bound), uint64(c.UnixMicro))
+	buffer = AppendUint64(AppendPosition(AppendBytes16(buffer, c.GroupID), c.Bound), uint64(c.UnixMicro))
+	return AppendClusterTime(buffer, c.ClusterTime)
 }
 
 // Decode parses a command, including its kind. Letter.Content aliases command.
@@ -103,6 +110,7 @@ func (c *DeadLetterCommand) Decode(command []byte) error {
 		c.Request, c.End, c.Letter = r.ReadUint64(), ConvertToShardCursor(r.ReadPosition()), r.ReadDeadLetter()
 	} else {
 		c.GroupID, c.Bound, c.UnixMicro = r.ReadString(), r.ReadPosition(), int64(r.ReadUint64())
+		c.ClusterTime = r.ReadClusterTime()
 	}
 	return r.Finish("dead letter command")
 }

@@ -62,7 +62,7 @@ func (s *Shard) runDeadLetterCommand(command *wire.DeadLetterCommand) (status wi
 		}
 		return wire.StatusAcknowledged, value
 	case wire.DeadLetterRedeliver:
-		if status := s.redeliverDeadLetters(selectDeadLetterBatch(listBounded()), command.UnixMicro); status.IsRefusal() {
+		if status := s.redeliverDeadLetters(selectDeadLetterBatch(listBounded()), command); status.IsRefusal() {
 			return status, nil
 		}
 	case wire.DeadLetterDiscard:
@@ -131,10 +131,10 @@ func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
 }
 
 // redeliverDeadLetters takes the oldest dead letters of one group. It stops at the first whose topic is full.
-func (s *Shard) redeliverDeadLetters(letters []*wire.DeadLetter, unixMicro int64) (status wire.Status) {
+func (s *Shard) redeliverDeadLetters(letters []*wire.DeadLetter, command *wire.DeadLetterCommand) (status wire.Status) {
 	var last *wire.DeadLetter
 	for _, letter := range letters {
-		if status = s.appendRedelivery(letter, unixMicro); status != wire.StatusAcknowledged {
+		if status = s.appendRedelivery(letter, command); status != wire.StatusAcknowledged {
 			break
 		}
 		last = letter
@@ -146,10 +146,11 @@ func (s *Shard) redeliverDeadLetters(letters []*wire.DeadLetter, unixMicro int64
 }
 
 // appendRedelivery needs no admission, since the removal of letter frees as much memory.
-func (s *Shard) appendRedelivery(letter *wire.DeadLetter, unixMicro int64) wire.Status {
+func (s *Shard) appendRedelivery(letter *wire.DeadLetter, command *wire.DeadLetterCommand) wire.Status {
 	var content wire.Content
 	_ = content.Decode(letter.Content) // deadletter.IsValid has decoded it.
-	content.UnixMicro = unixMicro
+	content.UnixMicro = command.UnixMicro
+	content.StartExpiry(command.ClusterTime, s.GetVersion())
 	publish := wire.PublishCommand{
 		Topic: wire.FormatRedeliveryTopic(letter.Group.ID, []byte(letter.Topic)), Content: content.Append(nil),
 	}

@@ -78,6 +78,7 @@ func (o *operation) removeShardDeadLetters(shard wire.ShardID, removal wire.Dead
 			}
 			command := wire.DeadLetterCommand{
 				Operation: removal, GroupID: o.id, Bound: initial.LastID, UnixMicro: o.tier.config.Clock.UnixMicro,
+				ClusterTime: o.tier.config.Clock.GetClusterTime(),
 			}
 			o.propose(shard, command.Append(nil), continueRemoval)
 		}
