@@ -102,7 +102,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [serve](serve.md) | One command per machine, and its watchdog | |
 | [safe-rollouts](safe-rollouts.md) | A broker waits after SIGTERM until its stop is safe | |
 | [version-gate](version-gate.md) | Rolling upgrades, rollbacks and finalization | |
-| [health-reporting](health-reporting.md) | One definition of health, lag and events | |
+| [health-reporting](health-reporting.md) | One definition of health, lag and events | operator-figures: lost gateways |
+| [operator-figures](operator-figures.md) | Lags, refusals and health that said something else than their labels | |
 
 ## Measurement and review
 

@@ -95,7 +95,9 @@ func printSubscriptions(table io.Writer, clients []gateway.ClientInfo) {
 			if s.Group != "" {
 				name += fmt.Sprintf(" in group %q", s.Group)
 			}
-			if s.LagMillis > 0 {
+			if s.IsEstimate {
+				pending = "~" + pending
+			} else if s.LagMillis > 0 {
 				pending += "+"
 			}
 			fmt.Fprintf(table, "%s%s\t%s\t%q\t%s\t%s\t%s\n",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +20,8 @@ func newTopicCommand() *cobra.Command {
 		Use:   "topic TOPIC",
 		Short: "Show a topic's replicas, size, rate, publishers, subscribers and latest messages",
 		Long: `Show a topic's replicas and size, its publishers during one second, and its subscribers with the highest lag first.
-Those include the subscribers of matching filters and the members of consumer groups.
+Those include the subscribers of matching filters and the members of consumer groups. All lags are those of this
+topic, also in the list of groups and checkpoints. "~" marks an estimate.
 
 In a cluster with credentials, the messages are shown only with a --token that may subscribe to the topic.`,
 		Example: "  hivelane topic trip/42\n  hivelane topic trip/42 --messages 20 --token-file secrets/client/token",
@@ -65,6 +67,9 @@ func printTopic(output io.Writer, report *admin.TopicReport) error {
 	rate := report.Rate
 	fmt.Fprintf(table, "\nRate:\t%s publishes/s, %s/s\nSubscribers:\t%d\n",
 		humanize.Comma(rate.MessageCount), humanize.IBytes(uint64(rate.ByteCount)), report.SubscriberCount)
+	for _, refusal := range report.Refusals {
+		fmt.Fprintf(table, "Refused:\t%s publishes/s: %s\n", humanize.Comma(refusal.MessageCount), refusal.Name)
+	}
 	stored := cmp.Or(report.Stored, new(admin.TopicContent))
 	if report.Stored != nil {
 		fmt.Fprintf(table, "Stored:\t%s messages, %s\n", humanize.Comma(int64(stored.MessageCount)), humanize.IBytes(stored.ByteCount))
@@ -79,12 +84,29 @@ func printTopic(output io.Writer, report *admin.TopicReport) error {
 		printLoads(table, "PUBLISHES/S", "CLIENT", report.Publishers)
 	}
 	printSubscriptions(table, report.Subscribers)
-	if len(stored.Messages) > 0 {
-		fmt.Fprintln(table, "\nPOSITION\tTIME\tSIZE\tPAYLOAD")
+	if len(report.Consumers) > 0 {
+		fmt.Fprintln(table, "\nLAG\tPENDING\tTYPE\tNAME\tFILTER")
 	}
-	for _, message := range stored.Messages {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%q\n", message.Position, message.Timestamp.Format(time.RFC3339),
-			humanize.IBytes(uint64(message.PayloadBytes)), cmp.Or(message.Payload, string(message.PayloadBase64)))
+	for _, c := range report.Consumers {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%q\t%q\n", c.GetLag(), c.PendingCount, c.Type, c.Name, c.Filter)
+	}
+	if stored.Retained != nil {
+		printStoredMessages(table, "RETAINED", *stored.Retained)
+	}
+	if len(stored.Messages) > 0 {
+		printStoredMessages(table, "POSITION", stored.Messages...)
 	}
 	return table.Flush()
+}
+
+func printStoredMessages(table io.Writer, firstHeading string, messages ...admin.StoredMessage) {
+	fmt.Fprintf(table, "\n%s\tTIME\tSIZE\tPAYLOAD\n", firstHeading)
+	for _, message := range messages {
+		payload := "(not shown)"
+		if text := cmp.Or(message.Payload, string(message.PayloadBase64)); text != "" || message.PayloadBytes == 0 {
+			payload = strconv.Quote(text)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", message.Position, message.Timestamp.Format(time.RFC3339),
+			humanize.IBytes(uint64(message.PayloadBytes)), payload)
+	}
 }

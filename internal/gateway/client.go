@@ -215,7 +215,7 @@ func (c *Client) CheckPublish(topic []byte, payloadBytes, headerBytes int) *Refu
 	c.CountPublish(topic, payloadBytes)
 	refusal := c.CheckAttempt(topic, payloadBytes, headerBytes)
 	if refusal != nil {
-		c.CountRefusedPublish(refusal.Status)
+		c.CountRefusedPublish(topic, refusal.Status)
 	}
 	return refusal
 }

@@ -24,6 +24,10 @@ type SubscriptionInfo struct {
 	LagMillis int64 `json:"lag_ms"`
 	// PendingCount is a lower bound of their number: a filter's cursors count bytes, not messages.
 	PendingCount uint64 `json:"pending_count"`
+	// OldestUnixMicro is that message's timestamp. It is set only for a lagging filter in a ClientQuery with a Topic.
+	OldestUnixMicro int64 `json:"oldest_unix_us,omitempty"`
+	// IsEstimate means that the figures are those of the topic's messages from OldestUnixMicro on.
+	IsEstimate bool `json:"estimated,omitempty"`
 }
 
 // RetentionWindows says how long a subscriber may lag before it misses messages.

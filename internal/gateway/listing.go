@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -76,7 +77,8 @@ func (o ClientOrder) Compare(a, b ClientInfo) int {
 
 // ClientQuery selects the first Limit connections in Order.
 type ClientQuery struct {
-	// Subject, unless it is empty, is a token's subject or, without authentication, a client's name.
+	// Subject, unless it is empty, is a token's subject or, without authentication, a client's name. It may also
+	// be a principal, an address, or a publisher's label.
 	Subject string `json:"subject,omitempty"`
 	// Topic, unless it is empty, selects the connections and subscriptions that receive it.
 	Topic string      `json:"topic,omitempty"`
@@ -112,11 +114,12 @@ func (s *ClientScan) Continue() (isComplete bool) {
 	for cost := 0; cost < clientsPerScanStep && len(s.unvisited) > 0; s.unvisited = s.unvisited[1:] {
 		c := s.unvisited[0]
 		cost += 1 + (int(c.subscriptionCount)+int(c.charged.cursorCount))/32
-		if c.isActive && !c.isClosed && (s.query.Subject == "" || c.isSelectedBy(s.query.Subject)) {
+		if c.isActive && !c.isClosed && (s.query.Subject == "" || c.hasLabel(s.query.Subject)) {
 			previousCount := s.LaggingSubscriptionCount
+			c.gateway.subscriptionList = c.gateway.subscriptionList[:0]
 			s.visitClient(c)
-			// Each lagging subscription is compared with all retention rules.
-			cost += s.LaggingSubscriptionCount - previousCount
+			// Each lagging subscription is compared with all retention rules, and each pending delivery is sorted.
+			cost += s.LaggingSubscriptionCount - previousCount + len(c.gateway.subscriptionList)/4
 		}
 	}
 	return len(s.unvisited) == 0
@@ -151,6 +154,14 @@ func (s *ClientScan) visitClient(c *Client) {
 	}
 	c.addIdentity(&info)
 	info.Subscriptions = slices.Clone(subscriptions[:min(len(subscriptions), maxListedCount)])
+	for index := range info.Subscriptions {
+		listed := &info.Subscriptions[index]
+		if s.query.Topic == "" || listed.Filter == s.query.Topic || listed.LagMillis == 0 {
+			listed.OldestUnixMicro = 0
+		} else if listed.OldestUnixMicro == 0 { // An SDK's report has it, since that lag is as old as the report.
+			listed.OldestUnixMicro = c.gateway.Clock.UnixMicro - 1000*(listed.LagMillis+1)
+		}
+	}
 	s.first = append(s.first, info)
 	if len(s.first) == 2*s.query.Limit {
 		s.first, s.isCut = s.ListClients(), true
@@ -172,6 +183,16 @@ func (c *Client) isSelectedBy(subject string) bool {
 		return c.identity.Subject == subject
 	}
 	return c.isActive && c.name == subject
+}
+
+// hasLabel reports whether any report names the connection by text.
+func (c *Client) hasLabel(text string) bool {
+	if c.isSelectedBy(text) {
+		return true
+	}
+	// Each other label has one of these characters, so most searches format nothing.
+	return strings.ContainsAny(text, " :") &&
+		(text == c.Conn.GetRemoteAddress() || text == c.formatLabel() || text == c.getPrincipal().String())
 }
 
 // rateMeter has a connection's rates between two scans. Its counts are truncated to save memory, and may wrap.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/telemetry"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -16,24 +17,36 @@ type Samplers struct {
 	watches                                      []*TopicWatch
 }
 
-// TopicWatch samples the publishers of one topic.
+// TopicWatch samples the publishers of one topic, and counts its refusals.
 type TopicWatch struct {
-	topic      string
+	ingress.RefusalWatch
 	publishers telemetry.LoadSampler
 }
 
 // StartWatch opens a window for topic, which FinishWatch must close.
-func (s *Samplers) StartWatch(topic string) *TopicWatch {
-	watch := &TopicWatch{topic: topic}
+func (g *Gateway) StartWatch(topic string) *TopicWatch {
+	watch := &TopicWatch{RefusalWatch: ingress.RefusalWatch{Topic: topic}}
 	watch.publishers.StartWindow()
-	s.watches = append(s.watches, watch)
+	g.Samplers.watches = append(g.Samplers.watches, watch)
+	if g.Ingress != nil {
+		g.Ingress.StartWatch(&watch.RefusalWatch)
+	}
 	return watch
 }
 
-// FinishWatch returns the topic's publishes by client.
-func (s *Samplers) FinishWatch(watch *TopicWatch) map[string]telemetry.Load {
-	s.watches = slices.DeleteFunc(s.watches, func(other *TopicWatch) bool { return other == watch })
-	return watch.publishers.FinishWindow()
+// FinishWatch returns the topic's publishes by client, and the refused ones by reason.
+func (g *Gateway) FinishWatch(watch *TopicWatch) (publishers, refusals map[string]telemetry.Load) {
+	g.Samplers.watches = slices.DeleteFunc(g.Samplers.watches, func(other *TopicWatch) bool { return other == watch })
+	if g.Ingress != nil {
+		g.Ingress.StopWatch(&watch.RefusalWatch)
+	}
+	refusals = map[string]telemetry.Load{}
+	for status, count := range watch.Counts {
+		if reason := wire.Status(status).String(); count > 0 {
+			refusals[reason] = telemetry.Load{Name: reason, MessageCount: count}
+		}
+	}
+	return watch.publishers.FinishWindow(), refusals
 }
 
 // CountPublish is called once for each publish, whatever its outcome and the number of its attempts.
@@ -50,7 +63,7 @@ func (c *Client) CountPublish(topic []byte, payloadBytes int) {
 		g.Samplers.PublishedTopics.Add(string(topic[:min(len(topic), wire.MaxTopicBytes)]), weight, payloadBytes)
 	}
 	for _, watch := range g.Samplers.watches {
-		if watch.topic != string(topic) {
+		if watch.Topic != string(topic) {
 			continue
 		}
 		if weight := watch.publishers.Sample(1); weight > 0 {
@@ -62,13 +75,21 @@ func (c *Client) CountPublish(topic []byte, payloadBytes int) {
 // CountResult counts the answer of ingress to an attempt of a publish.
 func (c *Client) CountResult(status wire.Status) {
 	c.gateway.statistics.ResultCounts[status]++
-	c.CountRefusedPublish(status)
-}
-
-// CountRefusedPublish does nothing unless status ends a publish with a refusal.
-func (c *Client) CountRefusedPublish(status wire.Status) {
 	if status.IsRefusal() {
 		c.gateway.statistics.RefusedPublishCount++
+	}
+}
+
+// CountRefusedPublish counts the gateway's own answer to a publish, if that is a refusal.
+func (c *Client) CountRefusedPublish(topic []byte, status wire.Status) {
+	if !status.IsRefusal() {
+		return
+	}
+	c.gateway.statistics.RefusedPublishCount++
+	for _, watch := range c.gateway.Samplers.watches {
+		if watch.Topic == string(topic) {
+			watch.Counts[status]++
+		}
 	}
 }
 

@@ -79,6 +79,34 @@ func TestHealthFollowsGatewaysAndLosses(t *testing.T) {
 	waitForOutput(t, "16 shards lost", readEvents)
 }
 
+func TestNewCatalogLeaderDoesNotTakeDeadGatewaysForRunningOnes(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Shards: 16})
+	brokers, gateways := cluster.FindNodes(devcluster.RoleBroker), cluster.FindNodes(devcluster.RoleEgress)
+	// The event shows that the leader has begun to share its history, which lists both gateways.
+	requireSuccess(t, gateways[1].Kill())
+	waitForOutput(t, "gateway-1 is down", func() string {
+		_, output := runCommand(t, "events", "--admin", gateways[0].AdminAddress)
+		return output
+	})
+	leaderName := waitForHealth(t, gateways[0], "healthy").Catalog.Leader
+	requireSuccess(t, errors.Join(gateways[0].Kill(), cluster.FindNode(leaderName).Kill()))
+	survivor := brokers[slices.IndexFunc(brokers, func(node *devcluster.Node) bool { return node.Name != leaderName })]
+	var status control.Status
+	waitUntil(t, "the catalog has another leader", func() bool {
+		status = control.Status{}
+		body, err := survivor.FetchAdminPath(t.Context(), catalog.StatusPath)
+		return err == nil && json.Unmarshal(body, &status) == nil && status.Catalog.Available &&
+			status.Catalog.Leader != leaderName && slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool {
+			return node.Name == leaderName && node.State == control.NodeDown
+		})
+	})
+	isNoGateway := func(found problem.Problem) bool { return found.Reason == problem.NoGateway }
+	if !slices.ContainsFunc(status.ProblemDetails, isNoGateway) {
+		t.Errorf("the problems are %q, expected that no gateway runs", status.Problems)
+	}
+}
+
 func TestGatewayThatStopsWithoutACatalogLeaderIsNotListedAsDown(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 3, Shards: 16})

@@ -52,9 +52,10 @@ type node struct {
 	rollbacks rollbackObserver
 
 	startedAt time.Time
-	// reportMutex orders the reports, and guards gaps.
+	// reportMutex orders the reports, and guards gaps and gateways.
 	reportMutex sync.Mutex
 	gaps        gapMonitor
+	gateways    gatewayMonitor
 	// subscriberLag and consumerList are the latest measurements, or nil. Nobody modifies them.
 	subscriberLag atomic.Pointer[subscriberLag]
 	consumerList  atomic.Pointer[admin.ConsumerList]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/wakeup"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/health"
@@ -41,7 +42,7 @@ func (n *node) updateReport(ctx context.Context) {
 	if problems := n.listOwnProblems(ctx); ctx.Err() == nil {
 		n.agent.SetNodeReport(&control.NodeReport{
 			Version: n.config.Version, StartedAt: n.startedAt, Problems: problems, IsStopping: n.isStopping.Load(),
-			StoppedGateways: n.agent.ListStoppedGateways(),
+			StoppedGateways: n.agent.ListStoppedGateways(), LostGateways: n.gateways.lost,
 		})
 	}
 }
@@ -75,8 +76,12 @@ func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
 	defer cancel()
 	var tierProblems []problem.Problem
 	var gapCount uint64
+	var linkedGateways []assignment.LinkedGateway
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		tierProblems = listEngineProblems(e)
+		if e.Broker != nil {
+			linkedGateways = e.Broker.BuildUpgradeReport().Gateways
+		}
 		if e.Egress != nil {
 			gapCount = e.Egress.GetStatistics().GapCount + e.Filters.GetStatistics().GapCount
 		}
@@ -84,6 +89,7 @@ func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
 	if err != nil {
 		return append(problems, problem.New(problem.NodeIsolated, "its event loop does not answer; check its machine's CPU, or restart it"))
 	}
+	n.gateways.update(time.Now(), linkedGateways)
 	return slices.Concat(problems, tierProblems, n.gaps.listProblems(gapCount))
 }
 

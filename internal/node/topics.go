@@ -20,6 +20,7 @@ func (n *node) newTopics(topology *admin.Topology) *admin.Topics {
 	return &admin.Topics{
 		Topology: topology, GetStatus: n.agent.GetTopicStatus, CheckReader: n.checkTopicReader,
 		ReadContent: n.readTopicContent, ReadArchives: n.readArchivedTopicContent, SampleTraffic: n.sampleTopicTraffic,
+		ListConsumers: n.consumers.List,
 	}
 }
 
@@ -42,6 +43,8 @@ func (n *node) checkTopicReader(token, name string) error {
 func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest) (*admin.TopicContent, error) {
 	var description *topic.Description
 	var holderNames []string
+	var retained *wire.RetainedMessage
+	var suffixes []admin.TopicSuffix
 	name := []byte(request.Topic)
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		if e.Broker == nil {
@@ -51,6 +54,15 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 		if state, _ := e.Broker.FindLedState(id); state != nil {
 			_, holderNames = e.Broker.DescribeRecreation(id)
 			description = new(state.Describe(name, admin.MaxTopicMessageCount))
+			retained = state.CopyRetained(name)
+			clock := n.loop.GetClock()
+			if retained != nil && wire.HasMessageExpired(retained.Content, clock.GetClusterTime(), clock.UnixMicro) {
+				retained = nil
+			}
+			for _, start := range request.SuffixStarts {
+				count, oldest := state.CountMessagesSince(name, description, start)
+				suffixes = append(suffixes, admin.TopicSuffix{MessageCount: count, OldestUnixMicro: oldest})
+			}
 		}
 	})
 	if err != nil {
@@ -63,7 +75,17 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 	if err != nil {
 		return nil, err
 	}
-	content.SurvivorNames = holderNames
+	content.SurvivorNames, content.Suffixes = holderNames, suffixes
+	if retained != nil {
+		var decoded wire.Content
+		if err := decoded.Decode(retained.Content); err != nil {
+			return nil, err
+		}
+		content.Retained = new(convertToStoredMessage(retained.Position, &decoded))
+		if request.MessageCount == 0 {
+			content.Retained.Payload, content.Retained.PayloadBase64 = "", nil
+		}
+	}
 	return content, nil
 }
 
@@ -131,13 +153,15 @@ func (n *node) sampleTopicTraffic(ctx context.Context, request admin.TopicReques
 	// A watch that has started must finish, even if the caller has gone.
 	watchContext := context.WithoutCancel(ctx)
 	var watch *gateway.TopicWatch
-	if err := n.callEngine(watchContext, func(e *engine.Engine) { watch = e.Gateway.Samplers.StartWatch(request.Topic) }); err != nil {
+	startWatch := func(e *engine.Engine) { watch = e.Gateway.StartWatch(request.Topic) }
+	if err := n.callEngine(watchContext, startWatch); err != nil {
 		return nil, err
 	}
 	start := time.Now()
 	time.Sleep(admin.SampleWindow)
-	var window map[string]telemetry.Load
-	if err := n.callEngine(watchContext, func(e *engine.Engine) { window = e.Gateway.Samplers.FinishWatch(watch) }); err != nil {
+	var window, refusals map[string]telemetry.Load
+	finishWatch := func(e *engine.Engine) { window, refusals = e.Gateway.FinishWatch(watch) }
+	if err := n.callEngine(watchContext, finishWatch); err != nil {
 		return nil, err
 	}
 	var total telemetry.Load
@@ -152,6 +176,7 @@ func (n *node) sampleTopicTraffic(ctx context.Context, request admin.TopicReques
 	}
 	return &admin.TopicTraffic{
 		Rate: convertToRate(total, elapsed), Publishers: rankRates(window, elapsed),
+		Refusals:        rankRates(refusals, elapsed),
 		SubscriberCount: scan.ConnectionCount, Subscribers: scan.ListClients(),
 	}, nil
 }

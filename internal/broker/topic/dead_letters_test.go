@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -111,6 +112,23 @@ func TestRedeliveryToAFullTopicKeepsTheRemainingDeadLetters(t *testing.T) {
 	f.messages = nil
 	f.applyExpecting(buildDeadLetterRemoval(wire.DeadLetterRedeliver), wire.StatusTopicQuota)
 	checkEqual(t, "redeliveries and dead letters", len(f.messages)+f.GetDeadLetters().CountLetters(), 3)
+}
+
+func TestRedeliveryStartsTheExpiryIntervalAtItsClusterTime(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.renewGroup(0)
+	var addition wire.DeadLetterCommand
+	checkEqual(t, "error", addition.Decode(f.publishFailingMessage("a")), nil)
+	addition.Letter.Content = (&wire.Content{Headers: wire.Headers(nil).Add(wire.MessageExpiryHeader, "15")}).Append(nil)
+	f.applyExpecting(addition.Append(nil), wire.StatusAcknowledged)
+	redelivery := wire.DeadLetterCommand{
+		Operation: wire.DeadLetterRedeliver, GroupID: deadLetterGroupID, Bound: wire.MaxDeadLetterID,
+		ClusterTime: clustertime.Time{Epoch: 1, Elapsed: time.Hour},
+	}
+	f.applyExpecting(redelivery.Append(nil), wire.StatusAcknowledged)
+	var content wire.Content
+	checkEqual(t, "error", content.Decode(f.messages[len(f.messages)-1].Content), nil)
+	checkEqual(t, "start", content.Headers.GetExpiryStart(), redelivery.ClusterTime)
 }
 
 func TestDeadLetterOfADeletedGroupIsRefused(t *testing.T) {

@@ -3,6 +3,7 @@ package topic
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -49,4 +50,30 @@ func (s *Shard) Describe(name []byte, maxMessageCount int) (description Descript
 	}
 	slices.Reverse(description.Latest)
 	return description
+}
+
+// CopyRetained returns a topic's retained message, or nil. The result's Topic is name.
+func (s *Shard) CopyRetained(name []byte) *wire.RetainedMessage {
+	_, stored := s.retained.find(name)
+	if stored == nil {
+		return nil
+	}
+	return &wire.RetainedMessage{Topic: name, Position: stored.Position, Content: bytes.Clone(stored.Content)}
+}
+
+// CountMessagesSince returns how many of a topic's latest messages have a timestamp of at least unixMicro, and the
+// timestamp of the oldest of them, or 0. description is the topic's current one.
+func (s *Shard) CountMessagesSince(name []byte, description *Description, unixMicro int64) (uint64, int64) {
+	var oldestUnixMicro int64
+	count := sort.Search(int(description.MessageCount), func(laterCount int) bool {
+		after := description.Head
+		after.Sequence -= uint64(laterCount) + 1
+		result := s.Read(name, after, 1, false, nil)
+		if result.Gap != wire.GapNone || len(result.Contents) == 0 || wire.ReadTimestamp(result.Contents[0]) < unixMicro {
+			return true
+		}
+		oldestUnixMicro = wire.ReadTimestamp(result.Contents[0])
+		return false
+	})
+	return uint64(count), oldestUnixMicro
 }

@@ -99,7 +99,9 @@ type observation struct {
 	isConnected   bool
 	contactAt     time.Duration
 	contactUptime time.Duration
-	report        assignment.Report
+	// liveSince is the time of the first contact after the latest silence.
+	liveSince time.Duration
+	report    assignment.Report
 	// slowLinksUptime is the uptime of the last report without HasFastLinks.
 	slowLinksUptime time.Duration
 	// voterDigest identifies the catalog configuration in the broker's own Raft log.
@@ -134,6 +136,9 @@ func (c *Controller) recordContact(now time.Duration, node wire.NodeID) *observa
 	if o == nil {
 		o = &observation{}
 		c.observations[node] = o
+	}
+	if !c.isLive(now, node) {
+		o.liveSince = now
 	}
 	o.isConnected, o.contactAt, o.contactUptime = true, now, c.uptime
 	return o

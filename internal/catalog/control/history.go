@@ -41,6 +41,8 @@ type NodeReport struct {
 	IsStopping bool
 	// StoppedGateways has the gateways that have announced their shutdown to this broker.
 	StoppedGateways []wire.NodeID
+	// LostGateways has the gateways whose link to this broker has ended lately, in ascending order.
+	LostGateways []wire.NodeID
 }
 
 // GatewayRecord is a node without the broker role that has had a session with the catalog.
@@ -177,9 +179,13 @@ func (h *History) RecordLoss(now time.Time, shardCount int) {
 // CompleteStatus adds the gateways, the nodes' reports and the past to the result of View.BuildStatus.
 // reports is indexed by name.
 func (h *History) CompleteStatus(now time.Time, status *Status, reports map[string]NodeReport) {
+	isLost, hasStopped := findLostGateways(status.Nodes, reports)
 	for _, record := range h.Gateways {
 		node := NewNodeStatus(record.Info)
-		if !record.DownSince.IsZero() {
+		switch id := record.Info.ID; {
+		case isLost[id] && (hasStopped[id] || reports[node.Name].IsStopping):
+			continue
+		case isLost[id] || !record.DownSince.IsZero():
 			node.State, node.Reachable = NodeDown, false
 		}
 		status.Nodes = append(status.Nodes, node)
@@ -199,6 +205,30 @@ func (h *History) CompleteStatus(now time.Time, status *Status, reports map[stri
 	status.Add(describeDownNodes(status)...)
 	status.Add(problem.Merge(problemsByNode)...)
 	status.Events = slices.Clone(h.Events)
+}
+
+// findLostGateways returns the gateways to which most reporting brokers have lost their link, and those that have
+// announced a shutdown. The catalog's own sessions show a hang only after seconds, and a new leader waits even longer.
+func findLostGateways(brokers []NodeStatus, reports map[string]NodeReport) (isLost, hasStopped map[wire.NodeID]bool) {
+	isLost, hasStopped = map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
+	lossCounts, brokerCount := map[wire.NodeID]int{}, 0
+	for _, broker := range brokers {
+		report, hasReport := reports[broker.Name]
+		if !hasReport || !broker.Reachable {
+			continue
+		}
+		brokerCount++
+		for _, id := range report.LostGateways {
+			lossCounts[id]++
+		}
+		for _, id := range report.StoppedGateways {
+			hasStopped[id] = true
+		}
+	}
+	for id, count := range lossCounts {
+		isLost[id] = isMajority(count, brokerCount)
+	}
+	return isLost, hasStopped
 }
 
 // findRecentLoss returns the number of shards that were re-created within lossReportDuration, and the last time.

@@ -132,3 +132,29 @@ func TestStatusCountsARecreatedShardOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayThatMostBrokersHaveLostIsDownBeforeTheCatalogNotices(t *testing.T) {
+	lost := NodeReport{LostGateways: []wire.NodeID{2}}
+	stopped := NodeReport{LostGateways: []wire.NodeID{2}, StoppedGateways: []wire.NodeID{2}}
+	for _, test := range []struct {
+		name                           string
+		reports                        map[string]NodeReport
+		expectedHealth, expectedEgress string
+	}{
+		{"one link", map[string]NodeReport{"a": lost, "b": {}, "c": {}}, "healthy", NodeUp},
+		{"most links", map[string]NodeReport{"a": lost, "b": lost, "c": {}}, "critical", NodeDown},
+		{"shutdown", map[string]NodeReport{"a": lost, "b": stopped}, "critical", ""},
+	} {
+		f, status := newHistoryFixture(t), &Status{Summary: problem.NewSummary()}
+		for _, name := range []string{"a", "b", "c"} {
+			status.Nodes = append(status.Nodes, NewNodeStatus(wire.NodeInfo{Name: name, Roles: wire.RoleBroker}))
+		}
+		f.CompleteStatus(f.now, status, test.reports)
+		states := map[string]string{}
+		for _, node := range status.Nodes {
+			states[node.Name] = node.State
+		}
+		checkEqual(t, test.name+": health", status.Health, test.expectedHealth)
+		checkEqual(t, test.name+": state", states["egress"], test.expectedEgress)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
@@ -145,4 +146,21 @@ func TestTwoBrokenLinksOfOneBrokerCountAsOneFailure(t *testing.T) {
 	c.step()
 	checkEqual(t, "one further broker is safe to stop", c.getView().CheckStop([]string{"broker-0"}).Safe, true)
 	checkEqual(t, "two are safe to stop", c.getView().CheckStop([]string{"broker-0", "broker-4"}).Safe, false)
+}
+
+func TestReturningBrokerIsPartitionedOnlyIfItsLinksStayBroken(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	paused := c.brokers[2]
+	c.setPaused(true, paused)
+	c.run(20 * time.Second)
+	c.editReport = func(broker *testBroker, report *assignment.Report) {
+		if broker == paused {
+			report.UnlinkedBrokers = []wire.NodeID{c.brokers[0].Info.ID}
+		}
+	}
+	c.setPaused(false, paused)
+	c.run(2 * ReportInterval)
+	checkEqual(t, "state while it dials", c.getNodeStatus(paused).State, NodeDown)
+	c.run(SilenceTimeout)
+	checkEqual(t, "later state", c.getNodeStatus(paused).State, NodePartitioned)
 }

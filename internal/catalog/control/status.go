@@ -238,8 +238,8 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 	switch {
 	case broker.Lost:
 		status.State = NodeLost
-	case !node.isLive && broker.Down:
-		status.State = NodeDown
+	case broker.Down && (!node.isLive || node.hasJustReturned):
+		status.State, status.Reachable = NodeDown, false
 	case !node.isLive:
 		status.State = NodeUnreachable
 	case broker.Down:

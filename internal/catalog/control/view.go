@@ -36,6 +36,8 @@ type nodeView struct {
 	// brokerIndex locates the record of the incarnation's name in State.Brokers.
 	brokerIndex int
 	isLive      bool
+	// hasJustReturned is set while a process that was silent may still be dialing its peers.
+	hasJustReturned bool
 	// isStopping is set for a live process that is about to exit.
 	isStopping bool
 	// isGone means provably gone or declared lost.
@@ -65,6 +67,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		if o := c.observations[id]; o != nil {
 			node.report, node.voterDigest = o.report, o.voterDigest
 			node.isStopping = node.isLive && o.report.IsStopping
+			node.hasJustReturned = o.liveSince > 0 && now-o.liveSince < SilenceTimeout
 			if now-o.contactAt > state.Cluster.Retention {
 				node.report.Archives = nil // Their messages have expired since.
 			}

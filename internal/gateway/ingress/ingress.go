@@ -98,6 +98,7 @@ type Ingress struct {
 	heldLimitBytes int
 	// stampedHeaders is scratch space for the headers of a message with an expiry.
 	stampedHeaders wire.Headers
+	watches        []*RefusalWatch
 
 	windows windowTable
 

@@ -59,6 +59,7 @@ func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Hea
 // Publish validates and proposes publish. It returns false under backpressure: nothing has happened,
 // and the caller stops reading its client until sink.ResumeProposals.
 func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool) {
+	sink = i.addWatches(sink, publish.Topic)
 	hasExpiry, err := publish.validate()
 	if err != nil {
 		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))

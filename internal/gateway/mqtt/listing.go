@@ -17,14 +17,19 @@ func (c *connection) GetSubscriber() *egress.Subscriber { return &c.subscriber }
 // AppendBacklogs implements gateway.SubscriptionSource.
 func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.SubscriptionInfo {
 	g := c.server.gateway
-	if queued := c.outbox.backlog; queued != nil && queued.deliveries.Len() > 0 {
-		// The age of a retained message is no lag.
-		if first := queued.deliveries.Get(0); first.kind == kindLive {
+	addPending := func(source *origin, unixMicro int64) {
+		// The age of a retained message is no lag, and a member counts its own deliveries.
+		if source.subscription != nil && source.kind == kindLive {
 			list = append(list, gateway.SubscriptionInfo{
-				Filter: first.subscription.filter, LagMillis: g.ComputeLagMillis(wire.ReadTimestamp(first.content)),
-				PendingCount: uint64(queued.deliveries.Len()),
+				Filter: source.subscription.filter, LagMillis: g.ComputeLagMillis(unixMicro), PendingCount: 1,
 			})
 		}
+	}
+	for _, sent := range c.outbox.inFlight {
+		addPending(&sent.origin, sent.unixMicro)
+	}
+	for queued := range c.outbox.backlog.listDeliveries {
+		addPending(&queued.origin, wire.ReadTimestamp(queued.content))
 	}
 	if c.subscriptions.filterCount == 0 {
 		return list

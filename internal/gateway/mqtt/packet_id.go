@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A repeated delivery must have its original packet identifier (MQTT-4.4.0-1), and a late PUBACK of the
@@ -48,7 +49,9 @@ type sentDelivery struct {
 	key deliveryKey
 	// order increases with each delivery of the connection.
 	order uint64
-	stage deliveryStage
+	// unixMicro is the message's timestamp.
+	unixMicro int64
+	stage     deliveryStage
 	// repetitionCount is the number of later connections that may have sent the PUBLISH of a QoS 2 delivery again.
 	repetitionCount uint8
 	// source is set at QoS 2 until the release.
@@ -128,6 +131,7 @@ func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 	o.isInFlightMapSmall = o.isInFlightMapSmall && len(o.inFlight) < maxSmallMapEntryCount
 	o.lastOrder++
 	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
+	sent.unixMicro = wire.ReadTimestamp(next.content)
 	if qos == 2 {
 		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
 		if isRepeated {

@@ -25,6 +25,7 @@ func (c *connection) handlePing(body []byte) error {
 		c.nameBytes += len(backlog.Filter)
 		c.reportedBacklogs = append(c.reportedBacklogs, gateway.SubscriptionInfo{
 			Filter: backlog.Filter, PendingCount: uint64(backlog.MessageCount), LagMillis: c.gateway.ComputeLagMillis(backlog.OldestUnixMicro),
+			OldestUnixMicro: backlog.OldestUnixMicro,
 		})
 	}
 	// Queued bytes show the client as much as a pong, and one that never reads gets no more of them.

@@ -33,7 +33,7 @@ func (c *connection) handlePublish(body []byte) error {
 			status = wire.StatusBusy
 		}
 		c.countAttempt(&frame)
-		c.CountRefusedPublish(status)
+		c.CountRefusedPublish(frame.Topic, status)
 		c.sendResult(makeTag(&frame), status, wire.Position{}, []byte(detail))
 		return nil
 	}

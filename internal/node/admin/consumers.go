@@ -74,6 +74,8 @@ func (b *Backlog) GetLag() time.Duration { return time.Duration(b.LagMillis) * t
 // ConsumersRequest selects the consumers whose name or ID is Name, or all if that is empty.
 type ConsumersRequest struct {
 	Name string `json:"name,omitempty"`
+	// Topic, unless it is empty, selects the consumers that receive it, and restricts their backlogs to it.
+	Topic string `json:"-"`
 }
 
 // Validate accepts every request.
@@ -138,11 +140,21 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 	if err != nil {
 		return nil, err
 	}
+	measuredConsumers := list.Consumers
+	if request.Topic != "" {
+		list.Consumers = slices.DeleteFunc(list.Consumers, func(consumer Consumer) bool {
+			return consumer.Filter == "" || !filter.Match([]byte(consumer.Filter), []byte(request.Topic))
+		})
+		measuredConsumers = slices.Clone(list.Consumers)
+		for index := range measuredConsumers {
+			measuredConsumers[index].Filter = request.Topic
+		}
+	}
 	byID := make(map[string]*Consumer)
 	for index := range list.Consumers {
 		byID[list.Consumers[index].ID] = &list.Consumers[index]
 	}
-	for _, part := range splitBacklogRequest(list.Consumers) {
+	for _, part := range splitBacklogRequest(measuredConsumers) {
 		measured, err := c.askBrokers(ctx, backlogsPath, part)
 		if err != nil {
 			return nil, err

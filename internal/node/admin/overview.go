@@ -14,6 +14,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 
 	// sampleTimeout is how long a paused node delays an Overview.
 	sampleTimeout = SampleWindow + time.Second
+	// A sample that has taken longer than maxSampleDuration spans a pause of this process.
+	maxSampleDuration = sampleTimeout + 2*relayTimeout
 	// After statusWait, an Overview uses the previous status if that is at most maxStatusAge old. This covers the
 	// replacement of a hung catalog leader, whose own node the Overview shows without an answer meanwhile.
 	statusWait   = 200 * time.Millisecond
@@ -87,7 +90,8 @@ type NodeOverview struct {
 	Zone    string   `json:"zone"`
 	Version string   `json:"version,omitempty"`
 	// Address is the peer address.
-	Address string `json:"address"`
+	Address      string `json:"address"`
+	AdminAddress string `json:"admin_address"`
 	// State is the catalog's view, which follows a failure with a delay.
 	State string `json:"state"`
 	// Error is set if the node did not answer, and then Traffic is zero.
@@ -191,11 +195,7 @@ func NewOverviewSource(topology *Topology, getStatusFromBrokers func(context.Con
 		}
 		return status, nil
 	})
-	return shareCalls(func(ctx context.Context) (*Overview, error) {
-		status, err := getStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
+	sampleNodes := func(ctx context.Context, status *control.Status) map[string]nodeAnswer {
 		// A node that is known to have failed must not delay every sample.
 		sampled := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool {
 			return !node.Reachable && topology.hasFailed(node.Address)
@@ -203,6 +203,28 @@ func NewOverviewSource(topology *Topology, getStatusFromBrokers func(context.Con
 		answers := make(map[string]nodeAnswer, len(sampled))
 		for index, answer := range topology.callNodes(ctx, sampled, newNodeCall("/", nil, sampleTimeout)) {
 			answers[sampled[index].Name] = answer
+		}
+		return answers
+	}
+	return shareCalls(func(ctx context.Context) (*Overview, error) {
+		status, err := getStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		startedAt := time.Now()
+		answers := sampleNodes(ctx, status)
+		wasPaused := time.Since(startedAt) > maxSampleDuration
+		if wasPaused {
+			answers = sampleNodes(ctx, status)
+		}
+		// Brokers notice a gateway's hang sooner than its sample times out, and the health must show that.
+		isHungGateway := func(node control.NodeStatus) bool {
+			return node.Reachable && !node.HasRole(wire.RoleBroker) && answers[node.Name].Error != ""
+		}
+		if wasPaused || slices.ContainsFunc(status.Nodes, isHungGateway) {
+			if status, err = getStatus(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return buildOverview(status, func(node *control.NodeStatus, activity *Activity) error {
 			answer, wasSampled := answers[node.Name]
@@ -239,7 +261,7 @@ func buildOverview(status *control.Status, readActivity func(*control.NodeStatus
 	for _, node := range status.Nodes {
 		listed := NodeOverview{
 			Name: node.Name, Roles: node.Roles, Machine: node.Machine, Zone: node.Zone, Version: node.Version,
-			Address: node.Address, State: node.State,
+			Address: node.Address, AdminAddress: node.AdminAddress, State: node.State,
 		}
 		var activity Activity
 		if err := readActivity(&node, &activity); err != nil {

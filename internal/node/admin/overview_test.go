@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -13,6 +16,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/telemetry"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func failStatus(context.Context) (*control.Status, error) { return nil, net.ErrClosed }
@@ -91,6 +95,33 @@ func TestOverviewWaitsForAHungCatalogLeaderOnlyWithoutARecentStatus(t *testing.T
 		}
 	})
 }
+
+func TestOverviewThatSpansAPauseIsSampledAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		statusCount := 0
+		node := control.NewNodeStatus(wire.NodeInfo{Name: "broker", Address: "broker:1", Roles: wire.RoleBroker})
+		topology := NewTopology(func(context.Context) (*control.Status, error) {
+			statusCount++
+			return &control.Status{ShardCount: statusCount, Nodes: []control.NodeStatus{node}}, nil
+		}, nil)
+		sampleCount := 0
+		topology.client.Transport = roundTripFunc(func(*http.Request) (*http.Response, error) {
+			if sampleCount++; sampleCount == 1 {
+				time.Sleep(20 * time.Second) // As in a pause, no timeout ends this call.
+			}
+			body := fmt.Sprintf(`{"name": "broker", "leader_count": %d}`, sampleCount)
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}, nil
+		})
+		overview, err := NewOverviewSource(topology, failStatus)(t.Context())
+		if err != nil || overview.ShardCount != 2 || overview.Total.LeaderCount != 2 {
+			t.Errorf("getOverview() = %+v, %v, expected the second status and the second sample", overview, err)
+		}
+	})
+}
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
 
 func TestConcurrentViewersShareOneSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -141,6 +141,32 @@ func TestPageKeepsASelectionAndShowsMissingData(t *testing.T) {
 	page.WaitUntil(`document.title === "Degraded – Hivelane"`)
 }
 
+func TestPageRepeatsARequestThatHangs(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	config := newTestConfig()
+	config.GetOverview = func(ctx context.Context) (*Overview, error) {
+		overview := buildTestOverview(3, 2, 1)
+		overview.Nodes[0].AdminAddress = "10.0.0.1:7401"
+		if requestCount.Add(1) == 2 {
+			// A host has passed this request to a node that is paused for 10 s.
+			select {
+			case <-ctx.Done():
+			case <-time.After(10 * time.Second):
+			}
+			overview.Total.DeliveriesPerSecond = 1e6
+		}
+		return overview, nil
+	}
+	server := httptest.NewServer(NewHandler(config))
+	t.Cleanup(server.Close)
+	page := browsertest.OpenPage(t, server.URL)
+	page.WaitUntil(`document.querySelector("#stale-notice a")?.href === "http://10.0.0.1:7401/"`)
+	page.SaveScreenshot("stale")
+	page.WaitUntil(`!document.body.classList.contains("stale")`)
+	page.ExpectValues(map[string]string{`document.querySelector("#throughput-chart .y-axis").textContent`: "8K/s4K/s0/s"})
+}
+
 func TestPageShowsTheNodesError(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig()

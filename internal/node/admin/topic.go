@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ const (
 	MaxTopicMessageCount = 100
 	// MaxPayloadPrefixBytes limits StoredMessage.Payload.
 	MaxPayloadPrefixBytes = 1024
+	// maxSuffixCount limits TopicRequest.SuffixStarts, each of which costs a broker's event loop a search.
+	maxSuffixCount = 2 * TopCount
 )
 
 // TopicRequest looks up one topic.
@@ -37,12 +40,17 @@ type TopicRequest struct {
 	MessageCount int    `json:"message_count"`
 	// ClientToken must permit subscribing to Topic for the answer to have messages, unless the cluster has no tokens.
 	ClientToken string `json:"client_token,omitempty"`
+	// SuffixStarts is for peers, and asks for a TopicSuffix from each of these Unix times in microseconds.
+	SuffixStarts []int64 `json:"suffix_starts,omitempty"`
 }
 
 // Validate checks the topic and the range of MessageCount.
 func (r TopicRequest) Validate() error {
 	if r.MessageCount < 0 || r.MessageCount > MaxTopicMessageCount {
 		return fmt.Errorf("the number of messages is %d, expected 0 to %d", r.MessageCount, MaxTopicMessageCount)
+	}
+	if len(r.SuffixStarts) > maxSuffixCount {
+		return fmt.Errorf("suffix_starts has %d entries, expected at most %d", len(r.SuffixStarts), maxSuffixCount)
 	}
 	return wire.ValidateTopic([]byte(r.Topic))
 }
@@ -58,6 +66,12 @@ type StoredMessage struct {
 	PayloadBytes  int    `json:"payload_bytes"`
 }
 
+// TopicSuffix describes a topic's stored messages from one time on.
+type TopicSuffix struct {
+	MessageCount    uint64 `json:"message_count"`
+	OldestUnixMicro int64  `json:"oldest_unix_us"`
+}
+
 // TopicContent is what brokers store of a topic.
 type TopicContent struct {
 	MessageCount uint64 `json:"message_count"`
@@ -68,6 +82,10 @@ type TopicContent struct {
 	Subjects []telemetry.Load `json:"subjects"`
 	// Messages has the oldest first.
 	Messages []StoredMessage `json:"messages"`
+	// Retained outlasts the retention window. It has a payload only if the request gets messages.
+	Retained *StoredMessage `json:"retained,omitempty"`
+	// Suffixes answers TopicRequest.SuffixStarts.
+	Suffixes []TopicSuffix `json:"suffixes,omitempty"`
 	// SurvivorNames are the brokers that may have messages of earlier generations.
 	SurvivorNames []string `json:"survivors,omitempty"`
 }
@@ -88,8 +106,10 @@ func (c *TopicContent) AddGeneration(other *TopicContent, maxMessageCount int) {
 // TopicTraffic is what one gateway, or all, see of a topic. Its lists have at most TopCount entries.
 type TopicTraffic struct {
 	// Rate and Publishers have the counts per second of one SampleWindow.
-	Rate            telemetry.Load   `json:"rate"`
-	Publishers      []telemetry.Load `json:"publishers"`
+	Rate       telemetry.Load   `json:"rate"`
+	Publishers []telemetry.Load `json:"publishers"`
+	// Refusals has the part of Rate that is refused, by reason.
+	Refusals        []telemetry.Load `json:"refusals"`
 	SubscriberCount int              `json:"subscriber_count"`
 	// Subscribers has the highest lag first.
 	Subscribers []gateway.ClientInfo `json:"subscribers"`
@@ -101,6 +121,8 @@ type TopicReport struct {
 	// Stored is nil if the shard's leader did not answer.
 	Stored *TopicContent `json:"stored"`
 	TopicTraffic
+	// Consumers has the groups and checkpoints that receive the topic, connected or not, with their backlogs in it.
+	Consumers []Consumer `json:"consumers"`
 	// Omissions explains each part that is missing.
 	Omissions []string `json:"omissions"`
 }
@@ -115,6 +137,8 @@ type Topics struct {
 	ReadContent   func(ctx context.Context, request TopicRequest) (*TopicContent, error)
 	ReadArchives  func(ctx context.Context, request TopicRequest) (*TopicContent, error)
 	SampleTraffic func(ctx context.Context, request TopicRequest) (*TopicTraffic, error)
+	// ListConsumers is Consumers.List.
+	ListConsumers func(ctx context.Context, request ConsumersRequest) (*ConsumerList, error)
 }
 
 // AddPeerRoutes serves the other nodes.
@@ -134,19 +158,25 @@ func (t *Topics) buildReport(ctx context.Context, request TopicRequest) (*TopicR
 		return nil, err
 	}
 	report := &TopicReport{TopicStatus: *status, Omissions: []string{}}
-	var readerErr, contentErr, trafficErr error
+	var readerErr, contentErr, trafficErr, consumersErr error
 	if request.MessageCount > 0 {
 		if readerErr = t.CheckReader(request.ClientToken, request.Topic); readerErr != nil {
 			readerErr = fmt.Errorf("the messages need a client's token that may subscribe to the topic: %w", readerErr)
 			request.MessageCount = 0
 		}
 	}
-	request.ClientToken = ""
+	request.ClientToken, request.SuffixStarts = "", nil
 	var calls sync.WaitGroup
-	calls.Go(func() { report.Stored, contentErr = t.fetchContent(ctx, status.Leader, request) })
-	calls.Go(func() { report.TopicTraffic, trafficErr = t.fetchTraffic(ctx, request) })
+	calls.Go(func() { report.Consumers, consumersErr = t.fetchConsumers(ctx, request.Topic) })
+	report.TopicTraffic, trafficErr = t.fetchTraffic(ctx, request)
+	lagging := report.listLaggingFilters()
+	for _, subscription := range lagging {
+		request.SuffixStarts = append(request.SuffixStarts, subscription.OldestUnixMicro)
+	}
+	report.Stored, contentErr = t.fetchContent(ctx, status.Leader, request)
 	calls.Wait()
-	for _, err := range []error{readerErr, contentErr, trafficErr} {
+	report.restrictLagsToTopic(lagging)
+	for _, err := range []error{readerErr, contentErr, trafficErr, consumersErr} {
 		if err != nil {
 			report.Omissions = append(report.Omissions, err.Error())
 		}
@@ -154,15 +184,74 @@ func (t *Topics) buildReport(ctx context.Context, request TopicRequest) (*TopicR
 	return report, nil
 }
 
+// listLaggingFilters returns the subscriptions, other than those of groups, whose figures can include other topics.
+func (r *TopicReport) listLaggingFilters() (lagging []*gateway.SubscriptionInfo) {
+	for _, client := range r.Subscribers {
+		for index, subscription := range client.Subscriptions {
+			if subscription.OldestUnixMicro != 0 && subscription.Group == "" {
+				lagging = append(lagging, &client.Subscriptions[index])
+			}
+		}
+	}
+	return lagging[:min(len(lagging), maxSuffixCount)]
+}
+
+// restrictLagsToTopic replaces the figures of whole filters. A member gets those of its group. Another filter catches
+// up in the order of age, so it still awaits about those of the topic's messages that are newer than its oldest one.
+func (r *TopicReport) restrictLagsToTopic(lagging []*gateway.SubscriptionInfo) {
+	if r.Stored != nil && len(r.Stored.Suffixes) == len(lagging) {
+		for index, suffix := range r.Stored.Suffixes {
+			subscription := lagging[index]
+			lagMillis := subscription.LagMillis - (suffix.OldestUnixMicro-subscription.OldestUnixMicro)/1000
+			if suffix.MessageCount == 0 {
+				lagMillis = 0
+			}
+			subscription.LagMillis, subscription.PendingCount = max(lagMillis, 0), suffix.MessageCount
+			subscription.IsEstimate = suffix.MessageCount > 0
+		}
+		r.Stored.Suffixes = nil
+	}
+	for clientIndex := range r.Subscribers {
+		client := &r.Subscribers[clientIndex]
+		client.LagMillis = 0
+		for index := range client.Subscriptions {
+			subscription := &client.Subscriptions[index]
+			for _, consumer := range r.Consumers {
+				if consumer.Type == ConsumerGroup && consumer.Name == subscription.Group && consumer.Filter == subscription.Filter {
+					subscription.LagMillis, subscription.PendingCount = consumer.LagMillis, consumer.PendingCount
+				}
+			}
+			client.LagMillis = max(client.LagMillis, subscription.LagMillis)
+		}
+	}
+	slices.SortStableFunc(r.Subscribers, gateway.ByLag.Compare)
+}
+
+// fetchConsumers returns the TopCount with the highest lag, even with an error.
+func (t *Topics) fetchConsumers(ctx context.Context, topic string) ([]Consumer, error) {
+	list, err := t.ListConsumers(ctx, ConsumersRequest{Topic: topic})
+	if err != nil {
+		return nil, err
+	}
+	if list.MissingShardCount > 0 {
+		err = fmt.Errorf("groups and checkpoints may be missing, since %d shards did not answer", list.MissingShardCount)
+	}
+	slices.SortStableFunc(list.Consumers, func(a, b Consumer) int { return cmp.Compare(b.LagMillis, a.LagMillis) })
+	return list.Consumers[:min(len(list.Consumers), TopCount)], err
+}
+
 func (t *Topics) fetchContent(ctx context.Context, leaderName string, request TopicRequest) (*TopicContent, error) {
 	status, err := t.Topology.getStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if status.FinalizedVersion < wire.Version6 {
+		request.SuffixStarts = nil // The previous release refuses the field.
+	}
 	isLeader := func(node control.NodeStatus) bool { return node.Name == leaderName }
 	contents, _ := collectAnswers[TopicContent](ctx, t.Topology, status, isLeader, newNodeCall(topicContentPath, request, clientsTimeout))
 	if len(contents) == 0 || contents[0].Messages == nil {
-		return nil, errors.New("the size and the messages are unknown: the shard has no leader of this release that answers")
+		return nil, errors.New("the size and the messages are unknown: the shard has no leader that answers")
 	}
 	total := &contents[0]
 	isSurvivor := func(node control.NodeStatus) bool { return slices.Contains(total.SurvivorNames, node.Name) }
@@ -188,9 +277,11 @@ func (t *Topics) fetchTraffic(ctx context.Context, request TopicRequest) (TopicT
 		total.Rate.ByteCount += answer.Rate.ByteCount
 		total.SubscriberCount += answer.SubscriberCount
 		total.Publishers = append(total.Publishers, answer.Publishers...)
+		total.Refusals = append(total.Refusals, answer.Refusals...)
 		total.Subscribers = append(total.Subscribers, answer.Subscribers...)
 	}
 	query := gateway.ClientQuery{Order: gateway.ByLag, Limit: TopCount}
 	total.Publishers, total.Subscribers = telemetry.MergeLoads(total.Publishers, TopCount), query.SelectFirst(total.Subscribers)
+	total.Refusals = telemetry.MergeLoads(total.Refusals, TopCount)
 	return total, err
 }

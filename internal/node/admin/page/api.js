@@ -14,15 +14,16 @@ export class SignedOutError extends Error {}
  * @template Answer
  * @param {string} path
  * @param {object} [request]
+ * @param {number} [timeoutMs]
  * @returns {Promise<Answer>}
  */
-export async function callNode(path, request) {
+export async function callNode(path, request, timeoutMs = requestTimeoutMs) {
   const token = sessionStorage.getItem(storageKey);
   let response, text;
   try {
     response = await fetch(path, {
       headers: token === null ? {} : { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(requestTimeoutMs),
+      signal: AbortSignal.timeout(timeoutMs),
       ...(request && { method: "POST", body: JSON.stringify(request) }),
     });
     text = await response.text();

@@ -72,6 +72,12 @@ export function createLink(view, argument, ...children) {
 }
 
 /**
+ * Links to this page at another admin address.
+ * @type {(address: string) => HTMLAnchorElement}
+ */
+export const createDashboardLink = (address) => Object.assign(createElement("a", "", address), { href: `${location.protocol}//${address}/` });
+
+/**
  * A heading, a cell's content, and whether that is a number.
  * @template Row
  * @typedef {[string, (row: Row) => Node | string, "number"?]} Column

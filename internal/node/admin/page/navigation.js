@@ -38,7 +38,7 @@ export function startNavigation() {
   });
   getElement("search").addEventListener("submit", (event) => {
     event.preventDefault();
-    const text = /** @type {HTMLInputElement} */ (getElement("search-text")).value;
+    const text = /** @type {HTMLInputElement} */ (getElement("search-text")).value.trim();
     location.hash = createLink(event.submitter?.getAttribute("value") ?? "topic", text).hash;
   });
   void showSelectedView();

@@ -1,19 +1,31 @@
 // The tables that several views share.
 
 import { createLink, createName, createTable } from "./elements.js";
-import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatRate, formatTime } from "./format.js";
 
-/** @import { Client, Connection, Load } from "./types.js" */
+/** @import { Client, Connection, Load, StoredMessage, Subscription } from "./types.js" */
 
 /** @type {(connection: Connection) => HTMLElement} */
-export const createClientLink = ({ subject, name, address }) => (subject || name ? createLink("client", subject || name) : createName(address));
+export const createClientLink = ({ subject, name, address }) => createLink("client", subject || name || address);
 
 /** @type {(connection: Connection) => string} */
 export const formatRoute = ({ protocol, address, gateway }) => `${protocol} from ${address} to ${gateway}`;
 
+/** @type {(subscription: Subscription) => string} */
+function formatPending({ pending_count: count, lag_ms: lag, estimated }) {
+  if (estimated) return `about ${formatCount(count)}`;
+  return lag > 0 ? `at least ${formatCount(count)}` : formatCount(count);
+}
+
+/** @type {(message: StoredMessage) => string} */
+function formatPayload({ payload, payload_base64: base64, payload_bytes: size }) {
+  if (base64) return `base64: ${base64}`;
+  return payload ?? (size > 0 ? "(needs a client's token)" : "");
+}
+
 /** @type {(loads: Load[], heading: "Topic" | "Client", maxRowCount?: number) => HTMLElement} */
 export const createLoadTable = (loads, heading, maxRowCount = 8) => createTable(loads.slice(0, maxRowCount), "No traffic", [
-  [heading, (load) => (heading === "Topic" ? createLink("topic", load.name) : createName(load.name))],
+  [heading, (load) => createLink(heading.toLowerCase(), load.name)],
   ["Messages", (load) => formatRate(load.message_count), "number"],
   ["Bytes", (load) => `${formatBytes(load.byte_count)}/s`, "number"],
 ]);
@@ -39,6 +51,14 @@ export function createSubscriptionTable(clients) {
     ["Subscription", (row) => createName(row.filter)],
     ["Group", (row) => createName(row.group ?? "–")],
     ["Lag", (row) => formatDuration(row.lag_ms), "number"],
-    ["Pending at least", (row) => formatCount(row.pending_count), "number"],
+    ["Pending", formatPending, "number"],
   ]);
 }
+
+/** @type {(messages: StoredMessage[]) => HTMLElement} */
+export const createMessageTable = (messages) => createTable(messages, "None to show", [
+  ["Time", (message) => formatTime(message.timestamp), "number"],
+  ["Position", (message) => message.position, "number"],
+  ["Size", (message) => formatBytes(message.payload_bytes), "number"],
+  ["First KiB", (message) => createName(formatPayload(message))],
+]);

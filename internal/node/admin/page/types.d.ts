@@ -19,6 +19,7 @@ export interface NodeOverview extends Traffic {
   machine: string;
   zone: string;
   version?: string;
+  admin_address: string;
   state: string;
   error?: string;
 }
@@ -60,6 +61,7 @@ export interface Subscription {
   group?: string;
   lag_ms: number;
   pending_count: number;
+  estimated?: boolean;
 }
 
 export interface Connection {
@@ -88,8 +90,19 @@ export interface ClientList {
   unanswered_gateways?: string[];
 }
 
+export interface Consumer {
+  type: string;
+  id: string;
+  name: string;
+  filter: string;
+  pending_count: number;
+  lag_ms: number;
+  window_ratio: number;
+  dead_letter_count: number;
+}
+
 export interface ConsumerList {
-  consumers: { type: string; id: string; name: string; filter: string; pending_count: number; lag_ms: number; window_ratio: number; dead_letter_count: number }[] | null;
+  consumers: Consumer[] | null;
   missing_shard_count: number;
 }
 
@@ -111,6 +124,14 @@ export interface SettingList {
   missing_node_count: number;
 }
 
+export interface StoredMessage {
+  position: string;
+  timestamp: string;
+  payload?: string;
+  payload_base64?: string;
+  payload_bytes: number;
+}
+
 export interface TopicReport {
   shard: number;
   available: boolean;
@@ -122,9 +143,12 @@ export interface TopicReport {
     byte_count: number;
     last_published_at?: string;
     subjects: Load[];
-    messages: { position: string; timestamp: string; payload?: string; payload_base64?: string; payload_bytes: number }[];
+    messages: StoredMessage[];
+    retained?: StoredMessage;
   } | null;
   rate: Load;
+  refusals: Load[] | null;
+  consumers: Consumer[] | null;
   publishers: Load[];
   subscriber_count: number;
   subscribers: Client[];

@@ -1,10 +1,10 @@
 // The views that lead from a symptom to its cause. Each asks many nodes, so it is loaded only on request.
 
 import { callNode } from "./api.js";
-import { createElement, createFigure, createLink, createName, createPanel, createTable, getElement } from "./elements.js";
+import { createDashboardLink, createElement, createFigure, createLink, createName, createPanel, createTable, getElement } from "./elements.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate, formatTime } from "./format.js";
 import { isFailed, sortNodes } from "./nodes.js";
-import { createClientLink, createClientTable, createLoadTable, createSubscriptionTable, formatRoute } from "./tables.js";
+import { createClientLink, createClientTable, createLoadTable, createMessageTable, createSubscriptionTable, formatRoute } from "./tables.js";
 
 /** @import { ClientList, ConsumerList, Overview, SettingList, TopicReport, Usage } from "./types.js" */
 /** @typedef {(argument: string) => Promise<HTMLElement[]>} View */
@@ -38,23 +38,32 @@ async function loadTopic(topic) {
   const report = await callNode("v1/topic", { topic, message_count: messageCount, client_token: clientToken });
   const { stored } = report;
   const subjects = (stored?.subjects ?? []).map((subject) => subject.name).join(", ");
+  const refusals = report.refusals ?? [];
+  const refusedRate = refusals.reduce((sum, refusal) => sum + refusal.message_count, 0);
+  const lastPublish = stored?.last_published_at ? `; last stored at ${formatTime(stored.last_published_at)}` : "";
   return [
     ...createWarnings(report.omissions),
+    ...refusals.map((refusal) => createElement("div", "panel critical", `Publishes are refused at ${formatRate(refusal.message_count)}: ${refusal.name}`)),
     createElement("section", "figures",
-      createFigure("Publishes", formatRate(report.rate.message_count), stored?.last_published_at ? `last at ${formatTime(stored.last_published_at)}` : ""),
-      createFigure("Stored", stored ? formatBytes(stored.byte_count) : "–", stored ? formatQuantity(stored.message_count, "message") : ""),
+      createFigure("Publishes", formatRate(report.rate.message_count), `${formatRate(refusedRate)} of them refused${lastPublish}`),
+      createFigure("Stored", stored ? formatBytes(stored.byte_count) : "–", stored
+        ? formatQuantity(stored.message_count, "message") + (stored.retained ? "; has a retained one" : "")
+        : ""),
       createFigure("Subscribers", formatCount(report.subscriber_count), "including filters and groups"),
       createFigure(`Shard ${report.shard}`, report.available ? "Available" : "Unavailable", report.replicas.map((name) =>
         name + (name === report.leader ? " (leader)" : "") + (report.in_sync.includes(name) ? "" : " (not in sync)")).join(", "))),
     createPanel("Publishers in the last second", createLoadTable(report.publishers, "Client", maxRowCount),
       ...(subjects ? [createElement("div", "note", "The latest messages are from ", createName(subjects))] : [])),
-    createPanel("Subscribers by lag", createSubscriptionTable(report.subscribers)),
-    createPanel("Latest messages", createTable((stored?.messages ?? []).toReversed(), "None to show", [
-      ["Time", (message) => formatTime(message.timestamp), "number"],
-      ["Position", (message) => message.position, "number"],
-      ["Size", (message) => formatBytes(message.payload_bytes), "number"],
-      ["First KiB", (message) => createName(message.payload_base64 ? `base64: ${message.payload_base64}` : (message.payload ?? ""))],
+    createPanel("Subscribers by their lag in this topic", createSubscriptionTable(report.subscribers)),
+    createPanel("Groups and checkpoints, by their lag in this topic", createTable(report.consumers ?? [], "None", [
+      ["Name", (consumer) => createName(consumer.name)],
+      ["Type", (consumer) => consumer.type],
+      ["Filter", (consumer) => createName(consumer.filter)],
+      ["Lag", (consumer) => formatDuration(consumer.lag_ms), "number"],
+      ["Pending", (consumer) => formatCount(consumer.pending_count), "number"],
     ])),
+    ...(stored?.retained ? [createPanel("Retained message", createMessageTable([stored.retained]))] : []),
+    createPanel("Latest messages", createMessageTable((stored?.messages ?? []).toReversed())),
   ];
 }
 
@@ -138,7 +147,7 @@ async function loadStorage(filter) {
         ["Stored", (row) => formatBytes(row.bytes), "number"],
       ])),
       createPanel("By principal", createTable(usage.principals.slice(0, maxRowCount), "Nothing is stored", [
-        ["Principal", (row) => createName(row.name)],
+        ["Principal", (row) => createLink("client", row.name)],
         ["Stored", (row) => formatBytes(row.bytes), "number"],
       ]))),
   ];
@@ -154,6 +163,7 @@ async function loadNodes(machine) {
     ["State", (node) => (isFailed(node) ? createElement("span", "critical", `${node.state}, not answering`) : node.state)],
     ["Roles", (node) => node.roles.join(", ")],
     ["Machine", (node) => node.machine],
+    ["Dashboard", (node) => (node.admin_address ? createDashboardLink(node.admin_address) : "–")],
     ["Version", (node) => node.version ?? "–"],
     ["CPU", (node) => `${Math.round(100 * node.cpu_cores)}%`, "number"],
     ["Leaders", (node) => formatCount(node.leader_count), "number"],
