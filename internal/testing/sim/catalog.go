@@ -43,11 +43,18 @@ type catalogSession struct {
 }
 
 func newCatalog(s *Simulation) *catalog {
-	cluster := wire.Cluster{ID: 1, ShardCount: s.config.ShardCount, ReplicaCount: s.config.ReplicaCount, Retention: s.config.Retention}
+	cluster := wire.Cluster{
+		ID: 1, ShardCount: s.config.ShardCount, ReplicaCount: s.config.ReplicaCount, Retention: s.config.Retention,
+		ShardKeys: s.config.ShardKeys,
+	}
 	c := &catalog{sim: s, state: control.NewState(cluster, s.config.BrokerCount), maxDelay: s.config.CatalogDelay, oracle: newOracle(s)}
 	c.electLeader()
 	s.world.Schedule(0, c.runTick)
 	return c
+}
+
+func (s *Simulation) findShard(topic []byte) wire.ShardID {
+	return s.catalog.state.Cluster.FindShard(topic)
 }
 
 func (c *catalog) getUnixSeconds() int64 { return c.sim.world.GetUnixMicro() / 1e6 }

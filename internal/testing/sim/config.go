@@ -8,6 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // Config describes a cluster, its load and its faults.
@@ -15,6 +16,8 @@ type Config struct {
 	Seed uint64
 
 	ReplicaCount, ShardCount int
+	// ShardKeys excludes IsUpgrading.
+	ShardKeys wire.ShardKeys
 	// CombinedCount of the brokers also have the ingress and egress roles.
 	BrokerCount, CombinedCount int
 	GatewayCount, EgressCount  int

@@ -80,7 +80,7 @@ func (j *joiner) checkGap(shard wire.ShardID, reason wire.GapReason) {
 }
 
 func (j *joiner) findShard(topic string) wire.ShardID {
-	return wire.HashToShard([]byte(topic), j.sim.config.ShardCount)
+	return j.sim.findShard([]byte(topic))
 }
 
 func (s *joinScenario) runAction() {

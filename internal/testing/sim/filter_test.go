@@ -125,7 +125,7 @@ func (i *filterInstance) handleFilterEvent(event clientcore.Event) {
 
 func (i *filterInstance) checkMessage(event *clientcore.Event) {
 	f, topic := i.service, string(event.Topic)
-	shard := wire.HashToShard(event.Topic, f.sim.config.ShardCount)
+	shard := f.sim.findShard(event.Topic)
 	if !filter.Match([]byte(f.filter), event.Topic) || !i.cursor.GetPartition().Contains(shard) {
 		f.sim.failf("partition %v of filter %q got topic %q", i.cursor.GetPartition(), f.filter, topic)
 	}
@@ -162,7 +162,7 @@ func (f *filterService) findMissing(acknowledged []topicPosition) (missing topic
 	for _, message := range acknowledged {
 		_, isDelivered := f.delivered[message]
 		if !isDelivered && filter.Match([]byte(f.filter), []byte(message.topic)) &&
-			f.gapCounts[wire.HashToShard([]byte(message.topic), f.sim.config.ShardCount)] == 0 {
+			f.gapCounts[f.sim.findShard([]byte(message.topic))] == 0 {
 			return message, true
 		}
 	}

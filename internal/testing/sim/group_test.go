@@ -134,7 +134,7 @@ func (g *groupService) startPublishing(drawInterval func() time.Duration) {
 func (g *groupService) findUnhandled() (key topicPosition, found bool) {
 	for _, key := range g.acknowledged {
 		_, isFinished := g.finishedAt[key]
-		if !isFinished && !g.isPoison(key) && g.gapCounts[wire.HashToShard([]byte(key.topic), g.sim.config.ShardCount)] == 0 {
+		if !isFinished && !g.isPoison(key) && g.gapCounts[g.sim.findShard([]byte(key.topic))] == 0 {
 			return key, true
 		}
 	}

@@ -146,7 +146,7 @@ func (o *oracle) reportFailures(id wire.ShardID, shard *assignment.Shard) {
 		event = history.Event{Kind: history.MajorityLost, Generation: shard.Generation}
 	}
 	for _, event.Topic = range slices.Concat(o.sim.topics, o.sim.idleTopics) {
-		if o.sim.catalog.state.Cluster.FindShard([]byte(event.Topic)) == id {
+		if o.sim.findShard([]byte(event.Topic)) == id {
 			o.sim.record(event)
 		}
 	}

@@ -21,7 +21,7 @@ func (s *Simulation) startPresenceTraffic() {
 	for id := range wire.ShardID(s.config.ShardCount) {
 		var topics [][]byte
 		for index := 0; len(topics) < presenceKeyCount; index++ {
-			if name := fmt.Append(nil, "presence/", index); s.catalog.state.Cluster.FindShard(name) == id {
+			if name := fmt.Append(nil, "presence/", index); s.findShard(name) == id {
 				topics = append(topics, name)
 			}
 		}
