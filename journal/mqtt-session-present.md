@@ -28,6 +28,9 @@ an *ended* session, on a connection whose client then sent nothing at all. That 
 
 **Cost.** A program that subscribes once, before its first CONNACK, and ignores Session Present gets no more messages in that case. Its first PUBACK or PINGREQ closes the interval.
 
+**A wrong guess.** A session that its own client had ended with an expiry of 0 first counted as "no earlier session". The simulator then showed, in 4 of 1,000 seeds, a program that
+pipelines its SUBSCRIBE, loses that CONNACK and never sees the flag. Such a session now counts as ended. A session that a shard has lost with all of its replicas still cannot be told from none.
+
 **Pending entries.** A client that resumes does not repeat its SUBSCRIBE, so a confirmed session must lack none. Waiting for an unavailable shard would leave
 the session unconfirmed for as long as the outage, and a broken connection would then cost it the other topics' messages. So record format 6 stores the
 entries that have no cursor yet, up to 64 KiB, and the next connection runs them as a request without an answer. If one is refused, the session ends: a close alone would

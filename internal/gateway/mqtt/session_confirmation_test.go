@@ -166,6 +166,29 @@ func TestPipelinedSubscribeConfirmsANewSession(t *testing.T) {
 	}
 }
 
+func TestPipelinedSubscribeHidesNoSessionThatItsClientHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(c *cluster, driver *client){
+		"DISCONNECT": func(_ *cluster, driver *client) {
+			driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+		},
+		"CONNECT": func(c *cluster, _ *client) { c.resume(1, "driver", withSession(0)).closeSocket() },
+	} {
+		// The record of the ended session stays for less than a minute, and its mark follows.
+		for _, absence := range []time.Duration{time.Second, 5 * time.Minute} {
+			t.Run(fmt.Sprint(name, " ", absence), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				driver := c.connect(0, "driver", withSession(600))
+				driver.subscribe("offers")
+				end(c, driver)
+				c.run(absence)
+				c.connectPipelined(makeSubscribe(1, packets.SubOptions{Topic: "offers"}))
+				c.connect(1, "driver", withSession(600))
+			})
+		}
+	}
+}
+
 func TestRepeatedAbsenceIsAnEmptySession(t *testing.T) {
 	t.Parallel()
 	for _, filter := range []string{"state", "state/#"} {

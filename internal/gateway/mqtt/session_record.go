@@ -77,12 +77,14 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 	record := &sessionRecord{isExtended: true, producer: c.session.producer, lastCounter: c.inbox.lastCounter}
 	record.isVersion6 = c.writesVersion6()
 	c.updateConfirmation()
+	state, isPending := &c.session, c.session.confirmation.isPending
+	// Subscriptions that the record omits end their session: an unconfirmed one, or one whose DISCONNECT has expiry 0.
+	omitsSubscriptions := c.subscriptions.countSubscriptions() > 0 &&
+		(isPending || (state.wasPersistent && !c.isPersistent()))
+	hasEnded := state.isLost || state.lossCause != nil || omitsSubscriptions
+	record.needsSubscribe = state.confirmation.needsSubscribe || (hasEnded && state.wasPersistent)
 	if c.getStateLifetime() > 0 {
-		state := &c.session
-		// The next connection gets none of an unconfirmed session's subscriptions, which ends it too.
-		isPending := state.confirmation.isPending
-		hasEnded := state.isLost || state.lossCause != nil || (isPending && c.subscriptions.countSubscriptions() > 0)
-		record.isUnconfirmed, record.needsSubscribe = isPending || hasEnded, state.confirmation.needsSubscribe || hasEnded
+		record.isUnconfirmed = isPending || hasEnded
 		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent() && !isPending
 	}
 	// The next connection could not tell these from the other receipts, or does not need them.

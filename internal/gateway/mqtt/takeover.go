@@ -192,7 +192,8 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	}
 	state := &h.session.confirmation
 	state.isPending, state.entries = h.isPersistent() && !h.cleanStart && !h.isSessionPresent, nil
-	state.needsSubscribe = state.isPending && hasEnded
+	// A connection without an expiry ends the session that it resumes, and passes that on to the next one.
+	state.needsSubscribe = hasEnded && !h.cleanStart && (state.isPending || !h.isPersistent())
 	if isContinued {
 		h.inbox.receipts = stored.receipts
 		for _, adopted := range stored.receipts {
