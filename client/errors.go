@@ -74,13 +74,14 @@ type GapError struct {
 	Shard int
 	// IsBeforeSubscribe means that WithRetained has missed only messages that were published before Subscribe and
 	// without WithRetain, and have expired. The retained state is complete, and a new subscription gets the notice again.
+	// With GapLost, it means instead that retained messages of the shard have Message.IsPossiblyStale.
 	IsBeforeSubscribe bool
 	// encodedShards has two bytes per shard. A slice would make the type incomparable.
 	encodedShards string
 }
 
 // ListShards returns, in ascending order, the shards in which a filter or a group may have missed messages. One
-// notice covers all the gaps that were found together. The result is empty for a topic.
+// notice covers all the gaps that were found together. The result is empty for a topic and for ReadRetained.
 func (e *GapError) ListShards() (shards []int) {
 	for r := wire.NewReader([]byte(e.encodedShards)); r.HasMore(); {
 		shards = append(shards, int(r.ReadUint16()))
@@ -105,6 +106,10 @@ func (e *GapError) Error() string {
 	if e.Reason == GapNoCheckpoint {
 		return fmt.Sprintf("gap in filter %q: its checkpoint is new, expired or lost, so it may have missed messages; "+
 			"continuing with the oldest stored ones, which may repeat", e.Topic)
+	}
+	if e.IsBeforeSubscribe && e.Reason == GapLost {
+		return fmt.Sprintf("gap in filter %q: some retained messages precede a loss of their shards, and may have been "+
+			"replaced or removed; publish their current values again", e.Topic)
 	}
 	if e.IsBeforeSubscribe {
 		return fmt.Sprintf("gap in filter %q: messages between a retained message of shard %d and the subscription have expired", e.Topic, e.Shard)

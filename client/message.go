@@ -28,6 +28,9 @@ type Message struct {
 	// IsRetained means that the message was published as its topic's retained message, which it
 	// replaces, or removes if Payload is empty.
 	IsRetained bool
+	// IsPossiblyStale marks a retained message from before a loss of more than f replicas. A later one that replaced
+	// or removed it may have been acknowledged and lost.
+	IsPossiblyStale bool
 	// Headers and Payload belong to the caller of ReceiveMessages. In a handler they are valid only
 	// during the call.
 	Headers Headers
@@ -65,6 +68,6 @@ func (m *Message) setContent(encoded []byte, names *nameCache) {
 	var content wire.Content
 	_ = content.Decode(encoded)
 	m.Timestamp, m.Publisher = time.UnixMicro(content.UnixMicro), names.getString(content.Publisher)
-	m.IsRetained = content.Flags&wire.PublishRetain != 0
+	m.IsRetained, m.IsPossiblyStale = content.Flags&wire.PublishRetain != 0, content.IsPossiblyStale
 	m.Headers, m.Payload = Headers{content.Headers}, content.Payload
 }

@@ -18,7 +18,8 @@ var ErrEndOfRetained = errors.New("end of the retained messages")
 
 // WithRetained starts with each topic's retained message (see WithRetain), and continues with the
 // messages that follow it, with no gap, repetition or reordering, also across reconnects. That includes
-// those from before the call; a *GapError with IsBeforeSubscribe reports that some of them have expired.
+// those from before the call; a *GapError with IsBeforeSubscribe reports that some of them have expired,
+// or with GapLost that a retained message is possibly stale.
 //
 // ErrEndOfRetained follows once, when every shard has answered. Live messages do not wait for it, and an
 // unavailable shard delays only the marker and its own topics. A retained message that is replaced while
@@ -33,6 +34,8 @@ func WithRetained() SubscribeOption {
 
 // ReadRetained returns the current retained messages of a topic or filter, in order of topic name. It
 // waits for an unavailable shard until ctx ends, and never returns a part.
+//
+// If a message has IsPossiblyStale, it returns all messages together with a *GapError with the reason GapLost.
 func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, error) {
 	collector := retainedCollector{byTopic: make(map[string]Message), result: make(chan error, 1)}
 	readOnce := func(s *subscribeSettings) { s.reportsClose, s.requestsSuccessors = true, false }
@@ -48,7 +51,12 @@ func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, erro
 	if !errors.Is(err, ErrEndOfRetained) {
 		return nil, fmt.Errorf("read the retained messages of %.200q: %w", filter, err)
 	}
-	return slices.SortedFunc(maps.Values(collector.byTopic), func(a, b Message) int { return strings.Compare(a.Topic, b.Topic) }), nil
+	compareTopics := func(a, b Message) int { return strings.Compare(a.Topic, b.Topic) }
+	messages := slices.SortedFunc(maps.Values(collector.byTopic), compareTopics)
+	if slices.ContainsFunc(messages, func(message Message) bool { return message.IsPossiblyStale }) {
+		return messages, &GapError{Topic: filter, Reason: GapLost, IsBeforeSubscribe: true}
+	}
+	return messages, nil
 }
 
 // retainedCollector belongs to the handler until it sends the result.

@@ -28,7 +28,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-11](bugs/bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |
 | [ADM-11b](bugs/bug-ADM-11b-leader-without-the-age-of-a-message.md) | fixed | Some messages still outlive their retention rule after an outage | Deleted with the support for 8b2de0e |
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
-| [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` |
+| [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
 | [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bugs/bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
 | [APP-4](bugs/bug-APP-4-unfinished-handshakes.md) | fixed | Unfinished TLS handshakes take a gateway to 1.9 times its memory limit | `TestLargeUnfinishedHandshakesAreLimited`, `TestReadBeneathTLSEndsWithItsRecord` |
@@ -149,10 +149,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K6](bugs/bug-K6-valid-dead-letter.md) | fixed | A valid message can become a dead letter, and expire as one | `TestValidMessageOutlastsALongOutage` |
 | [K7](bugs/bug-K7-acknowledgment-before-work.md) | documented | A group member at QoS 0, or with an `async` MQTT.js listener, loses messages in a crash | `TestAcknowledgedMessageIsNotRedelivered` |
 | [K8](bugs/bug-K8-election-admits-second-stop.md) | fixed | A catalog election during a safe stop admits a second host | `TestOnlyOneOfTwoConcurrentStopsIsAdmitted` |
-| [K9](bugs/bug-K9-state-reverts-beyond-f.md) | open | Beyond f, retained messages, sessions and checkpoints can revert | `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` |
+| [K9](bugs/bug-K9-state-reverts-beyond-f.md) | fixed | Beyond f, retained messages, sessions and idempotency keys reverted without a notice | `TestRetainedMessageFromBeforeALossIsMarkedUntilItIsReplaced`, `TestInheritedSessionDeliversItsBacklogAndEnds`, `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
 | [K9b](bugs/bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
 | [K9c](bugs/bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
 | [K9d](bugs/bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
+| [K9e](bugs/bug-K9e-lost-retained-message-without-a-mark.md) | open | Beyond f, the loss of a topic's only retained message has no notice | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
 | [K10](bugs/bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bugs/bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |

@@ -42,6 +42,9 @@ func appendJSONMessage(line []byte, message *client.Message) []byte {
 	} else {
 		line = append(base64.StdEncoding.AppendEncode(append(line, `,"payload_base64":"`...), message.Payload), '"')
 	}
+	if message.IsPossiblyStale {
+		line = append(line, `,"possibly_stale":true`...)
+	}
 	if message.Publisher != "" {
 		line = appendJSONString(append(line, `,"publisher":`...), message.Publisher)
 	}

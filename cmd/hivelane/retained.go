@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,7 +25,8 @@ func newRetainedCommand() *cobra.Command {
 		Short: "Print the current retained messages of a filter",
 		Long: `Print the retained message of each topic that matches FILTER, in order of topic name, and exit.
 Each line has the topic, a space and the payload. If a shard does not answer in time, it prints
-nothing and fails.`,
+nothing and fails. If a message is from before a loss of its shard, and so possibly stale, it prints
+all of them and then fails.`,
 		Example: `  hivelane retained 'city/7/driver/+/status'`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    options.run,
@@ -49,9 +51,6 @@ func (o *retainedOptions) run(command *cobra.Command, arguments []string) error 
 	ctx, cancel := context.WithTimeoutCause(command.Context(), o.timeout, fmt.Errorf("not every shard answered within --timeout %s", o.timeout))
 	defer cancel()
 	messages, err := conn.ReadRetained(ctx, arguments[0])
-	if err != nil {
-		return err
-	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	for index := range messages {
 		line, message := output.AvailableBuffer(), &messages[index]
@@ -63,5 +62,5 @@ func (o *retainedOptions) run(command *cobra.Command, arguments []string) error 
 		// Flush reports a write error.
 		_, _ = output.Write(append(line, '\n'))
 	}
-	return output.Flush()
+	return errors.Join(err, output.Flush())
 }

@@ -97,6 +97,9 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		}
 		result := &wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
 		s.completePastEnd(entry.Command, result)
+		if kind == wire.CommandPublish && s.state.MayHaveLostKey(entry.Command, position) {
+			result.Value = []byte(wire.IncompleteDeduplication)
+		}
 		origin := s.broker.links.GetPeer(entry.Origin)
 		if origin != nil {
 			sendResult(origin, s.broker.limitResult(origin, result))

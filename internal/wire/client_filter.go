@@ -241,7 +241,8 @@ const (
 	// ProgressRetainedEnd waits until its cursor has reached the end of the span.
 	ProgressRetainedShardEnd
 	// ProgressExpiredSuccessors moves no cursor, and needs SuccessorRequestKey. It is the gap for expired successors
-	// of a shard's retained messages, so it omits no retained message.
+	// of a shard's retained messages, so it omits no retained message. With GapLost, it says that one of those has
+	// Content.IsPossiblyStale.
 	ProgressExpiredSuccessors
 )
 

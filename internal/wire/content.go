@@ -17,6 +17,7 @@ const (
 const (
 	contentHasPublisher = 1 << iota
 	contentHasHeaders
+	contentIsPossiblyStale
 
 	// contentFlagsShift puts Content.Flags in the upper half of the same byte.
 	contentFlagsShift = 4
@@ -29,6 +30,8 @@ type Content struct {
 	UnixMicro int64
 	// Flags are those of the publish.
 	Flags PublishFlags
+	// IsPossiblyStale is set by MarkPossiblyStale. Append leaves it out, so a republished message is not marked.
+	IsPossiblyStale bool
 	// Publisher is the authenticated identity, or empty.
 	Publisher []byte
 	Headers   Headers
@@ -61,7 +64,7 @@ func (c *Content) Decode(encoded []byte) error {
 	r := NewReader(encoded)
 	c.UnixMicro, c.Publisher, c.Headers = int64(r.ReadUint64()), nil, nil
 	flags := r.ReadUint8()
-	c.Flags = PublishFlags(flags >> contentFlagsShift)
+	c.Flags, c.IsPossiblyStale = PublishFlags(flags>>contentFlagsShift), flags&contentIsPossiblyStale != 0
 	if flags&contentHasPublisher != 0 {
 		c.Publisher = r.ReadBytes16()
 	}

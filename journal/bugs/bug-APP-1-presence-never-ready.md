@@ -1,7 +1,7 @@
 # APP-1: after a re-creation, every new `WithRetained` subscription gets a `lost` gap
 
 - **State:** fixed
-- **Test:** `TestInheritedRetainedMessageWithoutASuccessorHasNoNotice` in `internal/testing/sim`
+- **Test:** `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` in `internal/testing/sim`
 - **Change:** After a shard's re-creation, `WithRetained` reports a loss only for a retained message that had a successor on the survivor or has had one since. No release had this bug.
 
 It was found by an independent model tester. The presence recipe subscribes again after a gap, and 80 of 80 subscriptions got one, although no topic had ever had a successor.

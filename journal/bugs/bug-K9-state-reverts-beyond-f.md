@@ -1,12 +1,35 @@
-# K9: beyond f, retained messages, sessions and checkpoints can revert
+# K9: beyond f, retained messages, sessions and idempotency keys reverted without a notice
 
-- **State:** open
-- **Test:** `TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt` in `internal/gateway/mqtt`
-- **Known issue:** If more than f replicas of a shard fail, a retained message, session, checkpoint or idempotency key can lack the writes that no survivor has, normally those of the last 20 ms. A retained message or an MQTT publisher's counter also lacks those that the survivors cannot prove committed.
+- **State:** fixed
+- **Test:** `TestRetainedMessageFromBeforeALossIsMarkedUntilItIsReplaced` and `TestInheritedSessionDeliversItsBacklogAndEnds` in `internal/gateway/mqtt`; `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` in `internal/gateway/httppublish`
+- **Change:** Inherited state is marked until it is written again, and its readers are told. For retained messages, that needs `finalize`.
 
 From the project's earlier records. It was reproduced in the deterministic harness. On real processes, 24 crashes of two of three hosts repeated six QoS 2 deliveries, each of which was first sent as the second host was killed.
 
-## No complete fix is possible
+## The fix
+
+The lost writes cannot be recovered, as the rest of this file shows. But their loss need not be silent.
+
+| Inherited state | Its reader gets |
+|---|---|
+| An MQTT session | Its backlog, and then Session Present = 0 |
+| A retained message | `IsPossiblyStale` and a `lost` gap in the SDK; the user property `possibly_stale` in MQTT 5, and with positions a notice |
+| Idempotency keys | For 2 minutes, the header `Hivelane-Deduplication: incomplete` with each key that the shard has not inherited |
+| A checkpoint | Nothing: an older one only repeats messages |
+
+A retained message's mark is one bit of its encoded content (`topic/possibly_stale.go`), which snapshots, later inheritances, pages and send queues already carry. Two other designs were dropped before they were built:
+
+- A gateway could compare the message's generation with the shard's. That needs no state, but would also mark the messages after a restart that has lost nothing.
+- A flag beside the content would have had to pass through every type between the shard and the client.
+
+The SDK's gap was an ordinary one at first. That brought back [APP-1](bug-APP-1-presence-never-ready.md): the presence recipe subscribes again after a gap, and would have got this one forever.
+It now has `IsBeforeSubscribe`, which released programs already ignore.
+
+An MQTT 3.1.1 client is not told. Ending its session, as for a gap, would repeat at each SUBSCRIBE. [K9e](bug-K9e-lost-retained-message-without-a-mark.md) remains.
+
+**Cost.** After a loss, `ReadRetained` returns an error beside its messages until all of them have been written again, although normally only those of the last 20 ms are stale.
+
+## The writes cannot be recovered
 
 A write is acknowledged once f + 1 replicas have it in memory. If exactly those fail, no copy is left. Waiting for all replicas would stop a shard at its first failure, and the disk is off the delivery path.
 

@@ -117,6 +117,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsLast {
 		s.isInheriting = false
+		s.markPossiblyStale()
 		s.records.extendWills(s.now + minInheritedWillLease)
 	}
 	s.updateDeadline()

@@ -29,10 +29,14 @@ func (c *processCluster) retainMessages(topics ...string) {
 func (c *processCluster) checkInheritedTopics(expected ...string) {
 	c.t.Helper()
 	messages, err := c.conn.ReadRetained(c.ctx, "state/#")
-	c.check(err)
+	if gap, isGap := errors.AsType[*client.GapError](err); !isGap || gap.Reason != client.GapLost {
+		c.t.Fatalf("ReadRetained returned the error %v, expected a gap with the reason lost", err)
+	}
 	var topics []string
 	for _, message := range messages {
-		topics = append(topics, message.Topic)
+		if topics = append(topics, message.Topic); !message.IsPossiblyStale {
+			c.t.Errorf("the inherited message of %q is not marked", message.Topic)
+		}
 	}
 	if !slices.Equal(topics, expected) {
 		c.t.Fatalf("the retained topics are %q, expected %q", topics, expected)
@@ -65,6 +69,10 @@ func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
 			t.Fatalf("the oldest stored message is %q, expected the one after the purge", message.Payload)
 		}
 		break
+	}
+	c.retainMessages("state/kept")
+	if _, err := c.conn.ReadRetained(c.ctx, "state/#"); err != nil {
+		t.Fatalf("ReadRetained returned %v although the retained message was written again", err)
 	}
 }
 

@@ -40,6 +40,8 @@ type retainedRead struct {
 	// reportedGap is the reason of the last notice of missing successors, which covers the shard.
 	reportedGap wire.GapReason
 	preview     archivePreview
+	// hasReportedStale is set by reportPossiblyStale.
+	hasReportedStale bool
 	// omissions is nil unless the sink has called FindOmittedMessages.
 	omissions *omissionSearch
 }
@@ -172,6 +174,8 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 	case !isSuccessor && wire.HasMessageExpired(message.Content, clock.GetClusterTime(), clock.UnixMicro):
 		// A shard removes a retained message by log time, which stands still without a leader.
 		return true
+	case reason == wire.GapNone && !p.reportPossiblyStale(message, span):
+		return false
 	case reason == wire.GapNone:
 		isAccepted = s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
 		if isAccepted {

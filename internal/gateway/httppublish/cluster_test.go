@@ -67,6 +67,7 @@ func (c *rawClient) sendRequest(text string) (statusCode int, line outcomeLine) 
 	}
 	defer response.Body.Close()
 	_ = json.NewDecoder(response.Body).Decode(&line)
+	line.mayBeDuplicate = response.Header.Get("Hivelane-Deduplication") == "incomplete"
 	return response.StatusCode, line
 }
 

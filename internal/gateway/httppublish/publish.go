@@ -98,7 +98,10 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 	c.publish = nil
 	if outcome.Kind == producer.Acknowledged {
 		position := string(wire.AppendPositionText(nil, outcome.Position))
-		c.sendResponse(http.StatusOK, &outcomeLine{Outcome: "acknowledged", Topic: c.request.topic, Position: position, Sequence: outcome.Position.Sequence})
+		c.sendResponse(http.StatusOK, &outcomeLine{
+			Outcome: "acknowledged", Topic: c.request.topic, Position: position, Sequence: outcome.Position.Sequence,
+			mayBeDuplicate: string(outcome.Detail) == wire.IncompleteDeduplication,
+		})
 		return
 	}
 	// The shard has another message for the key, so it has accepted no earlier attempt either.

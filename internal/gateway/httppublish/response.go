@@ -20,7 +20,12 @@ type outcomeLine struct {
 	Position string `json:"position,omitempty"`
 	Sequence uint64 `json:"sequence,omitempty"`
 	Error    string `json:"error,omitempty"`
+	// mayBeDuplicate adds deduplicationHeader to the response.
+	mayBeDuplicate bool
 }
+
+// deduplicationHeader says that the shard may have lost an earlier request with the same Idempotency-Key.
+const deduplicationHeader = "Hivelane-Deduplication"
 
 // failure is the reason for which a request had no effect.
 type failure struct {
@@ -55,6 +60,10 @@ func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
 		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Header: buildHeader(statusCode, c.request.allowedOrigin),
 		Body: io.NopCloser(&body), ContentLength: int64(body.Len()), Close: c.isClosing,
 		Request: &http.Request{Method: c.request.method},
+	}
+	if line != nil && line.mayBeDuplicate {
+		response.Header.Set(deduplicationHeader, wire.IncompleteDeduplication)
+		response.Header.Set("Access-Control-Expose-Headers", deduplicationHeader)
 	}
 	output := bytes.NewBuffer(c.Conn.Buffer(body.Len() + len(c.request.allowedOrigin)))
 	_ = response.Write(output) // A write to memory cannot fail.

@@ -285,6 +285,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		}
 	}
 	c.outbox.turns.recordTurn(next.subscription.member)
+	if content.IsPossiblyStale {
+		c.queuePossiblyStaleNotice(next)
+	}
 	if next.kind != kindGapNotice {
 		c.CountDelivery(len(next.content), func() string { return string(next.topic) })
 	}
@@ -343,6 +346,9 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 	}
 	if next.subscription.identifier != 0 && !next.position.IsZero() {
 		properties = properties.AddInteger(packet.SubscriptionID, next.subscription.identifier)
+	}
+	if content.IsPossiblyStale {
+		properties = addPossiblyStaleProperty(properties)
 	}
 	if len(content.Headers) > 0 {
 		properties, verdict = appendProperties(properties, content, s.clock, serverNames)

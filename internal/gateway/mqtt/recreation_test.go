@@ -1,14 +1,12 @@
 package mqtt_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -115,26 +113,4 @@ func TestExpiredSessionIsReportedAfterTheRecreationOfItsShard(t *testing.T) {
 func TestPublishConfirmsASessionThatNoReplicaHasKept(t *testing.T) {
 	isSessionPresent := reconnectAfterSessionEnd(t, func(c *cluster) { c.recreateEmptyShard(0) })
 	checkEqual(t, "Session Present", isSessionPresent, true)
-}
-
-func TestRetainedMessageOutlivesTheMajorityThatAcknowledgedIt(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	driver, shard := c.connect(0, "driver"), wire.HashToShard([]byte("state"), testShardCount)
-	retain := func(payload string) {
-		driver.send(&packets.Publish{Topic: "state", Payload: []byte(payload), Retain: true, QoS: 1, PacketID: driver.takePacketID()})
-		checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, 0)
-		c.run(time.Second)
-	}
-	retain("old")
-	// The survivor stops following before the other two acknowledge the new value.
-	c.changeShards(c.brokers[:1], fenceShard, shard)
-	retain("new")
-	c.recreateShards(shard)
-	observer := c.connect(1, "observer")
-	observer.subscribe("state")
-	payload := string(expect[*packets.Publish](observer).Payload)
-	if !slices.Contains([]string{"old", "new"}, payload) {
-		t.Fatalf("the retained payload is %q, expected one that was published", payload)
-	}
-	knownbug.Expect(t, "K9", payload == "old", "the retained payload is %q", payload)
 }

@@ -161,13 +161,13 @@ func TestInheritedRetainedMessageIsFollowedByALossNotice(t *testing.T) {
 		s.runFor(time.Second)
 		c.subscribeToState()
 		s.runFor(time.Second)
-		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{1}) || len(c.sequences[""]) == 0 {
-			s.abortf("received the sequences %v and %d notices, expected 1, and a notice", received, len(c.sequences[""]))
+		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{1}) || len(c.sequences[""]) < 2 {
+			s.abortf("received the sequences %v and %d notices, expected 1, and two", received, len(c.sequences[""]))
 		}
 	})
 }
 
-func TestInheritedRetainedMessageWithoutASuccessorHasNoNotice(t *testing.T) {
+func TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription(t *testing.T) {
 	testScenario(t, nil, func(s *Simulation) {
 		c := s.addStateClient(time.Millisecond)
 		c.publishState("state/1", 0, 1)
@@ -185,8 +185,11 @@ func TestInheritedRetainedMessageWithoutASuccessorHasNoNotice(t *testing.T) {
 		}
 		c.subscribeToState()
 		s.runFor(time.Second)
-		if received := c.sequences["state/1"]; !slices.Equal(received, []uint64{2}) || len(c.sequences[""]) > 0 || c.markerCount != 1 {
-			s.abortf("received the sequences %v, %d notices and %d markers, expected 2, no notice and one marker", received, len(c.sequences[""]), c.markerCount)
+		// The only notice is that of the mark, which has IsBeforeSubscribe.
+		received, noticeCount := c.sequences["state/1"], len(c.sequences[""])
+		if !slices.Equal(received, []uint64{2}) || noticeCount != 1 || c.successorNoticeCount != 1 || c.markerCount != 1 {
+			s.abortf("received the sequences %v, %d notices (%d with IsBeforeSubscribe) and %d markers, expected 2 and one each",
+				received, noticeCount, c.successorNoticeCount, c.markerCount)
 		}
 		// A successor shows that the topic has such messages, and the survivor may have missed one.
 		later := s.addStateClient(time.Millisecond)
@@ -194,8 +197,9 @@ func TestInheritedRetainedMessageWithoutASuccessorHasNoNotice(t *testing.T) {
 		s.runFor(time.Second)
 		later.subscribeToState()
 		s.runFor(time.Second)
-		if received := later.sequences["state/1"]; !slices.Equal(received, []uint64{2, 1}) || len(later.sequences[""]) != 1 {
-			s.abortf("received the sequences %v and %d notices, expected 2 and 1, and one notice", received, len(later.sequences[""]))
+		received, noticeCount = later.sequences["state/1"], len(later.sequences[""])-later.successorNoticeCount
+		if !slices.Equal(received, []uint64{2, 1}) || noticeCount != 1 {
+			s.abortf("received the sequences %v and %d other notices, expected 2 and 1, and one", received, noticeCount)
 		}
 	})
 }

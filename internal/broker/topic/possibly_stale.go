@@ -1,0 +1,30 @@
+package topic
+
+import "github.com/hivelane/hivelane/internal/wire"
+
+// A generation that starts after a loss may lack the last writes of its predecessor. So each retained message from
+// before the loss has wire.Content.IsPossiblyStale, until the topic's next retained publish replaces it. The mark is in
+// the content, so snapshots, later inheritances and every kind of read carry it without code of their own.
+
+// markPossiblyStale marks every retained message of an earlier generation. It follows any start from state that may
+// lack acknowledged writes.
+func (s *Shard) markPossiblyStale() {
+	if s.version < wire.Version6 {
+		return
+	}
+	for _, message := range s.retained.messages {
+		if wire.GetGeneration(message.Position) < s.config.Generation {
+			wire.MarkPossiblyStale(message.Content)
+		}
+	}
+}
+
+// MayHaveLostKey reports whether command, which was accepted at position, has an idempotency key that an earlier
+// generation may have accepted too. Log time starts after the loss, and a key is repeated within wire.MaxRetryAge.
+func (s *Shard) MayHaveLostKey(command []byte, position wire.Position) bool {
+	if s.now >= wire.MaxRetryAge || !s.config.Recreated || wire.GetGeneration(position) != s.config.Generation {
+		return false
+	}
+	var publish wire.PublishCommand
+	return publish.Decode(command) == nil && publish.Flags&wire.PublishFingerprint != 0
+}

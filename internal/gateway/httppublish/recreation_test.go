@@ -1,0 +1,58 @@
+package httppublish
+
+import (
+	"errors"
+	"net/http"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+func TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 1})
+	publish := func(expected bool, fields ...string) (position string) {
+		t.Helper()
+		// The gateway closes the connections that it had during the outage.
+		c := dialGateway(t, cluster.FindNode("gateway-0"), nil)
+		statusCode, line := c.sendRequest(formatRequest("trip", "body", fields...))
+		if statusCode != http.StatusOK || line.mayBeDuplicate != expected {
+			t.Fatalf("%q: status %d with %+v, expected 200 and mayBeDuplicate=%t", fields, statusCode, line, expected)
+		}
+		return line.Position
+	}
+	first := publish(false, "Idempotency-Key: kept")
+	survivor := cluster.FindNode("broker-0")
+	waitUntilStored(t, survivor)
+	for _, name := range []string{"broker-1", "broker-2"} {
+		if err := cluster.FindNode(name).Kill(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	err := errors.Join(cluster.FindNode("broker-1").Start(), cluster.FindNode("broker-2").Start())
+	if err = errors.Join(err, cluster.WaitUntilReady(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if repeated := publish(false, "Idempotency-Key: kept"); repeated != first {
+		t.Errorf("the repetition has the position %s, expected %s", repeated, first)
+	}
+	publish(true, "Idempotency-Key: unknown")
+	publish(false)
+}
+
+// waitUntilStored returns once broker has applied a message.
+func waitUntilStored(t *testing.T, broker *devcluster.Node) {
+	hasMessage := regexp.MustCompile(`broker_retained_bytes\S* [1-9]`)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		metrics, err := broker.FetchAdminPath(t.Context(), "/metrics")
+		if hasMessage.Match(metrics) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%s has stored no message; the last error is %v", broker.Name, err)
+		}
+	}
+}

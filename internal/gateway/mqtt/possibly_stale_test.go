@@ -1,0 +1,69 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// describeRetained subscribes a new client, and lists the payload and the property possibly_stale of each delivery.
+func (c *cluster) describeRetained(filter string, options ...connectOption) (deliveries []string) {
+	observer := c.connect(1, "observer", options...)
+	observer.subscribe(filter)
+	c.run(time.Second)
+	for len(observer.received) > 0 {
+		message := expect[*packets.Publish](observer)
+		text := string(message.Payload)
+		for _, property := range message.Properties.User {
+			if property.Key == "possibly_stale" {
+				text += " possibly_stale=" + property.Value
+			}
+		}
+		deliveries = append(deliveries, text)
+	}
+	checkEqual(c.t, "isClosed", observer.isClosed, false)
+	return deliveries
+}
+
+func TestRetainedMessageFromBeforeALossIsMarkedUntilItIsReplaced(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver, shard := c.connect(0, "driver"), wire.HashToShard([]byte("state"), testShardCount)
+	retain := func(payload string) {
+		answer := driver.tryPublish(packets.Publish{Topic: "state", Payload: []byte(payload), Retain: true, QoS: 1})
+		checkEqual(t, "PUBACK reason", answer.ReasonCode, 0)
+		c.run(time.Second)
+	}
+	checkDeliveries := func(expected, expectedWithPositions string) {
+		t.Helper()
+		for _, filter := range []string{"state", "#"} {
+			checkEqual(t, filter, fmt.Sprint(c.describeRetained(filter)), expected)
+			checkEqual(t, filter+" with positions", fmt.Sprint(c.describeRetained(filter, withPositions)), expectedWithPositions)
+		}
+	}
+	retain("old")
+	// The survivor stops following before the other two acknowledge the new value.
+	c.changeShards(c.brokers[:1], fenceShard, shard)
+	retain("new")
+	c.recreateShards(shard)
+	const marked, notice = "old possibly_stale=true", `{"type":"gap","topic":"state","reason":"lost"}`
+	checkDeliveries("["+marked+"]", "["+marked+" "+notice+"]")
+	retain("newer")
+	checkDeliveries("[newer]", "[newer]")
+}
+
+func TestLossOfATopicsOnlyRetainedMessageIsReported(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver, shard := c.connect(0, "driver"), wire.HashToShard([]byte("state"), testShardCount)
+	c.changeShards(c.brokers[:1], fenceShard, shard)
+	answer := driver.tryPublish(packets.Publish{Topic: "state", Payload: []byte("first"), Retain: true, QoS: 1})
+	checkEqual(t, "PUBACK reason", answer.ReasonCode, 0)
+	c.recreateShards(shard)
+	deliveries := c.describeRetained("state", withPositions)
+	knownbug.Expect(t, "K9e", len(deliveries) == 0, "a new subscriber gets %q", deliveries)
+}
