@@ -229,7 +229,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
-| [LOG-2c](bugs/bug-LOG-2c-progress-of-many-wildcards.md) | open | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage`, `TestFullSessionOmitsNoRequestedRetainedQoS0Message` |
+| [LOG-2c](bugs/bug-LOG-2c-progress-of-many-wildcards.md) | fixed | A full session with many wildcards can repeat retained messages | `TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage`, `TestFullSessionOmitsNoRequestedRetainedQoS0Message` |
 | [LOG-3](bugs/bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bugs/bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |

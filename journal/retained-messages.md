@@ -59,3 +59,20 @@ without a pin, 229, 202 and 240 ns with one, and 251, 213 and 222 ns with 500 (o
 
 The default limit is 2 hours and not a day because of the
 topic pins. Calculated for 400,000 trips of 15 minutes each: a day leaves 38 million records of 128 bytes on three replicas, 15 GB; 2 hours leave 1.2 GB.
+
+## The progress of a session
+
+A resumed MQTT wildcard continues each shard after the last retained message that its client has acknowledged. Those were names of up to 1 KiB, so they
+could exceed the record, and their growth could be refused. With 32 wildcards, 147 of 4,096 messages were repeated ([LOG-2c](bugs/bug-LOG-2c-progress-of-many-wildcards.md)).
+
+| Option | Why |
+|---|---|
+| Several records per session | Their writes are not atomic. Not built. |
+| Keep the order of names, and store the last name's hash | The shard cannot place a hash whose message has been removed. Not built. |
+| List in the order of the hashes. Chosen | None of the 4,096 is repeated. The progress has 12 bytes per shard, and is [reserved](mqtt-session-capacity.md) until the scan is complete. |
+
+The order of hashes scatters a prefix, so a walk of all hashes would make `phone/7/#` cost as much as `#`. A page therefore finds the prefix's topics by name, and sorts
+them if there are at most 1,024. Only a larger prefix builds the second index, which then follows each change. A snapshot does not contain it, and most shards never have one.
+The hash is SHA-256, cut to 63 bits: with a fast one, a publisher could choose a name that hides another's message from a resume.
+
+The SDK and sessions that are not persistent keep the order of names. So does a scan that began before `finalize`, with its old limit of 576 KiB.

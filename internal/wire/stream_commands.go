@@ -64,6 +64,8 @@ type ListRetainedCommand struct {
 	Before     ShardCursor
 	// IncludesSuccessors adds each message's successors, and lets AfterTopic be from MakeMessageKey.
 	IncludesSuccessors bool
+	// IsInHashOrder orders the messages by RetainedHash, which AfterTopic then is too. It excludes IncludesSuccessors.
+	IsInHashOrder bool
 }
 
 // Append implements Command.
@@ -75,12 +77,19 @@ func (c ListRetainedCommand) Append(buffer []byte) []byte {
 	if c.IncludesSuccessors {
 		encoded.Request = 1
 	}
+	if c.IsInHashOrder {
+		encoded.Operation = RecordListRetainedByHash
+	}
 	return encoded.Append(buffer)
 }
 
-// ConvertToListRetained returns the command of a RecordListRetainedBefore.
+// ConvertToListRetained returns the command of a RecordListRetainedBefore or a RecordListRetainedByHash.
 func (c *RecordCommand) ConvertToListRetained() ListRetainedCommand {
-	return ListRetainedCommand{Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(Position(c.Expected)), IncludesSuccessors: c.Request != 0}
+	isInHashOrder := c.Operation == RecordListRetainedByHash
+	return ListRetainedCommand{
+		Filter: c.Key, AfterTopic: c.Value, Before: ConvertToShardCursor(Position(c.Expected)),
+		IncludesSuccessors: c.Request != 0 && !isInHashOrder, IsInHashOrder: isInHashOrder,
+	}
 }
 
 // FindPastEndCommand returns, in the Result's Position, a ShardCursor that the end of the stream had reached Age ago,

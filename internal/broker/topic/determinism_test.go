@@ -159,7 +159,9 @@ func (g *commandGenerator) drawCommand() []byte {
 	case draw < 80:
 		before := g.reference.getStreamEnd()
 		before.Offset = g.random.Uint64N(before.Offset + 1)
-		return wire.ListRetainedCommand{Filter: g.drawText(determinismFilters), Before: before}.Append(nil)
+		command := wire.ListRetainedCommand{Filter: g.drawText(determinismFilters), Before: before}
+		command.IsInHashOrder = g.reference.version >= wire.Version6 && before.Offset%2 == 0
+		return command.Append(nil)
 	case draw < 83:
 		return (&wire.RecordCommand{Operation: wire.RecordGetRetained, Key: g.drawText(determinismTopics)}).Append(nil)
 	case draw < 85:

@@ -150,7 +150,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return status, head, value
 	case wire.RecordListRetained:
 		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value))
-	case wire.RecordListRetainedBefore:
+	case wire.RecordListRetainedBefore, wire.RecordListRetainedByHash:
 		return s.listRetainedBefore(command.ConvertToListRetained())
 	case wire.RecordFindPastEnd:
 		// The broker replaces the offset, since it has the clock.

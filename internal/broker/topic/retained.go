@@ -17,6 +17,7 @@ var retainedLimit = usage{maxRetainedSetBytes / entryOverheadBytes, maxRetainedS
 
 type retainedEntry struct {
 	wire.RetainedMessage
+	hash wire.RetainedHash
 	// expiresAt is in log time, or stream.Never.
 	expiresAt time.Duration
 	// principal is charged if the content has no publisher.
@@ -25,6 +26,8 @@ type retainedEntry struct {
 	wasInheritedAsHead bool
 	// hasForgottenSuccessor means that a later message of the topic was in an epoch whose record is gone.
 	hasForgottenSuccessor bool
+	// isRemoved is set by removeMessages.
+	isRemoved bool
 	// reservedUntil is local to a leader, and is not part of the state; see Shard.ReserveRemoval.
 	reservedUntil time.Duration
 }
@@ -42,6 +45,8 @@ func (s *Shard) makeRetainedEntry(publish *wire.PublishCommand, position wire.Po
 type retainedSet struct {
 	// messages is sorted by topic, so that a page or a snapshot needs no sort.
 	messages []*retainedEntry
+	// byHash is nil, or has the same entries in the order of their hashes (retained_hash_order.go).
+	byHash []*retainedEntry
 	// deadline is never later than the earliest expiresAt.
 	deadline time.Duration
 	// forgottenEpoch is the latest epoch that has set a hasForgottenSuccessor. It outlasts that retained message.
@@ -81,12 +86,12 @@ func (s *retainedSet) chargeMessage(message *retainedEntry, sign int64) {
 func (s *retainedSet) removeMessages(predicate func(message *retainedEntry) bool) (removedBytes int64) {
 	previousBytes := s.total.bytes
 	s.messages = slices.DeleteFunc(s.messages, func(message *retainedEntry) bool {
-		isRemoved := predicate(message)
-		if isRemoved {
+		if message.isRemoved = predicate(message); message.isRemoved {
 			s.chargeMessage(message, -1)
 		}
-		return isRemoved
+		return message.isRemoved
 	})
+	s.byHash = slices.DeleteFunc(s.byHash, func(message *retainedEntry) bool { return message.isRemoved })
 	s.releaseSpareCapacity()
 	return previousBytes - s.total.bytes
 }
@@ -121,6 +126,7 @@ func (s *retainedSet) put(message retainedEntry) {
 	if !hasPayload(message.Content) {
 		if stored != nil {
 			s.messages = slices.Delete(s.messages, index, index+1)
+			s.unindexHash(stored)
 		}
 		s.releaseSpareCapacity()
 		return
@@ -128,6 +134,7 @@ func (s *retainedSet) put(message retainedEntry) {
 	if stored == nil {
 		stored = &retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: cloneBytes(message.Topic)}}
 		s.messages = slices.Insert(s.messages, index, stored)
+		s.indexHash(stored)
 	}
 	// Only the length is charged, so the capacity must stay close to it.
 	if spareBytes := cap(stored.Content) - len(message.Content); spareBytes < 0 || spareBytes > len(message.Content)/4+16 {
@@ -142,7 +149,7 @@ func (s *retainedSet) put(message retainedEntry) {
 
 func (s *retainedSet) releaseSpareCapacity() {
 	if len(s.messages) <= cap(s.messages)/4 {
-		s.messages = append([]*retainedEntry(nil), s.messages...)
+		s.messages, s.byHash = append([]*retainedEntry(nil), s.messages...), nil
 	}
 }
 

@@ -14,13 +14,18 @@ const (
 	retainedPageVisitCount = 1024
 )
 
+// findLiteralPrefix returns the start of every topic that matches pattern. It omits the separator before a wildcard,
+// because "a/#" also matches "a".
+func findLiteralPrefix(pattern []byte) []byte {
+	if wildcardIndex := bytes.IndexAny(pattern, "+#"); wildcardIndex >= 0 {
+		return pattern[:max(wildcardIndex-1, 0)]
+	}
+	return pattern
+}
+
 // listMatches returns the page of the messages that match pattern and whose topic follows afterName.
 func (s *retainedSet) listMatches(pattern, afterName []byte) *wire.RetainedList {
-	// The separator before a wildcard is not part of the prefix, because "a/#" also matches "a".
-	prefix := pattern
-	if wildcardIndex := bytes.IndexAny(pattern, "+#"); wildcardIndex >= 0 {
-		prefix = pattern[:max(wildcardIndex-1, 0)]
-	}
+	prefix := findLiteralPrefix(pattern)
 	prefixIndex, _ := s.find(prefix)
 	afterIndex, previous := s.find(afterName)
 	if previous != nil {
@@ -58,7 +63,11 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	if cursor.Generation == s.config.Generation {
 		firstOffset = max(firstOffset, cursor.Offset)
 	}
-	list := s.retained.listMatches(command.Filter, command.AfterTopic)
+	listMatches := s.retained.listMatches
+	if command.IsInHashOrder {
+		listMatches = s.retained.listMatchesByHash
+	}
+	list := listMatches(command.Filter, command.AfterTopic)
 	preceding := list.Messages[:0]
 	for _, message := range list.Messages {
 		firstOffset := s.skipRemoved(message.Topic, firstOffset)

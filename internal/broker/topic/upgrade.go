@@ -18,6 +18,7 @@ func (s *Shard) isKnownKind(kind wire.CommandKind) bool {
 
 // version6RecordOperations lists the record operations that wire.Version6 adds, one per line.
 var version6RecordOperations = []wire.RecordOperation{
+	wire.RecordListRetainedByHash,
 	wire.RecordGetOrLoss,
 }
 

@@ -90,6 +90,7 @@ func (p *shardStartup) canReadPage() bool {
 func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
 	s := p.startup.subscription
 	command := wire.ListRetainedCommand{Filter: []byte(s.feed.filter), AfterTopic: p.retained.afterTopic, IncludesSuccessors: p.startup.readsSuccessors}
+	command.IsInHashOrder = p.startup.readsInHashOrder
 	p.retained.isFirstPage = !s.isConfirmed
 	switch {
 	case p.retained.isFirstPage:
@@ -152,7 +153,7 @@ func (p *shardStartup) deliverPage() bool {
 			break
 		}
 		read.omissions.removePosition(message.Position)
-		read.afterTopic = message.Topic
+		read.afterTopic = wire.MakeRetainedKey(message.Topic, p.startup.readsInHashOrder)
 		if p.startup.readsSuccessors {
 			read.afterTopic = wire.MakeMessageKey(message.Topic, message.Position)
 		}
@@ -195,6 +196,14 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 		}
 	}
 	return isAccepted
+}
+
+// ReadInHashOrder lists each shard's retained messages by wire.RetainedHash, and takes the names of the request's
+// progress for such hashes. The call must directly follow Subscribe, in a cluster that is finalized at wire.Version6.
+func (s *Subscription) ReadInHashOrder() {
+	if s.startup != nil {
+		s.startup.readsInHashOrder = true
+	}
 }
 
 // SendShardEnds requests each wire.ProgressRetainedShardEnd without the successors. It must precede the confirmation.

@@ -44,7 +44,7 @@ type startup struct {
 	// previewer is nil until a shard needs an archivePreview.
 	previewer *Subscription
 
-	readsRetained, readsSuccessors, sendsShardEnds, isScheduled bool
+	readsRetained, readsSuccessors, readsInHashOrder, sendsShardEnds, isScheduled bool
 }
 
 // shardStartup has one read at a time.

@@ -9,7 +9,7 @@ import "github.com/hivelane/hivelane/internal/wire"
 // positions has asked to miss nothing, and recognizes a repetition.
 func (c *connection) hasArrivedAtMostOnce(next *delivery) bool {
 	if next.kind == kindRetained {
-		return !c.sendsPositions && next.subscription.retainedProgress.hasArrived(next.cursorIndex, next.topic)
+		return !c.sendsPositions && next.subscription.hasRetainedArrived(next.cursorIndex, next.topic)
 	}
 	arrivedUntil, found := next.subscription.arrivedUntil[next.cursorIndex]
 	return found && next.kind == kindLive && !c.sendsPositions && !arrivedUntil.precedes(next.cursorAfter)

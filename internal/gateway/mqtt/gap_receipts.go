@@ -21,9 +21,6 @@ type gapReceipt struct {
 // no receipts until an upgrade is finalized.
 const receiptIndexFlag = wire.MaxFilterShardCount
 
-// maxSavedReceiptCount keeps a session record below wire.MaxRecordValueBytes. Further receipts are not saved.
-const maxSavedReceiptCount = 16 << 10
-
 // savedArrivalBytes is an index and a position.
 const savedArrivalBytes = 2 + 16
 

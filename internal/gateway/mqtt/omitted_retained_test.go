@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -165,7 +164,7 @@ func countOmittedRetainedMessages(t *testing.T, topicCount int) int {
 
 func TestFullSessionOmitsNoRequestedRetainedQoS0Message(t *testing.T) {
 	t.Parallel()
-	checkEqual(t, "omitted messages whose positions fit in the record", countOmittedRetainedMessages(t, 1000), 0)
-	count := countOmittedRetainedMessages(t, 5000)
-	knownbug.Expect(t, "LOG-2c", count > 0, "%d retained messages are omitted", count)
+	for _, topicCount := range []int{1000, 5000} {
+		checkEqual(t, fmt.Sprint("omitted messages of ", topicCount), countOmittedRetainedMessages(t, topicCount), 0)
+	}
 }

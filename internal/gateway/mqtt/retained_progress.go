@@ -17,12 +17,13 @@ const (
 	// A topic takes progressEntryBytes of memory besides its name, and savedProgressEntryBytes of the record.
 	progressEntryBytes      = 32
 	savedProgressEntryBytes = 4
-	// maxBytesWithProgress limits the saved subscriptions together with their progress.
-	maxBytesWithProgress = maxSavedSubscriptionBytes + 64<<10
 )
 
-// retainedProgress lets a resumed wildcard continue its retained messages, which each shard lists in order of topic.
-// If each connection started anew, a client with short connections would never get to the later shards.
+// retainedProgress lets a resumed wildcard continue its retained messages. If each connection started anew, a client
+// with short connections would never get to the later shards.
+//
+// Each shard lists them in order of topic, which here is the result of makeRetainedKey. In hash order, the progress has
+// a fixed size per shard, which the session reserves at the SUBSCRIBE.
 type retainedProgress struct {
 	// lastTopics has the topic of each shard up to which the client has acknowledged them.
 	lastTopics map[wire.ShardID]string
@@ -64,21 +65,12 @@ func (p *retainedProgress) setLastTopic(shard wire.ShardID, topic string, freeBy
 	return growthBytes
 }
 
-// getByteCount, hasArrived, getLastArrivedTopic, encodeLastTopics and encodeArrivedTopics accept a nil receiver.
+// getByteCount, getLastArrivedTopic, encodeLastTopics and encodeArrivedTopics accept a nil receiver.
 func (p *retainedProgress) getByteCount() int32 {
 	if p == nil {
 		return 0
 	}
 	return p.byteCount
-}
-
-// countSavedBytes returns the size of both encoded lists. It accepts a nil receiver.
-func (p *retainedProgress) countSavedBytes() int {
-	return len(p.encodeLastTopics()) + len(p.encodeArrivedTopics())
-}
-
-func (p *retainedProgress) hasArrived(shard wire.ShardID, topic []byte) bool {
-	return p != nil && string(topic) <= p.arrivedTopics[shard]
 }
 
 func (p *retainedProgress) getLastArrivedTopic(shard wire.ShardID) string {
@@ -130,6 +122,27 @@ func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *re
 	return p
 }
 
+// readsInHashOrder applies to a new scan. Only a persistent session stores its progress, and a shard's pages are
+// cheaper in order of name.
+func (c *connection) readsInHashOrder() bool { return c.isPersistent() && c.writesVersion6() }
+
+func (s *subscription) makeRetainedKey(topic []byte) string {
+	return string(wire.MakeRetainedKey(topic, s.isInHashOrder))
+}
+
+// countReservedProgressBytes returns the largest encoding of lastTopics in hash order, or 0.
+func (s *subscription) countReservedProgressBytes() int {
+	if !s.isInHashOrder || !s.lacksRetained {
+		return 0
+	}
+	return len(s.cursors) * (savedProgressEntryBytes + wire.RetainedHashBytes)
+}
+
+func (s *subscription) hasRetainedArrived(shard wire.ShardID, topic []byte) bool {
+	p := s.retainedProgress
+	return p != nil && p.arrivedTopics[shard] != "" && s.makeRetainedKey(topic) <= p.arrivedTopics[shard]
+}
+
 // ensureRetainedProgress returns nil if the session stores no progress.
 func (s *subscription) ensureRetainedProgress() *retainedProgress {
 	if !s.connection.isPersistent() {
@@ -157,7 +170,7 @@ func (s *subscription) recordRetainedDelivery(shard wire.ShardID, topic []byte) 
 		s.trimRetainedProgress()
 	}
 	number = p.firstNumber + uint64(p.sent.Len())
-	s.addSentTopic(shardTopic{shard, string(topic)})
+	s.addSentTopic(shardTopic{shard, s.makeRetainedKey(topic)})
 	return number
 }
 
@@ -205,8 +218,8 @@ func (s *subscription) findFirstRetainedNumber(deliveries iter.Seq[*origin]) uin
 	return number
 }
 
-// listArrivedTopics returns the arrivedTopics to save, and takes their size from freeBytes.
-func (s *subscription) listArrivedTopics(freeBytes *int32) map[wire.ShardID]string {
+// listArrivedTopics returns the arrivedTopics to save.
+func (s *subscription) listArrivedTopics() map[wire.ShardID]string {
 	p, endNumber := s.retainedProgress, s.findFirstRetainedNumber(s.connection.outbox.listUndelivered)
 	arrived := make(map[wire.ShardID]string)
 	maps.Copy(arrived, p.arrivedTopics)
@@ -214,13 +227,7 @@ func (s *subscription) listArrivedTopics(freeBytes *int32) map[wire.ShardID]stri
 		sent := p.sent.Get(index)
 		arrived[sent.shard] = max(arrived[sent.shard], sent.topic)
 	}
-	for _, shard := range slices.Sorted(maps.Keys(arrived)) {
-		if entryBytes := int32(len(arrived[shard])) + savedProgressEntryBytes; arrived[shard] > p.lastTopics[shard] && entryBytes <= *freeBytes {
-			*freeBytes -= entryBytes
-		} else {
-			delete(arrived, shard)
-		}
-	}
+	maps.DeleteFunc(arrived, func(shard wire.ShardID, topic string) bool { return topic <= p.lastTopics[shard] })
 	return arrived
 }
 
@@ -230,42 +237,21 @@ func (s *subscription) trimRetainedProgress() {
 	for ; p.sent.Len() > 0 && p.firstNumber < endNumber; p.firstNumber++ {
 		acknowledged := p.sent.Pop()
 		set.sentTopicBytes -= countProgressBytes(acknowledged.topic)
-		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, maxBytesWithProgress-set.savedBytes-set.progressBytes)
+		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, s.countFreeProgressBytes())
 	}
 	p.trimmedCount = p.sent.Len()
 }
 
-// saveRetainedProgress sets retainedProgress in copies, the subscriptions to save, which are indexed by ID and may be nil.
-// It omits the progress for which later subscriptions have left no room. excessBytes is the part beyond maxSavedSubscriptionBytes.
-func (c *connection) saveRetainedProgress(copies []*subscription) (excessBytes int) {
-	freeBytes := maxBytesWithProgress - c.subscriptions.savedBytes
-	for id, saved := range copies {
-		source := c.subscriptions.byID[id]
-		switch {
-		case saved == nil || source.retainedProgress == nil:
-		case !saved.lacksRetained:
-			source.resetRetainedProgress()
-		default:
-			if source.trimRetainedProgress(); source.retainedProgress.byteCount <= freeBytes {
-				saved.retainedProgress = &retainedProgress{lastTopics: source.retainedProgress.lastTopics}
-				freeBytes -= source.retainedProgress.byteCount
-			}
+// saveRetainedProgress sets the progress of saved, the subscription's copy in a record.
+func (s *subscription) saveRetainedProgress(saved *subscription) {
+	switch {
+	case s.retainedProgress == nil:
+	case !saved.lacksRetained:
+		s.resetRetainedProgress()
+	default:
+		s.trimRetainedProgress()
+		saved.retainedProgress = &retainedProgress{
+			lastTopics: s.retainedProgress.lastTopics, arrivedTopics: s.listArrivedTopics(),
 		}
 	}
-	for id, saved := range copies {
-		if saved != nil && saved.retainedProgress != nil {
-			saved.retainedProgress.arrivedTopics = c.subscriptions.byID[id].listArrivedTopics(&freeBytes)
-		}
-	}
-	for _, saved := range copies {
-		if saved == nil {
-			continue
-		}
-		if byteCount := saved.omittedMessages.countMessages() * savedOmissionBytes; byteCount <= int(freeBytes) {
-			freeBytes -= int32(byteCount)
-		} else {
-			saved.omittedMessages = nil
-		}
-	}
-	return max(maxBytesWithProgress-maxSavedSubscriptionBytes-int(freeBytes), 0)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -231,9 +230,49 @@ func TestFullSessionWithManyWildcardsRepeatsNoRetainedMessage(t *testing.T) {
 		}
 		filters[index] += "+"
 	}
-	count := countRepeatedRetainedMessages(t, 32, filters...)
-	checkEqual(t, "a message is missing", count < 0, false)
-	knownbug.Expect(t, "LOG-2c", count > 0, "%d retained messages are repeated", count)
+	checkEqual(t, "repeated messages", countRepeatedRetainedMessages(t, 32, filters...), 0)
+}
+
+// receiveRetainedInParts subscribes to topicCount retained messages, and acknowledges them on two connections.
+// It calls interrupt after the SUBACK, and checks that each arrives once.
+func (c *cluster) receiveRetainedInParts(topicCount int, interrupt func()) {
+	pricing := c.connect(1, "pricing")
+	for index := range topicCount {
+		pricing.retain(fmt.Sprintf("price/%0900d", index), "12")
+	}
+	rider := c.connect(0, "rider", withSession(600), withReceiveMaximum(1))
+	rider.subscribe("price/+")
+	interrupt()
+	topics := map[string]bool{}
+	for index := range topicCount {
+		if index == topicCount/2 {
+			rider.closeSocket()
+			rider = c.resume(1, "rider", withSession(600))
+		}
+		message := expect[*packets.Publish](rider)
+		topics[message.Topic] = true
+		rider.send(&packets.Puback{PacketID: message.PacketID})
+	}
+	rider.expectPayloads()
+	checkEqual(c.t, "topics", len(topics), topicCount)
+}
+
+func TestRetainedMessagesContinueAcrossTheFinalization(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
+	c.receiveRetainedInParts(400, func() {
+		c.brokers[0].Call(func() { c.brokers[0].engine.Links.Finalize(wire.Version6) })
+		c.run(time.Second)
+	})
+}
+
+func TestRetainedMessagesContinueAtFullBrokers(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithSmallBrokers(t)
+	c.receiveRetainedInParts(400, func() {
+		c.storeLargeSessions()
+		c.fillBrokers()
+	})
 }
 
 func TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath(t *testing.T) {

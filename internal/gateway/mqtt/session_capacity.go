@@ -22,7 +22,8 @@ const (
 	growthOptional growthLevel = iota
 	// growthReserved covers a window of minWindowCount in a session with QoS 2. A SUBSCRIBE never goes below it.
 	growthReserved
-	// growthEssential covers only the subscriptions, the receipts and the QoS 2 deliveries in flight.
+	// growthEssential covers only the subscriptions with their retained progress, the receipts and the QoS 2
+	// deliveries in flight.
 	growthEssential
 )
 
@@ -67,8 +68,11 @@ func (c *connection) measureRecord(record *sessionRecord, encodedBytes int) reco
 	for _, detail := range recordDetails {
 		essentialBytes -= detail.countBytes(record)
 	}
+	for _, saved := range record.subscriptions {
+		essentialBytes += saved.countReservedProgressBytes()
+	}
 	sizes := recordSizes{baseBytes: essentialBytes - exactlyOnceBytes}
-	reservedBytes, optionalBytes := essentialBytes, encodedBytes
+	reservedBytes, optionalBytes := essentialBytes, max(essentialBytes, encodedBytes)
 	isAtQoS2 := func(next *subscription) bool { return next.options.GetQoS() == 2 }
 	if exactlyOnceBytes > 0 || slices.ContainsFunc(record.subscriptions, isAtQoS2) {
 		windowCount := len(record.packetIDs)
@@ -187,7 +191,11 @@ var recordDetails = [...]recordDetail{
 		},
 		func(saved *subscription) { saved.arrivedUntil, saved.omittedMessages = nil, nil }),
 	makeSubscriptionDetail(
-		func(saved *subscription) int { return saved.retainedProgress.countSavedBytes() },
+		func(saved *subscription) int { return len(saved.retainedProgress.encodeArrivedTopics()) },
+		func(saved *subscription) { saved.retainedProgress.arrivedTopics = nil }),
+	// In hash order, this one is within the reservation.
+	makeSubscriptionDetail(
+		func(saved *subscription) int { return len(saved.retainedProgress.encodeLastTopics()) },
 		func(saved *subscription) { saved.retainedProgress = nil }),
 }
 
@@ -201,8 +209,10 @@ func makeSubscriptionDetail(countBytes func(saved *subscription) int, remove fun
 		},
 		remove: func(r *sessionRecord, excessBytes int) {
 			for index := 0; index < len(r.subscriptions) && excessBytes > 0; index++ {
-				excessBytes -= countBytes(r.subscriptions[index])
-				remove(r.subscriptions[index])
+				if byteCount := countBytes(r.subscriptions[index]); byteCount > 0 {
+					excessBytes -= byteCount
+					remove(r.subscriptions[index])
+				}
 			}
 		},
 	}

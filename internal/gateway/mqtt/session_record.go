@@ -157,6 +157,9 @@ func (r *sessionRecord) encode() []byte {
 		for _, cursor := range saved.cursors {
 			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
 		}
+		if r.isVersion6 {
+			buffer = wire.AppendBool(buffer, saved.isInHashOrder)
+		}
 		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 		arrivedTopics := saved.retainedProgress.encodeArrivedTopics()
 		if index == 0 && !r.isVersion6 {
@@ -277,6 +280,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
 		}
+		saved.isInHashOrder = record.isVersion6 && r.ReadBool()
 		if record.isExtended {
 			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32(), r.ReadBytes32())
 			saved.readOmittedMessages(&r)

@@ -69,6 +69,35 @@ func testResizedRecord(t *testing.T, isVersion6 bool) {
 	}
 }
 
+func TestUnconfirmedRecordOfThePreviousReleaseKeepsItsSubscriptions(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		saved := &subscription{filter: "a", options: 1 | optionReportedAbsent, cursors: make([]sessionCursor, 1)}
+		written := &sessionRecord{isUnconfirmed: true, needsSubscribe: hasEnded, subscriptions: []*subscription{saved}}
+		record := decodeSessionRecord(written.encode())
+		record.convertFromVersion5(4)
+		// Only the one that has ended must still be reported, after its backlog.
+		if options := record.subscriptions[0].options; record.isUnconfirmed != hasEnded || options != 1 {
+			t.Errorf("hasEnded=%t gives isUnconfirmed=%t and options=%#x", hasEnded, record.isUnconfirmed, options)
+		}
+	}
+}
+
+func TestRetainedProgressInHashOrderFitsItsReservation(t *testing.T) {
+	const shardCount = 1024
+	saved := &subscription{filter: "+", cursors: make([]sessionCursor, shardCount), lacksRetained: true}
+	saved.isInHashOrder = true
+	record := &sessionRecord{isVersion6: true, subscriptions: []*subscription{saved}}
+	reservedBytes := new(connection).measureRecord(record, len(record.encode())).byLevel[growthEssential]
+	var lastTopics wire.RetainedProgress
+	for shard := range wire.ShardID(shardCount) {
+		lastTopics = lastTopics.Add(shard, saved.makeRetainedKey(make([]byte, 1000)))
+	}
+	saved.retainedProgress = decodeRetainedProgress(lastTopics, nil)
+	if byteCount := len(record.encode()); byteCount != reservedBytes {
+		t.Errorf("the record has %d bytes with all of its progress, expected the reserved %d", byteCount, reservedBytes)
+	}
+}
+
 func FuzzSessionRecord(f *testing.F) {
 	saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2), gapReceipts: gapReceipts{1: {value: wire.MakeGapReceipt(7)}}}
 	saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})

@@ -34,6 +34,15 @@ func (r *sessionRecord) convertFromVersion5(shardCount int) {
 	}
 }
 
+// countFreeProgressBytes limits the progress of a scan that has begun in order of name.
+func (s *subscription) countFreeProgressBytes() int32 {
+	const maxBytesWithProgress = maxSavedSubscriptionBytes + 64<<10
+	if s.isInHashOrder {
+		return math.MaxInt32
+	}
+	return maxBytesWithProgress - s.connection.subscriptions.savedBytes - s.connection.subscriptions.progressBytes
+}
+
 // padTopicList appends byteCount bytes that every reader ignores: empty topics of a shard that does not exist, of which
 // the last may be truncated. extendedSessionFormat has no field for padding.
 func padTopicList(list wire.RetainedProgress, byteCount int) wire.RetainedProgress {

@@ -289,6 +289,7 @@ func (q *requestQueue) grantEntry(granted *entry, existing *subscription) *packe
 		existing.lacksRetained, existing.hasRetainedRequest, existing.repeatsRetained, existing.omittedMessages = true, true, true, nil
 		existing.resetRetainedProgress()
 		if existing.feed != nil {
+			existing.isInHashOrder = q.readsInHashOrder()
 			existing.withholdDeliveries()
 		}
 	}
@@ -312,7 +313,7 @@ func (q *requestQueue) createSubscription(granted *entry) (*subscription, *packe
 		} else {
 			created.cursors = make([]sessionCursor, q.server.gateway.Cluster.ShardCount)
 		}
-		created.hasRetainedScan = granted.needsRetained()
+		created.hasRetainedScan, created.isInHashOrder = granted.needsRetained(), q.readsInHashOrder()
 	default:
 		start := sessionCursor(granted.head)
 		if removed := q.removedCursors[granted.Text]; start.precedes(removed) {

@@ -25,6 +25,8 @@ type subscription struct {
 	isPinned, isPinQueued bool
 	// lacksRetained is set in a saved subscription whose retained messages were not all acknowledged.
 	lacksRetained bool
+	// isInHashOrder (version 6) is set for a wildcard whose retainedProgress has hashes instead of names.
+	isInHashOrder bool
 	// hasRetainedRequest means that a SUBSCRIBE of this connection has asked for them, even those that have arrived before.
 	hasRetainedRequest bool
 	// repeatsRetained (extended) is set with it, and is saved for a topic until the requested message has arrived.
@@ -251,6 +253,9 @@ func (c *connection) openFilter(opened *subscription, start wire.Start) *packet.
 	}
 	feed.SendGapReceipts()
 	feed.SendShardEnds()
+	if opened.isInHashOrder {
+		feed.ReadInHashOrder()
+	}
 	c.findOmittedMessages(opened)
 	return nil
 }
@@ -282,6 +287,7 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		original.pendingGaps.rewindCursors(cursors)
 		copies[id] = &subscription{filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase, cursors: cursors}
 		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
+		copies[id].isInHashOrder = original.isInHashOrder
 	}
 	for unacknowledged := range c.outbox.listUnacknowledged {
 		switch source := unacknowledged.subscription; {
@@ -301,12 +307,10 @@ func (c *connection) listAcknowledgedCursors() []*subscription {
 		}
 	}
 	c.recordArrivals(copies)
-	// The retained progress takes its excess from the receipts' part of the record.
-	receiptCount := c.saveRetainedProgress(copies) / savedArrivalBytes
 	for id, saved := range copies {
-		if saved != nil && receiptCount+len(saved.cursors) <= maxSavedReceiptCount {
+		if saved != nil {
+			c.subscriptions.byID[id].saveRetainedProgress(saved)
 			saved.gapReceipts = c.subscriptions.byID[id].gapReceipts.selectValid(saved.cursors)
-			receiptCount += len(saved.gapReceipts)
 		}
 	}
 	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
