@@ -203,7 +203,7 @@ func (s *Simulation) startFault(kind FaultKind, n *node, duration time.Duration)
 			return s.stopGracefully(n, duration)
 		}
 	case FaultStopGateway:
-		s.stopGateway(min(duration, time.Second))
+		s.stopGateway(n)
 	case FaultPause:
 		n.process.Pause()
 		return n.process.Resume

@@ -97,69 +97,6 @@ func (s *Simulation) startMQTTClients() {
 	s.watchRecovery()
 }
 
-// runMQTTAction has one client publish, change a subscription or lose its connection.
-func (s *Simulation) runMQTTAction() {
-	if !s.workload.isRunning {
-		return
-	}
-	config := &s.config.MQTT
-	s.world.Schedule(s.drawSlowingInterval(config.ActionInterval), s.runMQTTAction)
-	c := chooseOne(s.random, s.mqtt.clients...)
-	if s.random.Float64() >= config.ChurnProbability {
-		s.publishMQTTBurst(c)
-		return
-	}
-	if s.random.Float64() < config.FaultProbability {
-		s.aimFault(c.GetGateway())
-	}
-	switch s.random.IntN(10) {
-	case 0, 1:
-		c.ChangeSubscription()
-	case 2:
-		c.Break(s.random.IntN(100))
-		c.ChangeSubscription()
-	case 3, 4, 5:
-		c.Break(s.random.IntN(300))
-		s.publishMQTTBurst(c)
-	case 6:
-		c.Break(0)
-	default:
-		if s.random.IntN(2) == 0 {
-			s.publishMQTTBurst(c)
-		}
-		if s.random.IntN(4) == 0 {
-			c.ChangeSubscription()
-		}
-		c.Disconnect()
-	}
-	if s.random.IntN(25) == 0 {
-		c.RequestCleanStart()
-	}
-}
-
-func (s *Simulation) publishMQTTBurst(c *mqttclient.Client) {
-	topics := s.mqtt.topics
-	// The minimum of two draws leaves the last topics idle for long periods.
-	topic := topics[min(s.random.IntN(len(topics)), s.random.IntN(len(topics)))]
-	if c.Will != nil && s.random.IntN(6) == 0 {
-		topic = c.Will.Topic
-	}
-	for range chooseOne(s.random, 1, 1, 1, 2, 5) {
-		publish := mqttmodel.Packet{
-			Topic: topic, QoS: uint8(s.random.IntN(3)), Retain: s.random.Float64() < s.config.MQTT.RetainProbability,
-			HasCounter: c.IsVersion5 && s.random.Float64() < s.config.MQTT.CounterProbability,
-		}
-		payloadBytes := chooseOne(s.random, 1, 1, 1, 1, 1, 1, 1, 1, 1, largeMQTTPayloadBytes)
-		if c.IsVersion5 && s.random.Float64() < s.config.MQTT.ExpiryProbability {
-			publish.Expiry = chooseOne(s.random, time.Second, 3*time.Second)
-		}
-		if publish.Retain && s.random.IntN(10) == 0 {
-			payloadBytes, publish.Expiry = 0, 0
-		}
-		c.Publish(publish, payloadBytes)
-	}
-}
-
 // checkMQTTClients requires that the faults have ended. It lets the clients settle, and then judges the whole run.
 func (s *Simulation) checkMQTTClients() {
 	for _, c := range s.mqtt.clients {

@@ -17,12 +17,15 @@ const largeMQTTPayloadBytes = 300
 // MQTTConfig describes the MQTT clients of a simulation. The zero value has none.
 type MQTTConfig struct {
 	ClientCount, TopicCount int
-	// ActionInterval is the mean time between two actions of any client. With ChurnProbability, an action ends a
-	// connection or changes a subscription. Otherwise it is a burst of publishes.
+	// ActionInterval is the mean time between two actions of any client. With ChurnProbability, an action is one of
+	// ChurnKinds. Otherwise it is a burst of publishes.
 	ActionInterval   time.Duration
 	ChurnProbability float64
-	// FaultProbability is the chance that such a change also starts a fault, within the milliseconds that it takes.
+	ChurnKinds       []ChurnKind
+	// FaultProbability is the chance that a fault starts during such an action, or shortly before it.
 	FaultProbability float64
+	// WillProbability applies to each client, and WillTopicProbability to each burst of a client with a will.
+	WillProbability, WillTopicProbability float64
 	// These apply to each publish.
 	RetainProbability, CounterProbability, ExpiryProbability float64
 	// IdleDuration passes between the last action and the check.
@@ -47,6 +50,11 @@ func DrawMQTTConfig(seed uint64) Config {
 		RetainProbability: chooseOne(random, 0, 0.05, 0.4), CounterProbability: chooseOne(random, 0, 0, 0.3, 1),
 		ExpiryProbability: chooseOne(random, 0, 0, 0.2), IdleDuration: chooseOne(random, 0, 0, 0, 20*time.Second),
 	}
+	c.MQTT.WillProbability, c.MQTT.WillTopicProbability = chooseOne(random, 0, 0.5, 1), chooseOne(random, 0.1, 0.6)
+	c.MQTT.ChurnKinds = []ChurnKind{chooseOne(random, allChurnKinds...)}
+	for _, kind := range allChurnKinds {
+		c.MQTT.ChurnKinds = append(c.MQTT.ChurnKinds, slices.Repeat([]ChurnKind{kind}, chooseOne(random, 0, 1, 3))...)
+	}
 	c.IsUpgrading = seed%7 == 0
 	if seed%4 != 0 {
 		drawMQTTFaults(random, &c)
@@ -60,12 +68,15 @@ func DrawMQTTConfig(seed uint64) Config {
 func drawMQTTFaults(random *rand.Rand, c *Config) {
 	c.FaultInterval = chooseOne(random, 400*time.Millisecond, 1500*time.Millisecond, 5*time.Second)
 	c.MaxFaultDuration = chooseOne(random, 600*time.Millisecond, 2*time.Second, 6*time.Second, 20*time.Second)
-	c.FaultKinds = []FaultKind{chooseOne(random, FaultKill, FaultPause, FaultIsolate, FaultStopGateway)}
-	for _, kind := range allFaultKinds {
-		c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, chooseOne(random, 0, 0, 0, 0, 0, 1))...)
+	c.FaultKinds = []FaultKind{chooseOne(random, FaultKill, FaultPause, FaultPause, FaultIsolate, FaultStopGateway)}
+	// A single kind of fault more often meets the same client twice, or in each step of a handshake.
+	if random.IntN(2) == 0 {
+		for _, kind := range allFaultKinds {
+			c.FaultKinds = append(c.FaultKinds, slices.Repeat([]FaultKind{kind}, chooseOne(random, 0, 0, 0, 1))...)
+		}
 	}
 	c.CombinedCount, c.TriggerProbability = chooseOne(random, 0, 0, 2), chooseOne(random, 0, 0, 0.02)
-	c.MQTT.FaultProbability = chooseOne(random, 0, 0.02, 0.1)
+	c.MQTT.FaultProbability = chooseOne(random, 0, 0.05, 0.3)
 	switch random.IntN(16) {
 	case 0:
 		c.ReplicaCount, c.BrokerCount = 5, 5+random.IntN(2)
@@ -96,7 +107,7 @@ func (s *Simulation) drawMQTTOptions(clientID, willTopic string) mqttclient.Opti
 		HandshakeBreakProbability: chooseOne(random, 0, 0.2, 0.5),
 	}
 	o.Pipelines = o.KeepsPublishes && random.IntN(2) == 0
-	if random.IntN(2) == 0 {
+	if random.Float64() < s.config.MQTT.WillProbability {
 		o.Will = &mqttmodel.Packet{Topic: willTopic, QoS: uint8(random.IntN(3)), Retain: random.IntN(2) == 0}
 	}
 	if o.IsVersion5 {

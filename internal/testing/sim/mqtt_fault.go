@@ -27,7 +27,7 @@ func (s *Simulation) recordMQTTFault(kind FaultKind, n *node) {
 	case FaultSlowClient, FaultCutClient:
 		// They concern only the SDK clients of the other workload.
 	case FaultStopGateway:
-		// It chooses its own node.
+		// stopGateway adds it.
 	case FaultSplit, FaultCutLink, FaultCongestion, FaultDelay, FaultCap:
 		s.addMQTTFault(mqttmodel.ScopeGateway, "")
 	default:
@@ -76,14 +76,15 @@ func (s *Simulation) aimFault(gateway string) {
 			target = n
 		}
 	}
-	if s.canTriggerFault() {
-		s.scheduleTriggeredFault(target)
-	}
+	s.scheduleTriggeredFault(target)
 }
 
-// stopGateway drains a gateway over period, and restarts it once its MQTT connections have ended or are overdue.
-func (s *Simulation) stopGateway(period time.Duration) {
-	n := chooseOne(s.random, s.selectNodes(wire.RoleIngress)...)
+// stopGateway drains n, or a gateway if n is a broker. It restarts it once its connections have ended or are overdue.
+func (s *Simulation) stopGateway(n *node) {
+	if n.isBroker() {
+		n = chooseOne(s.random, s.selectNodes(wire.RoleIngress)...)
+	}
+	period := chooseOne(s.random, 0, 500*time.Millisecond)
 	process := n.process
 	if n.isDead() || n.isBroker() || process.AcceptMQTT == nil {
 		return

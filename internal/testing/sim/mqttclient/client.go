@@ -135,7 +135,8 @@ func (c *Client) Break(maxBytes int) {
 	}
 }
 
-// Disconnect sends a DISCONNECT without awaiting any answer, and closes at once or after the server.
+// Disconnect sends a DISCONNECT without awaiting any answer. It closes at once, or leaves that to the server. In the
+// latter case it either waits, or reconnects meanwhile.
 func (c *Client) Disconnect() {
 	if !c.canSend() {
 		return
@@ -147,7 +148,17 @@ func (c *Client) Disconnect() {
 	packet.EndsSession = c.IsVersion5 && c.Random.IntN(6) == 0
 	c.phase = phaseDisconnecting
 	s.send(packet)
-	c.World.Schedule(time.Duration(c.Random.IntN(2))*6*time.Second, func() { s.applyBreak(BreakClose) })
+	switch c.Random.IntN(3) {
+	case 0:
+		s.applyBreak(BreakClose)
+	case 1:
+		c.World.Schedule(lingerTimeout, func() { s.applyBreak(BreakClose) })
+	default:
+		if s.isCurrent() {
+			s.keepAlive(c.World.Now()+lingerTimeout, false)
+			c.leave(s)
+		}
+	}
 }
 
 // RequestCleanStart makes the next connection end the session.

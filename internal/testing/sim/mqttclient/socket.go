@@ -33,6 +33,8 @@ var AllBreaks = []Break{BreakClose, BreakReset, BreakVanish, BreakAbandon, Break
 
 const (
 	maxStallDuration = 3 * time.Second
+	// lingerTimeout is how long a client waits for the server to close a connection. A gateway may take 5 s.
+	lingerTimeout = 6 * time.Second
 	// stallRecoveryDelay bounds the time that simnet takes to retransmit after a stall.
 	stallRecoveryDelay = 50 * time.Millisecond
 	// noLimit is the value of an inactive byte limit.
@@ -195,7 +197,7 @@ func (s *socket) applyBreak(kind Break) {
 		s.finish(false, s.process.PowerOff)
 	case BreakAbandon:
 		// A packet would claim that the CONNACK has been read.
-		s.keepAlive(s.client.World.Now()+2*maxStallDuration, s.client.phase == phaseConnected)
+		s.keepAlive(s.client.World.Now()+lingerTimeout, s.client.phase == phaseConnected)
 	}
 	s.client.leave(s)
 }
@@ -218,7 +220,7 @@ func (s *socket) stall(from, to string) {
 
 // keepAlive closes an abandoned socket at deadline.
 func (s *socket) keepAlive(deadline time.Duration, sendsPings bool) {
-	s.client.World.Schedule(s.client.KeepAlive/2, func() {
+	s.client.World.Schedule(min(s.client.KeepAlive/2, lingerTimeout), func() {
 		switch {
 		case !s.isOpen():
 		case s.client.World.Now() >= deadline:

@@ -46,8 +46,7 @@ func (s *subscriber) dropConnectionState() {
 
 func (s *subscriber) forgetSession() {
 	for _, filter := range s.filters {
-		// The subscriptions of an unconfirmed session can continue, so an unanswered UNSUBSCRIBE is still repeated.
-		filter.isApplied = filter.isApplied && !filter.isDesired
+		filter.isApplied = !filter.isDesired
 	}
 }
 

@@ -83,7 +83,7 @@ func (k *checker) describeConnections(client *Client) (connections []*connection
 // isUninterrupted reports whether neither a fault nor a gap can have made the server close c around its DISCONNECT.
 func (k *checker) isUninterrupted(c *connection) bool {
 	end := c.disconnect.Time + k.getStepTimeout()
-	return k.mustServe(c.DialedAt, end) && (c.connect.HasPositions || (end < k.Retention && !k.hasLoss(0, end)))
+	return k.mustServe(c.DialedAt, end) && !k.hasLoss(0, end) && (c.connect.HasPositions || end < k.Retention)
 }
 
 // hasReadDisconnect reports whether the server must have read a DISCONNECT on c, and acted on it by the given time.

@@ -95,6 +95,7 @@ func (s *session) handleDelivery(transfer Transfer) {
 	switch {
 	case sent == nil && d.Payload != "":
 		s.report(RuleUnknownMessage, s.current, d.Time, "no client has sent %v", d.Packet)
+	case flow == nil && s.mayBeInherited: // An earlier session has returned.
 	case flow == nil:
 		s.report(RuleSubscribed, s.current, d.Time, "no filter matches %v", d.Packet)
 	case sent == nil || d.Direction == Discarded: // A removal has no identity.

@@ -37,8 +37,8 @@ func (s *session) checkSkippedEntries(flow *stream, endIndex int, at time.Durati
 		}
 		detail := fmt.Sprintf("%s: subscription %q lacks %v", s.current.name, flow.subscription.Text, missed)
 		violation := Violation{Rule: RuleDelivered, Time: at, Detail: detail}
-		mayBeGone := missed.sentAt+s.Retention <= at || s.hasLoss(missed.sentAt, at)
-		if !mayBeGone || s.current.connect.HasPositions {
+		mayBeGone := missed.sentAt+s.Retention <= at || s.hasLoss(missed.sentAt, at) || s.mayBeInherited
+		if !mayBeGone || !s.reportsGapsByEnding() {
 			s.violations = append(s.violations, violation)
 			return
 		}
@@ -89,8 +89,6 @@ func (s *session) excuseDroppedMessage(flow *stream, d *delivery) (isFound bool)
 // mayHaveGap reports whether the server may have found by the given time that sub has missed an expired message.
 func (s *session) mayHaveGap(sub *subscription, at time.Duration) bool {
 	switch {
-	case sub.state == stateAbsent && sub.endedAt == 0:
-		return false
 	case sub.mayHaveHadGap || s.hasLoss(s.startedAt, at):
 		return true
 	case !sub.After.IsZero():

@@ -43,7 +43,7 @@ func (k *checker) checkAnswers(c *connection) {
 			}
 			continue
 		}
-		if previous == 0 && transfer.Type != Connack {
+		if previous == Disconnect || (previous == 0 && transfer.Type != Connack) {
 			k.report(RuleAnswer, c, transfer.Time, "%v follows the packet type %v", transfer.Packet, previous)
 		}
 		previous = transfer.Type

@@ -23,8 +23,10 @@ type session struct {
 	// startedAt precedes the CONNECT that began the session.
 	startedAt time.Duration
 	// isConfirmed means that the server knows that the client has handled the last Session Present = 0.
-	isConfirmed   bool
-	subscriptions []*subscription
+	isConfirmed bool
+	// mayBeInherited means that the session has been resumed after a loss.
+	mayBeInherited bool
+	subscriptions  []*subscription
 	// requests has the current connection's unanswered SUBSCRIBE and UNSUBSCRIBE packets.
 	requests map[uint16]Transfer
 	// unreleased has the client's QoS 2 deliveries from their PUBLISH to their PUBREL, by identifier.
@@ -64,16 +66,11 @@ func (s *session) beginConnection(c *connection) {
 	}
 	switch {
 	case !c.isAccepted():
-		// A client that has ended its session needs no notice of that, so the arrival of the CONNACK can suffice.
-		isAbsence := func(transfer Transfer) bool { return transfer.Type == Connack && !transfer.SessionPresent }
-		if s.accepted != nil && s.accepted.mayEndSession() && slices.ContainsFunc(c.Transfers, isAbsence) {
-			s.accepted, s.isConfirmed = nil, false
-			s.restartSession()
-		}
+		s.handleBrokenHandshake()
 	case c.isSessionPresent:
 		s.checkPresentSession()
 		s.isConfirmed = true
-		s.doubtLostRequests()
+		s.handleLoss()
 	default:
 		s.checkAbsentSession()
 		s.restartSession()
@@ -139,41 +136,56 @@ func (s *session) checkAbsentSession() {
 	}
 }
 
-// restartSession follows Session Present = 0. The subscriptions of an unconfirmed session may continue behind it.
+// restartSession follows Session Present = 0, which always means an empty session.
 func (s *session) restartSession() {
 	c := s.current
-	mayContinue := !c.connect.CleanStart && (!s.isConfirmed || s.hasLoss(s.startedAt, c.acceptedAt))
-	for _, sub := range s.subscriptions {
-		sub.resetStreams()
-		sub.isNew = true
-		if isRequested := sub.state == stateUncertain && !c.connect.CleanStart; mayContinue || isRequested {
-			sub.state = stateUncertain
-		} else {
-			sub.state, sub.endedAt, sub.retainedRequestCount = stateAbsent, 0, 0
-		}
-	}
-	if !mayContinue {
-		s.startedAt = c.DialedAt
-	}
-	s.isConfirmed, s.untoldGap = c.connect.CleanStart && c.isAccepted(), nil
+	s.subscriptions, s.startedAt, s.untoldGap = nil, c.DialedAt, nil
+	s.isConfirmed, s.mayBeInherited = c.connect.CleanStart, false
 	clear(s.unreleased)
 }
 
-// doubtLostRequests follows Session Present = 1. Beyond f, a session has only what a surviving replica had.
-func (s *session) doubtLostRequests() {
-	if s.accepted == nil || !s.hasLoss(s.accepted.DialedAt, s.current.acceptedAt) {
+// handleBrokenHandshake takes a connection whose CONNACK the client has not read. A pipelined SUBSCRIBE confirms a new
+// session unless the shard remembers that a persistent one with subscriptions has ended.
+func (s *session) handleBrokenHandshake() {
+	isSubscribe := func(transfer Transfer) bool { return transfer.Type == Subscribe }
+	if s.accepted == nil || !slices.ContainsFunc(s.current.Transfers, isSubscribe) {
 		return
 	}
+	isActive := func(sub *subscription) bool { return sub.state == stateActive }
+	isRemembered := s.accepted.connect.SessionExpiry > 0 && slices.ContainsFunc(s.subscriptions, isActive)
+	if (isRemembered || !s.accepted.mayEndSession()) && !s.hasLoss(s.startedAt, min(s.current.latestEnd, s.now)) {
+		return
+	}
+	s.accepted, s.isConfirmed, s.untoldGap = nil, false, nil
 	for _, sub := range s.subscriptions {
-		sub.state = stateUncertain
+		sub.state, sub.isNew = stateUncertain, true
 		sub.resetStreams()
 	}
+}
+
+// handleLoss follows Session Present = 1. Beyond f, a session has only what a surviving replica had, and must end.
+func (s *session) handleLoss() {
+	if !s.hasLoss(s.startedAt, s.current.acceptedAt) {
+		return
+	}
+	s.mayBeInherited = true
+	for _, sub := range s.subscriptions {
+		if sub.state == stateAbsent {
+			sub.resetStreams()
+			sub.state = stateUncertain
+		}
+	}
+}
+
+// reportsGapsByEnding reports whether the end of the session, and no notice, may tell the client of a gap.
+func (s *session) reportsGapsByEnding() bool {
+	return !s.current.connect.HasPositions || s.mayBeInherited
 }
 
 // mayEndByGap reports whether a gap may have ended the session by the given time.
 func (s *session) mayEndByGap(at time.Duration) bool {
 	mayHaveGap := func(sub *subscription) bool { return s.mayHaveGap(sub, at) }
-	return !s.current.connect.HasPositions && slices.ContainsFunc(s.subscriptions, mayHaveGap)
+	return s.mayBeInherited || (s.reportsGapsByEnding() && slices.ContainsFunc(s.subscriptions, mayHaveGap))
 }
 
 func (s *session) checkClose() {

@@ -19,7 +19,7 @@ const (
 	stateActive
 )
 
-// subscription is one filter of a client, across its sessions.
+// subscription is one filter of a client, within one session.
 type subscription struct {
 	Filter
 	id    int
@@ -92,7 +92,7 @@ func (s *session) handleRequest(request Transfer) {
 		}
 		sub.Filter, sub.id = filter, request.SubscriptionID
 		if sub.state == stateAbsent {
-			sub.mayHaveHadGap = s.mayHaveGap(sub, request.Time)
+			sub.mayHaveHadGap = sub.endedAt != 0 && s.mayHaveGap(sub, request.Time)
 			sub.resetStreams()
 			sub.state, sub.isNew, sub.requestedAt, sub.retainedRequestCount = stateUncertain, true, request.Time, 0
 		}

@@ -32,8 +32,29 @@ func (k *checker) checkWill(c *connection) {
 	if publishedAt != Never {
 		k.checkPublishedWill(c, publishedAt)
 	}
-	if c.isAccepted() && !c.hasNormalDisconnect() && !k.findTopic(c.connect.Will.Topic).HasGap {
+	switch {
+	case !c.isAccepted() || k.findTopic(c.connect.Will.Topic).HasGap:
+	case !c.hasNormalDisconnect():
 		k.checkDueWill(c, publishedAt)
+	case publishedAt == Never:
+		k.checkLastState(c)
+	}
+}
+
+// checkLastState requires that a drain keeps the will or the last publish to its topic, such as "offline".
+func (k *checker) checkLastState(c *connection) {
+	deadline := c.disconnect.Time + timerTimeout + c.getWillDelay()
+	isTakenOver := c.next != nil && c.next.DialedAt < deadline
+	if isTakenOver || c.BrokenAt != Never || !k.isFaultFree(c.DialedAt, deadline) || k.hasLoss(c.DialedAt, k.now) {
+		return
+	}
+	for _, transfer := range slices.Backward(c.Transfers) {
+		if transfer.Direction == Sent && transfer.Topic == c.connect.Will.Topic {
+			if sent := k.findMessage(transfer.Packet); sent != nil && len(sent.indexes) == 0 {
+				k.report(RuleWillPublished, c, c.disconnect.Time, "neither the will nor %v is stored", sent)
+			}
+			return
+		}
 	}
 }
 
@@ -63,8 +84,8 @@ func (k *checker) checkPublishedWill(c *connection, publishedAt time.Duration) {
 			dueAt = min(dueAt, next.earliestEnd)
 		}
 	}
-	// A gap ends the session of a client without positions.
-	if !c.connect.HasPositions && publishedAt > k.Retention {
+	// A gap ends the session of a client without positions, and a loss that of any client.
+	if (!c.connect.HasPositions && publishedAt > k.Retention) || k.hasLoss(0, publishedAt) {
 		dueAt = min(dueAt, c.earliestEnd)
 	}
 	if publishedAt < dueAt {
