@@ -179,6 +179,9 @@ func addLimitFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.IntVar(&config.Gateway.MaxSubscriptionCount, "max-subscriptions", gateway.DefaultMaxSubscriptionCount, "subscriptions of one connection")
 	flags.IntVar(&config.Gateway.MaxPublishRate, "max-publish-rate", gateway.DefaultMaxPublishRate, "publishes per second of one connection")
 	flags.DurationVar(&config.Gateway.MaxSessionExpiry, "max-session-expiry", gateway.DefaultMaxSessionExpiry, "longest time for which an MQTT session outlives its connection")
+	actions := []string{gateway.ForbiddenPublishClose, gateway.ForbiddenPublishDrop}
+	flags.Var(newChoice(&config.Gateway.ForbiddenPublishAction, actions...), "mqtt-forbidden-publish",
+		"action on a forbidden or invalid publish in MQTT 3.1.1 or at QoS 0; drop acknowledges it")
 	flags.BoolVar(&config.Gateway.OffersTopicAliases, "mqtt-topic-aliases", false,
 		"offer topic aliases to MQTT 5 publishers; with them, Paho Java fails to repeat a publish after a reconnect")
 	flags.DurationVar(&config.Gateway.HandshakeTimeout, "handshake-timeout", gateway.DefaultHandshakeTimeout, "time for a client's transport handshakes, and again for its first packet")

@@ -67,7 +67,7 @@ func (c *Client) AppendPrincipal(buffer []byte) []byte { return c.getPrincipal()
 // NoteBrokerAnswer reports a connection that is at a broker's quota, since the broker knows neither its name nor its address.
 func (c *Client) NoteBrokerAnswer(status wire.Status) {
 	if c.identity == nil && (status == wire.StatusSubjectQuota || status == wire.StatusTopicQuota) {
-		c.reportRefusal("a quota of the brokers", "is refused by a broker")
+		c.ReportRefusal("a quota of the brokers", "is refused by a broker")
 	}
 }
 
@@ -79,9 +79,9 @@ func (c *Client) describePrincipal() string {
 	return fmt.Sprintf("%s (%q)", c.getPrincipal(), strings.TrimSpace(c.name+" "+c.Conn.GetRemoteAddress()))
 }
 
-// reportRefusal makes a refusal a problem of this node. action continues a sentence about the principal,
+// ReportRefusal makes a refusal a problem of this node. action continues a sentence about the principal,
 // and limit is a constant that identifies it.
-func (c *Client) reportRefusal(limit, action string) {
+func (c *Client) ReportRefusal(limit, action string) {
 	g := c.gateway
 	g.refusals.Record(g.Clock.Now, c.getPrincipal().Key, limit, func() string {
 		principal := c.describePrincipal()

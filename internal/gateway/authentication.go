@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -92,6 +93,18 @@ func (c *Client) adoptIdentity(identity *auth.Identity) error {
 	c.expiresAt = clock.Now + min(identity.ExpiresAt.Sub(time.UnixMicro(clock.UnixMicro)), maxLifetime)
 	c.scheduleCheck()
 	return nil
+}
+
+// IsVerifyingToken reports whether the done of Authenticate is pending or running.
+func (c *Client) IsVerifyingToken() bool { return c.pauseReasons&pausedForToken != 0 }
+
+func (c *Client) expireToken() {
+	detail := "the token expired at " + c.identity.ExpiresAt.UTC().Format(time.RFC3339)
+	if deferrer, canDefer := c.protocol.(ExpiryDeferrer); canDefer && deferrer.DeferExpiry(detail) {
+		c.expiresAt = stream.Never
+	} else {
+		c.Disconnect(wire.StatusForbidden, detail)
+	}
 }
 
 // CloseRevokedClients ends the tokens whose signing key was removed.

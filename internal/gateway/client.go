@@ -45,6 +45,13 @@ type CloseDelayer interface {
 	DelayClose() bool
 }
 
+// ExpiryDeferrer is a Protocol that judges a request by the token that was valid at its arrival.
+type ExpiryDeferrer interface {
+	// DeferExpiry is called when the token expires, and not for a ban or a removed key. It returns true if the
+	// protocol has stopped its deliveries, and will close the connection with detail unless it finds a refresh.
+	DeferExpiry(detail string) bool
+}
+
 // Refusal says why a request is not allowed.
 type Refusal struct {
 	Status wire.Status

@@ -25,6 +25,15 @@ const DefaultMaxSessionExpiry = 2 * time.Hour
 // maxSessionExpiryLimit keeps the time to live of a session's records within what a shard accepts.
 const maxSessionExpiryLimit = 10 * 365 * 24 * time.Hour
 
+// The values of Config.ForbiddenPublishAction.
+const (
+	// ForbiddenPublishClose is the default. The client repeats the publish on each of its next connections.
+	ForbiddenPublishClose = "close"
+	// ForbiddenPublishDrop ends that loop by acknowledging a publish that is not stored. It is off because that is a
+	// false acknowledgment. Turn it on if MQTT 3.1.1 clients cannot avoid such publishes (journal/mqtt-stock-clients.md).
+	ForbiddenPublishDrop = "drop"
+)
+
 // unlimitedMemoryBytes is the default of Config.MemoryLimitBytes.
 const unlimitedMemoryBytes = 1 << 50
 
@@ -48,6 +57,8 @@ type Config struct {
 	// repeats such a publish without its topic after a reconnect, which loses it. Turn it on if no client uses that
 	// library (journal/mqtt-stock-clients.md).
 	OffersTopicAliases bool
+	// ForbiddenPublishAction applies to a forbidden or invalid MQTT publish that cannot get a reason code.
+	ForbiddenPublishAction string
 }
 
 // Validate checks that each limit is in its range.

@@ -103,7 +103,7 @@ func (g *Gateway) checkDeadlines() {
 		case now >= c.expiresAt && g.checkBan(c.identity.Subject) != nil:
 			c.Disconnect(wire.StatusForbidden, g.checkBan(c.identity.Subject).Error())
 		case now >= c.expiresAt:
-			c.Disconnect(wire.StatusForbidden, "the token expired at "+c.identity.ExpiresAt.UTC().Format(time.RFC3339))
+			c.expireToken()
 		case now >= c.getIdleDeadline():
 			g.statistics.TimeoutCount++
 			c.reportTimeout()

@@ -161,11 +161,11 @@ func (c *Client) CheckUsage(added Usage) *Refusal {
 	switch {
 	// A resumed session has its filters before it is active.
 	case (added.CursorCount > 0 || !c.isActive && c.charged.cursorCount > 0) && !m.cursors.Admits(c.account.cursorCount, int64(added.CursorCount)):
-		c.reportRefusal("filters", "is refused further filters, because it has its share of the gateway's")
+		c.ReportRefusal("filters", "is refused further filters, because it has its share of the gateway's")
 		return g.refuse(wire.StatusRateLimit, "%s is at its share of the filters of gateway %q: it has %d of %d cursors",
 			c.getPrincipal(), g.Self.Name, c.account.cursorCount, m.cursors.Capacity)
 	case !m.state.Admits(c.account.stateBytes, added.countStateBytes()):
-		c.reportRefusal("state memory", "is refused further connections and subscriptions by the gateway's --memory-limit")
+		c.ReportRefusal("state memory", "is refused further connections and subscriptions by the gateway's --memory-limit")
 		return g.refuse(wire.StatusRateLimit, "%s is at its share of the memory limit of gateway %q: its connections and subscriptions use %d of %d bytes",
 			c.getPrincipal(), g.Self.Name, c.account.stateBytes, m.state.Capacity)
 	}
@@ -250,7 +250,8 @@ func (g *Gateway) evictClients() {
 		excessBytes -= heldBytes
 		m.lastEvicted = c
 		g.statistics.EvictedCount++
-		c.reportRefusal("buffer memory", "was disconnected by the gateway's --memory-limit, because it does not read or does not finish its uploads")
+		c.ReportRefusal("buffer memory",
+			"was disconnected by the gateway's --memory-limit, because it does not read or does not finish its uploads")
 		c.Disconnect(wire.StatusBusy, fmt.Sprintf("gateway %q is at its memory limit, and the connection's buffers hold %d bytes", g.Self.Name, heldBytes))
 		c.Conn.Close() // A CloseDelayer would keep the buffers.
 	}

@@ -177,7 +177,7 @@ func (c *Client) waitForTurn(queue *windowQueue) {
 	// A sample of the waits names the principals that wait most often.
 	const waitsPerReport = 64
 	if g.statistics.ThrottledCount%waitsPerReport == 0 && now-q.overloadStartedAt >= reportedOverloadDuration {
-		c.reportRefusal("overload", "is slowed, because the cluster is overloaded and it is among the heaviest publishers")
+		c.ReportRefusal("overload", "is slowed, because the cluster is overloaded and it is among the heaviest publishers")
 	}
 }
 

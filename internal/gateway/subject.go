@@ -70,7 +70,7 @@ func (c *Client) addToQuota(maxConnectionCount int, done func()) {
 	joined.AddConnection(maxConnectionCount, func(isAdmitted bool) {
 		switch {
 		case !isAdmitted:
-			c.reportRefusal("token connections", "is refused further connections by its token's limit")
+			c.ReportRefusal("token connections", "is refused further connections by its token's limit")
 			// The status is transient, since the limit may be used up by a connection that is about to time out.
 			c.Disconnect(wire.StatusBusy, fmt.Sprintf("subject %q is at its token's limit of %d connections", c.identity.Subject, maxConnectionCount))
 		case c.isClosed:
@@ -89,7 +89,7 @@ func (c *Client) HasTokenRate() bool {
 
 // reportTokenRate makes it a problem of this node that the subject is above the rates of its token.
 func (c *Client) reportTokenRate() {
-	c.reportRefusal("token rate", "is above its token's limit of publishes or bytes per second")
+	c.ReportRefusal("token rate", "is above its token's limit of publishes or bytes per second")
 }
 
 func (c *Client) refuseTokenRate() *Refusal {

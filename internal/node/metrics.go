@@ -282,6 +282,8 @@ func (w metricWriter) writeMQTTMetrics(s *mqtt.Statistics) {
 	w.writeCounter("mqtt_dropped_publishes_total", "QoS 0 publishes that were not acknowledged.", float64(s.DroppedPublishCount))
 	w.writeCounter("mqtt_expired_deliveries_total", "Deliveries dropped because their expiry interval had passed.",
 		float64(s.ExpiredDeliveryCount))
+	w.writeCounter("mqtt_dropped_forbidden_publishes_total",
+		"Forbidden or invalid publishes that --mqtt-forbidden-publish=drop has discarded.", float64(s.DroppedForbiddenCount))
 }
 
 func (w metricWriter) writeBrokerMetrics(s *broker.Statistics) {

@@ -43,6 +43,8 @@ type connection struct {
 	will    will
 	// requests holds the SUBSCRIBE and UNSUBSCRIBE packets that are not answered yet, if there are any.
 	requests *requestQueue
+	// expiredToken is nil unless the token has expired while packets waited.
+	expiredToken *expiredToken
 
 	// closeReason replaces the reason code that SendFailure derives from a status.
 	closeReason packet.Reason
@@ -70,6 +72,30 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.NoteData(c.subscriber.CountSubscriptions())
 	c.checkSessionLease()
 	c.hasUnreadPacket = false
+	if c.expiredToken == nil {
+		consumedBytes = c.handlePackets(data)
+	} else {
+		consumedBytes = c.handleArrivedInput(data)
+	}
+	c.inbox.hasUnhandledInput = consumedBytes < len(data) || c.inbox.oversizedBytes > 0
+	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, c.hasUnreadPacket || !c.CanRead()
+	c.limitPipelinedInput()
+	c.expediteAcknowledgments()
+	c.releaseDeliveries()
+	c.resumeDeliveries()
+	c.closeIfDeliveriesAreComplete()
+	if c.isSkippingPackets {
+		return consumedBytes + c.skipPackets(data[consumedBytes:])
+	}
+	if c.IsClosed() {
+		return len(data)
+	}
+	return consumedBytes
+}
+
+// handlePackets stops at a packet that is incomplete or has to wait.
+func (c *connection) handlePackets(data []byte) (consumedBytes int) {
+	consumedBytes = c.inbox.discardOversizedBytes(data)
 	for c.CanRead() && consumedBytes < len(data) {
 		if c.isMoving && c.isSearchingDisconnect(data[consumedBytes:]) {
 			c.hasUnreadPacket = true
@@ -83,18 +109,6 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 			break
 		}
 		consumedBytes += packetBytes
-	}
-	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, c.hasUnreadPacket || !c.CanRead()
-	c.limitPipelinedInput()
-	c.expediteAcknowledgments()
-	c.releaseDeliveries()
-	c.resumeDeliveries()
-	c.closeIfDeliveriesAreComplete()
-	if c.isSkippingPackets {
-		return consumedBytes + c.skipPackets(data[consumedBytes:])
-	}
-	if c.IsClosed() {
-		return len(data)
 	}
 	return consumedBytes
 }
@@ -115,6 +129,9 @@ func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet
 		}
 	}
 	request, packetBytes, err := packet.Split(data, limitBytes)
+	if err != nil && err.Reason == packet.ReasonPacketTooLarge && request.Type == packet.TypePublish {
+		return c.refuseOversizedPublish(data, err)
+	}
 	if packetBytes == 0 {
 		return 0, err
 	}
@@ -189,6 +206,9 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 // sendAnswer adds detail as the Reason String if the client allows it. Properties that would exceed the
 // client's packet size are left out.
 func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency stream.Urgency) {
+	if c.IsClosed() {
+		return // DelayClose keeps the socket open, but no packet may follow a DISCONNECT (MQTT-3.14.4-1).
+	}
 	const maxDetailBytes = 2 << 10
 	if detail != "" && (c.sendsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
 		answer.Properties = answer.Properties.AddBytes(packet.ReasonString, sanitizeString(detail[:min(len(detail), maxDetailBytes)]))

@@ -68,8 +68,10 @@ func (s *lookupSink) HandleResult(tag ingress.Tag, status wire.Status, position 
 
 // refusePublish answers a publish that the gateway itself refuses. digest applies at QoS 2.
 func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, refusal *packet.Error, digest uint64) {
-	if c.version < packet.Version5 {
-		ack.isDue, ack.refusal, c.inbox.isEnding = true, refusal, true
+	if !c.answersRefusals() {
+		ack.isDue, ack.isWithheld = true, true
+		c.withholdPublish(request.Topic, len(request.Payload), c.inbox.lastCounter, refusal)
+		c.reportReconnectLoop(request)
 		return
 	}
 	// A failure code frees the packet identifier, also that of a repeated QoS 2 publish.
@@ -84,10 +86,11 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 		digest = computeQoS1Digest(request.Topic, request.Payload)
 	}
 	ack.isNamed = c.isNamedPublish(request)
+	topic := bytes.Clone(request.Topic)
 	refuse := func() {
 		c.removeReceipt(known)
 		ack.isDue, ack.refusal = true, c.qualifyRefusal(ack, refusal)
-		c.saveRefusal(ack, digest, true)
+		c.saveRefusal(ack, topic, digest, true)
 	}
 	lookup := c.buildLookupOfRequest(request, known)
 	if lookup == nil {

@@ -82,7 +82,7 @@ func (c *connection) matchReceipt(request *packet.Publish, digest uint64) bool {
 	switch {
 	case known == nil:
 		return true
-	case known.isRefused() && (!request.Duplicate || c.version < packet.Version5):
+	case known.isRefused() && (!request.Duplicate || !c.answersRefusals()):
 	case (known.digest == digest || known.digest == 0) && (request.Duplicate || !known.isOrphaned):
 		known.isOrphaned, known.isInherited = false, false
 		return true

@@ -320,7 +320,8 @@ func (c *connection) isOwnMessage(messageOrigin, publisher []byte) bool {
 
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
 func (c *connection) hasOutputCapacity() bool {
-	return c.hasHoldCapacity() && c.hasTransitCapacity() && c.CanDeliver(len(c.subscriptions.byID))
+	return c.expiredToken == nil && c.hasHoldCapacity() && c.hasTransitCapacity() &&
+		c.CanDeliver(len(c.subscriptions.byID))
 }
 
 // recordWrite follows the write of a delivery.

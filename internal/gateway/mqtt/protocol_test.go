@@ -321,7 +321,7 @@ func TestRawConversations(t *testing.T) {
 		raw := c.dial(0)
 		raw.isRaw = true
 		_, _ = raw.Write(sent)
-		c.run(time.Second)
+		c.run(2 * time.Second)
 		received := hex.EncodeToString(raw.rawReceived)
 		if !regexp.MustCompile("^"+strings.ReplaceAll(test.expectedPrefix, " ", "")).MatchString(received) || raw.isClosed != test.isClosed {
 			t.Errorf("%s: received %s and isClosed=%t, expected %s and %t", test.name, received, raw.isClosed, test.expectedPrefix, test.isClosed)

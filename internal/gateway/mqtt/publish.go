@@ -39,6 +39,12 @@ type inbox struct {
 	repetitions *repetitionSet
 	// throttle is nil until a publish has waited for a rate limit or for memory.
 	throttle *throttle
+	// delayedClose is nil unless the connection must close after its other publishes.
+	delayedClose *delayedClose
+	// oversizedBytes is the rest of a refused PUBLISH that has yet to arrive.
+	oversizedBytes int32
+	// hasUnhandledInput is set while a packet is incomplete or waits.
+	hasUnhandledInput bool
 	// late is nil unless the connection is closed and its publishes wait out an outage.
 	late *latePublishes
 	// The attempts of own with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
@@ -76,33 +82,42 @@ type pendingAck struct {
 	// isRepetition means that the publish has the counter of an earlier connection.
 	isRepetition bool
 	isDuplicate  bool
-	position     wire.Position
-	refusal      *packet.Error
-	receipt      *receipt
+	// isWithheld means that the publish gets no answer (delayed_close.go).
+	isWithheld bool
+	position   wire.Position
+	refusal    *packet.Error
+	receipt    *receipt
 	// closeCause, if set, closes the connection after the answer.
 	closeCause *packet.Error
 }
 
+// canAcceptPublish lets a publish follow the client's earlier subscribes, so that it receives its own message.
+func (c *connection) canAcceptPublish() bool {
+	return c.requests == nil && (!c.isMoving || c.hasBufferedDisconnect) && c.inbox.hasCapacity()
+}
+
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
-	// A publish follows the client's earlier subscribes, so that it receives its own message.
-	if c.requests != nil || c.isMoving && !c.hasBufferedDisconnect || !c.inbox.hasCapacity() {
+	if !c.canAcceptPublish() {
 		return false, nil
 	}
 	var request packet.Publish
-	if err := request.Decode(raw, c.version); err != nil {
-		return true, err
+	if err = request.Decode(raw, c.version); err == nil {
+		err = c.aliases.resolveInbound(&request)
 	}
-	if err := c.aliases.resolveInbound(&request); err != nil {
-		return true, err
-	}
-	if string(request.Topic) == retryTopic {
-		return true, c.handleRetryRequest(&request)
-	}
-	if string(request.Topic) == tokenTopic {
+	switch {
+	case err != nil:
+		return true, c.refuseFaultyPublish(&request, err)
+	case string(request.Topic) == retryTopic:
+		return true, c.answerInvalidRetryRequest(&request, c.handleRetryRequest(&request))
+	case string(request.Topic) == tokenTopic:
 		c.refreshToken(&request)
 		return true, nil
-	}
-	if c.throttlePublishes(len(raw.Body)) {
+	case c.inbox.delayedClose.withholdsPublish(request.Topic, c.inbox.lastCounter+1):
+		if request.QoS == 0 {
+			c.server.statistics.DroppedPublishCount++
+		}
+		return true, nil
+	case c.throttlePublishes(len(raw.Body)):
 		return false, nil
 	}
 	if request.QoS == 1 && len(c.inbox.receipts) > 0 && c.repeatQoS1Refusal(&request) {
@@ -128,7 +143,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: c.server.getPublishFlags(&request)}
 	target, refusal := c.preparePublish(&request, &message)
 	if refusal != nil && request.QoS == 0 {
-		return true, refusal
+		return true, c.refuseAtQoS0(refusal)
 	}
 	ack := c.server.takeAck(&request)
 	if refusal != nil {
@@ -238,7 +253,7 @@ func (c *connection) addPublish(target *publisher, message *producer.Request, ac
 			c.inbox.addRepetition(message.Topic)
 		}
 	}
-	if isExactlyOnce || target == c.inbox.named {
+	if isExactlyOnce || target == c.inbox.named || c.inbox.hasLocalRefusal(message.Topic) {
 		c.saveLocalRefusals()
 	}
 	return true
@@ -287,6 +302,10 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 		ack.isDue, ack.position = true, outcome.Position
 		return
 	}
+	if errors.Is(outcome.Err, errWithheld) {
+		ack.isDue, ack.isWithheld = true, true
+		return
+	}
 	cause := cmp.Or(string(outcome.Detail), outcome.Status.String())
 	if outcome.Err != nil {
 		cause = outcome.Err.Error()
@@ -307,13 +326,18 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 		if ack.isNamed && outcome.Status == wire.StatusUnknown && c.inbox.named.isFirstAttemptAnswered {
 			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
 		}
-	case c.version == packet.Version5 && !isTransientReason(failure.Reason):
+	case isTransientReason(failure.Reason):
+	case c.version < packet.Version5:
+		ack.isDue, ack.isWithheld = true, true
+		c.withholdPublish(outcome.Request.Topic, len(outcome.Request.Payload), outcome.Request.Counter, failure)
+		return
+	default:
 		// The outcome of any other repetition at QoS 2 is never Refused.
 		if ack.qos == 1 || ack.isNamed {
 			failure = c.qualifyRefusal(ack, failure)
 		}
 		ack.isDue, ack.refusal = true, failure
-		c.saveRefusal(ack, computeOutcomeDigest(ack, &outcome.Request), false)
+		c.saveRefusal(ack, outcome.Request.Topic, computeOutcomeDigest(ack, &outcome.Request), false)
 		return
 	}
 	c.sendDueAcks()
@@ -325,19 +349,9 @@ func (c *connection) sendDueAcks() {
 	s, acks := c.server, &c.inbox.acks
 	for acks.Len() > 0 && acks.Get(0).isDue && !c.IsClosed() {
 		ack := acks.Pop()
-		answer, detail := packet.Answer{Type: packet.TypePuback + packet.Type(ack.qos-1), PacketID: ack.packetID}, ""
-		switch {
-		case ack.refusal != nil && c.version < packet.Version5:
-			// MQTT 3.1.1 has no negative answer.
-			c.disconnect(ack.refusal)
-			return
-		case ack.refusal != nil:
-			answer.Reason, detail = ack.refusal.Reason, ack.refusal.Detail
-		case c.sendsPositions && !ack.position.IsZero():
-			s.properties = s.appendPosition(s.properties[:0], ack.position)
-			answer.Properties = s.properties
+		if !ack.isWithheld {
+			c.sendAck(ack)
 		}
-		c.sendAnswer(&answer, detail, stream.Deferred)
 		if ack.closeCause != nil {
 			c.closeAfterRefresh(ack.qos, ack.closeCause)
 		}
@@ -346,8 +360,27 @@ func (c *connection) sendDueAcks() {
 			s.spareAcks = append(s.spareAcks, ack)
 		}
 	}
-	// Paho repeats the PUBLISH of a PUBREL that has no answer, and that would be a new message.
-	if c.isMoving && !c.awaitsDisconnect && !c.hasBufferedDisconnect && acks.Len() == 0 && c.inbox.pendingReleaseCount == 0 {
+	switch {
+	case acks.Len() > 0 || c.inbox.pendingReleaseCount > 0:
+		// Paho repeats the PUBLISH of a PUBREL that has no answer, and that would be a new message.
+	case c.inbox.isEnding && c.inbox.delayedClose != nil:
+		c.disconnect(c.inbox.delayedClose.cause)
+	case c.isMoving && !c.awaitsDisconnect && !c.hasBufferedDisconnect:
 		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the gateway is shutting down or cannot reach the brokers"))
 	}
+}
+
+func (c *connection) sendAck(ack *pendingAck) {
+	s, detail := c.server, ""
+	answer := packet.Answer{Type: packet.TypePuback + packet.Type(ack.qos-1), PacketID: ack.packetID}
+	switch {
+	case ack.refusal != nil && c.version < packet.Version5:
+		s.statistics.DroppedForbiddenCount++
+	case ack.refusal != nil:
+		answer.Reason, detail = ack.refusal.Reason, ack.refusal.Detail
+	case c.sendsPositions && !ack.position.IsZero():
+		s.properties = s.appendPosition(s.properties[:0], ack.position)
+		answer.Properties = s.properties
+	}
+	c.sendAnswer(&answer, detail, stream.Deferred)
 }

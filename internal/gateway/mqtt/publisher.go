@@ -68,8 +68,13 @@ func (p *publisher) sendAttempts() {
 	c, s := p.connection, p.connection.server
 	p.isSending = true
 	var attempt wire.Publish
-	// TakeAttempt can itself end a publish, so isAbandoning is read after it.
-	for p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
+	// An attempt can be refused at once, which starts a save. TakeAttempt can itself end a publish, so isAbandoning
+	// is read after it.
+	for c.inbox.awaitedSaveCount == 0 && p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
+		if c.inbox.delayedClose.withholdsPublish(attempt.Topic, attempt.Counter) {
+			p.producer.Abandon(s.clock.Now, attempt.Counter, errWithheld)
+			continue
+		}
 		// A result is resolved permanently only once the client has seen it, which only the client knows.
 		if p == c.inbox.named {
 			attempt.LowestCounter = 0

@@ -43,8 +43,7 @@ func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 	for _, test := range []struct {
 		qos        byte
 		hasCounter bool
-		reason     byte
-	}{{1, true, packets.PubackImplementationSpecificError}, {2, false, packets.PubrecQuotaExceeded}} {
+	}{{1, true}, {2, false}} {
 		t.Run(fmt.Sprint("qos=", test.qos), func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
 			filler := c.connect(1, "filler")
@@ -72,7 +71,7 @@ func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 			send(1, large, true)
 			send(2, []byte("2"), true)
 			send(3, []byte("3"), false)
-			for _, expected := range []byte{test.reason, 0, 0} {
+			for _, expected := range []byte{packets.PubackQuotaExceeded, 0, 0} {
 				if test.qos == 1 {
 					checkEqual(t, "PUBACK reason", expect[*packets.Puback](driver).ReasonCode, expected)
 				} else {
@@ -91,13 +90,17 @@ func TestRepetitionOfARefusedPublishIsRefusedAgain(t *testing.T) {
 	}
 }
 
-func TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor(t *testing.T) {
+func TestRefusedQoS1PublishIsNotStoredAfterASuccessor(t *testing.T) {
 	t.Parallel()
 	const largeBytes = testTopicQuotaBytes / 16
 	for name, test := range map[string]struct {
 		successor packets.Publish
 		delay     time.Duration
 	}{
+		"pipelined at QoS 0": {packets.Publish{}, 0},
+		"later at QoS 0":     {packets.Publish{}, time.Second},
+		"pipelined at QoS 1": {packets.Publish{QoS: 1}, 0},
+		"later at QoS 1":     {packets.Publish{QoS: 1}, time.Second},
 		"pipelined at QoS 2": {packets.Publish{QoS: 2}, 0},
 		"later at QoS 2":     {packets.Publish{QoS: 2}, time.Second},
 		"with a counter":     {packets.Publish{QoS: 1, Properties: makeUser("producer_id", "driver", "counter", "1")}, 0},
@@ -223,4 +226,29 @@ func TestForbiddenPublishIsSavedOnlyAtARefresh(t *testing.T) {
 	phone, fare.Duplicate = c.resume(1, "phone", withToken("ann"), withSession(600)), true
 	phone.send(fare)
 	checkEqual(t, "reason of the repetition", expect[*packets.Pubrec](phone).ReasonCode, packets.PubrecNotAuthorized)
+}
+
+func TestRefusedQoS1PublishIsSavedOnlyBeforeASuccessorOfItsTopic(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver, large := c.connect(0, "driver", withSession(600)), make([]byte, testTopicQuotaBytes/16)
+	for driver.tryPublish(packets.Publish{Topic: "photo", Payload: large}).ReasonCode == 0 {
+	}
+	countWrites := c.gateways[0].engine.Gateway.Ingress.CountAcknowledgments
+	writeCount := countWrites()
+	driver.publish("trip", "1", "2")
+	checkEqual(t, "writes for another topic", countWrites()-writeCount, 2)
+	driver.publish("photo", "1", "2")
+	checkEqual(t, "writes for both topics", countWrites()-writeCount, 5)
+}
+
+func TestRepetitionOfACounterBelowAStoredOneIsRefusedWithoutAClose(t *testing.T) {
+	driver := newCluster(t, 1, gateway.Config{}).connect(0, "driver")
+	for _, step := range []struct {
+		counter  string
+		expected byte
+	}{{"2", 0}, {"1", packets.PubackImplementationSpecificError}, {"3", 0}} {
+		properties := makeUser("producer_id", "driver", "counter", step.counter)
+		answer := driver.tryPublish(packets.Publish{Topic: "trip", Duplicate: true, Properties: properties})
+		checkEqual(t, "reason for counter "+step.counter, answer.ReasonCode, step.expected)
+	}
 }

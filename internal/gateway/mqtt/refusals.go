@@ -3,13 +3,16 @@ package mqtt
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 )
 
-// A client that does not read a refusal repeats that publish and the later ones. One at QoS 2 or with a counter is not
-// stored again, so the refused publish must not be stored either: it would follow them. A session therefore keeps each
-// refusal as a receipt, and saves it before such a publish. One at QoS 1 stays local until then, so QoS 1 alone costs no save.
+// A client that does not read a refusal repeats that publish and the later ones. If one of those is stored already, the
+// refused publish must not be stored now: it would follow its successor. A session therefore keeps each refusal as a
+// receipt. That stays local until a successor needs it saved: a publish to the same topic, or any at QoS 2 or with a
+// counter. No attempt is made during that save, so not even the gateway's death can separate the two.
 
 // refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
 const refusalLifetime = producer.DefaultTimeout
@@ -28,15 +31,16 @@ func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
 }
 
 // saveRefusal precedes the later attempts. The topic of a forbidden publish has no successor before a token refresh, which saves it.
-func (c *connection) saveRefusal(refused *pendingAck, digest uint64, isForbidden bool) {
+func (c *connection) saveRefusal(refused *pendingAck, topic []byte, digest uint64, isForbidden bool) {
 	if c.getStateLifetime() == 0 {
 		return
 	}
 	added := &receipt{
 		packetID: refused.packetID, unixMicro: c.server.clock.GetClusterTime().UnixMicro(), digest: digest,
-		refusal: refused.refusal.Reason, isLocal: true,
+		topicHash: xxhash.Sum64(topic), refusal: refused.refusal.Reason, isLocal: true,
 	}
-	inbox, refusalCount, hasSuccessor := &c.inbox, 0, false
+	inbox, refusalCount := &c.inbox, 0
+	hasSuccessor := inbox.own.hasUnresolved(topic) || inbox.named.hasUnresolved(topic)
 	inbox.receipts = append(inbox.receipts, added)
 	for _, next := range inbox.receipts {
 		hasSuccessor = hasSuccessor || next.isUnresolved
@@ -53,7 +57,15 @@ func (c *connection) saveRefusal(refused *pendingAck, digest uint64, isForbidden
 	}
 }
 
-// saveLocalRefusals precedes the attempts of a publish at QoS 2 or with a counter.
+func (i *inbox) hasLocalRefusal(topic []byte) bool {
+	if len(i.receipts) == 0 {
+		return false
+	}
+	topicHash := xxhash.Sum64(topic)
+	return slices.ContainsFunc(i.receipts, func(next *receipt) bool { return next.isLocal && next.topicHash == topicHash })
+}
+
+// saveLocalRefusals precedes the attempts of a successor.
 func (c *connection) saveLocalRefusals() {
 	needsSave := false
 	for _, next := range c.inbox.receipts {
@@ -69,7 +81,7 @@ func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
 	known, needsSave := c.findReceipt(request.PacketID), false
 	switch {
 	case known == nil || !known.isRefused():
-	case request.Duplicate && c.version == packet.Version5 && known.digest == computeQoS1Digest(request.Topic, request.Payload):
+	case request.Duplicate && c.answersRefusals() && known.digest == computeQoS1Digest(request.Topic, request.Payload):
 		c.answerFromReceipt(known, 1)
 		return true
 	default:

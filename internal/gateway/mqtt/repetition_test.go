@@ -29,7 +29,9 @@ func (c *cluster) connectVersion311() *client {
 // An MQTT 3.1.1 client repeats a refused publish after the reconnect, so no later one may be stored first.
 func TestNoPublishOvertakesOneThatVersion311Repeats(t *testing.T) {
 	const maxPayloadBytes = testTopicQuotaBytes / 16
-	for name, refusedBytes := range map[string]int{"gateway refuses": maxPayloadBytes + 1, "shard refuses": maxPayloadBytes} {
+	for name, refusedBytes := range map[string]int{
+		"gateway refuses": maxPayloadBytes + 1, "gateway skips": 2 * maxPayloadBytes, "shard refuses": maxPayloadBytes,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{MaxPayloadBytes: maxPayloadBytes})
 			filler := c.connect(1, "filler")

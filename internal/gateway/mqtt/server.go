@@ -39,6 +39,8 @@ type Statistics struct {
 	DroppedPublishCount uint64
 	// ExpiredDeliveryCount counts the deliveries that were dropped because their Message Expiry Interval had passed.
 	ExpiredDeliveryCount uint64
+	// DroppedForbiddenCount counts the publishes that gateway.ForbiddenPublishDrop has discarded.
+	DroppedForbiddenCount uint64
 }
 
 // Server owns a node's MQTT connections.
@@ -53,7 +55,7 @@ type Server struct {
 	taskJob stream.Job
 	tasks   fifo.Queue[func()]
 	timers  timer.Queue[func()]
-	// searchJob runs searches, which has at most one for each throttled connection.
+	// searchJob runs searches, which has at most one for each throttled connection and each expired token.
 	searchJob stream.Job
 	searches  fifo.Queue[func()]
 	// connections is indexed by token, from the CONNECT until the session has been released and no publish is unresolved.

@@ -67,8 +67,7 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 			c.endThrottleWait()
 			return
 		}
-		s.searches.Push(func() { c.searchBacklog(interval) })
-		s.gateway.Network.Schedule(&s.searchJob)
+		s.scheduleSearch(func() { c.searchBacklog(interval) })
 	})
 	return true
 }
@@ -76,6 +75,11 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 func (c *connection) endThrottleWait() {
 	c.inbox.throttle.isWaiting, c.inbox.throttle.resumedAt = false, c.server.clock.Now
 	c.ResumeProposals()
+}
+
+func (s *Server) scheduleSearch(search func()) {
+	s.searches.Push(search)
+	s.gateway.Network.Schedule(&s.searchJob)
 }
 
 // runNextSearch is the step of a job, since a search can take milliseconds, and those of many connections fall due together.
@@ -100,11 +104,8 @@ func (c *connection) searchBacklog(interval time.Duration) {
 // answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
 // would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
 func (c *connection) answerWaitingPings() (backlogBytes int) {
-	state, maxBytes, pingCount := c.inbox.throttle, 0, 0
-	if c.GetIdleTimeout() > 0 && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
-		maxBytes = maxReadAheadBytes
-	}
-	backlog := stream.ReadAhead(c.Conn, maxBytes)
+	state, pingCount := c.inbox.throttle, 0
+	backlog := c.readBacklog(c.GetIdleTimeout() > 0)
 	for data := backlog; len(data) > 0; {
 		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
 		if packetBytes == 0 {
@@ -120,6 +121,15 @@ func (c *connection) answerWaitingPings() (backlogBytes int) {
 		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
 	return len(backlog)
+}
+
+// readBacklog returns the unhandled input of a paused connection. With readsSocket, it first reads what memory allows.
+func (c *connection) readBacklog(readsSocket bool) []byte {
+	maxBytes := 0
+	if readsSocket && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
+		maxBytes = maxReadAheadBytes
+	}
+	return stream.ReadAhead(c.Conn, maxBytes)
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.

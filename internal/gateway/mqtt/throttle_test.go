@@ -11,7 +11,6 @@ import (
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // backloggedConn offers its input as a driver does.
@@ -92,26 +91,6 @@ func TestTokenRefreshDoesNotWaitForTheRate(t *testing.T) {
 	phone.send(&packets.Publish{Topic: "photo", QoS: 1, PacketID: 9})
 	c.run(time.Minute)
 	checkEqual(t, "answers to a publish above the rate", len(phone.received), 0)
-}
-
-func TestTokenRefreshBehindThrottledPublishesPrecedesTheExpiry(t *testing.T) {
-	verifier := &subjectVerifier{}
-	c := newCluster(t, 1, gateway.Config{Verifier: verifier, MaxPublishRate: 1})
-	verifier.getTime = func() time.Time { return time.UnixMicro(c.world.GetUnixMicro()) }
-	isClosedAfter := func(publishCount int) bool {
-		phone := c.connect(0, fmt.Sprint(publishCount), withToken("ann 8"))
-		for range publishCount {
-			phone.send(&packets.Publish{Topic: "ann/trip"})
-		}
-		phone.send(&packets.Publish{Topic: "$hivelane/token", Payload: []byte("ann")})
-		if c.run(10 * time.Second); phone.isClosed {
-			phone.expectDisconnect(packets.DisconnectNotAuthorized)
-		}
-		return phone.isClosed
-	}
-	checkEqual(t, "closed after a short backlog", isClosedAfter(3), false)
-	isClosed := isClosedAfter(15)
-	knownbug.Expect(t, "PER-3b", isClosed, "the previous token has expired: %t", isClosed)
 }
 
 func TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree(t *testing.T) {

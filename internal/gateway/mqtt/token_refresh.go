@@ -18,7 +18,9 @@ func (c *connection) refreshToken(request *packet.Publish) {
 		var failure *packet.Error
 		if err != nil {
 			failure = &packet.Error{Reason: packet.ReasonNotAuthorized, Detail: err.Error()}
+			defer c.closeIfArrivedInputIsHandled()
 		} else {
+			c.endTokenExpiry()
 			failure = c.revokeForbiddenState()
 			c.saveLocalRefusals()
 		}

@@ -73,6 +73,7 @@ func (c *connection) scheduleSkipCheck(deadline time.Duration) {
 // skipPackets is HandleData after DelayClose.
 func (c *connection) skipPackets(data []byte) (consumedBytes int) {
 	c.hasSkippedData = true
+	consumedBytes = c.inbox.discardOversizedBytes(data)
 	for consumedBytes < len(data) {
 		request, packetBytes, err := packet.Split(data[consumedBytes:], c.server.maxPacketBytes)
 		if packetBytes == 0 && err == nil {

@@ -22,20 +22,37 @@ type Publish struct {
 	Payload    []byte
 }
 
-// Decode parses a client's packet. The caller validates Topic and a topic alias.
+// Decode parses a client's packet. The caller validates Topic and a topic alias. After an error, a PacketID other
+// than 0 is valid, and so are the flags.
 func (p *Publish) Decode(request Packet, version Version) *Error {
 	r := reader{data: request.Body}
-	p.QoS, p.Retain, p.PacketID, p.Topic = request.Flags&publishQoS>>1, request.Flags&publishRetain != 0, 0, r.readBinary()
-	p.Duplicate = request.Flags&publishDuplicate != 0
-	if p.QoS > 2 || p.QoS == 0 && p.Duplicate {
-		r.fail(ReasonMalformed, "flags %#x are an invalid combination", request.Flags)
+	p.readPrefix(&r, request.Flags)
+	p.Properties = r.readProperties(version, messageProperties|1<<TopicAlias)
+	p.Payload = r.readBytes(len(r.data))
+	return r.finish("PUBLISH")
+}
+
+// DecodePrefix parses the fields up to PacketID of the PUBLISH at the start of data, which Split has refused for its
+// size. It returns that size, or 0 while data lacks those fields. PacketID is 0 unless it and the flags are valid.
+func (p *Publish) DecodePrefix(data []byte) (packetBytes int) {
+	bodyBytes, lengthBytes := binary.Uvarint(data[1:])
+	r, flags := reader{data: data[1+lengthBytes:]}, data[0]&0x0f
+	if flags&publishQoS != 0 && (len(r.data) < 2 || len(r.data) < 4+int(binary.BigEndian.Uint16(r.data))) {
+		return 0
+	}
+	p.readPrefix(&r, flags)
+	return 1 + lengthBytes + int(bodyBytes)
+}
+
+func (p *Publish) readPrefix(r *reader, flags uint8) {
+	p.QoS, p.Retain, p.Duplicate = flags&publishQoS>>1, flags&publishRetain != 0, flags&publishDuplicate != 0
+	p.PacketID, p.Topic = 0, r.readBinary()
+	if p.QoS > 2 || (p.QoS == 0 && p.Duplicate) {
+		r.fail(ReasonMalformed, "flags %#x are an invalid combination", flags)
 	}
 	if p.QoS > 0 {
 		p.PacketID = r.readPacketID()
 	}
-	p.Properties = r.readProperties(version, messageProperties|1<<TopicAlias)
-	p.Payload = r.readBytes(len(r.data))
-	return r.finish("PUBLISH")
 }
 
 func (p *Publish) countBodyBytes(version Version) int {
