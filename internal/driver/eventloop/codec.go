@@ -16,6 +16,12 @@ import (
 const (
 	// maxEncodeBytes limits the plaintext that one write encodes.
 	maxEncodeBytes = 128 << 10
+	// A client can read only whole WebSocket frames and TLS records. One of smallRecordBytes takes 0.5 s at 64 kbit/s,
+	// but costs a fast link a fifth of its throughput. So beyond fastLinkBytes in one second, a connection gets the
+	// largest frame that fits a TLS record (journal/slow-links.md).
+	smallRecordBytes = 4 << 10
+	largeRecordBytes = 16<<10 - ws.MaxHeaderSize
+	fastLinkBytes    = 1 << 20
 	// maxEncodedBytes is reached only by a client that requests pongs or key updates and does not
 	// read them. It is disconnected.
 	maxEncodedBytes = 2 * maxEncodeBytes
@@ -33,6 +39,9 @@ type codec struct {
 	websocket      *websocketDecoder // Nil without WebSocket.
 	// encoded holds whole records or frames that wait for the socket.
 	encoded sendQueue
+	// periodBytes is the plaintext that has been encoded in the second up to periodEnd.
+	periodBytes int
+	periodEnd   time.Duration
 	// inputErr is set once the other end has ended its stream or violated the protocol.
 	inputErr error
 }
@@ -164,13 +173,32 @@ func (k *codec) deliverPlaintext(c *conn, data []byte) {
 	c.deliver(data)
 }
 
-// encode moves the first bytes of plain to the encoded queue, once that is empty. They make one
-// WebSocket frame and as few TLS records as possible, however many messages they hold.
-func (k *codec) encode(plain *sendQueue, w *writer) {
-	if k.encoded.byteCount > 0 || plain.byteCount == 0 {
+// encode moves the first bytes of c's queue to the encoded queue, once that is empty. The frames and records are as
+// large as the link allows, however many messages they hold.
+func (k *codec) encode(c *conn) {
+	plain := &c.queue
+	if k.encoded.byteCount > 0 {
 		return
 	}
-	vectors, byteCount := plain.gather(w.vectors[:0], maxEncodeBytes)
+	if now := c.loop.clock.Now; now >= k.periodEnd {
+		k.periodBytes, k.periodEnd = 0, now+time.Second
+	}
+	recordBytes := smallRecordBytes
+	switch {
+	case c.isPeer:
+		recordBytes = maxEncodeBytes
+	case k.periodBytes >= fastLinkBytes:
+		recordBytes = largeRecordBytes
+	}
+	byteCount := min(plain.byteCount, maxEncodeBytes/recordBytes*recordBytes)
+	k.periodBytes += byteCount
+	for byteCount > 0 {
+		byteCount -= k.encodeRecord(plain, &c.loop.writer, min(recordBytes, byteCount))
+	}
+}
+
+func (k *codec) encodeRecord(plain *sendQueue, w *writer, maxBytes int) (byteCount int) {
+	vectors, byteCount := plain.gather(w.vectors[:0], maxBytes)
 	data := vectors[0]
 	if len(vectors) > 1 || k.websocket != nil {
 		data = w.getScratch(ws.MaxHeaderSize + byteCount)
@@ -183,6 +211,7 @@ func (k *codec) encode(plain *sendQueue, w *writer) {
 	}
 	k.writePlaintext(data)
 	plain.discard(byteCount)
+	return byteCount
 }
 
 func (k *codec) writePlaintext(data []byte) {

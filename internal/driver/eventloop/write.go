@@ -76,7 +76,7 @@ func (c *conn) write() {
 	w := &c.loop.writer
 	queue := &c.queue
 	if c.codec != nil {
-		c.codec.encode(queue, w)
+		c.codec.encode(c)
 		queue = &c.codec.encoded
 	}
 	maxBytes := maxClientWriteBytes
