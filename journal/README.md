@@ -91,6 +91,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [lanes](lanes.md) | Few busy links per node | |
 | [rings](rings.md) | Links in shared memory within a machine | |
 | [trunks](trunks.md) | Few connections between two machines | Its own second design |
+| [mqtt-stock-clients](mqtt-stock-clients.md) | What a stock MQTT client does after a close | |
+| [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
 

@@ -377,7 +377,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SES-2](bugs/bug-SES-2-late-publish-of-another-producer.md) | fixed | A paused gateway stored an old publish after the next connection's, if their producers differed | `TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer` |
 | [SES-3](bugs/bug-SES-3-qos2-forgotten-within-the-window.md) | fixed | A QoS 2 publish was stored twice within the retention window | `TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow` |
 | [SES-4](bugs/bug-SES-4-claim-drops-inherited-receipts.md) | fixed | The first CONNECT after a re-creation deleted the inherited QoS 2 receipts | `TestInheritedReceiptOutlastsABrokenConnection` |
-| [SES-5](bugs/bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` |
+| [SES-5](bugs/bug-SES-5-refused-qos1-follows-successor.md) | fixed | A refused QoS 1 publish was stored after its QoS 2 successor | `TestRefusedQoS1PublishIsNotStoredAfterASuccessor` |
 | [SES-6](bugs/bug-SES-6-late-connect-without-timestamps.md) | fixed | Without TCP timestamps, an abandoned CONNECT took over a later connection | `TestRepeatedSynAckBoundsTheRoundTripWithoutASample` |
 | [SES-6b](bugs/bug-SES-6b-late-connect-from-a-syn-cookie.md) | fixed | An abandoned CONNECT from a SYN cookie took over a later connection | `TestAbandonedConnectOfUnknownAgeReplacesNoConnection` |
 | [SES-6c](bugs/bug-SES-6c-closed-connect-of-unknown-age.md) | documented | A closed CONNECT from a SYN cookie cannot be ordered | `TestClosedConnectOfUnknownAgeIsRejected` |

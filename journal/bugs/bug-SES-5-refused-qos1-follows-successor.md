@@ -1,7 +1,7 @@
 # SES-5: a refused QoS 1 publish was stored after its QoS 2 successor
 
 - **State:** fixed
-- **Test:** `TestRefusedQoS1PublishIsNotStoredAfterAnIdempotentSuccessor` in `internal/gateway/mqtt`
+- **Test:** `TestRefusedQoS1PublishIsNotStoredAfterASuccessor` in `internal/gateway/mqtt`
 - **Change:** A persistent session also repeats the refusal of a QoS 1 publish, if one at QoS 2 or with a `counter` has followed it. It needs `finalize`, and costs such a client one more save.
 
 Found by an independent model tester. The connection broke before both answers. The repetition of the refused publish was stored, and its successor was answered from its receipt.
