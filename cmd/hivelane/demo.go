@@ -61,7 +61,9 @@ func (d *demo) printStep(format string, arguments ...any) {
 }
 
 func (d *demo) runSteps(ctx context.Context, cluster *devcluster.Cluster, run *verify.Run) error {
-	workload := verify.Workload{TripCount: 1000, PublishRate: 1000, PayloadBytes: 200, RiderCount: 4, Seed: rand.Uint64()}
+	workload := verify.Workload{
+		TripCount: 1000, PublishRate: 1000, PayloadBytes: 200, RiderCount: 4, Seed: rand.Uint64(), UsesNarrowFilters: true,
+	}
 	starting, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()
 	if err := run.StartWorkload(starting, workload); err != nil {

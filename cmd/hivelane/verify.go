@@ -56,7 +56,7 @@ With --server it uses a running cluster and injects no fault: fail its nodes you
 before --duration ends. The exit code is 1 if a guarantee was broken.`,
 		Example: `  hivelane verify
   hivelane verify --hosts 3 --cores 3 --broker-cores 1
-  hivelane verify --shard-key 'verify/+/+/+'
+  hivelane verify --shard-key 'verify/+/+/+' --narrow-filters
   hivelane verify --duration 30m --brokers 7 --replicas 5 --record run.jsonl.gz
   hivelane verify --server 10.0.0.1:7400,10.0.0.2:7400 --duration 10m
   hivelane verify --check run.jsonl.gz`,
@@ -76,6 +76,8 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	flags.IntVar(&f.workload.RiderCount, "joiners", 8, "clients that keep subscribing, resuming and reconnecting")
 	flags.IntVar(&f.workload.GroupWorkerCount, "group-workers", 3, "members of the consumer group \"verify\" that keep being replaced; with --server, none unless given")
 	flags.IntVar(&f.workload.WillClientCount, "will-clients", 4, "MQTT clients that keep leaving wills; with any, two wildcard sessions publish expiring retained messages")
+	flags.BoolVar(&f.workload.UsesNarrowFilters, "narrow-filters", false,
+		"half of the subscribers use TOPIC/#, which the shard key verify/+/+/+ confines")
 	flags.Uint64Var(&f.workload.Seed, "seed", 0, "seed of the load and the faults (default random)")
 	flags.DurationVar(&f.cluster.Retention, "retention", node.DefaultRetention, "retention window; with --server, that cluster's")
 	flags.DurationVar(&f.maxPause, "max-pause", promisedPause, "longest permitted delivery pause; 0 only measures it")
@@ -99,6 +101,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	} {
 		command.MarkFlagsMutuallyExclusive("check", name)
 	}
+	command.MarkFlagsMutuallyExclusive("narrow-filters", "check")
 	command.MarkFlagsMutuallyExclusive(shardKeyFlagName, "server", "check")
 	return command
 }

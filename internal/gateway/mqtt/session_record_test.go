@@ -34,6 +34,25 @@ func TestEarlierSessionFormatIsRead(t *testing.T) {
 	}
 }
 
+// format4Record is earlierRecord with an immediate will and a receipt, as d4d5e483 encodes it before its finalization.
+const format4Record = "" +
+	"0401000000000000000001000000000000000200000000000000030000000000000004000000000000000100000000000000" +
+	"050000010600070000000000000001000800000000000000090000010000000100610100000000000000010000000a000000" +
+	"000000000b00000000000000000000000c000d000000000000000e0000000000000001"
+
+func TestSessionFormat4IsRead(t *testing.T) {
+	decodeHex := func(text string) *sessionRecord {
+		encoded, _ := hex.DecodeString(strings.ReplaceAll(text, " ", ""))
+		return decodeSessionRecord(encoded)
+	}
+	expected := decodeHex(earlierRecord)
+	expected.isWillImmediate = true
+	expected.receipts = []*receipt{{packetID: 12, counter: 13, unixMicro: 14, isPublished: true}}
+	if record := decodeHex(format4Record); !reflect.DeepEqual(record, expected) {
+		t.Errorf("the record is %+v, expected %+v", record, expected)
+	}
+}
+
 func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
 	t.Run("format 5", func(t *testing.T) { testResizedRecord(t, false) })
 	t.Run("format 6", func(t *testing.T) { testResizedRecord(t, true) })

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -53,8 +54,10 @@ func (p *Publisher) PublishAndWait(ctx context.Context, topic string, payloadByt
 // SubscribeRequest says where a Subscription starts.
 type SubscribeRequest struct {
 	Topic string
-	Start wire.Start
-	After client.Position
+	// Filter, if set, matches only Topic, and replaces it in the request. It needs wire.StartNext.
+	Filter string
+	Start  wire.Start
+	After  client.Position
 	// IsSlow leaves the subscription out of the latency and pause figures.
 	IsSlow bool
 }
@@ -91,7 +94,7 @@ func (r *Run) Subscribe(ctx context.Context, conn *client.Conn, request Subscrib
 		options = append(options, client.WithLatest())
 	case wire.StartNext:
 	}
-	inner, err := conn.Subscribe(ctx, request.Topic, options...)
+	inner, err := conn.Subscribe(ctx, cmp.Or(request.Filter, request.Topic), options...)
 	if err != nil {
 		if ctx.Err() == nil {
 			r.recorder.add(history.Event{Kind: history.Failed, Subscription: s.id, Detail: err.Error()})

@@ -37,6 +37,7 @@ type fixture struct {
 	publisher *Publisher
 	// groupWorkerCount is that of the Workload.
 	groupWorkerCount int
+	hasShardKeys     bool
 }
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
@@ -48,6 +49,7 @@ func startFixtureWithGroup(t *testing.T, options devcluster.Options, groupWorker
 	t.Helper()
 	options.Shards = testShardCount
 	f := &fixture{t: t, cluster: devclustertest.Start(t, options), groupWorkerCount: groupWorkerCount}
+	f.hasShardKeys = !options.ShardKeys.IsZero()
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
@@ -64,7 +66,10 @@ func (f *fixture) startLoad() {
 	var err error
 	f.publisher, err = f.ConnectPublisher(f.ctx, config.PublishServers)
 	f.check(err)
-	f.check(f.StartWorkload(f.ctx, Workload{TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, GroupWorkerCount: f.groupWorkerCount, Seed: 1}))
+	f.check(f.StartWorkload(f.ctx, Workload{
+		TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, GroupWorkerCount: f.groupWorkerCount, Seed: 1,
+		UsesNarrowFilters: f.hasShardKeys,
+	}))
 }
 
 func (f *fixture) check(err error) {

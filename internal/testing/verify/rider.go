@@ -57,7 +57,7 @@ func (r *rider) chooseRequest() SubscribeRequest {
 	case choice == 14:
 		return SubscribeRequest{Topic: trip, Start: wire.StartLatest}
 	}
-	return SubscribeRequest{Topic: trip}
+	return r.buildNarrowRequest(trip)
 }
 
 // visitTopic leaves a subscription open if it misses the message, which the checker then reports.
@@ -72,6 +72,9 @@ func (r *rider) visitTopic(request SubscribeRequest) {
 		return
 	}
 	resume := SubscribeRequest{Topic: request.Topic, Start: wire.StartAfter, After: subscription.Close()}
+	if request.Filter != "" && resume.After.IsZero() {
+		return // A filter has no position before its first message.
+	}
 	if len(r.saved) < savedCursorCount {
 		r.saved = append(r.saved, resume)
 	} else {

@@ -42,7 +42,10 @@ type Workload struct {
 	GroupWorkerCount int
 	// WillClientCount is the number of MQTT clients that keep leaving wills. It needs MQTTServers.
 	WillClientCount int
-	Seed            uint64
+	// UsesNarrowFilters makes each trip's second subscriber, joining riders and half of the devices subscribe to
+	// TOPIC/#. Without ShardKeys, each of those filters is wide.
+	UsesNarrowFilters bool
+	Seed              uint64
 }
 
 // Validate reports a value that is out of range.
@@ -111,7 +114,11 @@ func (r *Run) StartWorkload(ctx context.Context, workload Workload) error {
 		}
 	}
 	for index := range min(len(r.config.MQTTServers), 1) * deviceCount {
-		r.listeners.Go(newDevice(t, index).runConnections)
+		d := newDevice(t, index)
+		if index%2 == 0 {
+			d.filter = t.buildNarrowRequest(d.topic).Filter
+		}
+		r.listeners.Go(d.runConnections)
 	}
 	for index := range t.publishers {
 		r.workers.Go(func() { t.runPublisher(index) })
@@ -145,7 +152,7 @@ func (r *Run) subscribeAll(ctx context.Context, conns []*client.Conn, requests [
 
 func (t *traffic) listPermanentSubscriptions() (requests []SubscribeRequest) {
 	for _, topic := range t.trips {
-		requests = append(requests, SubscribeRequest{Topic: topic}, SubscribeRequest{Topic: topic})
+		requests = append(requests, SubscribeRequest{Topic: topic}, t.buildNarrowRequest(topic))
 	}
 	for _, topic := range t.surges {
 		for range connectionCount {
@@ -153,6 +160,13 @@ func (t *traffic) listPermanentSubscriptions() (requests []SubscribeRequest) {
 		}
 	}
 	return requests
+}
+
+func (t *traffic) buildNarrowRequest(topic string) SubscribeRequest {
+	if t.UsesNarrowFilters {
+		return SubscribeRequest{Topic: topic, Filter: topic + "/#"}
+	}
+	return SubscribeRequest{Topic: topic}
 }
 
 // subscribeToFilter records a filter as one subscription per trip.

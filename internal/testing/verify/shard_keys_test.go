@@ -1,0 +1,60 @@
+package verify
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestConfinedFiltersLoseNothingWhileLeadersAndGatewaysFail(t *testing.T) {
+	f := startFixtureWithGroup(t, devcluster.Options{Brokers: 4, Gateways: 2, ShardKeys: ShardKeys}, 2)
+	for index, kind := range []devcluster.FaultKind{devcluster.FaultKill, devcluster.FaultPause} {
+		leader := f.findReplicas(f.FormatTopic("trip", index))[0]
+		f.surviveFault(devcluster.Fault{Kind: kind}, leader, f.cluster.FindNodes(devcluster.RoleEgress)[index])
+	}
+	if report := f.finish(); report.GapCount > 0 {
+		t.Errorf("%d gap notices, expected none", report.GapCount)
+	}
+}
+
+// A node of the previous release would hash whole names, and so put messages where no confined filter reads.
+func TestClusterWithShardKeysServesThePreviousSDKAndRefusesItsNodes(t *testing.T) {
+	options := devcluster.Options{Brokers: 3, Gateways: 2}
+	options.ShardKeys, _ = wire.ParseShardKeys("job", "price")
+	f := startUpgradeFixture(t, options, 0, func(*devcluster.Node) bool { return false })
+	clients := startPreviousClients(f)
+	clients.checkStoredState("shard keys")
+	clients.finishStream()
+
+	f.expectRollbackRefused("gateway-0", "speaks protocol versions 6 to 6")
+	broker := f.cluster.FindNode("broker-0")
+	broker.Command = slices.DeleteFunc(broker.Command, isShardKeyFlag)
+	f.expectRollbackRefused(broker.Name, "has format version 5")
+	f.finish()
+}
+
+func isShardKeyFlag(argument string) bool { return strings.HasPrefix(argument, "--shard-key=") }
+
+func TestFounderOfThePreviousReleasePreventsAClusterWithShardKeys(t *testing.T) {
+	previousBinary := devclustertest.BuildPreviousRelease(t)
+	options := devcluster.Options{Binary: devclustertest.BuildBinary(t), Brokers: 3, Gateways: 1, ShardKeys: ShardKeys}
+	options.ConfigureNode = func(node *devcluster.Node) {
+		// The founder with the lowest address creates the cluster.
+		if index := slices.Index(node.Command, "--bootstrap"); index >= 0 &&
+			node.PeerAddress == slices.Max(strings.Split(node.Command[index+1], ",")) {
+			node.Command = slices.DeleteFunc(node.Command, isShardKeyFlag)
+			node.Command[0] = previousBinary
+		}
+	}
+	cluster, err := devcluster.Start(t.Context(), options)
+	if err == nil {
+		cluster.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), "--shard-key needs this release on every founder") {
+		t.Errorf("the start ended with %v, expected a refusal of the founder", err)
+	}
+}
