@@ -21,7 +21,8 @@ Only the last was built.
 
 Cluster time is the time since the first node started. Each heartbeat carries a reading, and a node keeps the highest. A new node starts at 0, so its wall clock
 moves nobody, and it has the time before any other frame of its first link. Ingress adds the header `$expiry_start` to a message with an expiry interval, and finds that out in the pass that validates the headers.
-A heartbeat grows by 24 bytes, a pong by up to 19, and such a message by 49.
+A heartbeat grows by 24 bytes, a pong by up to 19, and such a message by 49. In five alternating runs on a loaded machine, `BenchmarkPublish`, whose messages
+have no expiry, took 12.6 to 17.6 µs before and 12.4 to 16.6 µs after.
 
 - **The first draft moved the whole cluster ahead after a pause.** A node that is stopped between reading its clock and reading a heartbeat would take the pause for an offset, and the
   maximum spreads any error. So a reading enters the offset only at the next reading of the monotonic clock.
@@ -39,6 +40,7 @@ A heartbeat grows by 24 bytes, a pong by up to 19, and such a message by 49.
 | Dropping a survivor of an earlier generation from a shard's record | Never while it reports an archive |
 | A message from before a stop of all nodes, or from before `finalize` | Wall clocks: nothing else spans that time |
 | Lags, the delivery latency, the DUP flag of a resumed session, and the end of the catch-up before a session's loss is reported | Timestamps, since they concern all messages. A skew shifts them, and `status` names it |
+| The early renewal of a resumed session's pins, and a seek by age to just before a shard's re-creation | Wall clocks. The pins' check after 30 s bounds the first; the second compares with the generation, which is a Unix time |
 | The expiry of tokens and certificates | The wall clock, as their issuers mean it |
 
 ## A wrong guess

@@ -32,3 +32,17 @@ func TestLagIncludesUnacknowledgedDeliveries(t *testing.T) {
 		checkEqual(t, "lag after the acknowledgments", measureLag().LagMillis, 0)
 	}
 }
+
+func TestWatchCountsTheGatewaysOwnRefusalsOfItsTopic(t *testing.T) {
+	c := newClusterWithTokens(t)
+	driver, g := c.connect(0, "driver", withToken("ann")), c.gateways[0].engine.Gateway
+	watch := g.StartWatch("bob/a")
+	for _, topic := range []string{"bob/a", "bob/b", "bob/a"} {
+		driver.tryPublish(packets.Publish{Topic: topic})
+	}
+	_, refusals := g.FinishWatch(watch)
+	checkEqual(t, "reasons", len(refusals), 1)
+	for _, refusal := range refusals {
+		checkEqual(t, "refusals", refusal.MessageCount, 2)
+	}
+}
