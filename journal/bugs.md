@@ -22,7 +22,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-7](bugs/bug-ADM-7-interrupted-rebuild-cannot-be-repeated.md) | fixed | `recover --catalog` could not be repeated if the named brokers had returned during it | `TestInterruptedRebuildIsRepeatedWithoutNames` |
 | [ADM-8](bugs/bug-ADM-8-rebuild-on-a-slow-disk.md) | fixed | `recover --catalog` never succeeded on a slow disk | `TestCatalogIsRebuiltOnASlowDisk` |
 | [ADM-9](bugs/bug-ADM-9-no-election-on-slow-disks.md) | fixed | Voters with slow disks elected no leader of the catalog | `TestVotersWithSlowDisksElectALeader` |
-| [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | open | An election of the catalog on slow disks delays repairs | `TestVotersWithSlowDisksElectALeader` |
+| [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | fixed | An election of the catalog on slow disks delayed repairs | `TestTermAndVoteAreStoredInOneTransaction`, `TestVoterWithASlowDiskIsNamedAndReplaced` |
 | [ADM-9c](bugs/bug-ADM-9c-slow-votes-repeat-the-election.md) | fixed | An election of the catalog on slow disks took many rounds | `TestElectionWaitsForTheSlowVoteOfASupporter` |
 | [ADM-10](bugs/bug-ADM-10-rule-beyond-the-stored-limit.md) | fixed | `retention set` confirmed a rule that the shards could not store | `TestRuleThatTheShardsCannotStoreIsRefused` |
 | [ADM-11](bugs/bug-ADM-11-rule-waits-during-an-outage.md) | fixed | Messages outlived a retention rule while their shard had no leader | `TestRetentionRuleExpiresMessagesDuringAnOutage`, `TestRetentionRuleCountsAnOutageThatHasEnded`, `TestUnsetRulesMakeRoomAfterAnOutage` |

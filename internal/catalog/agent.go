@@ -274,6 +274,9 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 	if diskError := a.GetDiskError(); diskError != nil {
 		report.DiskError = diskError.Error()
 	}
+	if node := a.getRaftNode(); node != nil {
+		report.HasSlowDisk = node.store.IsSlow()
+	}
 	report.IsStopping = a.isStopping()
 	return report, err
 }

@@ -12,10 +12,11 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 )
 
-// A voter answers after writesPerVote durable writes, which on a slow disk outlast both the call and the election. So a candidate
-// repeats the call, and extends the election while it or a supporter writes. A supporter is a voter that has granted its pre-vote.
+// A voter answers after writesPerVote durable writes: its vote, and one that is in progress. On a slow disk they
+// outlast both the call and the election. So a candidate repeats the call, and extends the election while it or a
+// supporter writes. A supporter is a voter that has granted its pre-vote.
 const (
-	writesPerVote   = 3
+	writesPerVote   = 2
 	maxVoteDuration = writesPerVote * diskTimeout
 	// extensionLifetime outlasts the longest election. A leader uses the same timeout for a transfer of its leadership.
 	extensionLifetime = 8 * maxVoteDuration

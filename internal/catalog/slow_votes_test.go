@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,10 +10,11 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // delayDisk makes each further operation on the broker's disk wait for about delay.
@@ -37,13 +40,23 @@ func TestVotersWithSlowDisksElectALeader(t *testing.T) {
 	for _, other := range others {
 		other.delayDisk(800 * time.Millisecond)
 	}
-	killedAt := time.Now()
 	leader.kill()
 	others[0].waitForStatus(func(status *control.Status) bool {
 		return status.Catalog.Available && status.Catalog.Leader != leader.config.Self.Name
 	})
-	elapsed := time.Since(killedAt)
-	knownbug.ExpectAtTimes(t, "ADM-9b", elapsed > 2*control.DefaultRepairDelay, "the election took %s", elapsed)
+}
+
+func TestVoterWithASlowDiskIsNamedAndReplaced(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2")
+	c.brokers[2].delayDisk(2 * raftstore.SlowWriteDuration)
+	c.brokers[0].waitForStatus(func(status *control.Status) bool {
+		return slices.ContainsFunc(status.ProblemDetails, func(listed problem.Problem) bool {
+			return listed.Reason == problem.DiskSlow && strings.Contains(listed.Text, "broker-2")
+		})
+	})
+	c.newNode("broker-3", wire.RoleBroker).start()
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-3")
 }
 
 func TestCatalogIsRebuiltOnASlowDisk(t *testing.T) {

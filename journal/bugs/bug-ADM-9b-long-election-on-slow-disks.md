@@ -1,11 +1,15 @@
-# ADM-9b: an election of the catalog on slow disks delays repairs
+# ADM-9b: an election of the catalog on slow disks delayed repairs
 
-- **State:** open
-- **Test:** `TestVotersWithSlowDisksElectALeader` in `internal/catalog`
-- **Known issue:** If the catalog's leader fails and its majority needs a voter whose fsync takes 300 to 700 ms, the election, and with it each repair, takes up to 16 s. `status` names the disk only once an operation has taken 5 s.
+- **State:** fixed
+- **Test:** `TestTermAndVoteAreStoredInOneTransaction` in `internal/catalog/raftstore`; `TestVoterWithASlowDiskIsNamedAndReplaced` in `internal/catalog`
+- **Change:** A vote takes one transaction instead of three. A voter whose fsync stays above 200 ms for 10 s is replaced, or listed as `disk_slow` if no machine can take its vote.
 
-What remains of [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) after the fix of [ADM-9c](bug-ADM-9c-slow-votes-repeat-the-election.md), which has the measurements.
+What remained of [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) after the fix of [ADM-9c](bug-ADM-9c-slow-votes-repeat-the-election.md). With 300 to 700 ms per fsync, an election took up to 16 s, and `status` named the disk only once an operation had taken 5 s.
 
-Even one round needs at least four transactions in a row on the slow disk, with two fsyncs each: three for the vote, and one for the leader's first entry. At 700 ms that exceeds the 4 s of O10.
+**Cause.** The Raft library stores the term, the vote's term and the candidate separately, each with two fsync calls.
 
-**Untried.** One transaction could store the term and the vote together.
+**Fix.** The store keeps both terms in memory until its next write. A term alone promises nothing: an election counts only stored votes, and a commit only entries of the leader's own term.
+
+With 800 ms per write on two of three voters, 12 elections between agents in one process took 8.0 to 17.6 s before the fix, and 5.6 to 6.4 s with it. It was not run on real processes.
+
+**Limit.** If most voters are slow and there is no spare machine, an election still waits for about four transactions in a row: two votes, the leader's first entry and its barrier.

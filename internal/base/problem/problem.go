@@ -54,6 +54,7 @@ const (
 	BrokerUnreported      Reason = "broker_unreported"
 	ClockSkew             Reason = "clock_skew"
 	DiskFailed            Reason = "disk_failed"
+	DiskSlow              Reason = "disk_slow"
 	TooFewMachines        Reason = "too_few_machines"
 	NoRoom                Reason = "no_room"
 	MemoryHigh            Reason = "memory_high"
@@ -75,6 +76,7 @@ var severities = map[Reason]Severity{
 
 	MessagesLost: Warning, BrokerDown: Warning, GatewayDown: Warning, AwaitingGateway: Warning, NodeDegraded: Warning,
 	CrashLoop: Warning, BrokerUnreported: Warning, DiskFailed: Warning, TooFewMachines: Warning, NoRoom: Warning,
+	DiskSlow:   Warning,
 	MemoryHigh: Warning, HotShard: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
 	ConsumerLagging: Warning, GapNotices: Warning, Credentials: Warning, Configuration: Warning,
 }

@@ -108,6 +108,8 @@ type Report struct {
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.
 	DiskError string `json:"disk_error,omitempty"`
+	// HasSlowDisk is set while the data directory works, but would delay an election of the catalog.
+	HasSlowDisk bool `json:"slow_disk,omitempty"`
 	// IsStopping is set from before the admission of the broker's stop until its exit.
 	IsStopping bool `json:"stopping,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -22,6 +23,34 @@ func (v *View) describeFailedDisks() (sentences []string) {
 	for _, broker := range v.state.Brokers {
 		if node := v.nodes[broker.Info.ID]; node.isLive && node.report.DiskError != "" {
 			sentences = append(sentences, fmt.Sprintf("the disk of %s has failed, so it keeps its replicas but has no catalog vote (%s)", broker.Info.Name, node.report.DiskError))
+		}
+	}
+	return sentences
+}
+
+func (c *Controller) hasSlowDisk(broker *Broker) bool {
+	o := c.observations[broker.Info.ID]
+	return o != nil && o.report.HasSlowDisk
+}
+
+// findSlowVoter returns one of voters with a slow disk, or nil. The leader comes last, since its removal needs a
+// transfer of the leadership, which could go to another slow voter.
+func (c *Controller) findSlowVoter(voters []*Broker) (slow *Broker) {
+	for _, voter := range voters {
+		if c.hasSlowDisk(voter) && (slow == nil || slow.DirectoryID == c.leader) {
+			slow = voter
+		}
+	}
+	return slow
+}
+
+// describeSlowDisks returns a sentence for each live catalog voter with a slow disk.
+func (v *View) describeSlowDisks() (sentences []string) {
+	for _, broker := range v.state.Brokers {
+		node := v.nodes[broker.Info.ID]
+		if node.isLive && node.report.HasSlowDisk && slices.Contains(v.voters, broker.DirectoryID) {
+			sentences = append(sentences, fmt.Sprintf("the disk of the catalog's voter %s takes over 200 ms per fsync, "+
+				"which delays repairs; give it a faster disk, or add a machine that can take its vote", broker.Info.Name))
 		}
 	}
 	return sentences

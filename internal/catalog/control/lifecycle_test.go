@@ -223,7 +223,8 @@ func TestTopicStatusNamesTheActualLeader(t *testing.T) {
 }
 
 func TestVotersConverge(t *testing.T) {
-	// Each broker is machine, zone and an optional mark: d for down, p for partitioned, r for draining. The last voter leads.
+	// Each broker is machine, zone and an optional mark: d for down, p for partitioned, r for draining and
+	// s for a slow disk. The last voter leads.
 	for _, test := range []struct {
 		name, brokers    string
 		voters, expected []uint64
@@ -244,6 +245,10 @@ func TestVotersConverge(t *testing.T) {
 		{"drained voters leave although two others remain", "a1 b1 c1d d1r e1r", []uint64{1, 2, 3, 4, 5}, []uint64{1, 2, 3}},
 		{"drained voters leave a majority behind", "a1 b1d c1d d1r e1r", []uint64{1, 2, 3, 4, 5}, []uint64{1}},
 		{"a drained voter's sibling replaces it beside a dead one", "a1d b1 c1 c1r", []uint64{1, 2, 4}, []uint64{2, 3}},
+		{"slow voters are replaced, the leader last", "a1s b1 c1s d1", []uint64{1, 2, 3}, []uint64{2, 3, 4}},
+		{"a slow leader is replaced", "a1 b1 c1s d1", []uint64{1, 2, 3}, []uint64{1, 2, 4}},
+		{"a slow spare replaces no voter", "a1s b1 c1 d2s", []uint64{1, 2, 3}, []uint64{1, 2, 3}},
+		{"a slow spare replaces a dead voter", "a1d b1 c1 d1s", []uint64{1, 2, 3}, []uint64{2, 3, 4}},
 		{"voters spread over new zones", "a1 b1 c1 d1 e1 f2 g2 h3", []uint64{1, 2, 3, 4, 5}, []uint64{4, 5, 6, 7, 8}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -253,7 +258,7 @@ func TestVotersConverge(t *testing.T) {
 				broker.DirectoryID, broker.Down = uint64(index+1), text[2:] == "d" || text[2:] == "p"
 				state.Brokers = append(state.Brokers, broker)
 				if text[2:] != "d" {
-					controller.recordContact(0, broker.Info.ID)
+					controller.recordContact(0, broker.Info.ID).report.HasSlowDisk = text[2:] == "s"
 				}
 			}
 			voters, leader := slices.Clone(test.voters), test.voters[len(test.voters)-1]

@@ -175,6 +175,7 @@ func (v *View) BuildStatus() *Status {
 			"check the log and the peer port's network there", strings.Join(linkedNames, ", ")))
 	}
 	status.Add(problem.NewList(problem.DiskFailed, v.describeFailedDisks())...)
+	status.Add(problem.NewList(problem.DiskSlow, v.describeSlowDisks())...)
 	status.Add(problem.NewList(problem.Configuration, state.listZoneProblems())...)
 	if !v.HasCatalogQuorum() {
 		// Only a leader knows voters. It still leads, so most of them have answered it within Raft's lease.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,8 +41,8 @@ func (c *Controller) HandleVoterDigest(node wire.NodeID, digest uint64) {
 	}
 }
 
-// PlanVoterChange returns the next step toward voters that are live and on distinct machines, spread
-// over the zones. A voter that is dead or has a failed disk is removed before its replacement is added, so
+// PlanVoterChange returns the next step toward voters that are live, on distinct machines and fast disks,
+// and spread over the zones. A voter that is dead or has a failed disk is removed before its replacement is added, so
 // that no step depends on the new voter for its quorum. Directories in unusable are not added.
 func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable []uint64) (VoterChange, bool) {
 	var kept []*Broker
@@ -77,7 +78,9 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 		}
 		machines[broker.Info.Machine] = true
 		candidateCount++
-		if best == nil || zoneCounts[broker.Info.Zone] < zoneCounts[best.Info.Zone] {
+		if best == nil || cmp.Or(
+			countIf(c.hasSlowDisk(broker))-countIf(c.hasSlowDisk(best)), zoneCounts[broker.Info.Zone]-zoneCounts[best.Info.Zone],
+		) < 0 {
 			best = broker
 		}
 	}
@@ -94,6 +97,9 @@ func (c *Controller) PlanVoterChange(now time.Duration, state *State, unusable [
 	case best == nil || !areAllLive:
 	case len(kept) < maxVoterCount && (len(kept)%2 == 0 || candidateCount > 1):
 		return VoterChange{DirectoryID: best.DirectoryID}, true
+	case c.hasSlowDisk(best):
+	case c.findSlowVoter(kept) != nil:
+		return VoterChange{DirectoryID: c.findSlowVoter(kept).DirectoryID, IsRemoval: true}, true
 	default:
 		// Make room for a voter in a zone that has too few.
 		for _, broker := range kept {

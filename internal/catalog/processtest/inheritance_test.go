@@ -44,10 +44,11 @@ func TestRetainedMessagesSessionsAndWillsOutliveTheLossOfAMajority(t *testing.T)
 	c.start(c.brokers[0], c.brokers[1], gateway)
 	c.waitUntilSettled()
 
-	observer, isSessionPresent := c.connectMQTT(paho.NewClientOptions().SetClientID("observer"))
-	if !isSessionPresent {
+	if _, isSessionPresent := c.connectMQTT(paho.NewClientOptions().SetClientID("observer")); !isSessionPresent {
 		t.Error("the session is lost")
 	}
+	// An inherited session ends after its backlog, and so before the will is due.
+	observer, _ = c.connectMQTT(paho.NewClientOptions().SetClientID("reader"))
 	topics := make(chan string, 2*retainedCount)
 	c.waitForToken(observer.Subscribe("state/#", 1, func(_ paho.Client, message paho.Message) { topics <- message.Topic() }))
 	for received := map[string]bool{}; len(received) <= retainedCount; {

@@ -2,8 +2,8 @@
 // its process with replicas that exist only in memory, so no fault of the disk may crash or block it.
 //
 // A Store holds everything in memory and answers reads from there. A write changes the memory only once
-// it is durable. The memory therefore has all that the voter has ever promised, and Attach can write it to
-// a repaired or replaced disk without a change of the voter's identity.
+// it is durable, apart from SetUint64, which promises nothing. The memory therefore has all that the
+// voter has ever promised, and Attach can write it to a repaired or replaced disk without a change of its identity.
 //
 // hashicorp/raft panics on some storage errors, and goes on with a wrong last index after others. So a
 // failed write returns no error: it ends the calling goroutine, which thus never answers the request.
@@ -37,6 +37,13 @@ const FileName = "log.db"
 // ErrDamaged means that the files are missing or wrong, so the voter may have forgotten a vote or an entry.
 var ErrDamaged = errors.New("the catalog's storage is damaged")
 
+const (
+	// SlowWriteDuration is that of a transaction whose two fsync calls take 200 ms each.
+	SlowWriteDuration = 400 * time.Millisecond
+	// slowDiskDuration outlasts a burst of other I/O.
+	slowDiskDuration = 10 * time.Second
+)
+
 // errNotFound has the text by which the library recognizes a missing key.
 var errNotFound = errors.New("not found")
 
@@ -53,6 +60,12 @@ type Store struct {
 	mutex    sync.Mutex
 	buckets  map[string]bucket
 	snapshot *snapshot
+	// deferred has the changes of SetUint64 that are in buckets, and await the next write.
+	deferred bucket
+	// slowSince is the start of the first of the latest writes that all took SlowWriteDuration, or zero. isSlow is set
+	// once those span slowDiskDuration.
+	slowSince time.Time
+	isSlow    bool
 }
 
 // attachment is the period in which a Store writes to one file.
@@ -184,6 +197,36 @@ func (s *Store) Probe() error { return s.write(nil, nil) }
 // GetWriteDuration returns how long the latest write to the disk took.
 func (s *Store) GetWriteDuration() time.Duration { return time.Duration(s.writeDuration.Load()) }
 
+// IsSlow reports whether every write has been slow for slowDiskDuration. The owner's probes keep that current.
+func (s *Store) IsSlow() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isSlow
+}
+
+func (s *Store) recordWriteDuration(startedAt time.Time) {
+	duration := time.Since(startedAt)
+	s.writeDuration.Store(int64(duration))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if duration < SlowWriteDuration {
+		s.slowSince = time.Time{}
+	} else if s.slowSince.IsZero() {
+		s.slowSince = startedAt
+	}
+	s.isSlow = !s.slowSince.IsZero() && startedAt.Sub(s.slowSince) >= slowDiskDuration
+}
+
+func (s *Store) takeDeferredChanges() (changes []change) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for key, value := range s.deferred {
+		changes = append(changes, change{stableBucket, key, value})
+	}
+	s.deferred = nil
+	return changes
+}
+
 // writeOrExit is write for the goroutines of the Raft library; see the package comment.
 func (s *Store) writeOrExit(latest *snapshot, changes ...change) {
 	if s.write(latest, changes) != nil {
@@ -200,10 +243,11 @@ func (s *Store) write(latest *snapshot, changes []change) error {
 	}
 	if s.attachment != nil {
 		startedAt := time.Now()
-		if err := s.attachment.write(latest, changes); err != nil {
+		// After a failure, the next Attach writes the deferred changes with the rest of the memory.
+		if err := s.attachment.write(latest, append(s.takeDeferredChanges(), changes...)); err != nil {
 			return err
 		}
-		s.writeDuration.Store(int64(time.Since(startedAt)))
+		s.recordWriteDuration(startedAt)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -270,13 +314,21 @@ func (s *Store) Set(key, value []byte) error {
 	return nil
 }
 
-// SetUint64 implements raft.StableStore. It does not write an unchanged value: raft.NewRaft sets the term
-// that it has just read, on its caller's goroutine.
+// SetUint64 implements raft.StableStore. The value becomes durable with the next write, so that a vote takes one
+// transaction instead of three. The library sets two keys this way:
+//
+//   - The term of a vote, which the candidate's name follows before the vote is granted.
+//   - The current term. Until a voter has stored a vote or an entry in a term, no election or commit of that term
+//     counts it, so it may return to the previous one. That requires the owner to use no raft.Raft.VerifyLeader.
 func (s *Store) SetUint64(key []byte, value uint64) error {
-	if stored, _ := s.GetUint64(key); stored == value {
-		return nil
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.deferred == nil {
+		s.deferred = bucket{}
 	}
-	return s.Set(key, encodeUint64(value))
+	encoded := encodeUint64(value)
+	s.buckets[stableBucket][string(key)], s.deferred[string(key)] = encoded, encoded
+	return nil
 }
 
 // getIndexRange returns the first and the last index of the log, or zeros.

@@ -166,7 +166,9 @@ func TestDamagedFilesLoadUnchangedOrNotAtAll(t *testing.T) {
 
 func TestFailedWriteNeverReturnsAndTheStoreMovesToANewFile(t *testing.T) {
 	for name, write := range map[string]func(*Store) error{
-		"term":     func(s *Store) error { return s.SetUint64([]byte("CurrentTerm"), testTerm+1) },
+		"term": func(s *Store) error {
+			return errors.Join(s.SetUint64([]byte("CurrentTerm"), testTerm+1), s.StoreLog(newEntry(lastIndex+1)))
+		},
 		"vote":     func(s *Store) error { return s.Set([]byte("LastVoteCand"), []byte("b")) },
 		"append":   func(s *Store) error { return s.StoreLog(newEntry(lastIndex + 1)) },
 		"deletion": func(s *Store) error { return s.DeleteRange(lastIndex, lastIndex) },
@@ -188,6 +190,48 @@ func TestFailedWriteNeverReturnsAndTheStoreMovesToANewFile(t *testing.T) {
 			checkFilled(t, loaded, loaded)
 		})
 	}
+}
+
+func TestTermAndVoteAreStoredInOneTransaction(t *testing.T) {
+	directory, store := t.TempDir(), New()
+	attachStore(t, store, directory)
+	readTransactionID := func() uint64 {
+		data, err := os.ReadFile(filepath.Join(directory, FileName))
+		_, transactionID, parseError := parseBolt(data)
+		checkNoError(t, err, parseError)
+		return transactionID
+	}
+	firstID := readTransactionID()
+	checkNoError(t, store.SetUint64([]byte("CurrentTerm"), testTerm), store.SetUint64([]byte("LastVoteTerm"), testTerm))
+	checkNoError(t, store.Set([]byte("LastVoteCand"), []byte("a")))
+	if count := readTransactionID() - firstID; count != 1 {
+		t.Errorf("the vote took %d transactions, expected 1", count)
+	}
+	checkNoError(t, store.SetUint64([]byte("CurrentTerm"), testTerm+1), store.StoreLog(newEntry(1)))
+	loaded, err := load(directory)
+	checkNoError(t, err)
+	term, _ := loaded.GetUint64([]byte("CurrentTerm"))
+	voteTerm, _ := loaded.GetUint64([]byte("LastVoteTerm"))
+	if term != testTerm+1 || voteTerm != testTerm {
+		t.Errorf("the file has term %d and a vote in term %d, expected %d and %d", term, voteTerm, testTerm+1, testTerm)
+	}
+}
+
+func TestDiskIsSlowOnlyWhileItsWritesStaySlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := New()
+		for index, step := range []struct {
+			duration time.Duration
+			expected bool
+		}{{time.Second, false}, {0, false}, {time.Second, false}, {time.Second, false}, {time.Second, true}, {0, false}} {
+			startedAt := time.Now()
+			time.Sleep(step.duration)
+			if store.recordWriteDuration(startedAt); store.IsSlow() != step.expected {
+				t.Errorf("IsSlow() = %t after write %d, expected %t", store.IsSlow(), index, step.expected)
+			}
+			time.Sleep(slowDiskDuration / 2)
+		}
+	})
 }
 
 func TestDiskSurvivesPanicsAndRunsNothingBesideAHungOperation(t *testing.T) {
