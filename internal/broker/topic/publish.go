@@ -203,7 +203,7 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 		s.retained.put(s.makeRetainedEntry(publish, position))
 		s.deadline = min(s.deadline, s.retained.deadline)
 	}
-	if len(s.filterPins.pins) > 0 {
+	if s.version < wire.Version6 && len(s.filterPins.pins) > 0 {
 		s.recordPinMatches(publish.Topic, offset)
 	}
 	if s.config.Observer != nil {

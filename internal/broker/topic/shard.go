@@ -74,7 +74,6 @@ type Shard struct {
 	topicLifetime time.Duration
 	history       historyDigest
 	config        Config
-	filterPins    filterPinSet
 	topics        topicTable
 	producers     producerTable
 	store         retention.Store
@@ -91,6 +90,7 @@ type Shard struct {
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
 	pins              pinTable
+	filterPins        filterPinSet
 	overflowPin       overflowPin
 	deletions         deletionMarks
 	deadLetters       deadletter.Store

@@ -16,7 +16,7 @@ import (
 // node admits only as many as the others can resume within a failover's pause (journal/wildcards.md). Brokers have
 // limits too, which they announce. All of them refuse only a new subscription: one that resumes was admitted before.
 const (
-	// wideCursorCapacity admits about 3,150 subscriptions of 1,024 shards, or 3,000 if they have one principal.
+	// wideCursorCapacity admits nearly 3,400 subscriptions of 1,024 shards, or 3,000 if they have one principal.
 	wideCursorCapacity = 3400 << 10
 	// refusalReportDuration is how long a refusal is a problem of the node.
 	refusalReportDuration = time.Minute
