@@ -242,7 +242,12 @@ var pinSnapshotSection = snapshotSection{
 	},
 	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
 		s.pins.sweep, s.pins.forgottenRedeliveryOffset = readSweep(r), r.ReadUint64()
-		return readEntryCount(s, r)
+		pinCount := r.ReadUint32()
+		// A broker can have millions, whose indexes would otherwise be rebuilt at each doubling.
+		if pinCount > minBucketCount && pinCount <= maxPinCount {
+			s.pins.resizeIndex(1 << bits.Len32(2*pinCount-1))
+		}
+		return uint64(pinCount), nil
 	},
 	findEntry: func(s *Shard, index int) int { return s.pins.used.FindNext(index) },
 	appendEntry: func(s *Shard, buffer []byte, slot int) []byte {

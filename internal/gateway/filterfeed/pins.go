@@ -18,7 +18,9 @@ const (
 	// pinLinger is how long a pin that nobody awaits may wait for others.
 	pinLinger = 250 * time.Millisecond
 	// maxPinProposalCount limits the unanswered proposals for wide filters, which share the window of all publishes.
-	maxPinProposalCount = 256
+	// While nobody awaits a pin, the limit is maxRenewalProposalCount: a full batch takes each replica about 50 µs.
+	maxPinProposalCount     = 256
+	maxRenewalProposalCount = 8
 	// A proposal that is answered "busy", or not at all, is repeated for pinRetryTimeout. That outlasts two failovers.
 	pinRetryDelay   = 50 * time.Millisecond
 	pinRetryTimeout = 5 * time.Second
@@ -50,7 +52,7 @@ type pinBatch struct {
 	// nextIndex is the first shard of the partition that has not been asked. remainingCount have no final result.
 	nextIndex, remainingCount int
 	retryDeadline             time.Duration
-	hasFailure                bool
+	isAwaited, hasFailure     bool
 }
 
 type pinQueue struct {
@@ -58,6 +60,18 @@ type pinQueue struct {
 	batches fifo.Queue[*pinBatch]
 	// pendingCount counts their proposals that are unanswered or wait for a retry.
 	pendingCount int
+	// lastAwaited is the last of batches that a client waits for, or nil.
+	lastAwaited *pinBatch
+}
+
+func (q *pinQueue) hasRoom() bool {
+	return q.pendingCount < maxRenewalProposalCount || (q.lastAwaited != nil && q.pendingCount < maxPinProposalCount)
+}
+
+func (q *pinQueue) removeFirstBatch() {
+	if q.batches.Pop() == q.lastAwaited {
+		q.lastAwaited = nil
+	}
 }
 
 // Pin writes or renews a filter's pin. It retains request.Principal.
@@ -75,7 +89,9 @@ func (feeds *Feeds) Pin(request *PinRequest) {
 	switch {
 	case !batch.isQueued():
 		batch.proposeNext()
-	case request.IsAwaited || !batch.isOpen():
+	case request.IsAwaited:
+		batch.startAt, batch.isAwaited, feeds.pins.lastAwaited = feeds.clock.Now, true, batch
+	case !batch.isOpen():
 		batch.startAt = feeds.clock.Now
 	}
 }
@@ -107,7 +123,7 @@ func (b *pinBatch) isOpen() bool {
 func (feeds *Feeds) continuePins() time.Duration {
 	queue := &feeds.pins
 	for range maxPinProposalCount {
-		if queue.batches.Len() == 0 || queue.pendingCount >= maxPinProposalCount {
+		if queue.batches.Len() == 0 || !queue.hasRoom() {
 			return stream.Never
 		}
 		batch := queue.batches.Get(0)
@@ -117,7 +133,7 @@ func (feeds *Feeds) continuePins() time.Duration {
 		queue.pendingCount++
 		batch.proposeNext()
 		if batch.nextIndex == feeds.shardCount {
-			queue.batches.Pop()
+			queue.removeFirstBatch()
 		}
 	}
 	return feeds.clock.Now
@@ -143,7 +159,9 @@ func (b *pinBatch) propose(shard wire.ShardID) {
 
 // HandleResult implements ingress.Sink.
 func (b *pinBatch) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
-	if t := b.tier; (status == wire.StatusRetry || status.IsTransient()) && t.clock.Now < b.retryDeadline {
+	// The retries of a few shards would fill the small window of renewals, so those are left to the caller.
+	canRetry := (b.isAwaited || !b.isQueued()) && b.tier.clock.Now < b.retryDeadline
+	if t := b.tier; canRetry && (status == wire.StatusRetry || status.IsTransient()) {
 		t.schedule(pinRetryDelay, func() { b.propose(wire.ShardID(tag.Counter)) })
 		return
 	}
