@@ -41,6 +41,10 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 		if refused := s.admitDeadLetter(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
+	case kind == wire.CommandGroup:
+		if refused := s.admitGroupCommand(command); refused.status != wire.StatusAcknowledged {
+			return refused
+		}
 	case !isPublish:
 		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
 			return refused
@@ -63,7 +67,8 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	if isReserveLow && pool.IsHeavy(heldBytes) {
 		demand.ByteCount += demand.ExemptBytes
 	}
-	mayUseReserve := kind == wire.CommandRecord || demand.IsTakeoverNotice || demand.IsConnectionState
+	mayUseReserve := kind == wire.CommandRecord || kind == wire.CommandGroup || demand.IsTakeoverNotice ||
+		demand.IsConnectionState
 	if refused := b.admitDemand(pool, demand, heldBytes, mayUseReserve); refused.status != wire.StatusAcknowledged {
 		return refused
 	}
@@ -188,7 +193,7 @@ func (b *Broker) ListProblems() []problem.Problem {
 		problems = append(problems, problem.New(problem.MemoryHigh,
 			"memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`"))
 	}
-	if b.exceedsLeasePercent(heavyOwnerLeasePercent) {
+	if b.exceedsLeasePercent(heavyOwnerLeasePercent) || b.exceedsGroupPercent(heavyOwnerGroupPercent) {
 		problems = append(problems, problem.New(problem.MemoryHigh,
 			"consumer groups hold so much memory that new ones evict those without members, or are refused; "+
 				"see `hivelane groups` and `hivelane group delete`"))

@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"fmt"
-
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -42,8 +40,5 @@ func (s *shard) admitGroupState(command []byte) refusal {
 	if s.requestEviction(level) {
 		return refusal{status: wire.StatusBusy}
 	}
-	b.recordRefusal(demand.Principal, status, false)
-	b.memory.detail = fmt.Appendf(b.memory.detail[:0], "consumer groups hold %d%% of a broker's --memory-limit; "+
-		"see `hivelane groups` and `hivelane group delete`", limitPercent)
-	return refusal{status: status, detail: b.memory.detail}
+	return b.refuseGroup(demand.Principal, status, limitPercent)
 }

@@ -41,7 +41,8 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 		return 0, fmt.Errorf("%w proposal: the command has %d bytes, expected 1 to %d", wire.ErrMalformed, len(propose.Command), maxCommandBytes)
 	}
 	kind := wire.CommandKind(propose.Command[0])
-	isStateCommand := kind == wire.CommandRecord || kind == wire.CommandDeadLetter || kind == wire.CommandPinFilters
+	isStateCommand := kind == wire.CommandRecord || kind == wire.CommandDeadLetter || kind == wire.CommandPinFilters ||
+		kind == wire.CommandGroup
 	if kind != wire.CommandPublish && !kind.IsTouch() && !isStateCommand {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}

@@ -80,6 +80,7 @@ func (s *shard) maintain() {
 	s.proposeRetentionPolicy()
 	s.proposeOverdueExpiry()
 	s.evictAbandonedLeases()
+	s.evictAbandonedGroups()
 	s.cancelBannedWills()
 	s.proposeComparison()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {

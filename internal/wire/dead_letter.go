@@ -14,8 +14,8 @@ type DeadLetterOperation uint8
 
 // The dead letter operations. Each can be repeated.
 const (
-	// DeadLetterAdd stores Letter. It gives StatusConflict if the group has no state on the shard, and a refusal at
-	// a quota. A message that has been purged is acknowledged and not stored.
+	// DeadLetterAdd stores Letter. It gives StatusConflict if the group lacks its lease on the shard, and a
+	// refusal at a quota. A message that has been purged is acknowledged and not stored.
 	DeadLetterAdd DeadLetterOperation = iota
 	// DeadLetterCount has a DeadLetterProgress as its result.
 	DeadLetterCount
@@ -27,6 +27,8 @@ const (
 	DeadLetterRedeliver
 	// DeadLetterDiscard removes some of the oldest dead letters up to Bound. Its result is a DeadLetterProgress.
 	DeadLetterDiscard
+	// DeadLetterRenew keeps the dead letters for as long as a group can last without a further renewal.
+	DeadLetterRenew
 )
 
 // MaxDeadLetterID is a DeadLetterCommand.Bound that no DeadLetter.ID exceeds.
@@ -82,6 +84,8 @@ type DeadLetterCommand struct {
 	Request uint64
 	End     ShardCursor
 	Letter  DeadLetter
+	// HasCoordinator means that the group needs no lease on the shard.
+	HasCoordinator bool
 
 	// These fields are for the other operations. Bound is a DeadLetter.ID.
 	GroupID   string
@@ -95,7 +99,8 @@ type DeadLetterCommand struct {
 func (c *DeadLetterCommand) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(CommandDeadLetter), byte(c.Operation))
 	if c.Operation == DeadLetterAdd {
-		return c.Letter.Append(AppendPosition(AppendUint64(buffer, c.Request), c.End.ConvertToPosition()))
+		buffer = c.Letter.Append(AppendPosition(AppendUint64(buffer, c.Request), c.End.ConvertToPosition()))
+		return AppendBool(buffer, c.HasCoordinator)
 	}
 	buffer = AppendUint64(AppendPosition(AppendBytes16(buffer, c.GroupID), c.Bound), uint64(c.UnixMicro))
 	return AppendClusterTime(buffer, c.ClusterTime)
@@ -108,6 +113,7 @@ func (c *DeadLetterCommand) Decode(command []byte) error {
 	*c = DeadLetterCommand{Operation: DeadLetterOperation(r.ReadUint8())}
 	if c.Operation == DeadLetterAdd {
 		c.Request, c.End, c.Letter = r.ReadUint64(), ConvertToShardCursor(r.ReadPosition()), r.ReadDeadLetter()
+		c.HasCoordinator = r.ReadBool()
 	} else {
 		c.GroupID, c.Bound, c.UnixMicro = r.ReadString(), r.ReadPosition(), int64(r.ReadUint64())
 		c.ClusterTime = r.ReadClusterTime()

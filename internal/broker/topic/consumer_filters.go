@@ -107,7 +107,11 @@ func (s *Shard) mayHaveForgottenMatch(selector Selector, offset uint64) bool {
 		return false
 	}
 	if len(selector.GroupID) > 0 {
-		if lease := s.findLease(selector.GroupID); lease == nil || offset < lease.forgottenRedeliveryOffset {
+		redeliveryOffset := s.pins.forgottenRedeliveryOffset
+		if lease := s.findLease(selector.GroupID); lease != nil {
+			redeliveryOffset = lease.forgottenRedeliveryOffset
+		}
+		if offset < redeliveryOffset {
 			return true
 		}
 	}

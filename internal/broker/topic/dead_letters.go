@@ -11,13 +11,15 @@ import (
 )
 
 // This file joins a deadletter.Store to its shard. A dead letter is on the shard of its topic, so one log entry can
-// both append its redelivery and remove it. Only findGroupExpiry knows which record stands for a group.
+// both append its redelivery and remove it.
 
 const (
 	// One command lists or redelivers dead letters until it has deadLetterBatchBytes, which bounds its pause.
 	deadLetterBatchBytes = 64 << 10
 	// discardBatchCount is the number of dead letters that one command discards.
 	discardBatchCount = 2048
+	// deadLetterLifetime outlasts a group with a coordinator, whose members renew its dead letters.
+	deadLetterLifetime = wire.GroupRecordLifetime + 2*wire.GroupRenewalInterval
 )
 
 // ChargeDeadLetter implements deadletter.Ledger.
@@ -29,7 +31,7 @@ func (l *Ledger) ChargeDeadLetter(principal fairshare.Principal, byteCount int64
 // GetDeadLetters returns the shard's dead letters. The caller only reads them.
 func (s *Shard) GetDeadLetters() *deadletter.Store { return &s.deadLetters }
 
-// findGroupExpiry returns the log time at which a consumer group's state on this shard expires, or 0 if it has none.
+// findGroupExpiry returns the log time at which a consumer group's lease on this shard expires, or 0 if it has none.
 func (s *Shard) findGroupExpiry(groupID string) time.Duration {
 	if lease := s.records.byKey[wire.GroupLeasePrefix+groupID]; lease != nil && lease.expiresAt > s.now {
 		return lease.expiresAt
@@ -69,6 +71,8 @@ func (s *Shard) runDeadLetterCommand(command *wire.DeadLetterCommand) (status wi
 		if letters := listBounded(); len(letters) > 0 {
 			s.deadLetters.RemoveThrough(command.GroupID, letters[min(len(letters), discardBatchCount)-1].ID)
 		}
+	case wire.DeadLetterRenew:
+		s.deadLetters.ExtendGroup(command.GroupID, s.now+deadLetterLifetime)
 	case wire.DeadLetterCount:
 	default:
 		return wire.StatusInvalid, nil
@@ -93,6 +97,9 @@ func selectDeadLetterBatch(letters []*wire.DeadLetter) []*wire.DeadLetter {
 func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 	letter := &command.Letter
 	expiresAt := s.findGroupExpiry(letter.Group.ID)
+	if command.HasCoordinator {
+		expiresAt = s.now + deadLetterLifetime
+	}
 	switch {
 	case !deadletter.IsValid(letter):
 		return wire.StatusInvalid

@@ -96,7 +96,20 @@ func (g *commandGenerator) drawDeadLetterCommand() []byte {
 		},
 	}
 	if g.random.IntN(3) == 0 {
-		command.Operation = wire.DeadLetterOperation(g.random.IntN(int(wire.DeadLetterDiscard) + 1))
+		command.Operation = wire.DeadLetterOperation(g.random.IntN(int(wire.DeadLetterRenew) + 1))
+	}
+	return command.Append(nil)
+}
+
+func (g *commandGenerator) drawGroupCommand() []byte {
+	command := wire.GroupCommand{
+		Operation: wire.GroupOperation(g.random.IntN(int(wire.GroupEvict) + 1)),
+		GroupID:   strings.Repeat(string(g.drawText([]string{"a", "b"})), wire.GroupIDBytes),
+		Worker:    g.random.Uint64N(3), Attachment: g.random.Uint64N(3), Sequence: g.random.Uint64N(100),
+		Timeout: time.Duration(g.random.Uint64N(3000)) * time.Millisecond, Shards: []wire.ShardReport{{}},
+		Calls:   []wire.GroupCall{{Key: wire.TopicKey(g.random.Uint64N(3))}},
+		Results: []wire.CallResult{{Digests: g.drawContent()}},
+		Fence:   wire.Position{Epoch: uint64(g.reference.GetGeneration()), Sequence: g.random.Uint64N(100)},
 	}
 	return command.Append(nil)
 }
@@ -177,6 +190,8 @@ func (g *commandGenerator) drawCommand() []byte {
 		return wire.TickCommand
 	case draw < 104:
 		return g.drawDeadLetterCommand()
+	case draw < 110:
+		return g.drawGroupCommand()
 	}
 	return g.drawPublish()
 }

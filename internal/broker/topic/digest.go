@@ -45,6 +45,7 @@ func (s *Shard) ComputeDigest() uint64 {
 	digest.add(uint64(s.records.total.bytes), uint64(s.retained.total.bytes))
 	if s.version >= wire.Version6 {
 		digest.add(uint64(s.deadLetters.CountBytes()), uint64(s.deadLetters.GetDeadline()))
+		digest.add(uint64(s.groups.CountBytes()), s.groups.GetRevision())
 	}
 	return digest.value
 }

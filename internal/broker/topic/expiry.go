@@ -52,6 +52,7 @@ func (s *Shard) expire() {
 	s.expirePins()
 	s.expireRecords()
 	s.expireDeadLetters()
+	s.expireGroups()
 	s.updateDeadline()
 }
 
@@ -63,7 +64,8 @@ func (s *Shard) expireMessages() {
 }
 
 func (s *Shard) updateDeadline() {
-	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.getPinDeadline(), s.getDeadLetterDeadline())
+	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.getPinDeadline(), s.getDeadLetterDeadline(),
+		s.getGroupDeadline())
 }
 
 // computeReplicatedDeadline returns the earliest of the deadlines that are never stale.

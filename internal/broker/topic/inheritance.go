@@ -27,6 +27,9 @@ const (
 	inheritedRetainedWithSuccessor
 	// inheritedDeadLetter needs wire.Version6, as its source has.
 	inheritedDeadLetter
+	// inheritedGroupHeader and inheritedGroup need that version too.
+	inheritedGroupHeader
+	inheritedGroup
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -48,7 +51,8 @@ func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
 func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
 	messageCount := len(s.retained.messages)
 	firstDeadLetterEntry := messageCount + len(s.records.queue)
-	marksEntry := firstDeadLetterEntry + s.deadLetters.CountLetters()
+	firstGroupEntry := firstDeadLetterEntry + s.deadLetters.CountLetters()
+	marksEntry := firstGroupEntry + s.countInheritedGroupEntries()
 	firstProducerEntry := marksEntry
 	if len(s.expiryMarks) > 0 {
 		firstProducerEntry++
@@ -67,9 +71,11 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 			record := *s.records.queue[nextEntry-messageCount]
 			record.shiftTimes(-s.now)
 			part.Entries = record.append(append(part.Entries, inheritedRecord))
-		case nextEntry < marksEntry:
+		case nextEntry < firstGroupEntry:
 			index := nextEntry - firstDeadLetterEntry
 			part.Entries = s.deadLetters.AppendEntry(append(part.Entries, inheritedDeadLetter), index, s.now)
+		case nextEntry < marksEntry:
+			part.Entries = s.appendInheritedGroupEntry(part.Entries, nextEntry-firstGroupEntry)
 		case slot < 0:
 			part.Entries = s.expiryMarks.append(append(part.Entries, inheritedMarks))
 		case s.producers.used.Contains(slot):
@@ -118,6 +124,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	if part.IsLast {
 		s.isInheriting = false
 		s.markPossiblyStale()
+		s.groups.DetachMembers()
 		s.records.extendWills(s.now + minInheritedWillLease)
 	}
 	s.updateDeadline()
@@ -131,6 +138,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	}
 	if kind == inheritedDeadLetter && s.version >= wire.Version6 {
 		return s.deadLetters.ReadEntry(r, s.now) == nil
+	}
+	if (kind == inheritedGroupHeader || kind == inheritedGroup) && s.version >= wire.Version6 {
+		return s.inheritGroupEntry(r, kind)
 	}
 	if kind == inheritedMarks {
 		return s.inheritMarks(r)

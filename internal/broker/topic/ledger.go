@@ -27,6 +27,8 @@ type Ledger struct {
 	LeaseBytes int64
 	// MembershipBytes is the part for their membership and name records.
 	MembershipBytes int64
+	// GroupBytes is the part for the groups that have a coordinator.
+	GroupBytes int64
 	// DeadLetterBytes is the part for their dead letters.
 	DeadLetterBytes int64
 	// WideSessionBytes is the part for the values of the records with wire.RecordHasWideFilter.
@@ -140,12 +142,13 @@ func (s *Shard) clearRecordsAndRetained() {
 	}
 	s.retained.removeMessages(func(*retainedEntry) bool { return true })
 	s.deadLetters.Clear()
+	s.groups.Clear()
 }
 
 // CountChargedTableBytes returns the shard's part of Ledger.TableBytes. MemoryBytes includes it.
 func (s *Shard) CountChargedTableBytes() int64 {
 	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
-		s.deadLetters.CountBytes()
+		s.deadLetters.CountBytes() + s.groups.CountChargedBytes()
 }
 
 func decodePublishPrincipal(publish *wire.PublishCommand) fairshare.Principal {

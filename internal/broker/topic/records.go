@@ -239,6 +239,8 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		renewed := *record
 		renewed.request, renewed.expiresAt = command.Request, expiresAt
 		s.records.replace(record, &renewed)
+	case record == nil && s.isConvertedMembership(command.Key):
+		return wire.StatusRateLimit
 	case record == nil && command.WillFlags&wire.RecordChecksMark != 0 && s.expiryMarks.find(command.Key) >= 0:
 		return wire.StatusConflict
 	case operation == wire.RecordPut || operation == wire.RecordSwap && isExpected:

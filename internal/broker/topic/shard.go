@@ -17,6 +17,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
+	"github.com/hivelane/hivelane/internal/broker/coordinator"
 	"github.com/hivelane/hivelane/internal/broker/deadletter"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -94,6 +95,7 @@ type Shard struct {
 	overflowPin       overflowPin
 	deletions         deletionMarks
 	deadLetters       deadletter.Store
+	groups            coordinator.Store
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 	// startClusterTime is the same for the cluster time.
@@ -119,6 +121,7 @@ func New(config Config) *Shard {
 		retained:      retainedSet{deadline: stream.Never, usageAccount: account},
 		records:       recordSet{usageAccount: account},
 		deadLetters:   deadletter.NewStore(config.Generation, config.Ledger),
+		groups:        coordinator.NewStore(config.Generation, config.Ledger),
 		filterPins:    filterPinSet{deadline: stream.Never, usageAccount: account},
 	}
 }
@@ -143,7 +146,8 @@ func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
-		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes()
+		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
+		s.groups.CountBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -183,6 +187,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		return s.applyRecord(command)
 	case wire.CommandDeadLetter:
 		return s.applyDeadLetter(command)
+	case wire.CommandGroup:
+		return s.applyGroup(command)
 	case wire.CommandPinFilters:
 		status = s.applyPinFilters(command)
 	case wire.CommandSetQuota:

@@ -27,6 +27,7 @@ var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapsho
 	deadLetterSnapshotSection,
 	clusterTimeSnapshotSection,
 	pinSnapshotSection,
+	groupSnapshotSection,
 })
 
 // version5SnapshotSections is the format of wire.MinPeerProtocolVersion.

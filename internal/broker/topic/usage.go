@@ -74,6 +74,7 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 		record := s.records.queue[index]
 		return UsageSample{UsageRecords, decodeOwner([]byte(record.owner)), nil, record.getUsage().bytes}
 	})
+	sampleEntries(s.groups.CountGroups(), s.sampleGroup)
 	sampleEntries(s.pins.used.Limit(), s.samplePin)
 	sampleEntries(len(s.filterPins.pins), func(index int) UsageSample {
 		pin := s.filterPins.pins[index]

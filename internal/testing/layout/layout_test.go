@@ -27,8 +27,8 @@ var layers = []struct {
 }{
 	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
 	{"core", true, []string{
-		"broker/deadletter", "broker/replica", "broker/retention", "broker/topic", "catalog/control", "catalog/placement",
-		"sdk",
+		"broker/coordinator", "broker/deadletter", "broker/replica", "broker/retention", "broker/topic",
+		"catalog/control", "catalog/placement", "sdk",
 	}},
 	{"SDK", false, []string{"client", "sdk/hostaddress", "sdk/streamwrapper", "driver/tcpack"}},
 	{"credentials and files", false, []string{"auth", "base/textfile"}},

@@ -1,0 +1,121 @@
+package coordinator
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A report or a result beyond one of these limits is dropped. The stored progress then stays behind, which can only
+// repeat messages. Gateways block fewer topics than that.
+const (
+	maxGroupDetailBytes = 32 << 20
+	maxShardDetailBytes = 2 << 20
+	resultOverheadBytes = int64(unsafe.Sizeof(wire.RevisedResult{}))
+)
+
+// shardDetails is the rare part of a shard's progress. It is immutable.
+type shardDetails struct {
+	gapReceipt   wire.GapReceipt
+	isGapPending bool
+	topics       wire.BlockedTopics
+	digests      []byte
+	// results wait for the owner, in order of revision.
+	results []wire.RevisedResult
+}
+
+// countBytes accepts a nil receiver.
+func (d *shardDetails) countBytes() int64 {
+	if d == nil {
+		return 0
+	}
+	byteCount := int64(int(unsafe.Sizeof(*d)) + len(d.topics) + len(d.digests))
+	for index := range d.results {
+		byteCount += resultOverheadBytes + int64(len(d.results[index].Topics)+len(d.results[index].Digests))
+	}
+	return byteCount
+}
+
+func (s *shard) getProgress() wire.ShardProgress {
+	progress := wire.ShardProgress{Cursor: wire.ShardCursor{Generation: s.generation, Offset: s.offset}}
+	if d := s.details; d != nil {
+		progress.GapReceipt, progress.IsGapPending = d.gapReceipt, d.isGapPending
+		progress.Topics, progress.Digests = d.topics, d.digests
+	}
+	return progress
+}
+
+func (s *shard) getResults() []wire.RevisedResult {
+	if s.details == nil {
+		return nil
+	}
+	return s.details.results
+}
+
+// storeProgress copies progress and retains results. It returns false at a limit.
+func (g *group) storeProgress(s *shard, progress *wire.ShardProgress, results []wire.RevisedResult) bool {
+	var details *shardDetails
+	if progress.GapReceipt != 0 || progress.IsGapPending || len(progress.Topics)+len(progress.Digests)+len(results) > 0 {
+		details = &shardDetails{
+			gapReceipt: progress.GapReceipt, isGapPending: progress.IsGapPending,
+			topics: cloneBytes(progress.Topics), digests: cloneBytes(progress.Digests), results: results,
+		}
+	}
+	detailBytes := g.detailBytes + details.countBytes() - s.details.countBytes()
+	if details.countBytes() > maxShardDetailBytes || detailBytes > maxGroupDetailBytes {
+		return false
+	}
+	s.generation, s.offset, s.details = progress.Cursor.Generation, progress.Cursor.Offset, details
+	g.detailBytes = detailBytes
+	return true
+}
+
+// cloneBytes differs from bytes.Clone in that an empty result does not keep data's array reachable.
+func cloneBytes(data []byte) []byte { return append([]byte(nil), data...) }
+
+// replaceProgress returns false, and changes nothing, unless starts has exactly the group's shards.
+func (g *group) replaceProgress(starts []wire.ShardReport) bool {
+	if len(starts) != len(g.shards) {
+		return false
+	}
+	for index := range starts {
+		if starts[index].Shard != g.getShardID(index) {
+			return false
+		}
+	}
+	for index := range starts {
+		g.storeProgress(&g.shards[index], &starts[index].ShardProgress, nil)
+	}
+	return true
+}
+
+// applyReport ignores a report for an earlier ownership, as a repeated release is.
+func (g *group) applyReport(m *member, report *wire.ShardReport) {
+	s := g.findShard(report.Shard)
+	if s == nil || s.owner != m.slot || s.token != report.Token {
+		return
+	}
+	isIncluded := func(result wire.RevisedResult) bool { return result.Revision <= report.ResultRevision }
+	g.storeProgress(s, &report.ShardProgress, slices.DeleteFunc(slices.Clone(s.getResults()), isIncluded))
+	if report.IsReleased {
+		g.releaseShard(m, s, int(report.BorrowerRank))
+	}
+}
+
+func (g *group) addResult(result *wire.CallResult) {
+	s := g.findShard(result.Shard)
+	// After a seek or a deletion, the messages of an earlier call are to be handled again.
+	isOutdated := !wire.IsCoordinatedToken(result.Token) || result.Token.Sequence <= g.startRevision
+	if s == nil || (len(result.Digests) > 0 && isOutdated) {
+		return
+	}
+	g.reviseShard(s)
+	added := wire.RevisedResult{Revision: s.revision, CallResult: cloneResult(*result)}
+	g.storeProgress(s, new(s.getProgress()), append(slices.Clip(s.getResults()), added))
+}
+
+func cloneResult(result wire.CallResult) wire.CallResult {
+	result.Topics, result.Digests = cloneBytes(result.Topics), cloneBytes(result.Digests)
+	return result
+}
