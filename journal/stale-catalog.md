@@ -6,7 +6,7 @@ volumes ([ADM-3b](bugs/bug-ADM-3b-exact-restore-keeps-its-vote.md)). Both had pr
 ## Waiting for absent brokers
 
 A new leader re-creates a shard without a survivor only once it has heard each broker with a member on record, or after 30 s. Any contact spreads a rebuild's epoch.
-On five real brokers, three old voters behind a lasting partition acknowledged their first publish 31.6 s after their start, in one run.
+On five real brokers, three old voters behind a lasting partition acknowledged their first publish 31.6 s after their start, and without the wait after 2.3 s, in one run each.
 
 | Option | Outcome |
 |---|---|
