@@ -126,3 +126,26 @@ func TestRefreshWithANarrowerTokenDeliversThePermittedBacklogFirst(t *testing.T)
 	rider.expectDisconnect(packets.DisconnectNotAuthorized)
 	c.connect(1, "phone", withToken("inbox"), withSession(600))
 }
+
+func TestEndOfAnIncompleteSessionKeepsTheWillDelay(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string][]string{"the client returns": nil, "it stays away": {"offline"}} {
+		t.Run(name, func(t *testing.T) {
+			c, rider := startRiderWithBacklog(t)
+			rider.closeSocket()
+			observer := c.connect(1, "observer", withToken("status"))
+			observer.subscribe("status")
+			options := []connectOption{withToken("inbox status"), withSession(600), withWill("status", 10)}
+			rider = c.resume(1, "phone", options...)
+			rider.expectPayloads("1", "2", "3")
+			rider.expectPlainClose()
+			c.run(5 * time.Second)
+			observer.expectPayloads()
+			if expected == nil {
+				c.connect(0, "phone", options...)
+			}
+			c.run(20 * time.Second)
+			observer.expectPayloads(expected...)
+		})
+	}
+}

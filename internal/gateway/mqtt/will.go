@@ -110,8 +110,9 @@ func (c *connection) checkWillPermission() *packet.Error {
 	return packet.NewError(packet.ReasonNotAuthorized, "the token does not permit the will on topic %.256q", c.will.topic)
 }
 
-// getWillDelay returns the time from the end of the connection to the will, which is due when the session ends.
-func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.session.expiry) }
+// getWillDelay returns the time from the end of the connection to the will, which is due when the session expires.
+// A session that the gateway has ended keeps its delay, since its client is expected to reconnect at once.
+func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.getStateLifetime()) }
 
 func (c *connection) getWillLease() time.Duration {
 	return c.will.renewalInterval + willLeaseSlack + c.getWillDelay()
