@@ -76,3 +76,39 @@ func TestConfinedWildcardLosesItsSessionIfAMatchExpires(t *testing.T) {
 	c.waitUntil("the close for the gap", func() bool { return phone.isClosed })
 	c.connectExpecting(false, 1, "phone", withSession(pinnedSessionSeconds))
 }
+
+// publishUnrelatedMessages keeps the watermarks of the last shard moving, and returns the log entries beyond its own.
+func (c *cluster) publishUnrelatedMessages(count int) (otherEntryCount int) {
+	service := c.connect(1, "service")
+	countEntries := func() int { return int(c.brokers[2].engine.Broker.GetStatistics().CommittedEntryCount) }
+	previousCount := countEntries()
+	for range count {
+		service.publish(findTopic("other/", testShardCount-1), "unrelated")
+		c.run(time.Second)
+	}
+	return countEntries() - previousCount - count
+}
+
+func TestIdleConfinedWildcardsWriteNoMoreThanExactTopics(t *testing.T) {
+	countEntries := func(suffix string) int {
+		c, prefix := newKeyedCluster(t)
+		for index := range 50 {
+			c.connect(0, fmt.Sprint("phone-", index), withSession(600)).subscribe(prefix + suffix)
+		}
+		c.run(5 * time.Second) // The end of the retained messages causes one more save.
+		return c.publishUnrelatedMessages(30)
+	}
+	if actual, expected := countEntries("/#"), countEntries("/in"); actual > expected*5/4 {
+		t.Errorf("wildcards cause %d log entries, expected about the %d of exact topics", actual, expected)
+	}
+}
+
+func TestConfinedWildcardResumesFromAnUnsavedWatermarkAtTheEndOfTheWindow(t *testing.T) {
+	c, prefix := newKeyedCluster(t)
+	c.connect(0, "phone", withSession(600)).subscribe(prefix + "/#")
+	c.publishUnrelatedMessages(14)
+	c.gateways[0].Kill()
+	c.connect(1, "driver").publish(prefix+"/a", "missed")
+	c.publishUnrelatedMessages(int(testRetention/time.Second) - 2)
+	c.resume(1, "phone", withSession(600)).expectPayloads("missed")
+}

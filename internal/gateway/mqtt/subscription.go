@@ -427,10 +427,16 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	if progress.Kind == wire.ProgressRetainedEnd {
 		s.hasRetainedScan = false
 	}
+	// A watermark passes no match, so its save can wait for the renewal: from an older cursor, one shard's index finds
+	// the next match, and the pin proves that none has expired.
+	isConfined := len(s.cursors) == 1
+	canDeferSave := progress.Kind == wire.ProgressWatermark && isConfined && s.isPinned && !s.hasProvisionalCursor()
 	for span := range progress.Spans.All() {
 		s.advanceCursor(span)
 	}
-	c.countCursorChange()
+	if !canDeferSave {
+		c.countCursorChange()
+	}
 	if s.handleConfirmation != nil {
 		c.server.schedule(0, s.handleConfirmation)
 		s.handleConfirmation = nil
