@@ -56,8 +56,10 @@ func (s *session) handleRetainedDelivery(flow *stream, d *delivery, index int, i
 	case state.deliveryCount >= sub.retainedRequestCount:
 		s.report(RuleRetainedOnce, c, d.Time, "%v exceeds the %d requests of %q",
 			d.Packet, sub.retainedRequestCount, sub.Text)
-	case previous != nil && sub.retainedRequestCount == 1 && sub.RetainHandling == RetainedIfNew:
+	case previous != nil && sub.retainedRequestCount == 1 && previous.connection == c:
 		s.report(RuleRetainedOnce, c, d.Time, "%v has arrived live", d.Packet)
+	case previous != nil && sub.retainedRequestCount == 1:
+		s.checkRepetition(previous, d, isRecognized)
 	default:
 		state.deliveryCount++
 	}

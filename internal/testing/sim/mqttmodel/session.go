@@ -204,7 +204,8 @@ func (s *session) checkProgress() {
 	isRecent := func(transfer Transfer) bool {
 		return transfer.Time > leftAt-timeout && transfer.Type != Pingreq && transfer.Type != Pingresp
 	}
-	if leftAt == Never || slices.ContainsFunc(c.Transfers, isRecent) || !s.mustServe(leftAt-timeout, leftAt) {
+	isServed := s.mustServe(leftAt-timeout, leftAt) && s.findFault(ScopeGateway, c.Gateway, c.DialedAt, leftAt) == Never
+	if leftAt == Never || !isServed || slices.ContainsFunc(c.Transfers, isRecent) {
 		return
 	}
 	for _, sub := range s.subscriptions {
