@@ -54,6 +54,8 @@ type delivery struct {
 	reference *countedCopy
 	// replacesRetained is set if a SUBSCRIBE may have omitted the retained message for this live copy.
 	replacesRetained bool
+	// isAtMostOnce sends a gap notice at QoS 0.
+	isAtMostOnce bool
 }
 
 func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
@@ -90,6 +92,8 @@ type outbox struct {
 	lastOrder     uint64
 	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
 	exactlyOnce *exactlyOnceQueue
+	// expiredRuns is nil until a message has expired for a client with positions.
+	expiredRuns *expiredRuns
 	// turns is nil until the connection has a shared subscription.
 	turns          *memberTurns
 	pool           packetIDPool
@@ -127,14 +131,25 @@ func (o *outbox) getExactlyOnceWindow() int {
 	return max(int(o.receiveMaximum)/exactlyOnceWindowDivisor, 1)
 }
 
-func (o *outbox) isWindowFull() bool {
-	return len(o.inFlight)-len(o.reservedIDs) >= int(o.receiveMaximum) || o.exactlyOnce.isFull(o.getExactlyOnceWindow())
+// countFreeSlots returns the unused part of the client's Receive Maximum.
+func (o *outbox) countFreeSlots() int {
+	return int(o.receiveMaximum) - len(o.inFlight) + len(o.reservedIDs)
 }
 
-// listUnacknowledged is an iterator over the deliveries in flight, in transit and in the backlog, in no order.
+func (o *outbox) isWindowFull() bool {
+	return o.countFreeSlots() <= 0 || o.exactlyOnce.isFull(o.getExactlyOnceWindow())
+}
+
+// listUnacknowledged is an iterator over the deliveries in flight, in transit, in the backlog and in expired runs,
+// in no order.
 func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
 	for _, sent := range o.inFlight {
 		if sent.subscription != nil && !yield(&sent.origin) {
+			return
+		}
+	}
+	for expired := range o.expiredRuns.listOrigins {
+		if !yield(expired) {
 			return
 		}
 	}
@@ -232,7 +247,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
 	}
 	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
-	if c.outbox.isReservedAtQoS2(next) {
+	if next.isAtMostOnce {
+		message.QoS = 0
+	} else if c.outbox.isReservedAtQoS2(next) {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
 	hasArrived := message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next)
@@ -254,6 +271,12 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	packetBytes := message.CountBytes(c.version)
 	isOwn := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher)
 	isDropped := isOwn || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
+	if run := c.outbox.expiredRuns.findOpenRun(next.subscription); run != nil && !isDropped {
+		if !c.sendExpiryNotice(run, next, message.QoS) {
+			return false
+		}
+		c.addProperties(&message, next, &content) // The notice has reused their buffer.
+	}
 	switch {
 	case isDropped && message.QoS == 2 && !c.releaseReservation(next.computeKey()):
 		return false
@@ -380,6 +403,9 @@ func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
 		return true
 	case !c.sendsPositions, dropped.kind == kindRetained && reason != reasonTooLarge:
 		return true
+	case dropped.kind == kindLive && reason != reasonTooLarge:
+		c.extendExpiredRun(dropped)
+		return true
 	case dropped.kind == kindRetained:
 		position = wire.Position{} // The messages continue after a later one.
 	}
@@ -415,8 +441,9 @@ func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason,
 	return true
 }
 
-// completeDelivery follows a PUBACK, or the end of the transit at QoS 0.
+// completeDelivery follows a PUBACK, the release at QoS 2, or the end of the transit at QoS 0.
 func (c *connection) completeDelivery(completed *origin) {
+	c.outbox.expiredRuns.completeRun(completed)
 	if completed.kind == kindGapNotice {
 		completed.subscription.removePendingGap(completed)
 		c.countCursorChange()

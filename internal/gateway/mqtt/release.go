@@ -196,6 +196,7 @@ func (o *outbox) findFirstAwaitingPuback() uint64 {
 // releaseDelivery lets the saved cursor pass a delivery, and then sends its PUBREL.
 func (c *connection) releaseDelivery(packetID uint16) {
 	sent := c.outbox.inFlight[packetID]
+	c.completeDelivery(&sent.origin)
 	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
 	c.requireSavedSession(func() { c.queuePubrel(queuedPubrel{packetID, sent.order}) })
