@@ -116,6 +116,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [benchmark-peers](benchmark-peers.md) | The best configuration of NATS |
 | [release-figures](release-figures.md) | Each release's measurements, targets and known faults |
 | [verification](verification.md) | The simulator and the history checker, and what they found |
+| [mqtt-simulator](mqtt-simulator.md) | MQTT clients and their reference model in the simulator, and what they find | |
 | [promise-check](promise-check.md) | The independent check of the promises and the upgrade, and its failures |
 | [design-review](design-review.md) | Reviews by models that wrote none of the code |
 | [structure](structure.md) | The package layout and assertions |

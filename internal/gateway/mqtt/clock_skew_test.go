@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -125,6 +126,19 @@ func TestNativePublishGetsItsExpiryFromTheGateway(t *testing.T) {
 		c.publishNatively("offer/7", "offer", headers)
 		driver.expectExpiry(t, "offer", 15)
 	})
+}
+
+func TestRepetitionHasTheDUPFlagWithAPublishersClockAhead(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.gateways[1].StepWallClock(20 * time.Second)
+	rider := c.connect(0, "rider", withSession(60))
+	rider.subscribe("trip/42")
+	c.connect(1, "driver").publish("trip/42", "unsaved")
+	rider.expectPayloads("unsaved")
+	c.gateways[0].Kill()
+	c.gateways[1].StepWallClock(-20 * time.Second)
+	repeated := c.resume(1, "rider", withSession(60)).expectPayloads("unsaved")[0]
+	knownbug.Expect(t, "SIM-3", !repeated.Duplicate, "the repetition has DUP=%t", repeated.Duplicate)
 }
 
 func TestOnlyTheNodeWithTheWrongClockMeasuresASkew(t *testing.T) {

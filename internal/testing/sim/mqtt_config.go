@@ -133,7 +133,7 @@ func (s *Simulation) drawMQTTOptions(clientID, willTopic string) mqttclient.Opti
 func (s *Simulation) drawMQTTFilters(mayOverlap bool) []string {
 	exactTopics := slices.Clone(s.mqtt.topics)
 	candidates := chooseOne(s.random, exactTopics, exactTopics, []string{"ride/#"}, []string{"ride/0/+", "ride/1/#"},
-[]string{"ride/0/0", "ride/1/+", "ride/0/1"})
+		[]string{"ride/0/0", "ride/1/+", "ride/0/1"})
 	candidates = append(candidates, chooseOne(s.random, "status/+", "status/0"))
 	if mayOverlap {
 		candidates = append(candidates, "ride/+/0")

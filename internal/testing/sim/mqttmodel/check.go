@@ -12,6 +12,8 @@ const (
 	stepTimeout = 200 * time.Millisecond
 	// timerTimeout is how late such a cluster may act on a timer, such as a keepalive, an expiry or a will's delay.
 	timerTimeout = 2 * time.Second
+	// clockTolerance covers the network delay by which two nodes' readings of the cluster's clock differ.
+	clockTolerance = 10 * time.Millisecond
 )
 
 // Rule names a promise.

@@ -71,17 +71,21 @@ func (s *session) handleNotice(d *delivery) {
 	}
 }
 
-// excuseDroppedMessage reports whether the notice d can stand for one message. Only a retained one has no position.
+// excuseDroppedMessage reports whether the notice d can stand for dropped messages. One for expired messages covers
+// a run that ends at its position, or a filter's run of several topics. A retained message has no position either.
 func (s *session) excuseDroppedMessage(flow *stream, d *delivery) (isFound bool) {
-	for index, stored := range flow.stored {
+	isInRun := d.Notice.Reason == "expired" && d.Notice.Position == "" && d.Notice.Topic != flow.Topic
+	for index, stored := range slices.Backward(flow.stored) {
 		isNamed := d.Notice.Position == flow.Entries[index].Position.String()
 		if stored == nil || !stored.mayBeDropped(s.current, d.Time) {
 			continue
 		}
-		if isNamed {
+		isRunMember := isInRun && stored.mayHaveExpired(d.Time)
+		if isNamed || (isRunMember && flow.arrivals[stored] == "") {
 			flow.arrivals[stored] = Discarded
 		}
-		isFound = isFound || isNamed || (d.Notice.Position == "" && stored.Retain)
+		isFound = isFound || isNamed || isRunMember || (d.Notice.Position == "" && stored.Retain)
+		isInRun = isInRun || (isNamed && d.Notice.Reason == "expired")
 	}
 	return isFound || flow.HasGap
 }

@@ -26,7 +26,11 @@ func (m *message) isWill() bool { return m.Packet == m.sender.connect.Will }
 // mayBeDropped reports whether m is too large for c, or may have passed its Message Expiry Interval by the given time.
 // A payload is either above the Maximum Packet Size or far below it.
 func (m *message) mayBeDropped(c *connection, at time.Duration) bool {
-	return m.isTooLarge(c) || (m.Expiry > 0 && m.sentAt+m.Expiry <= at)
+	return m.isTooLarge(c) || m.mayHaveExpired(at)
+}
+
+func (m *message) mayHaveExpired(at time.Duration) bool {
+	return m.Expiry > 0 && m.sentAt+m.Expiry-clockTolerance <= at
 }
 
 func (m *message) isTooLarge(c *connection) bool {
