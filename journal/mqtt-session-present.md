@@ -51,6 +51,9 @@ them: a rider who returned after the trip lost the receipt on a permitted topic.
 | A gap notice for clients with positions | It cannot name a subscription that the record lacks |
 | The backlog, a close, and then Session Present = 0. Chosen | Costs one reconnect, at least 2 s later, and a reload |
 
+MQTT makes a will due when its session ends, and the close after a gap used to publish it. With the two new causes, every phone that resumed after a re-creation
+or a trip would have been reported as offline for a moment. The will now keeps its delay, and the reconnect cancels it.
+
 A session whose connection outlasts the re-creation writes its whole state again, and continues.
 
 The claim of such a session is stored as ended but with its subscriptions, and only the save after the CONNACK drops them. So a failed handshake
