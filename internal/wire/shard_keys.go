@@ -14,15 +14,14 @@ const (
 	// MaxShardKeyCount and MaxShardKeyBytes bound the comparisons that precede the hash of each topic.
 	MaxShardKeyCount = 16
 	MaxShardKeyBytes = 128
-	// shardKeySeparator cannot occur in a key.
-	shardKeySeparator = "\n"
 )
 
 // ShardKeys is a cluster's set of shard keys. A key is a pattern of literal levels and "+", such as "trip/+". If the
 // first levels of a topic match a key, only those levels select its shard. So all topics of "trip/42/#" share one.
 //
 // No topic matches two keys, and no key matches a name that starts with "$". The zero value is empty, and equal sets
-// compare equal: the value has the sorted keys, each followed by a line feed. Only ParseShardKeys makes one.
+// compare equal: the value has the sorted keys, each after a byte with its size.
+// Only ParseShardKeys makes one.
 type ShardKeys string
 
 // ParseShardKeys returns the set of patterns, or an error if one is invalid or two overlap.
@@ -41,7 +40,7 @@ func ParseShardKeys(patterns ...string) (ShardKeys, error) {
 				return "", fmt.Errorf("the shard keys %q and %q overlap: a topic may match only one", other, pattern)
 			}
 		}
-		keys += ShardKeys(pattern + shardKeySeparator)
+		keys += ShardKeys(append([]byte{byte(len(pattern))}, pattern...))
 	}
 	return keys, nil
 }
@@ -83,9 +82,17 @@ func canMatchSameTopic(first, second string) bool {
 func (k ShardKeys) IsZero() bool { return k == "" }
 
 // List returns the sorted keys.
-func (k ShardKeys) List() []string {
-	keys := strings.Split(string(k), shardKeySeparator)
-	return keys[:len(keys)-1]
+func (k ShardKeys) List() (keys []string) {
+	for key := ""; k != ""; keys = append(keys, key) {
+		key, k = k.cutFirstKey()
+	}
+	return keys
+}
+
+// cutFirstKey needs a set that is not empty. It accepts a truncated key, since the SDK gets the set from the network.
+func (k ShardKeys) cutFirstKey() (key string, rest ShardKeys) {
+	end := min(1+int(k[0]), len(k))
+	return string(k[1:end]), k[end:]
 }
 
 // String returns the keys for a message to an operator.
@@ -113,8 +120,8 @@ func (k ShardKeys) Match(name []byte) (key string, prefix []byte) {
 	if len(name) == 0 || name[0] == '$' {
 		return "", nil
 	}
-	for rest := string(k); rest != ""; {
-		key, rest, _ = strings.Cut(rest, shardKeySeparator)
+	for k != "" {
+		key, k = k.cutFirstKey()
 		if prefixBytes := matchShardKey(key, name); prefixBytes >= 0 {
 			return key, name[:prefixBytes]
 		}
