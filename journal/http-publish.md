@@ -62,3 +62,11 @@ The difference includes the other changes above. It is larger with several proce
 |---|---|---|
 | `GOMAXPROCS=1` | 42 to 44 µs | 60 to 62 µs |
 | Unrestricted, on 32 cores | 45 to 49 µs | 94 to 101 µs |
+
+## An upgrade on a reused connection
+
+A WebSocket upgrade after a publish was first closed without a response, on the guess that a proxy repeats it on a new connection. A model tester showed that nginx repeats it on the next gateway's pooled
+connection instead, and then excludes them all: 152 of 160 publishes got 502. Any status in place of the close would have kept the gateways in the pool, but failed the page.
+So the connection now moves from the HTTP handler to the MQTT one (`eventloop.UpgradeToWebSocket`), and 0 of 20 publishes fail.
+
+The response is written before the new handler starts. That handler dates the CONNECT from the socket's last write, and would otherwise refuse it as late on a connection that had been idle for 12 s.

@@ -93,6 +93,7 @@ func TestUsageErrorsNameTheValue(t *testing.T) {
 		{"version extra", `"extra"`},
 		{"node --bogus", "--bogus"},
 		{"node --machine m", "--name is required"},
+		{"node --websocket-origin https://*.example.com --check-config", "--websocket-origin: origin is"},
 		{broker + "--roles gateway", `unknown role "gateway"`},
 		{broker + "--name a\x1bb", `--name "a\x1bb"`},
 		{broker + "--bootstrap 127.0.0.1", "both set"},

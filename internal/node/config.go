@@ -104,7 +104,15 @@ func (c *Config) Resolve() error {
 		addressError = c.validateExposure()
 	}
 	return errors.Join(c.resolveIdentity(), c.validateMembership(), addressError, c.ResolveLimits(), c.Gateway.Validate(),
+		c.validateOrigins(),
 		ValidateClusterSettings(c.Cluster.ShardCount, c.Cluster.ReplicaCount, c.Cluster.Retention))
+}
+
+func (c *Config) validateOrigins() error {
+	if err := eventloop.ValidateOrigins(c.WebSocketOrigins); err != nil {
+		return fmt.Errorf("--websocket-origin: %w", err)
+	}
+	return nil
 }
 
 func (c *Config) resolveIdentity() error {

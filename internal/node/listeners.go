@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pires/go-proxyproto"
+
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/driver/ring"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -127,6 +129,9 @@ func (n *node) startHTTPServers(ctx context.Context) {
 		GetOverview: admin.NewOverviewSource(topology, n.agent.GetStatusFromBrokers), GetHealth: topology.GetHealth,
 	}
 	listener := n.adminListener
+	if n.config.ProxyProtocol && n.config.Supervision == nil {
+		listener = SkipProxyHeaders(listener)
+	}
 	if n.credentials.ClientTLS != nil {
 		config.CheckToken, config.CheckViewerToken = n.credentials.CheckAdminToken, n.credentials.CheckViewerToken
 		// A supervised node's listener is on loopback, behind the admin process, which has the TLS.
@@ -137,6 +142,13 @@ func (n *node) startHTTPServers(ctx context.Context) {
 		config.IsLoopback = eventloop.IsLoopbackHost(n.config.AdminListen)
 	}
 	n.serveHTTP(ctx, listener, admin.NewHandler(config))
+}
+
+// SkipProxyHeaders lets the connections of an admin port start with a PROXY header, which some load balancers send on
+// their health checks too. Its address is ignored, since that port is also reached directly.
+func SkipProxyHeaders(listener net.Listener) net.Listener {
+	ignoreHeader := func(proxyproto.ConnPolicyOptions) (proxyproto.Policy, error) { return proxyproto.IGNORE, nil }
+	return &proxyproto.Listener{Listener: listener, ConnPolicy: ignoreHeader}
 }
 
 // NewHTTPServer returns a server with the limits of an admin port.

@@ -87,6 +87,14 @@ func (q *sendQueue) setOwner(owner stream.BufferOwner) {
 	}
 }
 
+// removeOwner reverses setOwner for a queue that has no shared payload.
+func (q *sendQueue) removeOwner() {
+	for c := q.head; c != nil; c = c.next {
+		q.charge(-cap(c.data), -cap(c.data))
+	}
+	q.owner = nil
+}
+
 func (q *sendQueue) hasCapacity(size int) bool {
 	return q.tail != nil && cap(q.tail.data)-len(q.tail.data) >= size
 }

@@ -21,6 +21,8 @@ type conn struct {
 	unconsumed *chunk
 	// codec is nil unless the connection uses TLS or WebSocket.
 	codec *codec
+	// listener is nil unless a handshake preceded the connection.
+	listener *Listener
 	// ring is nil unless the connection is a link within the host.
 	ring       *ringEnd
 	closeErr   error
@@ -54,13 +56,19 @@ type conn struct {
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.
 func (l *Loop) startConnection(c *conn, accept stream.Acceptor) {
 	c.flow.Socket = c
+	c.startHandler(accept)
+	if c.codec != nil {
+		// The handshake may have read past its end, and no event announces those bytes.
+		c.receive(c.codec.takeReadAhead())
+	}
+}
+
+func (c *conn) startHandler(accept stream.Acceptor) {
 	c.handler = accept(c)
 	owner, _ := c.handler.(stream.BufferOwner)
 	c.queue.setOwner(owner)
 	if c.codec != nil {
 		c.codec.encoded.setOwner(owner)
-		// The handshake may have read past its end, and no event announces those bytes.
-		c.receive(c.codec.takeReadAhead())
 	}
 }
 

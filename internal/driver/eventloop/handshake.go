@@ -132,7 +132,7 @@ func (h *handshake) grantStep() {
 	socket := &handshakeSocket{handshake: h, steps: make(chan struct{}, 1)}
 	h.socket = socket
 	h.loop.goroutines.Go(func() {
-		c := &conn{loop: h.loop, descriptor: h.descriptor, remote: h.remote}
+		c := &conn{loop: h.loop, listener: h.listener, descriptor: h.descriptor, remote: h.remote}
 		err := h.listener.negotiate(c, socket)
 		if !socket.aborted {
 			h.loop.Post(func() { h.finish(c, err) })
@@ -200,6 +200,7 @@ func (h *handshake) finish(c *conn, err error) {
 func (h *handshake) fail(err error) {
 	h.loop.statistics.HandshakeFailureCount++
 	h.loop.logger.Debug("client handshake failed", "remote_address", h.remote, "error", err)
+	h.loop.logRefusedUpgrade(h.remote, err)
 	discardInput(h.descriptor, h.loop.reader.buffer[:])
 	h.shutDown()
 }

@@ -61,3 +61,42 @@ func (s *Listener) negotiateWebSocket(c *conn, socket io.ReadWriter, raw *handsh
 	c.codec.websocket = &websocketDecoder{}
 	return nil
 }
+
+// UpgradeToWebSocket answers an upgrade that is not the first request of a connection, as in a proxy's pool. Only
+// the HandleData of a connection with HTTP requests may call it, and must then consume all its data. header is the
+// request. If that is refused, the connection closes. Otherwise the handler gets HandleClose at once, and the
+// listener's acceptor provides the next one.
+func UpgradeToWebSocket(accepted stream.Conn, header []byte) {
+	c := accepted.(*conn)
+	var response bytes.Buffer
+	err := c.listener.config.WebSocket.upgrade(struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader(header), &response}, IsLoopbackHost(c.listener.address))
+	c.Commit(append(c.Buffer(response.Len()), response.Bytes()...), stream.Normal)
+	if err != nil {
+		c.loop.statistics.HandshakeFailureCount++
+		c.loop.logRefusedUpgrade(c.remote, err)
+		c.Close()
+		return
+	}
+	if c.codec == nil {
+		c.codec = newCodec(nil)
+		c.codec.encoded.setOwner(c.queue.owner)
+	}
+	// The responses must not be framed.
+	for c.queue.byteCount > 0 {
+		c.codec.encodeRecord(&c.queue, &c.loop.writer, maxEncodeBytes)
+	}
+	c.codec.websocket = &websocketDecoder{}
+	// The age of the client's next request counts from this write, and not from the previous response.
+	c.writeUntilBlocked()
+	c.handshakeStartedAt = c.loop.clock.Now
+
+	c.queue.charge(-int(c.chargedInputBytes), -int(c.chargedInputBytes))
+	c.queue.removeOwner()
+	c.codec.encoded.removeOwner()
+	c.handler.HandleClose(nil)
+	c.startHandler(c.listener.accept)
+	c.queue.charge(int(c.chargedInputBytes), int(c.chargedInputBytes))
+}

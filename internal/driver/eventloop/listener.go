@@ -61,7 +61,7 @@ type Listener struct {
 // It may be called from any goroutine, also before Run.
 func (l *Loop) ListenClients(config ListenerConfig) (*Listener, error) {
 	if config.WebSocket != nil {
-		if err := config.WebSocket.validate(); err != nil {
+		if err := ValidateOrigins(config.WebSocket.AllowedOrigins); err != nil {
 			return nil, err
 		}
 		config.Refusal = []byte(websocketRefusal)

@@ -115,6 +115,7 @@ type Loop struct {
 	// spareDescriptor is given up at the file limit, so that a client can be accepted and refused.
 	spareDescriptor int
 	nextRefusalLog  time.Duration
+	nextUpgradeLog  time.Duration
 
 	// lifetime ends when the loop stops. It cancels goroutines, for which the loop then waits.
 	lifetime    context.Context

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/gobwas/ws"
@@ -31,16 +31,6 @@ type WebSocketConfig struct {
 	AcceptsHTTP bool
 }
 
-func (c *WebSocketConfig) validate() error {
-	for _, origin := range c.AllowedOrigins {
-		parsed, err := url.Parse(origin)
-		if origin != "*" && (err != nil || parsed.Host == "" || !strings.EqualFold(origin, parsed.Scheme+"://"+parsed.Host)) {
-			return fmt.Errorf(`allowed origin %q is neither "*" nor of the form "https://example.com[:port]"`, origin)
-		}
-	}
-	return nil
-}
-
 // upgradeRequest has the headers that tell a web page from a program.
 type upgradeRequest struct {
 	host         string
@@ -53,14 +43,12 @@ type upgradeRequest struct {
 // origin, because such a page may only use TLS and the server has no certificate for its name.
 func (c *WebSocketConfig) isOriginAllowed(origin string, request *upgradeRequest) bool {
 	if parsed, err := url.Parse(origin); err == nil {
-		isOwnHost := parsed.Host != "" && strings.EqualFold(parsed.Host, request.host)
+		isOwnHost := isSameOrigin(origin, parsed.Scheme+"://"+request.host)
 		if IsLoopbackHost(parsed.Host) || isOwnHost && (parsed.Scheme == "https" || !request.hasUserAgent) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(c.AllowedOrigins, func(allowed string) bool {
-		return allowed == "*" || strings.EqualFold(allowed, origin)
-	})
+	return IsOriginListed(c.AllowedOrigins, origin)
 }
 
 // upgrade performs the opening handshake. A loopback listener without allowed origins serves only
@@ -98,7 +86,7 @@ func (c *WebSocketConfig) upgrade(conn io.ReadWriter, isLoopbackListener bool) e
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
 			for _, origin := range request.origins {
 				if !c.isOriginAllowed(origin, &request) {
-					return nil, rejectUpgrade(http.StatusForbidden, "origin %.100q is not among the allowed origins", origin)
+					return nil, rejectUpgrade(http.StatusForbidden, "origin %.100q is not listed in --websocket-origin", origin)
 				}
 			}
 			if !hasSubprotocol {
@@ -110,9 +98,17 @@ func (c *WebSocketConfig) upgrade(conn io.ReadWriter, isLoopbackListener bool) e
 	return err
 }
 
+// logRefusedUpgrade reports a wrong origin, host, path or subprotocol, of which a page's script learns nothing.
+func (l *Loop) logRefusedUpgrade(remote netip.AddrPort, err error) {
+	if _, isRefusal := errors.AsType[*ws.ConnectionRejectedError](err); isRefusal && l.clock.Now >= l.nextUpgradeLog {
+		l.nextUpgradeLog = l.clock.Now + refusalLogInterval
+		l.logger.Warn("WebSocket upgrade refused", "remote_address", remote, "error", err)
+	}
+}
+
 func rejectUpgrade(status int, format string, arguments ...any) error {
 	return ws.RejectConnectionError(ws.RejectionStatus(status), ws.RejectionReason(fmt.Sprintf(format, arguments...)),
-		ws.RejectionHeader(ws.HandshakeHeaderString("X-Content-Type-Options: nosniff\r\n")))
+		ws.RejectionHeader(ws.HandshakeHeaderString("X-Content-Type-Options: nosniff\r\nConnection: close\r\n")))
 }
 
 // websocketDecoder turns a client's frames into a byte stream. It buffers no payload, because MQTT

@@ -11,9 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gobwas/ws"
 	"github.com/gobwas/ws/wsutil"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
 // websocketClient is a byte stream over the library's client-side framing.
@@ -94,6 +97,11 @@ func TestUpgradeChecksPathHostOriginAndSubprotocol(t *testing.T) {
 		{"own host with TLS", "/mqtt", "Host: example.net|Origin: https://example.net|User-Agent: a" + mqtt, []string{"https://example.com"}, 101},
 		{"rebinding page", "/mqtt", "Host: example.net:7403|Origin: http://example.net:7403|user-agent: a" + mqtt, []string{"https://example.com"}, 403},
 		{"own host at another port", "/mqtt", "Host: example.net:7403|Origin: https://example.net" + mqtt, []string{"https://example.com"}, 403},
+		{"default port", "/mqtt", "Host: a|Origin: https://example.com" + mqtt, []string{"HTTPS://Example.com:443"}, 101},
+		{"other scheme", "/mqtt", "Host: a|Origin: http://example.com:443" + mqtt, []string{"https://example.com"}, 403},
+		{"IPv6", "/mqtt", "Host: a|Origin: http://[2001:db8::1]" + mqtt, []string{"http://[2001:DB8:0::1]:80"}, 101},
+		{"app", "/mqtt", "Host: a|Origin: capacitor://app" + mqtt, []string{"capacitor://app"}, 101},
+		{"own host with its port", "/mqtt", "Host: a:443|Origin: https://a|User-Agent: a" + mqtt, []string{"http://b"}, 101},
 		{"any page", "/mqtt", "Host: localhost|Origin: null" + mqtt, []string{"*"}, 101},
 		{"wrong path", "/", "Host: localhost" + mqtt, nil, 404},
 		{"wrong subprotocol", "/mqtt", "Host: localhost|Sec-WebSocket-Protocol: chat", nil, 400},
@@ -103,7 +111,10 @@ func TestUpgradeChecksPathHostOriginAndSubprotocol(t *testing.T) {
 			t.Errorf("%s: status = %d, expected %d", test.name, status, test.expected)
 		}
 	}
-	for _, origin := range []string{"example.com", "https://example.com/", ""} {
+	for _, origin := range []string{
+		"example.com", "https://example.com/", "", "https://*.example.com", "https://a@example.com", "https://é.example",
+		"https://example.com:65536",
+	} {
 		if _, err := loop.ListenClients(ListenerConfig{Address: anyPort, WebSocket: &WebSocketConfig{AllowedOrigins: []string{origin}}}); err == nil {
 			t.Errorf("allowed origin %q was accepted", origin)
 		}
@@ -189,5 +200,59 @@ func FuzzDecoderIgnoresPacketBoundaries(f *testing.F) {
 		if pieces := fmt.Sprint(decodeInPieces(data, int(pieceBytes)+1)); pieces != whole {
 			t.Errorf("in pieces: %s, expected %s", pieces, whole)
 		}
+	})
+}
+
+// owningHandler sums what the driver charges it.
+type owningHandler struct {
+	stream.Handler
+	heldBytes int
+}
+
+func (h *owningHandler) ChargeBuffers(heldBytes, _ int) { h.heldBytes += heldBytes }
+
+func TestLaterUpgradeMovesTheConnectionToANewHandler(t *testing.T) {
+	const idleDuration = 500 * time.Millisecond
+	runWithEachStack(t, func(t *testing.T, loop *Loop, stack protocolStack) {
+		if stack.listener.WebSocket == nil {
+			return
+		}
+		config := stack.listener
+		config.WebSocket, stack.listener.WebSocket = &WebSocketConfig{AcceptsHTTP: true}, nil
+		var handlers []*owningHandler
+		var requestAge time.Duration
+		var upgradedAt time.Time
+		closeCount := 0
+		client := stack.dial(t, serveClients(t, loop, config, func(conn stream.Conn) stream.Handler {
+			handler := &owningHandler{Handler: acceptEcho(conn)}
+			if handlers = append(handlers, handler); IsWebSocket(conn) {
+				requestAge = stream.GetRequestAge(conn) - time.Since(upgradedAt)
+				return handler
+			}
+			handler.Handler = &testHandler{onClose: func(error) { closeCount++ }, onData: func(data []byte) int {
+				// The first request stays unconsumed, so the driver has a buffer to move.
+				if !bytes.HasSuffix(data, []byte("\r\n\r\n")) {
+					return 0
+				}
+				upgradedAt = time.Now()
+				UpgradeToWebSocket(conn, data[len("POST"):])
+				return len(data)
+			}}
+			return handler
+		}))
+		sendBytes(t, client, "P")
+		waitUntil(t, loop, func() bool { return len(handlers) == 1 })
+		sendBytes(t, client, "OST")
+		waitUntil(t, loop, func() bool { return handlers[0].heldBytes > 0 })
+		time.Sleep(idleDuration)
+		client = upgradeClient(t, client)
+		sendBytes(t, client, "echo")
+		expectBytes(t, client, "echo")
+		waitUntil(t, loop, func() bool { return handlers[0].heldBytes == 0 && handlers[1].heldBytes == 0 })
+		callOnLoop(t, loop, func() {
+			if closeCount != 1 || requestAge >= idleDuration/2 {
+				t.Errorf("closeCount=%d and requestAge=%s, expected 1 and no idle time", closeCount, requestAge)
+			}
+		})
 	})
 }

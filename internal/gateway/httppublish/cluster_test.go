@@ -45,6 +45,10 @@ func dialGateway(t *testing.T, node *devcluster.Node, config *tls.Config) *rawCl
 	if config != nil {
 		conn = tls.Client(conn, config)
 	}
+	return newRawClient(t, conn)
+}
+
+func newRawClient(t *testing.T, conn net.Conn) *rawClient {
 	t.Cleanup(func() { conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(time.Minute))
 	return &rawClient{t, conn, bufio.NewReader(conn)}

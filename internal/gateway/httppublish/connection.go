@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -81,8 +80,8 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 
 // continueRequest consumes the request at the start of data once it is complete and admitted.
 func (c *connection) continueRequest(data []byte) (consumedBytes int) {
-	if c.request == nil {
-		c.beginRequest(data)
+	if c.request == nil && c.beginRequest(data) {
+		return len(data) // A WebSocket client sends nothing more before the response (RFC 6455 section 4.1).
 	}
 	if c.request == nil || !c.CanRead() {
 		return 0
@@ -113,7 +112,7 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 }
 
 // beginRequest checks a complete header and its token, so that a stranger's body is never buffered.
-func (c *connection) beginRequest(data []byte) {
+func (c *connection) beginRequest(data []byte) (isUpgrade bool) {
 	if c.scannedBytes == 0 {
 		c.requestStartedAt = c.server.Gateway.Clock.Now
 	}
@@ -122,14 +121,13 @@ func (c *connection) beginRequest(data []byte) {
 	case failure != nil:
 		c.request = &request{}
 		c.failRequest(failure)
-		return
+		return false
 	case r == nil:
 		c.scannedBytes = len(data)
-		return
+		return false
 	case r.url.Path == eventloop.WebSocketPath && strings.EqualFold(r.header.Get("Upgrade"), "websocket"):
-		// A proxy has reused this connection. Without a response, it repeats a GET on a new one.
-		c.closeConnection()
-		return
+		eventloop.UpgradeToWebSocket(c.socket.Conn, data[:r.headerBytes])
+		return true
 	}
 	c.request, c.scannedBytes = r, 0
 	c.socket.unreadBytes = r.getLength()
@@ -137,22 +135,22 @@ func (c *connection) beginRequest(data []byte) {
 	c.isClosing = c.isClosing || r.isLast
 	if failure := c.server.checkRequest(r); failure != nil {
 		c.failRequest(failure)
-		return
+		return false
 	}
 	if r.method == http.MethodOptions {
 		c.isClosing = true
 		c.sendResponse(http.StatusNoContent, nil)
-		return
+		return false
 	}
 	c.authenticateRequest()
+	return false
 }
 
 // checkRequest refuses every page by default, also one from loopback or from the request's own host, which DNS
 // rebinding can produce. Browsers send Origin with each POST.
 func (s *Server) checkRequest(r *request) *failure {
 	if origins := r.header.Values("Origin"); len(origins) > 0 {
-		isAllowed := slices.ContainsFunc(s.AllowedOrigins, func(allowed string) bool { return allowed == "*" || strings.EqualFold(allowed, origins[0]) })
-		if !isAllowed {
+		if !eventloop.IsOriginListed(s.AllowedOrigins, origins[0]) {
 			return newFailure(http.StatusForbidden, "origin %.100q is not listed in --websocket-origin", origins[0])
 		}
 		r.allowedOrigin = origins[0]

@@ -38,6 +38,7 @@ const (
 type adminConfig struct {
 	Name, Address, CredentialDirectory string
 	Nodes                              []adminNode
+	ProxyProtocol                      bool
 }
 
 type adminNode struct {
@@ -70,6 +71,9 @@ func RunAdmin(ctx context.Context, encodedConfig string, logger *slog.Logger) (e
 	listener, err := node.InheritAdminListener()
 	if err != nil {
 		return err
+	}
+	if p.ProxyProtocol {
+		listener = node.SkipProxyHeaders(listener)
 	}
 	config := admin.HostConfig{Config: admin.Config{Node: p, Metrics: p.newGatherer()}, GetHost: p.getHostStatus, Forward: http.HandlerFunc(p.forwardRequest)}
 	if p.CredentialDirectory == "" {

@@ -198,6 +198,7 @@ func (c *Config) buildNodeArguments(index int, ports *ports) []string {
 
 func (c *Config) buildAdminArguments(ports *ports) ([]string, error) {
 	config := adminConfig{Name: c.Node.Name, Address: ports.admin.address, CredentialDirectory: c.Node.Auth.Directory}
+	config.ProxyProtocol = c.Node.ProxyProtocol
 	for index, plan := range c.Nodes {
 		config.Nodes = append(config.Nodes, adminNode{NodePlan: plan, Address: ports.nodeAdmins[index].address, PeerAddress: offsetPort(c.Node.Advertise, index)})
 	}
