@@ -18,10 +18,6 @@ const (
 	// outageTimeout is how long a request of an open connection waits for an unavailable shard. The
 	// connection may not be read meanwhile, so without a limit, that of a vanished client would stay.
 	outageTimeout = 2 * time.Minute
-	// Results wait for their tasks, and a link is read regardless. While they have maxAnswerBytes, a result with more
-	// than maxSmallValueBytes is dropped and read again.
-	maxAnswerBytes     = 8 << 20
-	maxSmallValueBytes = 4 << 10
 )
 
 // result is the answer to a proposal. A status that is neither an acknowledgment nor a conflict
@@ -68,7 +64,9 @@ type proposal struct {
 	deadline          time.Duration
 	failureCount      int
 	hasUnansweredCopy bool
-	done              func(answer result)
+	// droppedBytes is the size of a dropped result, from then until the next one.
+	droppedBytes int
+	done         func(answer result)
 }
 
 // propose calls done once, from Poll.
@@ -104,6 +102,7 @@ func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Comma
 // resend does nothing long after the deadline, as after a pause of the gateway, so that the age of any copy is bounded.
 func (p *proposal) resend() {
 	if p.server.clock.Now > p.deadline+proposalTimeout {
+		p.server.endRepeatedRead(p)
 		p.done(result{status: wire.StatusTooOld, hasUnansweredCopy: p.hasUnansweredCopy})
 	} else {
 		p.send()
@@ -119,9 +118,11 @@ func (p *proposal) send() {
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s := p.server
-	if len(value) > maxSmallValueBytes && s.answerBytes > maxAnswerBytes {
+	s.endRepeatedRead(p)
+	if len(value) > maxSmallValueBytes && s.answers.queuedBytes > maxAnswerBytes {
 		// Only reads and conflicts have large values, so the command can be repeated.
-		status, position, value = wire.StatusBusy, wire.Position{}, nil
+		s.dropAnswer(p, len(value))
+		return
 	}
 	p.hasUnansweredCopy = p.hasUnansweredCopy || status == wire.StatusRetry
 	if (status == wire.StatusRetry || status.IsTransient()) && s.clock.Now < p.deadline {
@@ -130,9 +131,10 @@ func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire
 		return
 	}
 	answer := result{status, position, bytes.Clone(value), p.hasUnansweredCopy}
-	s.answerBytes += len(value)
+	s.answers.queuedBytes += len(value)
 	s.schedule(0, func() {
-		s.answerBytes -= len(answer.value)
+		s.answers.queuedBytes -= len(answer.value)
+		s.repeatDroppedReads()
 		p.done(answer)
 	})
 }

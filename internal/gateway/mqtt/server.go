@@ -68,8 +68,7 @@ type Server struct {
 
 	// pinRetryingCount closed connections wait to repeat their pins.
 	pinRetryingCount int
-	// answerBytes counts the values of the results in tasks.
-	answerBytes int
+	answers          answerBudget
 
 	copies copyTable
 

@@ -29,6 +29,8 @@ type singleNode struct {
 	engine    *engine.Engine
 	clock     stream.Clock
 	scheduler *scheduler.Scheduler
+	// readTime is the scheduler's clock, which by default stands still during an iteration.
+	readTime func() time.Duration
 }
 
 func (n *singleNode) Schedule(job *stream.Job) { n.scheduler.Schedule(job) }
@@ -42,7 +44,8 @@ func newSingleNode(config gateway.Config) *singleNode { return newShardedSingleN
 
 func newShardedSingleNode(config gateway.Config, shardCount int) *singleNode {
 	n := &singleNode{}
-	n.scheduler = scheduler.New(&n.clock, func() time.Duration { return n.clock.Now })
+	n.readTime = func() time.Duration { return n.clock.Now }
+	n.scheduler = scheduler.New(&n.clock, func() time.Duration { return n.readTime() })
 	self := wire.NodeInfo{ID: 1, Name: "node", Roles: wire.RoleBroker | wire.RoleIngress | wire.RoleEgress}
 	members := []wire.Member{{ID: 1, Node: 1}}
 	table := assignment.Table{

@@ -82,3 +82,46 @@ func TestAnsweredSubscribeIsNotChargedAsABuffer(t *testing.T) {
 		t.Errorf("an idle connection is charged %d bytes, expected the %d that it has after its next packet", idleBytes, currentBytes)
 	}
 }
+
+// The records are four times what a gateway keeps for its tasks, so most first results are dropped.
+func TestLargeSessionsThatResumeTogetherAreReadAtMostOnceMore(t *testing.T) {
+	t.Parallel()
+	const sessionCount, topicCount, nameBytes = 500, 64, 1000
+	n := newSingleNode(gateway.Config{})
+	var topics []string
+	for index := range topicCount {
+		topics = append(topics, fmt.Sprintf("%0*d", nameBytes, index))
+	}
+	connects := make([][]byte, sessionCount)
+	for index := range connects {
+		connect := makeConnect(fmt.Sprint("phone-", index), withSession(3600))
+		conn := n.connectClient(t, connect)
+		conn.subscribeWithoutRetained(t, topics...)
+		conn.handler.HandleClose(nil)
+		connects[index] = encodePackets(connect)
+	}
+	n.run(time.Second)
+
+	// Each step of a job now takes a whole turn, so results arrive faster than their tasks run.
+	var elapsed time.Duration
+	n.readTime = func() time.Duration { elapsed += time.Millisecond; return elapsed }
+	var conns []*memoryConn
+	for _, connect := range connects {
+		conns = append(conns, n.open())
+		conns[len(conns)-1].handler.HandleData(connect)
+	}
+	previousCount := n.engine.Broker.GetStatistics().CommittedEntryCount
+	for range 4000 {
+		n.clock.Now += time.Millisecond
+		n.runIteration()
+	}
+	// A session needs a creation that conflicts, its repetition, and a claim. Timers took 6.7 entries per session.
+	if count := n.engine.Broker.GetStatistics().CommittedEntryCount - previousCount; count > 4*sessionCount {
+		t.Errorf("the resumes took %d log entries, expected at most %d", count, 4*sessionCount)
+	}
+	for index, conn := range conns {
+		if !bytes.HasPrefix(conn.written, []byte{0x20}) || conn.isClosed {
+			t.Fatalf("session %d has the answer %.8x, expected a CONNACK", index, conn.written)
+		}
+	}
+}
