@@ -36,6 +36,7 @@ type runFlags struct {
 	startTime       int64
 	caPath          string
 	tokenPath       string
+	tokenKeyPath    string
 	isJSON          bool
 }
 
@@ -63,6 +64,11 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&options.Addresses.MQTT, "mqtt-server", nil, "with --server and --mqtt: the cluster's MQTT `ADDRS`")
 	flags.StringVar(&f.caPath, "tls-ca", "", "with --server: use TLS and trust the CA in this `FILE`")
 	flags.StringVar(&f.tokenPath, "token-file", "", "with --server: `FILE` with a client token")
+	flags.StringVar(&f.tokenKeyPath, "token-key-file", "", "with --server: the `FILE` whose key signs real phones' tokens")
+	flags.StringSliceVar(&options.AdminAddresses, "admin", nil,
+		"with --server: admin `ADDRS` of all hosts with brokers, whose log entries the report then counts")
+	flags.BoolVar(&options.Workload.OmitsShardKeys, "no-shard-keys", false,
+		"ignore shard_keys, and make phones subscribe by name instead of by filter_pattern, for a build without keys")
 	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --server: something else applies the file's server faults on schedule")
 }
 
@@ -114,6 +120,9 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 	if err != nil {
 		return options, nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if err := f.configureTarget(&options, plan); err != nil {
+		return options, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	options.WorkloadName, options.Progress, options.WorkerToken = filepath.Base(path), command.ErrOrStderr(), os.Getenv(workerTokenVariable)
 	if f.startTime != 0 {
 		options.StartTime = time.Unix(f.startTime, 0)
@@ -127,11 +136,31 @@ func (f *runFlags) buildOptionsFromText(command *cobra.Command, path, text strin
 	if options.Servers.Target.Name == target.NATSMQTT {
 		options.Servers.Target.PhonesUseMQTT = true
 	}
-	if err := options.Servers.Target.ReadCredentials(f.caPath, f.tokenPath); err != nil {
+	if err := options.Servers.Target.ReadCredentials(f.caPath, f.tokenPath, f.tokenKeyPath); err != nil {
 		return options, nil, err
 	}
 	err = f.resolveHost(&options)
 	return options, plan, err
+}
+
+// configureTarget applies what the workload demands of the target.
+func (f *runFlags) configureTarget(options *runner.Options, plan *workload.Plan) error {
+	config, isRunning := &options.Servers.Target, len(options.Addresses.Publish) > 0
+	hasMembers := func(group *workload.Group) bool { return group.MembersPerPartition > 0 }
+	switch {
+	case config.Name != target.Hivelane && (plan.RealPhones != nil || slices.ContainsFunc(plan.Groups, hasMembers)):
+		return fmt.Errorf("real phones and consumer groups do not apply to --target=%s", config.Name)
+	case config.PhonesUseMQTT && config.QoS == 0 && slices.ContainsFunc(plan.Groups, hasMembers):
+		return errors.New("consumer groups are checked by positions, which --mqtt-qos=0 turns off")
+	case plan.RealPhones == nil:
+		return nil
+	case config.QoS != 1:
+		return fmt.Errorf("real phones use QoS 1, but --mqtt-qos=%d", config.QoS)
+	case isRunning && (len(options.Addresses.MQTT) == 0 || f.caPath == "" || f.tokenPath == "" || f.tokenKeyPath == ""):
+		return errors.New("real phones with --server require --mqtt-server, --tls-ca, --token-file and --token-key-file")
+	}
+	config.PhonesUseMQTT, options.Servers.UsesTLS = true, !isRunning
+	return nil
 }
 
 func (f *runFlags) validate() error {
@@ -165,6 +194,8 @@ func (f *runFlags) validate() error {
 		return errors.New("--mqtt or --target=nats-mqtt with --server requires --mqtt-server")
 	case !isRunning && (len(options.Workers)+len(options.Addresses.Subscribe)+len(options.Addresses.MQTT)+len(f.caPath+f.tokenPath) > 0 || options.HasExternalFaults):
 		return errors.New("--workers, --subscribe-server, --mqtt-server, --tls-ca, --token-file and --external-faults require --server")
+	case !isRunning && len(options.AdminAddresses)+len(f.tokenKeyPath) > 0:
+		return errors.New("--admin and --token-key-file require --server")
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package auth
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -185,11 +186,16 @@ type TokenRequest struct {
 
 // SignToken signs a token with the P-256 key in the PEM file at keyPath.
 func SignToken(keyPath string, request TokenRequest) (string, error) {
-	if _, err := NewIdentity(request.Subject, request.ExpiresAt, request.Permissions); err != nil {
-		return "", err
-	}
 	key, err := readPrivateKey(keyPath)
 	if err != nil {
+		return "", err
+	}
+	return SignTokenWithKey(key, request)
+}
+
+// SignTokenWithKey is SignToken for a caller that signs many tokens.
+func SignTokenWithKey(key *ecdsa.PrivateKey, request TokenRequest) (string, error) {
+	if _, err := NewIdentity(request.Subject, request.ExpiresAt, request.Permissions); err != nil {
 		return "", err
 	}
 	unsigned := claims{Permissions: request.Permissions, RegisteredClaims: jwt.RegisteredClaims{
@@ -200,7 +206,7 @@ func SignToken(keyPath string, request TokenRequest) (string, error) {
 	}
 	token, err := jwt.NewWithClaims(jwt.SigningMethodES256, unsigned).SignedString(key)
 	if err != nil {
-		return "", fmt.Errorf("sign with %s, which must be a P-256 key: %w", keyPath, err)
+		return "", fmt.Errorf("sign the token, which needs a P-256 key: %w", err)
 	}
 	if len(token) > MaxTokenBytes {
 		return "", fmt.Errorf("token has %d bytes, the limit is %d", len(token), MaxTokenBytes)

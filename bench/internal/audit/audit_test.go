@@ -95,7 +95,7 @@ func checkLogs(t *testing.T, text string, numbering target.Numbering, batch Batc
 		t.Fatal(err)
 	}
 	total := NewResult(plan)
-	total.Merge(CheckPartition(plan, target.Guarantees{Numbering: numbering}, Partition{0, 1}, []Batch{batch}))
+	total.Merge(CheckPartition(plan, target.Guarantees{Numbering: numbering}, Partition{Count: 1}, []Batch{batch}))
 	return total
 }
 

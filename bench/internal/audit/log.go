@@ -114,7 +114,8 @@ func (l *PublisherLog) AppendRefusal(counter uint32) {
 	l.Records = l.cursor.appendKey(l.Records, kindRefused, int64(counter))
 }
 
-// SubscriptionLog holds the events of one confirmed subscription, across its resumes.
+// SubscriptionLog holds the events of one confirmed subscription, across its resumes. For a consumer group, it holds
+// what one member has received of one topic.
 type SubscriptionLog struct {
 	Group       int
 	Topic       int
@@ -160,4 +161,6 @@ type Batch struct {
 type Partition struct {
 	Index int
 	Count int
+	// ClockError bounds the error of a comparison between times in the logs of different processes.
+	ClockError time.Duration
 }

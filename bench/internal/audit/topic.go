@@ -156,7 +156,14 @@ func CheckPartition(plan *workload.Plan, guarantees target.Guarantees, partition
 			a.countOutcomes(&a.result.Classes[class.Index])
 			a.indexAcknowledged(&a.result.Classes[class.Index])
 			for _, log := range subscriptions[key] {
-				a.checkSubscription(log)
+				if plan.Groups[log.Group].MembersPerPartition == 0 {
+					a.checkSubscription(log)
+				}
+			}
+			for _, group := range plan.Groups {
+				if group.Class == class && group.MembersPerPartition > 0 {
+					a.checkSubscription(mergeMemberLogs(plan, group.Index, subscriptions[key], partition.ClockError))
+				}
 			}
 		}
 	}

@@ -34,6 +34,8 @@ type dialer struct {
 	number      int
 	addresses   []string
 	isPhone     bool
+	usesSDK     bool
+	realPhone   *target.RealPhone
 	gate        *gate                  // nil unless the workload interferes with the socket
 	tlsSessions tls.ClientSessionCache // nil without TLS
 	// recordReceiveLag is nil unless the connection is in the sample.
@@ -79,9 +81,9 @@ func (d *dialer) connect(ctx context.Context, scheduled time.Duration, reportFai
 	defer g.acquireSetupSlot(scheduled, g.connectSlots)()
 	options := target.ConnectOptions{Addresses: d.addresses, Dial: d.dialSocket, IsPhone: d.isPhone, TLSSessions: d.tlsSessions}
 	if d.isPhone {
-		options.Keepalive = g.config.PhoneKeepalive
+		options.Keepalive, options.RealPhone = g.config.PhoneKeepalive, d.realPhone
 	}
-	if d.gate == nil {
+	if d.gate == nil && !d.usesSDK {
 		options.DialPolled = d.dialPolledSocket
 	}
 	deadline := host.ReadClock() + g.plan.ResponseTimeout

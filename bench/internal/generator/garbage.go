@@ -32,7 +32,7 @@ func (g *Generator) estimateGarbage() (ownBytes, meanBytes float64) {
 		ownBytes += seconds * p.getRate() * publishBytes[p.class.Index]
 	}
 	for _, gr := range g.groups {
-		ownBytes += groupBytes[gr.Index] * float64(len(gr.connections)) / float64(gr.ConnectionCount)
+		ownBytes += groupBytes[gr.Index] * float64(len(gr.subscribers)+len(gr.members)) / float64(gr.ClientCount)
 	}
 	return baseGarbageBytes + ownBytes, baseGarbageBytes + totalBytes/float64(g.config.Layout.CountProcesses())
 }

@@ -70,18 +70,19 @@ type Generator struct {
 	encoder      *payloadEncoder
 	setupActions []func(scheduled time.Duration)
 
-	mutex                    sync.Mutex // Guards the fields below and all client state.
-	publishers               []*publisher
-	groups                   []*group
-	subscriptionLogs         []*audit.SubscriptionLog
-	freePublishes            *pendingPublish
-	statistics               *Statistics
-	progress                 Progress
-	connectingPublisherCount int
-	startedSubscriberCount   int
-	isPacerDone              bool
-	isFinished               bool
-	batches                  []audit.Batch
+	mutex                  sync.Mutex // Guards the fields below and all client state.
+	publishers             []*publisher
+	groups                 []*group
+	phones                 []*phone
+	subscriptionLogs       []*audit.SubscriptionLog
+	freePublishes          *pendingPublish
+	statistics             *Statistics
+	progress               Progress
+	connectingCount        int // connections of publishers, and of addServiceConnection
+	startedSubscriberCount int
+	isPacerDone            bool
+	isFinished             bool
+	batches                []audit.Batch
 }
 
 // New builds the clients of one process and connects none.
@@ -112,6 +113,9 @@ func New(config Config, client target.Client) (*Generator, error) {
 	}
 	for _, group := range plan.Groups {
 		g.addGroup(group, assigner.assignConnections(group.Clients, group.HasHotTopic()))
+	}
+	if len(g.phones) > 0 {
+		g.addWillReader()
 	}
 	var cpuTimeAtStart time.Duration
 	g.scheduleAction(0, func() { cpuTimeAtStart = host.ReadOwnCPUTime() })
@@ -187,7 +191,7 @@ func (g *Generator) Connect() error {
 			return err
 		}
 		g.mutex.Lock()
-		message, waitingCount := g.statistics.FirstError, g.connectingPublisherCount+g.countOffline()
+		message, waitingCount := g.statistics.FirstError, g.connectingCount+g.countOffline()
 		g.mutex.Unlock()
 		if message != "" {
 			return errors.New(message)
@@ -238,6 +242,15 @@ func (g *Generator) GetWatermarks() *Watermarks {
 				watermarks.addCursor(TopicKey{gr.Class.Index, s.topic, s.generation}, s.subscription.highest)
 			}
 		}
+		for _, m := range gr.members {
+			m.addWatermarks(watermarks)
+		}
+	}
+	watermarks.PendingWillCount = g.checkWills().MissingCount
+	for _, p := range g.phones {
+		if !p.isConnected {
+			watermarks.DisconnectedPhoneCount++
+		}
 	}
 	return watermarks
 }
@@ -258,7 +271,13 @@ func (g *Generator) Finish(partitionCount int) *Statistics {
 			s.detach()
 			s.endSubscription(now, false)
 		}
+		for _, m := range gr.members {
+			for _, current := range m.subscriptions {
+				current.log.EndTime = now
+			}
+		}
 	}
+	g.statistics.Phones.Wills.Merge(g.checkWills())
 	g.batches = make([]audit.Batch, partitionCount)
 	for _, p := range g.publishers {
 		batch := &g.batches[p.getTopic()%partitionCount]

@@ -48,9 +48,21 @@ func newTestGenerator(t *testing.T, text string, layout Layout, index int, clien
 // runWorkload runs a workload on processCount generators and audits it.
 func runWorkload(t *testing.T, text string, processCount int, broker *fakeBroker) (*Statistics, *audit.Result) {
 	t.Helper()
+	statistics, result, isCaughtUp := runOnClient(t, text, processCount, broker, broker)
+	if isCaughtUp != (broker.alter == nil) {
+		t.Errorf("IsCaughtUp() = %v with a broker whose correctness is %v", isCaughtUp, broker.alter == nil)
+	}
+	return statistics, result
+}
+
+// runOnClient is runWorkload for a client that wraps broker.
+func runOnClient(
+	t *testing.T, text string, processCount int, client target.Client, broker *fakeBroker,
+) (_ *Statistics, _ *audit.Result, isCaughtUp bool) {
+	t.Helper()
 	generators := make([]*Generator, processCount)
 	for index := range generators {
-		generators[index] = newTestGenerator(t, text, Layout{ForegroundCount: processCount}, index, broker)
+		generators[index] = newTestGenerator(t, text, Layout{ForegroundCount: processCount}, index, client)
 		if err := generators[index].Connect(); err != nil {
 			t.Fatal(err)
 		}
@@ -63,7 +75,8 @@ func runWorkload(t *testing.T, text string, processCount int, broker *fakeBroker
 	for _, g := range generators {
 		waitUntil(t, "the generator is idle", func() bool {
 			progress := g.GetProgress()
-			return progress.PacingCount+progress.PendingCount+progress.OfflineCount == 0
+			return progress.PacingCount+progress.PendingCount+progress.OfflineCount == 0 &&
+				g.GetWatermarks().DisconnectedPhoneCount == 0
 		})
 	}
 	// A resume is confirmed by its first message, and delivers the others under the broker's mutex.
@@ -76,10 +89,8 @@ func runWorkload(t *testing.T, text string, processCount int, broker *fakeBroker
 		statistics.Merge(g.Finish(1))
 		batches = append(batches, g.GetBatch(0))
 	}
-	if isCaughtUp := watermarks.IsCaughtUp(); isCaughtUp != (broker.alter == nil) {
-		t.Errorf("IsCaughtUp() = %v with a broker whose correctness is %v", isCaughtUp, broker.alter == nil)
-	}
-	return statistics, audit.CheckPartition(plan, broker.GetGuarantees(), audit.Partition{Count: 1}, batches)
+	result := audit.CheckPartition(plan, broker.GetGuarantees(), audit.Partition{Count: 1}, batches)
+	return statistics, result, watermarks.IsCaughtUp()
 }
 
 func TestWorkloadKeys(t *testing.T) {

@@ -3,6 +3,7 @@ package generator
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/bench/internal/target"
@@ -24,13 +25,16 @@ type group struct {
 	owned       share
 	connections []*subscriberConnection
 	subscribers []*subscriber
+	members     []*member
 	onlineCount int
 	random      workload.Random
 }
 
 type subscriberConnection struct {
-	group       *group
-	dialer      *dialer
+	group  *group
+	dialer *dialer
+	phone  *phone // nil unless the connection is a real phone
+	// subscribers has those of group first, and then those of the groups with phones_of.
 	subscribers []*subscriber
 	// topics has the topics of the subscribers. It is nil unless several of them churn.
 	topics map[int]bool
@@ -51,7 +55,7 @@ type session struct {
 }
 
 func (g *Generator) addGroup(planned *workload.Group, owned share) {
-	if owned.count == 0 {
+	if owned.count == 0 && planned.PhonesOf == nil {
 		return
 	}
 	gr := &group{
@@ -59,9 +63,14 @@ func (g *Generator) addGroup(planned *workload.Group, owned share) {
 		random: g.plan.NewRandom(workload.PurposeSubstitute, planned.Index, g.config.ProcessIndex),
 	}
 	g.groups = append(g.groups, gr)
-	for local := range owned.count {
-		gr.addConnection(owned.first + local*owned.stride)
+	addConnection := gr.addConnection
+	if planned.MembersPerPartition > 0 {
+		addConnection = gr.addMemberConnection
 	}
+	for local := range owned.count {
+		addConnection(owned.first + local*owned.stride)
+	}
+	gr.addSubscribersToPhones()
 	gr.addPoissonEvents(workload.PurposeChurn, planned.ChurnRate, gr.drawChurn)
 	gr.addPoissonEvents(workload.PurposeReconnect, planned.ReconnectRate, gr.drawReconnect)
 	for _, fault := range g.plan.Faults {
@@ -77,18 +86,39 @@ func (gr *group) addConnection(index int) {
 	if len(gr.connections)%receiveLagStride == 0 {
 		connection.dialer.recordReceiveLag = connection.recordReceiveLag
 	}
+	connection.phone = g.addPhone(connection.dialer, connection)
 	gr.connections = append(gr.connections, connection)
 	if gr.ChurnRate > 0 && !gr.ArePhones {
 		connection.topics = map[int]bool{}
 	}
 	for client := index; client < gr.ClientCount; client += gr.ConnectionCount {
-		s := &subscriber{connection: connection, topic: gr.GetInitialTopic(client)}
-		if connection.topics != nil {
-			connection.topics[s.topic] = true
+		gr.addSubscriber(connection, client, gr.GetStartTime(client))
+	}
+}
+
+func (gr *group) addSubscriber(connection *subscriberConnection, client int, startTime time.Duration) {
+	s := &subscriber{group: gr, connection: connection, topic: gr.GetInitialTopic(client)}
+	if connection.topics != nil {
+		connection.topics[s.topic] = true
+	}
+	connection.subscribers = append(connection.subscribers, s)
+	gr.subscribers = append(gr.subscribers, s)
+	gr.generator.scheduleStart(startTime, s.start)
+}
+
+// addSubscribersToPhones gives each of this process's phones in PhonesOf a subscriber.
+func (gr *group) addSubscribersToPhones() {
+	firstClient := 0
+	for _, planned := range gr.PhonesOf {
+		groups := gr.generator.groups
+		if index := slices.IndexFunc(groups, func(other *group) bool { return other.Group == planned }); index >= 0 {
+			owner := groups[index]
+			for local, connection := range owner.connections {
+				client := owner.owned.first + local*owner.owned.stride
+				gr.addSubscriber(connection, firstClient+client, owner.GetStartTime(client))
+			}
 		}
-		connection.subscribers = append(connection.subscribers, s)
-		gr.subscribers = append(gr.subscribers, s)
-		g.scheduleStart(gr.GetStartTime(client), s.start)
+		firstClient += planned.ClientCount
 	}
 }
 
@@ -181,8 +211,13 @@ func (gr *group) drawReconnect(random *workload.Random) func(time.Duration) {
 		return nil
 	}
 	return func(scheduled time.Duration) {
-		if connection, isFound := selectOnline(gr, gr.connections[local], gr.connections); isFound {
-			connection.goOffline(min(scheduled+offline, gr.generator.plan.End)).cancel()
+		connection, isFound := selectOnline(gr, gr.connections[local], gr.connections)
+		switch returnTime := min(scheduled+offline, gr.generator.plan.End); {
+		case !isFound:
+		case connection.phone != nil:
+			connection.phone.goOffline(returnTime)
+		default:
+			connection.goOffline(returnTime).cancel()
 		}
 	}
 }
@@ -213,6 +248,10 @@ func (gr *group) addDisconnect(fault *workload.PlannedFault) {
 }
 
 func (c *subscriberConnection) isOnline() bool {
+	if c.phone != nil {
+		// A subscribe that waited through an offline time would count as failed.
+		return c.phone.isConnected && !slices.ContainsFunc(c.subscribers, func(s *subscriber) bool { return !s.isOnline() })
+	}
 	for _, s := range c.subscribers {
 		if s.isOnline() {
 			return true

@@ -65,8 +65,9 @@ func (g *Generator) addPublishers(class *workload.Class, owned share) {
 			g.events.push(p.schedule.Time, p)
 		}
 		dialer := g.newDialer(g.config.Addresses.Publish, owned, index, class.ArePhones)
+		g.addPhone(dialer, nil)
 		g.scheduleStart(class.GetStartTime(index), func(scheduled time.Duration) {
-			g.connectingPublisherCount++
+			g.connectingCount++
 			g.goroutines.Go(func() { g.connectPublishers(connection, dialer, scheduled) })
 		})
 	}
@@ -83,7 +84,7 @@ func (g *Generator) connectPublishers(connection *publisherConnection, dialer *d
 		connection.backlog = nil
 		if len(backlog) == 0 {
 			connection.client = client
-			g.connectingPublisherCount--
+			g.connectingCount--
 			g.mutex.Unlock()
 			return
 		}

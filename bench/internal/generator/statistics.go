@@ -21,6 +21,7 @@ type Statistics struct {
 	AckLatencies    []histogram.Histogram // per class
 	LongAckDelays   []report.LongDelays   // per class
 	Groups          []GroupStatistics
+	Phones          report.Phones
 	// FirstError describes the first failed connect or subscribe.
 	FirstError string
 }
@@ -37,6 +38,8 @@ type GroupStatistics struct {
 	SubscribeFailureCount int64
 	// CorruptCount counts deliveries with a bad checksum or of another topic.
 	CorruptCount int64
+	// MemberGapCount counts the gap notices of consumer groups, which name no topic.
+	MemberGapCount int64
 }
 
 // NewStatistics returns empty statistics.
@@ -57,6 +60,7 @@ func (s *Statistics) Merge(other *Statistics) {
 	s.CPUTime += other.CPUTime
 	s.CollectionCount += other.CollectionCount
 	s.FirstError = cmp.Or(s.FirstError, other.FirstError)
+	s.Phones.Merge(other.Phones)
 	s.SendLag.Merge(&other.SendLag)
 	for i := range other.AckLatencies {
 		s.AckLatencies[i].Merge(&other.AckLatencies[i])
@@ -75,6 +79,7 @@ func (s *Statistics) Merge(other *Statistics) {
 		total.LongDelays.Merge(group.LongDelays)
 		total.SubscribeFailureCount += group.SubscribeFailureCount
 		total.CorruptCount += group.CorruptCount
+		total.MemberGapCount += group.MemberGapCount
 	}
 }
 
@@ -105,17 +110,31 @@ type TopicKey struct {
 	Class, Topic, Generation int
 }
 
+// GroupTopicKey names a topic as a workload's group reads it.
+type GroupTopicKey struct {
+	Group int
+	TopicKey
+}
+
 // Watermarks tell whether a drain is complete.
 type Watermarks struct {
 	// Heads has the highest acknowledged position of each topic.
 	Heads map[TopicKey]target.Position
 	// Cursors has the lowest position that a live subscription of each topic has reached.
 	Cursors map[TopicKey]target.Position
+	// GroupCursors has the highest position that a member of a consumer group has received.
+	GroupCursors map[GroupTopicKey]target.Position
+	// PendingWillCount counts the wills that are required and have not arrived.
+	PendingWillCount       int64
+	DisconnectedPhoneCount int64
 }
 
 // NewWatermarks returns empty watermarks.
 func NewWatermarks() *Watermarks {
-	return &Watermarks{map[TopicKey]target.Position{}, map[TopicKey]target.Position{}}
+	return &Watermarks{
+		Heads: map[TopicKey]target.Position{}, Cursors: map[TopicKey]target.Position{},
+		GroupCursors: map[GroupTopicKey]target.Position{},
+	}
 }
 
 func (w *Watermarks) addHead(key TopicKey, position target.Position) {
@@ -130,6 +149,12 @@ func (w *Watermarks) addCursor(key TopicKey, position target.Position) {
 	}
 }
 
+func (w *Watermarks) addGroupCursor(key GroupTopicKey, position target.Position) {
+	if position.Compare(w.GroupCursors[key]) >= 0 {
+		w.GroupCursors[key] = position
+	}
+}
+
 // Merge adds other to w.
 func (w *Watermarks) Merge(other *Watermarks) {
 	for key, position := range other.Heads {
@@ -138,14 +163,25 @@ func (w *Watermarks) Merge(other *Watermarks) {
 	for key, position := range other.Cursors {
 		w.addCursor(key, position)
 	}
+	for key, position := range other.GroupCursors {
+		w.addGroupCursor(key, position)
+	}
+	w.PendingWillCount += other.PendingWillCount
+	w.DisconnectedPhoneCount += other.DisconnectedPhoneCount
 }
 
-// IsCaughtUp reports whether every live subscription has reached the head of its topic.
+// IsCaughtUp reports whether every live subscription and every consumer group has reached the heads of its topics,
+// every real phone has returned, and every required will has arrived.
 func (w *Watermarks) IsCaughtUp() bool {
 	for key, cursor := range w.Cursors {
 		if cursor.Compare(w.Heads[key]) < 0 {
 			return false
 		}
 	}
-	return true
+	for key, cursor := range w.GroupCursors {
+		if cursor.Compare(w.Heads[key.TopicKey]) < 0 {
+			return false
+		}
+	}
+	return w.PendingWillCount+w.DisconnectedPhoneCount == 0
 }

@@ -14,6 +14,8 @@ import (
 
 // subscriber is one client of a group. The generator's mutex guards it, its subscription and its attachment.
 type subscriber struct {
+	// group differs from that of connection if it has phones_of.
+	group         *group
 	connection    *subscriberConnection
 	topic         int
 	generation    int
@@ -53,13 +55,17 @@ type attachment struct {
 	unsubscribe func()
 }
 
-func (s *subscriber) isOnline() bool {
+func (s *subscriber) isConfirmed() bool {
 	return s.attachment != nil && s.attachment.isConfirmed
+}
+
+func (s *subscriber) isOnline() bool {
+	return s.isConfirmed() && !s.connection.phone.isOffline()
 }
 
 func (s *subscriber) start(scheduled time.Duration) {
 	s.isStarted = true
-	s.connection.group.generator.startedSubscriberCount++
+	s.group.generator.startedSubscriberCount++
 	s.moveToTopic(scheduled)
 	if !s.connection.isStarted {
 		s.connection.isStarted = true
@@ -69,7 +75,7 @@ func (s *subscriber) start(scheduled time.Duration) {
 
 // moveToTopic replaces the subscription with one to the current generation of s.topic.
 func (s *subscriber) moveToTopic(scheduled time.Duration) {
-	gr := s.connection.group
+	gr := s.group
 	g := gr.generator
 	unsubscribe := s.detach()
 	s.endSubscription(g.readTime(), true)
@@ -88,8 +94,8 @@ func (s *subscriber) moveToTopic(scheduled time.Duration) {
 
 // detach returns the function that unsubscribes, or nil if the attachment's goroutine will do it.
 func (s *subscriber) detach() (unsubscribe func()) {
-	if s.isOnline() {
-		s.connection.group.onlineCount--
+	if s.isConfirmed() {
+		s.group.onlineCount--
 	}
 	if s.attachment != nil {
 		unsubscribe, s.attachment = s.attachment.unsubscribe, nil
@@ -106,7 +112,7 @@ func (s *subscriber) endSubscription(now time.Duration, isEarly bool) {
 }
 
 func (s *subscriber) recordResumeLatency() {
-	gr := s.connection.group
+	gr := s.group
 	if s.subscription.resumeLatency > 0 && gr.generator.plan.IsMeasured(s.subscription.resumeTime) {
 		gr.statistics.ResumeLatency.Record(s.subscription.resumeLatency)
 	}
@@ -115,14 +121,18 @@ func (s *subscriber) recordResumeLatency() {
 
 // suspend starts an offline time. Closing the connection unsubscribes.
 func (s *subscriber) suspend() {
-	g := s.connection.group.generator
+	g := s.group.generator
 	s.detach()
 	if !g.guarantees.CanResume {
 		s.endSubscription(g.readTime(), true)
 	}
+	s.recordOffline()
+}
+
+func (s *subscriber) recordOffline() {
 	if s.subscription != nil {
 		s.recordResumeLatency()
-		s.subscription.log.AppendOffline(g.readTime())
+		s.subscription.log.AppendOffline(s.group.generator.readTime())
 	}
 }
 
@@ -136,8 +146,15 @@ func (s *subscriber) scheduleResume(scheduled time.Duration) {
 
 // attach subscribes or resumes if the connection is established, after calling unsubscribe unless that is nil.
 func (s *subscriber) attach(unsubscribe func()) {
-	gr, current := s.connection.group, s.connection.session
+	gr, current := s.group, s.connection.session
 	if !s.isStarted || current == nil || current.client == nil {
+		return
+	}
+	if s.connection.phone.isOffline() {
+		// The session outlasts the connection, so the client unsubscribes when it returns.
+		if unsubscribe != nil {
+			gr.generator.goroutines.Go(unsubscribe)
+		}
 		return
 	}
 	a := &attachment{subscriber: s, group: gr, connection: s.connection, session: current}
@@ -152,15 +169,21 @@ func (s *subscriber) attach(unsubscribe func()) {
 			unsubscribe()
 		}
 		defer gr.generator.acquireSetupSlot(scheduled, gr.generator.subscribeSlots)()
-		a.subscribe(gr.Class.FormatTopic(topic, generation), after)
+		a.subscribe(gr.Class.FormatTopic(topic, generation), gr.FormatFilter(topic), after)
 	})
 }
 
-func (a *attachment) subscribe(topic string, after *target.Position) {
+func (a *attachment) subscribe(topic, filter string, after *target.Position) {
 	s := a.subscriber
-	g := s.connection.group.generator
+	g := s.group.generator
 	ctx, cancel := context.WithTimeout(a.session.ctx, g.plan.ResponseTimeout)
-	confirmed, err := a.session.client.Subscribe(ctx, topic, after, a)
+	var confirmed target.Subscription
+	var err error
+	if filter == "" {
+		confirmed, err = a.session.client.Subscribe(ctx, topic, after, a)
+	} else {
+		confirmed, err = a.session.client.(target.PhoneConnection).SubscribeToFilter(ctx, filter, topic, a)
+	}
 	cancel()
 	if err != nil {
 		a.retry(fmt.Errorf("subscribe to topic %q: %w", topic, err))
@@ -186,21 +209,24 @@ func (a *attachment) subscribe(topic string, after *target.Position) {
 // retry counts a failure and subscribes again, unless the workload has moved on.
 func (a *attachment) retry(err error) {
 	s := a.subscriber
-	g := s.connection.group.generator
+	g := s.group.generator
 	g.mutex.Lock()
 	isCurrent := s.attachment == a
 	g.mutex.Unlock()
 	if !isCurrent {
 		return
 	}
-	s.connection.group.recordFailure(err)
+	s.group.recordFailure(err)
 	if host.SleepUntil(a.session.ctx, host.ReadClock()+retryInterval) != nil {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if s.attachment == a {
-		s.attach(s.detach())
+	if s.attachment != a {
+		return
+	}
+	s.attach(s.detach())
+	if s.attachment != nil {
 		s.attachment.isRetry = a.isRetry || a.isConfirmed
 	}
 }
@@ -212,7 +238,7 @@ func (a *attachment) confirm(now time.Duration) {
 	}
 	a.isConfirmed = true
 	s := a.subscriber
-	gr := s.connection.group
+	gr := s.group
 	g := gr.generator
 	gr.onlineCount++
 	a.subscription = s.subscription
@@ -236,7 +262,7 @@ func (a *attachment) confirm(now time.Duration) {
 }
 
 func (s *subscriber) allocateLog(now time.Duration) []byte {
-	gr := s.connection.group
+	gr := s.group
 	plan := gr.generator.plan
 	seconds := max(min(s.generationEnd, plan.End)-max(now, plan.Begin), 0).Seconds()
 	if gr.ChurnRate > 0 {
@@ -285,13 +311,31 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		return
 	}
 	a.confirm(now)
-	publisherCount := uint32(gr.Class.PublishersPerTopic)
-	publisher := message.publisher - uint32(s.topic)*publisherCount
-	if !isIntact || int(message.class) != gr.Class.Index || publisher >= publisherCount || int(message.generation) != s.generation {
+	if !isIntact {
 		gr.statistics.CorruptCount++
 		return
 	}
-	current := a.subscription
+	gr.recordDelivery(a.subscription, &delivery{message, position, now, a.connection.lastArrival, a.session.client})
+}
+
+// delivery is the receipt of an intact message.
+type delivery struct {
+	header
+	position target.Position
+	// arrival is subscriberConnection.lastArrival.
+	time, arrival time.Duration
+	client        target.Connection // nil if unknown
+}
+
+func (gr *group) recordDelivery(current *subscription, message *delivery) {
+	g, now, position := gr.generator, message.time, message.position
+	topic, generation := current.log.Topic, current.log.Generation
+	publisherCount := uint32(gr.Class.PublishersPerTopic)
+	publisher := message.publisher - uint32(topic)*publisherCount
+	if int(message.class) != gr.Class.Index || publisher >= publisherCount || int(message.generation) != generation {
+		gr.statistics.CorruptCount++
+		return
+	}
 	current.log.AppendMessage(now, position, publisher, message.counter)
 	if !current.advance(position) {
 		return
@@ -308,11 +352,12 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 		latency := now - message.scheduled
 		gr.statistics.SecondLatencies[message.scheduled/time.Second].Record(latency)
 		if latency >= minLongDelay && gr.ReadLimit == 0 {
-			keepLongestDelay(&gr.statistics.LongDelays, gr.Class.FormatTopic(s.topic, s.generation), message.scheduled, latency, a.session.client)
+			topicName := gr.Class.FormatTopic(topic, generation)
+			keepLongestDelay(&gr.statistics.LongDelays, topicName, message.scheduled, latency, message.client)
 		}
 		if g.plan.IsSteady(message.scheduled) {
 			gr.statistics.SteadyLatency.Record(latency)
-			if arrival := a.connection.lastArrival; arrival >= message.scheduled && arrival <= now {
+			if arrival := message.arrival; arrival >= message.scheduled && arrival <= now {
 				gr.statistics.ArrivalLatency.Record(arrival - message.scheduled)
 			}
 		}
@@ -322,7 +367,7 @@ func (a *attachment) HandleMessage(position target.Position, payload []byte) {
 // HandleNotice implements target.Handler.
 func (a *attachment) HandleNotice(after, next target.Position) {
 	s := a.subscriber
-	g := s.connection.group.generator
+	g := s.group.generator
 	now := g.readTime()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

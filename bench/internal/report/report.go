@@ -39,6 +39,11 @@ type Report struct {
 	SubscribeRate       float64 `json:"subscribes_per_s"`
 	PeakConnectionCount int64   `json:"peak_connection_count"`
 
+	// LogEntryRate is 0 if the servers' metrics were not read.
+	LogEntryRate float64 `json:"log_entries_per_s"`
+	MaxPauses    Pauses  `json:"max_pause_ms"`
+	RealPhones   *Phones `json:"real_phones,omitempty"`
+
 	Generator        Generator        `json:"generator"`
 	Servers          Servers          `json:"servers"`
 	HostPauses       HostPauses       `json:"host_pauses"`
@@ -46,6 +51,45 @@ type Report struct {
 	Timeline         []Second         `json:"timeline"`
 	TopicClasses     map[string]Class `json:"topic_classes"`
 	SubscriberGroups map[string]Group `json:"subscriber_groups"`
+}
+
+// Pauses has the longest pause, in milliseconds, of each kind of subscriber without a read limit.
+type Pauses struct {
+	Services       float64 `json:"services"`
+	ConsumerGroups float64 `json:"consumer_groups"`
+	Phones         float64 `json:"phones"`
+}
+
+// Phones describes the sessions and the wills of real phones.
+type Phones struct {
+	Wills             audit.WillResult `json:"wills"`
+	LostSessionCount  int64            `json:"lost_session_count"`
+	StrayMessageCount int64            `json:"stray_message_count"`
+	// BrokenConnectionCount counts the connections that ended although the workload did not close them.
+	BrokenConnectionCount int64 `json:"broken_connection_count"`
+	// WillReaderFailureCount counts the gaps and the ends of the subscriptions that receive the wills.
+	WillReaderFailureCount int64 `json:"will_reader_failure_count"`
+}
+
+// Merge adds other to p.
+func (p *Phones) Merge(other Phones) {
+	p.Wills.Merge(other.Wills)
+	p.LostSessionCount += other.LostSessionCount
+	p.StrayMessageCount += other.StrayMessageCount
+	p.BrokenConnectionCount += other.BrokenConnectionCount
+	p.WillReaderFailureCount += other.WillReaderFailureCount
+}
+
+func (p *Phones) countViolations() int64 {
+	return p.Wills.MissingCount + p.Wills.FalseCount + p.Wills.DuplicateCount +
+		p.LostSessionCount + p.StrayMessageCount + p.WillReaderFailureCount
+}
+
+func (p *Phones) describeViolations() string {
+	return fmt.Sprintf("wills missing %d, false %d, duplicated %d; "+
+		"lost sessions %d, stray messages %d, failed will readers %d",
+		p.Wills.MissingCount, p.Wills.FalseCount, p.Wills.DuplicateCount,
+		p.LostSessionCount, p.StrayMessageCount, p.WillReaderFailureCount)
 }
 
 // CoreUse describes a set of cores of this host during the measurement.
@@ -177,6 +221,12 @@ func (r *Report) SetVerdicts(invalidReasons []string) {
 			addFailure(group.SteadyLatency.P99 >= limit, "group %s: steady p99 of %.2f ms, limit %g ms", name, group.SteadyLatency.P99, limit)
 			addFailure(group.MaxPauseMilliseconds > pauseLimitMilliseconds, "group %s: pause of %.0f ms, limit %g ms", name, group.MaxPauseMilliseconds, pauseLimitMilliseconds)
 		}
+	}
+	if phones := r.RealPhones; phones != nil {
+		r.Correct = r.Correct && phones.countViolations() == 0
+		addFailure(phones.countViolations() > 0, "real phones: %s", phones.describeViolations())
+		backlogCount := phones.Wills.BacklogCount
+		addFailure(backlogCount > 0, "real phones: %d wills of phones that were waiting for their CONNACK", backlogCount)
 	}
 	r.Passed = len(r.Failures) == 0
 }

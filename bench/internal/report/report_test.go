@@ -3,6 +3,8 @@ package report
 import (
 	"strings"
 	"testing"
+
+	"github.com/hivelane/hivelane/bench/internal/audit"
 )
 
 func TestSetVerdicts(t *testing.T) {
@@ -37,6 +39,26 @@ func TestSetVerdicts(t *testing.T) {
 		result.SetVerdicts(test.invalidReasons)
 		if actual := result.FormatVerdict(); !strings.HasPrefix(actual, test.expected) {
 			t.Errorf("%s: verdict = %q, expected %q", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestVerdictsOfRealPhones(t *testing.T) {
+	for phones, expected := range map[Phones]string{
+		{BrokenConnectionCount: 1, Wills: audit.WillResult{ReceivedCount: 2, RequiredCount: 1}}: "passed",
+
+		{Wills: audit.WillResult{BacklogCount: 1}}:   "correct, but did not pass",
+		{Wills: audit.WillResult{MissingCount: 1}}:   "INCORRECT",
+		{Wills: audit.WillResult{FalseCount: 1}}:     "INCORRECT",
+		{Wills: audit.WillResult{DuplicateCount: 1}}: "INCORRECT",
+		{LostSessionCount: 1}:                        "INCORRECT",
+		{StrayMessageCount: 1}:                       "INCORRECT",
+		{WillReaderFailureCount: 1}:                  "INCORRECT",
+	} {
+		report := Report{RealPhones: &phones}
+		report.SetVerdicts(nil)
+		if verdict := report.FormatVerdict(); !strings.HasPrefix(verdict, expected) {
+			t.Errorf("verdict for %+v = %q, expected %q", phones, verdict, expected)
 		}
 	}
 }

@@ -48,6 +48,15 @@ func (r *Report) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%.2f\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f\n", name, group.DeliveredCount, group.LateCount, group.LostCount, group.ExpiredCount, formatQuantiles(group.Latency),
 			group.SteadyLatency.P99, group.MaxPauseMilliseconds, group.SubscribeLatency.P99, group.ResumeLatency.P99, group.ReceiveLag.P99, group.ArrivalLatency.P99)
 	}
+	fmt.Fprintf(table, "\nlongest pause: services %.0f ms, consumer groups %.0f ms, phones %.0f ms\n",
+		r.MaxPauses.Services, r.MaxPauses.ConsumerGroups, r.MaxPauses.Phones)
+	if r.LogEntryRate > 0 {
+		fmt.Fprintf(table, "log: %.0f entries/s\n", r.LogEntryRate)
+	}
+	if phones := r.RealPhones; phones != nil {
+		fmt.Fprintf(table, "real phones: %d broken connections; %d wills, %d required; %s\n",
+			phones.BrokenConnectionCount, phones.Wills.ReceivedCount, phones.Wills.RequiredCount, phones.describeViolations())
+	}
 	if servers := r.Servers; len(servers.Nodes) > 0 {
 		fmt.Fprint(table, "\nnode\thost\tcores\tCPU %\tpeak RSS MiB\n")
 		for _, node := range servers.Nodes {

@@ -13,6 +13,7 @@ import (
 	"github.com/hivelane/hivelane/bench/internal/histogram"
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/report"
+	"github.com/hivelane/hivelane/bench/internal/workload"
 )
 
 // partitionRecordCount bounds the logs that one auditing goroutine holds to some tens of megabytes.
@@ -71,7 +72,8 @@ func (r *run) auditLogs(ctx context.Context, partitionCount int) (*audit.Result,
 			}, func(batch *audit.Batch) { batches = append(batches, *batch) }); err != nil {
 				return err
 			}
-			result := audit.CheckPartition(r.plan, r.guarantees, audit.Partition{Index: index, Count: partitionCount}, batches)
+			partition := audit.Partition{Index: index, Count: partitionCount, ClockError: r.fleet.clockError}
+			result := audit.CheckPartition(r.plan, r.guarantees, partition, batches)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.Merge(result)
@@ -97,6 +99,7 @@ func (d *deliveryTotals) add(statistics *generator.GroupStatistics, result audit
 	d.resumeLatency.Merge(&statistics.ResumeLatency)
 	d.result.Merge(result)
 	d.result.MismatchCount += statistics.CorruptCount
+	d.result.ExpiredCount += statistics.MemberGapCount
 	d.subscribeFailureCount += statistics.SubscribeFailureCount
 }
 
@@ -129,6 +132,10 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 	if len(r.options.Workers) == 0 {
 		result.Generator.CoreUse = r.describeCores(r.options.GeneratorCores, r.first.generatorCores, r.last.generatorCores)
 	}
+	if plan.RealPhones != nil {
+		result.RealPhones = &statistics.Phones
+	}
+	result.LogEntryRate = r.logEntryRate
 	classTotals := make([]deliveryTotals, len(plan.Classes))
 	for i, group := range plan.Groups {
 		var totals deliveryTotals
@@ -140,6 +147,8 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 		}
 		if group.ReadLimit == 0 {
 			entry.P99LimitMilliseconds = cmp.Or(r.options.P99Limits[group.Name], report.DefaultP99LimitMilliseconds)
+			pause := selectPause(&result.MaxPauses, group)
+			*pause = max(*pause, entry.MaxPauseMilliseconds)
 		}
 		result.SubscriberGroups[group.Name] = entry
 	}
@@ -153,6 +162,16 @@ func (r *run) buildReport(statistics *generator.Statistics, audited *audit.Resul
 	addHostPauses(result, r.hostPauses, r.options.Servers.Cores, r.origin)
 	result.SetVerdicts(r.invalidReasons)
 	return result
+}
+
+func selectPause(pauses *report.Pauses, group *workload.Group) *float64 {
+	switch {
+	case group.ArePhones:
+		return &pauses.Phones
+	case group.MembersPerPartition > 0:
+		return &pauses.ConsumerGroups
+	}
+	return &pauses.Services
 }
 
 func (r *run) describeCores(cores []int, first, last host.CoreTimes) report.CoreUse {

@@ -5,6 +5,7 @@ package runner
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,7 @@ const (
 	maxConnectionsPerCore = 150_000
 
 	progressSeconds = 5
+	runIDLength     = 8
 )
 
 // ErrSetup marks a run whose clients could not all connect and subscribe.
@@ -47,6 +49,8 @@ type Options struct {
 	Servers servers.Options
 	// Addresses are those of a running cluster.
 	Addresses target.Addresses
+	// AdminAddresses are those of all its hosts with brokers, or none.
+	AdminAddresses []string
 	// HasExternalFaults means that someone else applies the server faults to that cluster.
 	HasExternalFaults bool
 	// StartTime, if set, is the wall-clock time of t = 0.
@@ -86,6 +90,7 @@ type run struct {
 	finalUsage          []servers.NodeUsage
 	hostPauses          []host.Pause
 	drainDuration       time.Duration
+	logEntryRate        float64
 	calibration         report.Calibration
 
 	mutex          sync.Mutex // Guards the fields below.
@@ -103,6 +108,9 @@ type sample struct {
 
 // Run runs a workload once. A run that fails the checks is reported, and is not an error.
 func Run(ctx context.Context, options Options) (*report.Report, error) {
+	if len(options.Addresses.Publish) > 0 {
+		options.Workload.RunID = rand.Text()[:runIDLength]
+	}
 	plan, err := workload.NewPlan(options.Workload)
 	if err != nil {
 		return nil, err
@@ -127,6 +135,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 		}
 		defer r.cluster.Close()
 		options.Addresses, options.Servers.Target = r.cluster.Addresses, r.cluster.Target
+		options.AdminAddresses = r.cluster.AdminAddresses
 	}
 	if err := r.setUp(ctx); err != nil {
 		return nil, errors.Join(err, r.checkNodes())
@@ -208,6 +217,7 @@ func (r *run) followTimeline(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	faults.Go(func() { r.invalidate(r.applyFaults(ctx)) })
+	faults.Go(func() { r.measureLogEntryRate(ctx) })
 	if r.memory != nil {
 		faults.Go(func() { r.memory.releaseGradually(ctx, r.origin+r.plan.Begin) })
 	}

@@ -63,6 +63,8 @@ type Options struct {
 // Cluster is a set of running servers.
 type Cluster struct {
 	Addresses target.Addresses
+	// AdminAddresses are those of Hivelane's brokers.
+	AdminAddresses []string
 	// Target is that of the options, with the credentials that clients need.
 	Target target.Config
 
@@ -163,7 +165,8 @@ func (c *Cluster) generateCredentials() (err error) {
 	if err := auth.Generate(c.credentials, nil); err != nil {
 		return err
 	}
-	return c.Target.ReadCredentials(filepath.Join(c.credentials, auth.ClientCAPath), filepath.Join(c.credentials, auth.ClientTokenPath))
+	return c.Target.ReadCredentials(filepath.Join(c.credentials, auth.ClientCAPath),
+		filepath.Join(c.credentials, auth.ClientTokenPath), filepath.Join(c.credentials, auth.SigningKeyPath))
 }
 
 func (c *Cluster) getServerKeyPair() (certificatePath, keyPath string) {

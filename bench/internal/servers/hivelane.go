@@ -22,6 +22,7 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 		Binary: options.HivelaneBinary, Directory: c.directory, NodeArguments: options.Arguments, Retention: plan.Retention, Credentials: c.credentials,
 		// Each build runs with its own default, and the oldest lack the flag. Close kills the servers, so it never waits.
 		WaitsForSafeStop: true,
+		ShardKeys:        plan.ShardKeys,
 		PeerProxy:        slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action == workload.ActionIsolate }),
 	}
 	usesServe := options.HostCount > 0 && !options.UsesPlainNodes
@@ -40,6 +41,9 @@ func (c *Cluster) startHivelane(ctx context.Context, plan *workload.Plan, option
 		return err
 	}
 	c.addCloser(cluster)
+	for _, n := range cluster.FindNodes(devcluster.RoleBroker) {
+		c.AdminAddresses = append(c.AdminAddresses, n.AdminAddress)
+	}
 	c.hasPeerProxy = clusterOptions.PeerProxy
 	c.findReplicas = func(ctx context.Context, topic string) ([]string, error) {
 		return c.findHivelaneReplicas(ctx, options.HivelaneBinary, topic)

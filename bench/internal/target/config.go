@@ -9,6 +9,8 @@ import (
 	"net"
 	"strings"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/hivelane/hivelane/internal/base/textfile"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
@@ -44,10 +46,17 @@ type Config struct {
 	// CACertificate, in PEM, turns TLS on. Token is a Hivelane client token.
 	CACertificate []byte
 	Token         string
+	// TokenKey, in PEM, signs a token for each real phone.
+	TokenKey []byte
 }
 
-// ReadCredentials sets CACertificate and Token from files. It skips an empty path.
-func (c *Config) ReadCredentials(caPath, tokenPath string) (err error) {
+// ReadCredentials sets CACertificate, Token and TokenKey from files. It skips an empty path.
+func (c *Config) ReadCredentials(caPath, tokenPath, tokenKeyPath string) (err error) {
+	if tokenKeyPath != "" {
+		if c.TokenKey, err = textfile.Read(tokenKeyPath); err != nil {
+			return err
+		}
+	}
 	if caPath != "" {
 		if c.CACertificate, err = textfile.Read(caPath); err != nil {
 			return err
@@ -75,6 +84,12 @@ func NewClient(config Config) (Client, error) {
 	case Hivelane:
 		if config.PhonesUseMQTT {
 			phones := &mqttClient{version: packet.Version5, tlsConfig: tlsConfig, token: config.Token, qos: config.QoS, hasPositions: true}
+			if len(config.TokenKey) > 0 {
+				var err error
+				if phones.tokenKey, err = jwt.ParseECPrivateKeyFromPEM(config.TokenKey); err != nil {
+					return nil, fmt.Errorf("parse the key that signs tokens: %w", err)
+				}
+			}
 			return mixedClient{phones, native, phones.GetGuarantees()}, nil
 		}
 		return native, nil

@@ -3,15 +3,16 @@ package target
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math"
 	"time"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -28,12 +29,13 @@ const (
 // its caller, which would either close the loop or reorder a publisher's messages, and its codec allocates so
 // much that it would limit the run.
 //
-// Sessions are clean. A publish that is in flight when the connection fails is unknown. With Hivelane's
-// positions, each subscription then resumes after its last message.
+// A publish that is in flight when the connection fails is unknown. Sessions are clean, except those of a RealPhone.
+// With Hivelane's positions, each subscription of a clean session resumes after its last message.
 type mqttClient struct {
 	version      packet.Version
 	tlsConfig    *tls.Config
 	token        string
+	tokenKey     *ecdsa.PrivateKey
 	qos          uint8
 	hasPositions bool
 	// mapTopic, if set, returns the name that the server gets for a topic.
@@ -77,20 +79,24 @@ type mqttConnection struct {
 	subscribes    map[uint16]*mqttSubscription
 	subscriptions map[string]*mqttSubscription
 	// latest saves a phone the cache misses of a lookup in subscriptions. latestRoute is its route.
-	latest      *mqttSubscription
-	latestRoute messageRoute
+	latest              *mqttSubscription
+	latestRoute         messageRoute
+	formerSubscriptions []*formerSubscription // only of a real phone
 
 	options   ConnectOptions
 	tlsConfig *tls.Config
 	// clientID is the same after a reconnect, since a server orders publishes per client ID.
 	clientID     string
+	token        string
 	attemptCount int
 	// connected receives the result of Connect, and is nil afterwards.
 	connected chan error
 }
 
 type mqttSubscription struct {
-	topic   string
+	topic string
+	// filter, unless empty, replaces topic in the SUBSCRIBE.
+	filter  string
 	handler Handler
 	cursor  Position
 	// confirmed receives the result of the first SUBACK, and is nil afterwards.
@@ -106,6 +112,13 @@ func (c *mqttClient) Connect(ctx context.Context, options ConnectOptions) (Conne
 		publishes: map[uint16]Completion{}, subscribes: map[uint16]*mqttSubscription{}, subscriptions: map[string]*mqttSubscription{},
 	}
 	var err error
+	m.token = c.token
+	if phone := options.RealPhone; phone != nil {
+		m.clientID = phone.ID
+		if m.token, err = c.signPhoneToken(phone.ID); err != nil {
+			return nil, err
+		}
+	}
 	if m.loopEntry, err = newLoopEntry(m); err != nil {
 		return nil, err
 	}
@@ -149,7 +162,8 @@ func (m *mqttConnection) handleTimer(now time.Duration) {
 	case !m.isEstablished:
 		m.handleFailure(now, fmt.Errorf("no CONNACK within %v", mqttConnectTimeout))
 	case !m.hasReceived:
-		m.handleFailure(now, fmt.Errorf("no answer to a ping within %v", m.options.Keepalive))
+		// The ping has no answer, and the last input can precede it by a whole keepalive.
+		m.closeStream(now+m.getReconnectDelay(), 2*m.options.Keepalive)
 	default:
 		m.hasReceived, m.timerDeadline = false, now+m.options.Keepalive
 		m.output = appendPacket(m.output, packet.TypePingreq, 0, nil)
@@ -171,19 +185,34 @@ func (m *mqttConnection) openStream(now time.Duration) {
 
 // handleFailure ends Connect once every address has failed. Later, the report shows the outage as a pause.
 func (m *mqttConnection) handleFailure(now time.Duration, err error) {
+	m.closeStream(now+m.getReconnectDelay(), failover.MaxPause)
+	if m.connected != nil && m.attemptCount >= len(m.options.Addresses) {
+		m.connected <- err
+		m.connected, m.isClosed = nil, true
+	}
+}
+
+func (m *mqttConnection) getReconnectDelay() time.Duration {
+	if m.options.RealPhone != nil && m.isEstablished {
+		return m.options.RealPhone.ReconnectDelay
+	}
+	return mqttReconnectWait
+}
+
+// closeStream passes uncertainty to PhoneObserver.HandleDisconnect.
+func (m *mqttConnection) closeStream(nextAttemptTime, uncertainty time.Duration) {
 	if m.stream != nil {
 		m.stream.close()
 	}
-	m.stream, m.isEstablished, m.output, m.deferredBytes, m.timerDeadline = nil, false, nil, 0, now+mqttReconnectWait
+	if m.options.RealPhone != nil && m.isEstablished {
+		m.options.RealPhone.Observer.HandleDisconnect(uncertainty)
+	}
+	m.stream, m.isEstablished, m.output, m.deferredBytes, m.timerDeadline = nil, false, nil, 0, nextAttemptTime
 	for _, completion := range m.publishes {
 		completion.Complete(Unknown, Position{})
 	}
 	clear(m.publishes)
 	clear(m.subscribes)
-	if m.connected != nil && m.attemptCount >= len(m.options.Addresses) {
-		m.connected <- err
-		m.connected, m.isClosed = nil, true
-	}
 }
 
 func (m *mqttConnection) allocatePacketID() uint16 {
@@ -230,13 +259,18 @@ func (m *mqttConnection) Publish(_ context.Context, topic string, payload []byte
 }
 
 func (m *mqttConnection) Subscribe(ctx context.Context, topic string, after *Position, handler Handler) (Subscription, error) {
-	confirmed := make(chan error, 1)
-	s := &mqttSubscription{topic: m.settings.getServerTopic(topic), handler: handler, confirmed: confirmed}
+	s := &mqttSubscription{topic: m.settings.getServerTopic(topic), handler: handler}
 	if after != nil {
 		s.cursor = *after
 	}
+	return m.addSubscription(ctx, s)
+}
+
+func (m *mqttConnection) addSubscription(ctx context.Context, s *mqttSubscription) (Subscription, error) {
+	confirmed := make(chan error, 1)
+	s.confirmed = confirmed
 	m.callClient(func(time.Duration) {
-		m.subscriptions[s.topic], m.latest, m.latestRoute = s, s, messageRoute{receiver: handler}
+		m.subscriptions[s.topic], m.latest, m.latestRoute = s, s, messageRoute{receiver: s.handler}
 		if m.isEstablished {
 			m.queueSubscribe(s)
 		}
@@ -257,14 +291,18 @@ func (m *mqttConnection) unsubscribe(s *mqttSubscription) {
 	if m.latest == s {
 		m.latest = nil
 	}
+	var packetID uint16
 	if m.isEstablished {
-		m.queueUnsubscribe(s)
+		packetID = m.queueUnsubscribe(s)
+	}
+	if m.options.RealPhone != nil {
+		m.formerSubscriptions = append(m.formerSubscriptions, &formerSubscription{mqttSubscription: s, packetID: packetID})
 	}
 }
 
 func (m *mqttConnection) Close() {
-	m.callClient(func(now time.Duration) {
-		m.handleFailure(now, errors.New("the connection was closed"))
+	m.callClient(func(time.Duration) {
+		m.closeStream(stream.Never, 0)
 		m.isClosed = true
 	})
 }

@@ -86,6 +86,8 @@ func (m *mqttConnection) handlePacket(now time.Duration, next packet.Packet) err
 		m.handleAcknowledgment(next.Body)
 	case next.Type == packet.TypeSuback:
 		m.handleConfirmation(next.Body)
+	case next.Type == packet.TypeUnsuback:
+		m.handleUnsuback(next.Body)
 	}
 	return nil
 }
@@ -99,8 +101,12 @@ func (m *mqttConnection) handleConnack(now time.Duration, reply packet.Packet) e
 	// Half of the packet identifiers stay free for subscribes.
 	m.maxInFlight = int(min(properties.GetInteger(packet.ReceiveMaximum, math.MaxUint16), math.MaxUint16/2))
 	m.isEstablished, m.timerDeadline = true, now+m.options.Keepalive
-	for _, s := range m.subscriptions {
-		m.queueSubscribe(s)
+	if m.options.RealPhone != nil {
+		m.resumeSession(reply.Body[0]&1 != 0)
+	} else {
+		for _, s := range m.subscriptions {
+			m.queueSubscribe(s)
+		}
 	}
 	if m.connected != nil {
 		m.connected <- nil
@@ -138,6 +144,7 @@ func (m *mqttConnection) handleConfirmation(body []byte) {
 	s := m.subscribes[packetID]
 	delete(m.subscribes, packetID)
 	if s != nil && s.confirmed != nil {
+		m.cancelUnsubscribes(s.topic)
 		s.start = cmp.Or(s.cursor, findPosition(properties))
 		s.confirmed <- err
 		s.cursor, s.confirmed, err = s.start, nil, nil
@@ -168,12 +175,17 @@ func (m *mqttConnection) handleDelivery(delivery *packet.Publish) {
 	if s == nil || s.topic != string(topic) {
 		s = m.subscriptions[string(topic)]
 	}
+	if s == nil && m.options.RealPhone != nil {
+		m.handleUnknownTopic(string(topic), isGap)
+	}
 	// A message that precedes the SUBACK belongs to an earlier subscription to the topic.
 	if s == nil || s.confirmed != nil {
 		return
 	}
 	previous := s.cursor
-	s.cursor = position
+	if position.Compare(previous) > 0 {
+		s.cursor = position // A persistent session repeats messages.
+	}
 	if isGap {
 		s.handler.HandleNotice(previous, Position{Epoch: position.Epoch, Sequence: position.Sequence + 1})
 	} else {

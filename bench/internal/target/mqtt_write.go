@@ -1,6 +1,7 @@
 package target
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -10,9 +11,10 @@ import (
 
 // Flags of the packets that package packet, as a server's codec, does not encode.
 const (
-	connectCleanStart  = 0x02
-	connectHasPassword = 0x40
-	subscribeFlags     = 0x02
+	connectCleanStart    = 0x02
+	connectHasWillAtQoS1 = 0x0c
+	connectHasPassword   = 0x40
+	subscribeFlags       = 0x02
 )
 
 func appendPacket(buffer []byte, packetType packet.Type, flags byte, body []byte) []byte {
@@ -33,19 +35,25 @@ func (c *mqttClient) appendProperties(buffer []byte, properties packet.Propertie
 }
 
 func (m *mqttConnection) appendConnect(buffer []byte) []byte {
-	settings, flags := m.settings, byte(connectCleanStart)
-	if settings.token != "" {
+	settings, phone, flags := m.settings, m.options.RealPhone, byte(connectCleanStart)
+	var properties packet.Properties
+	if phone != nil {
+		flags, properties = connectHasWillAtQoS1, properties.AddInteger(packet.SessionExpiry, phone.SessionExpirySeconds)
+	}
+	if m.token != "" {
 		flags |= connectHasPassword
 	}
-	var properties packet.Properties
 	if settings.hasPositions {
 		properties = properties.AddUser([]byte("positions"), []byte("true"))
 	}
 	body := append(appendString(nil, "MQTT"), byte(settings.version), flags)
 	body = binary.BigEndian.AppendUint16(body, uint16(m.options.Keepalive/time.Second))
 	body = appendString(settings.appendProperties(body, properties), m.clientID)
-	if settings.token != "" {
-		body = appendString(body, settings.token)
+	if phone != nil {
+		body = m.appendWill(body)
+	}
+	if m.token != "" {
+		body = appendString(body, m.token)
 	}
 	return appendPacket(buffer, packet.TypeConnect, 0, body)
 }
@@ -57,16 +65,20 @@ func (m *mqttConnection) queueSubscribe(s *mqttSubscription) {
 		options |= packet.OptionNoRetained
 	}
 	var properties packet.Properties
-	if s.cursor != (Position{}) {
+	if s.cursor != (Position{}) && s.filter == "" {
 		properties = properties.AddUser([]byte("after"), []byte(client.Position(s.cursor).String()))
 	}
 	body := m.settings.appendProperties(binary.BigEndian.AppendUint16(nil, packetID), properties)
-	m.output = appendPacket(m.output, packet.TypeSubscribe, subscribeFlags, append(appendString(body, s.topic), byte(options)))
+	body = append(appendString(body, cmp.Or(s.filter, s.topic)), byte(options))
+	m.output = appendPacket(m.output, packet.TypeSubscribe, subscribeFlags, body)
 }
 
-func (m *mqttConnection) queueUnsubscribe(s *mqttSubscription) {
-	body := m.settings.appendProperties(binary.BigEndian.AppendUint16(nil, m.allocatePacketID()), nil)
-	m.output = appendPacket(m.output, packet.TypeUnsubscribe, subscribeFlags, appendString(body, s.topic))
+func (m *mqttConnection) queueUnsubscribe(s *mqttSubscription) (packetID uint16) {
+	packetID = m.allocatePacketID()
+	body := m.settings.appendProperties(binary.BigEndian.AppendUint16(nil, packetID), nil)
+	body = appendString(body, cmp.Or(s.filter, s.topic))
+	m.output = appendPacket(m.output, packet.TypeUnsubscribe, subscribeFlags, body)
+	return packetID
 }
 
 // queueAcknowledgment lets the other phones read before this one writes its PUBACK. Real phones do both at

@@ -122,13 +122,15 @@ type ConnectOptions struct {
 	// Addresses are in order of preference. The slice is shared and must not be modified.
 	Addresses []string
 	Dial      DialFunc
-	// DialPolled is nil if the workload interferes with the socket, which only Dial supports.
+	// DialPolled is nil if the workload interferes with the socket, which only Dial supports, or needs the whole SDK.
 	DialPolled DialPolledFunc
 	IsPhone    bool
 	// Keepalive is 0 for the library's default.
 	Keepalive time.Duration
 	// TLSSessions, if set, lets the connection resume the TLS session of the same client's previous one.
 	TLSSessions tls.ClientSessionCache
+	// RealPhone is nil for a clean session. It requires Hivelane with PhonesUseMQTT.
+	RealPhone *RealPhone
 }
 
 // addTLSSessions returns nil if config is nil.

@@ -83,3 +83,10 @@ func (p *Plan) IsSteady(t time.Duration) bool {
 	}
 	return true
 }
+
+// HasServerFault reports whether a fault of a server lasts for any part of the time from first to last.
+func (p *Plan) HasServerFault(first, last time.Duration) bool {
+	return slices.ContainsFunc(p.Faults, func(fault *PlannedFault) bool {
+		return len(fault.Ends) > 0 && fault.Start <= last && slices.Max(fault.Ends) >= first
+	})
+}

@@ -18,6 +18,7 @@ const (
 	ScaleTopics      = "topics"
 	ScaleSubscribers = "subscribers"
 	ScalePublishers  = "publishers"
+	ScalePhones      = "phones"
 
 	ArrivalPoisson      = "poisson"
 	ArrivalPeriodic     = "periodic"
@@ -47,6 +48,8 @@ const byteOrderMark = "\ufeff"
 // File is a workload file with defaults applied. docs/workloads.md describes each key.
 type File struct {
 	Timeline
+	ShardKeys        []string          `toml:"shard_keys"`
+	RealPhones       *RealPhones       `toml:"real_phones"`
 	TopicClasses     []TopicClass      `toml:"topic_class"`
 	SubscriberGroups []SubscriberGroup `toml:"subscriber_group"`
 	Faults           []Fault           `toml:"fault"`
@@ -62,6 +65,13 @@ type Timeline struct {
 	RetentionSeconds       float64 `toml:"retention_s"`
 }
 
+// RealPhones is the [real_phones] table.
+type RealPhones struct {
+	SessionExpirySeconds  int     `toml:"session_expiry_s"`
+	WillDelaySeconds      int     `toml:"will_delay_s"`
+	ReconnectDelaySeconds float64 `toml:"reconnect_delay_s"`
+}
+
 // Ramp holds the keys that delay the start of a table's clients.
 type Ramp struct {
 	StartSeconds *float64 `toml:"start_s"`
@@ -74,6 +84,7 @@ type TopicClass struct {
 	Name               string       `toml:"name"`
 	NamePattern        string       `toml:"name_pattern"`
 	TopicCount         int          `toml:"topic_count"`
+	PartitionCount     int          `toml:"partition_count"`
 	ScaleDimension     string       `toml:"scale_dimension"`
 	LifetimeSeconds    float64      `toml:"lifetime_s"`
 	PublishersPerTopic int          `toml:"publishers_per_topic"`
@@ -96,6 +107,9 @@ type SubscriberGroup struct {
 	ReconnectRate       float64      `toml:"reconnect_rate_per_s"`
 	OfflineSeconds      Distribution `toml:"-"`
 	ReadLimit           float64      `toml:"read_limit_per_s"`
+	FilterPattern       string       `toml:"filter_pattern"`
+	PhonesOf            []string     `toml:"phones_of"`
+	MembersPerPartition int          `toml:"members_per_partition"`
 }
 
 // Fault is a [[fault]] table.
@@ -122,6 +136,8 @@ func ParseFile(text string) (*File, error) {
 	}
 	document := struct {
 		Timeline
+		ShardKeys        []string         `toml:"shard_keys"`
+		RealPhones       *RealPhones      `toml:"real_phones"`
 		TopicClasses     []map[string]any `toml:"topic_class"`
 		SubscriberGroups []map[string]any `toml:"subscriber_group"`
 		Faults           []map[string]any `toml:"fault"`
@@ -133,7 +149,7 @@ func ParseFile(text string) (*File, error) {
 	}
 	classes, classErr := decodeTables("topic_class", document.TopicClasses, TopicClass{
 		NamePattern: "{name}/{index}/{generation}", TopicCount: 1, ScaleDimension: ScaleTopics, PublishersPerTopic: 1,
-		PublishRate: 1, Arrival: ArrivalPoisson, BurstSize: 10, PayloadBytes: newConstant(200),
+		PublishRate: 1, Arrival: ArrivalPoisson, BurstSize: 10, PayloadBytes: newConstant(200), PartitionCount: 1,
 	}, func(class *TopicClass) distributionKeys {
 		return distributionKeys{"payload_bytes": &class.PayloadBytes}
 	})
@@ -148,7 +164,10 @@ func ParseFile(text string) (*File, error) {
 	if err := errors.Join(classErr, groupErr, faultErr); err != nil {
 		return nil, err
 	}
-	file := &File{Timeline: document.Timeline, TopicClasses: classes, SubscriberGroups: groups, Faults: faults}
+	file := &File{
+		Timeline: document.Timeline, ShardKeys: document.ShardKeys, RealPhones: document.RealPhones,
+		TopicClasses: classes, SubscriberGroups: groups, Faults: faults,
+	}
 	if err := file.validate(); err != nil {
 		return nil, err
 	}

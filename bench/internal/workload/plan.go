@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -30,6 +33,10 @@ type Parameters struct {
 	DurationSeconds        Override[float64]
 	DrainSeconds           Override[float64]
 	ResponseTimeoutSeconds Override[float64]
+	// RunID replaces {run} in names, which separates a run from earlier ones on the same cluster. "" means "0".
+	RunID string
+	// OmitsShardKeys also makes phones subscribe by name instead of by filter_pattern, which would be a wide filter.
+	OmitsShardKeys bool
 }
 
 // Override replaces a value of the file if IsSet. It is not a pointer, because gob turns a pointer to 0 into nil.
@@ -54,6 +61,9 @@ type Plan struct {
 	// ResponseTimeout is the time after which a publish is unknown and a subscribe has failed.
 	ResponseTimeout time.Duration
 	Retention       time.Duration
+	RunID           string
+	ShardKeys       wire.ShardKeys
+	RealPhones      *RealPhones // nil if the phones have clean sessions
 	Classes         []*Class
 	Groups          []*Group
 	// Faults are sorted by start time and omit those that start after the measurement.
@@ -79,6 +89,7 @@ type Class struct {
 	Index              int
 	Name               string
 	TopicCount         int
+	PartitionCount     int
 	PublishersPerTopic int
 	TotalRate          float64
 	PayloadBytes       Distribution
@@ -101,7 +112,12 @@ type Group struct {
 	ReconnectRate          float64
 	OfflineSeconds         Distribution
 	ReadLimit              float64
+	// PhonesOf are the groups whose phones hold this group's subscriptions. Such a group has no connections.
+	PhonesOf []*Group
+	// MembersPerPartition, unless 0, makes the clients the members of one consumer group per partition of the class.
+	MembersPerPartition int
 
+	filterPattern string
 	// cumulativeCounts[i] is the number of initial subscribers of topics 0 to i.
 	cumulativeCounts []int32
 }
@@ -136,6 +152,13 @@ func NewPlan(parameters Parameters) (*Plan, error) {
 		Begin: -ConvertSeconds(file.WarmupSeconds), End: ConvertSeconds(file.DurationSeconds),
 		Drain: ConvertSeconds(file.DrainSeconds), Retention: ConvertSeconds(file.RetentionSeconds),
 		ResponseTimeout: ConvertSeconds(file.ResponseTimeoutSeconds),
+		RunID:           cmp.Or(parameters.RunID, "0"), RealPhones: file.RealPhones,
+	}
+	if parameters.OmitsShardKeys {
+		file.removeShardKeys()
+	}
+	if plan.ShardKeys, err = wire.ParseShardKeys(file.ShardKeys...); err != nil {
+		return nil, fmt.Errorf("shard_keys: %w", err)
 	}
 	for _, table := range file.TopicClasses {
 		if err := plan.addClass(table); err != nil {
@@ -177,26 +200,30 @@ func (p *Plan) newClients(clientCount, connectionCount int, ramp Ramp) Clients {
 func (p *Plan) addClass(table TopicClass) error {
 	class := &Class{
 		Index: len(p.Classes), Name: table.Name, PayloadBytes: table.PayloadBytes,
-		TopicCount:         scaleCount(float64(table.TopicCount), p.getScale(table, ScaleTopics)),
+		PartitionCount:     table.PartitionCount,
 		PublishersPerTopic: scaleCount(float64(table.PublishersPerTopic), p.getScale(table, ScalePublishers)),
 		plan:               p, table: table, lifetime: ConvertSeconds(table.LifetimeSeconds),
 	}
-	publisherCount := class.TopicCount * class.PublishersPerTopic
-	if max(class.TopicCount, publisherCount) > maxClientCount {
+	p.Classes = append(p.Classes, class)
+	return class.setTopicCount(scaleCount(float64(table.TopicCount), p.getScale(table, ScaleTopics)))
+}
+
+// setTopicCount derives the publishers and the rates from topicCount.
+func (c *Class) setTopicCount(topicCount int) error {
+	p, table := c.plan, c.table
+	c.TopicCount, c.zipfTotal = topicCount, 0
+	publisherCount := c.TopicCount * c.PublishersPerTopic
+	if max(c.TopicCount, publisherCount) > maxClientCount {
 		return fmt.Errorf("more than %d topics or publishers at scale=%v", maxClientCount, p.Scale)
 	}
-	class.Clients = p.newClients(publisherCount, scaleCount(float64(table.ConnectionCount), p.Scale), table.Ramp)
+	c.Clients = p.newClients(publisherCount, scaleCount(float64(table.ConnectionCount), p.Scale), table.Ramp)
 	if publisherCount > 0 {
-		class.TotalRate = table.PublishRate * p.getScale(table, ScalePublishers) * float64(class.TopicCount)
+		c.TotalRate = table.PublishRate * p.getScale(table, ScalePublishers) * float64(c.TopicCount)
 	}
-	for topic := range class.TopicCount {
-		class.zipfTotal += math.Pow(float64(topic+1), -table.ZipfExponent)
+	for topic := range c.TopicCount {
+		c.zipfTotal += math.Pow(float64(topic+1), -table.ZipfExponent)
 	}
-	if err := class.validateNames(); err != nil {
-		return err
-	}
-	p.Classes = append(p.Classes, class)
-	return nil
+	return c.validateNames()
 }
 
 func (c *Class) validateNames() error {
@@ -216,7 +243,7 @@ func (c *Class) validateNames() error {
 		return fmt.Errorf("topic name %q is not 1 to %d printable ASCII characters", name, maxTopicBytes)
 	}
 	for _, other := range c.plan.Classes {
-		if name := c.FormatTopic(0, 0); name == other.FormatTopic(0, 0) {
+		if name := c.FormatTopic(0, 0); other != c && name == other.FormatTopic(0, 0) {
 			return fmt.Errorf("topic name %q also belongs to topic_class %q", name, other.Name)
 		}
 	}
@@ -232,8 +259,13 @@ func (p *Plan) addGroup(table SubscriberGroup) error {
 	group := &Group{
 		Index: len(p.Groups), Name: table.Name, Class: class, OfflineSeconds: table.OfflineSeconds, ReadLimit: table.ReadLimit,
 		ChurnRate: table.ChurnRate * p.Scale, ReconnectRate: table.ReconnectRate * p.Scale,
-		cumulativeCounts: make([]int32, class.TopicCount),
+		MembersPerPartition: table.MembersPerPartition, filterPattern: table.FilterPattern,
 	}
+	phoneCount, err := group.resolvePhonesOf(table.PhonesOf)
+	if err != nil {
+		return err
+	}
+	group.cumulativeCounts = make([]int32, class.TopicCount)
 	random := p.NewRandom(PurposeSubscriberCount, group.Index, 0)
 	distribution := &table.SubscribersPerTopic
 	subscriberCount := 0
@@ -255,11 +287,21 @@ func (p *Plan) addGroup(table SubscriberGroup) error {
 	}
 	connectionCount := scaleCount(float64(table.ConnectionCount), p.Scale)
 	if connectionCount > 0 {
-		connectionCount = max(connectionCount, group.MaxSubscribersPerTopic)
+		connectionCount = max(connectionCount, group.MaxSubscribersPerTopic, group.MembersPerPartition)
 	}
-	group.Clients = p.newClients(subscriberCount, connectionCount, table.Ramp)
+	switch {
+	case group.MembersPerPartition > 0:
+		group.Clients = p.newClients(class.PartitionCount*group.MembersPerPartition, connectionCount, table.Ramp)
+	case group.PhonesOf == nil:
+		group.Clients = p.newClients(subscriberCount, connectionCount, table.Ramp)
+	case subscriberCount == 0:
+		return fmt.Errorf("subscribers_per_topic gives no topic of class %q a share of the phones", class.Name)
+	default:
+		group.Clients = Clients{ClientCount: phoneCount, ArePhones: true}
+		group.DeliveryRate *= float64(phoneCount) / float64(subscriberCount)
+	}
 	p.Groups = append(p.Groups, group)
-	return nil
+	return group.validateFilter()
 }
 
 // CountConnections returns the numbers of publisher connections and subscriber connections.
@@ -298,7 +340,13 @@ func (c *Class) GetTopicRate(topic int) float64 {
 
 // FormatTopic returns the name of one generation of a topic.
 func (c *Class) FormatTopic(topic, generation int) string {
-	name := strings.ReplaceAll(c.table.NamePattern, "{index}", strconv.Itoa(topic))
+	return c.expandPattern(c.table.NamePattern, topic, generation)
+}
+
+func (c *Class) expandPattern(pattern string, topic, generation int) string {
+	name := strings.ReplaceAll(pattern, "{index}", strconv.Itoa(topic))
+	name = strings.ReplaceAll(name, "{partition}", strconv.Itoa(topic%c.PartitionCount))
+	name = strings.ReplaceAll(name, "{run}", c.plan.RunID)
 	name = strings.ReplaceAll(name, "{generation}", strconv.Itoa(generation))
 	return strings.ReplaceAll(name, "{name}", c.Name)
 }
@@ -323,6 +371,10 @@ func (c *Class) GetGeneration(topic int, t time.Duration) (generation int, end t
 
 // GetInitialTopic returns the topic with which a subscriber starts.
 func (g *Group) GetInitialTopic(subscriber int) int {
+	if g.PhonesOf != nil {
+		// The counts are only weights here.
+		subscriber = subscriber * int(g.cumulativeCounts[len(g.cumulativeCounts)-1]) / g.ClientCount
+	}
 	return sort.Search(len(g.cumulativeCounts), func(topic int) bool { return int(g.cumulativeCounts[topic]) > subscriber })
 }
 
@@ -331,5 +383,5 @@ const HotFanOut = 200
 
 // HasHotTopic reports whether the group has at least HotFanOut phones on one topic.
 func (g *Group) HasHotTopic() bool {
-	return g.ArePhones && g.MaxSubscribersPerTopic >= HotFanOut
+	return g.ArePhones && g.PhonesOf == nil && g.MaxSubscribersPerTopic >= HotFanOut
 }

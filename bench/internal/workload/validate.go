@@ -12,6 +12,9 @@ const (
 	maxSeconds = 1e7
 	maxCount   = math.MaxInt32
 	maxRate    = 1e9
+	// maxPartitionCount and maxMemberCount are the servers' limits on one subject's groups and on a group's members.
+	maxPartitionCount = 1024
+	maxMemberCount    = 512
 )
 
 var nodeTargets = []string{TargetBroker, TargetIngress, TargetEgress, TargetMachine}
@@ -82,9 +85,16 @@ func (f *File) validate() error {
 		v.table = fmt.Sprintf("subscriber_group %q: ", group.Name)
 		v.requireNewName(group.Name, &groupNames)
 		group.validate(v, classNames)
+		f.validateSubscriptionKind(v, group)
+	}
+	if f.RealPhones != nil {
+		v.table = "real_phones: "
+		f.RealPhones.validate(v)
 	}
 	for i, fault := range f.Faults {
 		v.table = fmt.Sprintf("fault %d: ", i)
+		v.require(fault.Action != ActionDisconnect || f.supportsDisconnect(fault.Target),
+			"action=%q does not apply to real phones, to phones_of or to consumer groups", fault.Action)
 		fault.validate(v, classNames, groupNames)
 	}
 	return errors.Join(v.errs...)
@@ -92,7 +102,8 @@ func (f *File) validate() error {
 
 func (c TopicClass) validate(v *validator) {
 	v.requireRange("topic_count", float64(c.TopicCount), 0, maxCount)
-	v.requireOneOf("scale_dimension", c.ScaleDimension, ScaleTopics, ScaleSubscribers, ScalePublishers)
+	v.requireOneOf("scale_dimension", c.ScaleDimension, ScaleTopics, ScaleSubscribers, ScalePublishers, ScalePhones)
+	v.requireRange("partition_count", float64(c.PartitionCount), 1, maxPartitionCount)
 	if c.LifetimeSeconds != 0 {
 		v.requireRange("lifetime_s", c.LifetimeSeconds, 0.001, maxSeconds)
 	}
@@ -135,5 +146,47 @@ func (f Fault) validate(v *validator, classNames, groupNames []string) {
 	if f.ReplicaOf != "" {
 		v.requireOneOf("replica_of", f.ReplicaOf, classNames...)
 		v.require(f.Target == TargetBroker || f.Target == TargetMachine, "replica_of does not apply to target=%q", f.Target)
+	}
+}
+
+func (r *RealPhones) validate(v *validator) {
+	v.requireRange("session_expiry_s", float64(r.SessionExpirySeconds), 1, maxSeconds)
+	v.requireRange("will_delay_s", float64(r.WillDelaySeconds), 1, float64(r.SessionExpirySeconds))
+	v.requireRange("reconnect_delay_s", r.ReconnectDelaySeconds, 0, maxSeconds)
+}
+
+func (f *File) supportsDisconnect(groupName string) bool {
+	return !slices.ContainsFunc(f.SubscriberGroups, func(g SubscriberGroup) bool {
+		return g.Name == groupName &&
+			(len(g.PhonesOf) > 0 || g.MembersPerPartition > 0 || (f.RealPhones != nil && g.ConnectionCount == 0))
+	})
+}
+
+// validateSubscriptionKind checks phones_of, members_per_partition and filter_pattern against the other keys.
+func (f *File) validateSubscriptionKind(v *validator, g SubscriberGroup) {
+	hasLifetime := slices.ContainsFunc(f.TopicClasses, func(c TopicClass) bool {
+		return c.Name == g.TopicClass && c.LifetimeSeconds > 0
+	})
+	isStatic := g.ChurnRate == 0 && g.ReconnectRate == 0 && g.ReadLimit == 0 && g.StartSeconds == nil
+	const dynamicKeys = "churn_rate_per_s, reconnect_rate_per_s, read_limit_per_s and start_s"
+	isRealPhone := f.RealPhones != nil && g.ConnectionCount == 0
+	v.requireRange("members_per_partition", float64(g.MembersPerPartition), 0, maxMemberCount)
+	if len(g.PhonesOf) > 0 {
+		v.require(isStatic && g.ConnectionCount == 0, "phones_of excludes connection_count, %s", dynamicKeys)
+	}
+	if g.MembersPerPartition > 0 {
+		counts := g.SubscribersPerTopic.values
+		v.require(g.FilterPattern != "" && g.ConnectionCount > 0,
+			"members_per_partition requires filter_pattern and connection_count")
+		v.require(isStatic && len(counts) == 1 && counts[0] == 1,
+			"members_per_partition excludes subscribers_per_topic, %s", dynamicKeys)
+	}
+	if g.FilterPattern != "" {
+		v.require(isRealPhone || g.MembersPerPartition > 0, "filter_pattern requires real phones or members_per_partition")
+		v.require(g.ChurnRate == 0 && !hasLifetime, "filter_pattern excludes churn_rate_per_s and a class with lifetime_s")
+	}
+	if isRealPhone && g.ReconnectRate > 0 {
+		// The audit counts every session that ends as lost.
+		v.requireDistribution("offline_s", g.OfflineSeconds, 0, float64(f.RealPhones.SessionExpirySeconds)/2)
 	}
 }

@@ -241,6 +241,7 @@ duration_s = 10`, 1)
 func TestPublicWorkloadsHaveTheirStatedSize(t *testing.T) {
 	for name, expected := range map[string]struct{ deliveryRate, connectionCount float64 }{
 		"backend": {3.1e6, 2000}, "peak": {3.2e6, 3.373e6}, "failover": {3.2e6, 3.373e6}, "surge": {5.1e6, 3.373e6},
+		"real-phones": {3.3e6, 3.373e6}, "real-phones-failover": {3.3e6, 3.373e6},
 	} {
 		text, err := os.ReadFile("../../workloads/" + name + ".toml")
 		if err != nil {
@@ -249,7 +250,9 @@ func TestPublicWorkloadsHaveTheirStatedSize(t *testing.T) {
 		plan := newTestPlan(t, string(text), 1)
 		var publishRate, deliveryRate float64
 		for _, class := range plan.Classes {
-			publishRate += class.TotalRate
+			if class.Name != "inbox" { // Real phones have those in addition.
+				publishRate += class.TotalRate
+			}
 		}
 		for _, group := range plan.Groups {
 			deliveryRate += group.DeliveryRate
