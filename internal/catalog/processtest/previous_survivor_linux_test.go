@@ -101,15 +101,14 @@ func TestSurvivorOfThePreviousReleaseRefusesItsOwnStop(t *testing.T) {
 
 func TestSurvivorOfThePreviousReleaseFollowsARetentionRule(t *testing.T) {
 	c := startPreviousBrokers(t)
-	expired := c.loseMajority(devclustertest.BuildBinary(t))
+	c.loseMajority(devclustertest.BuildBinary(t))
 	c.run(0, "5s", "retention", "set", formatTopic(0)+"/#", "5s")
-	var positions []client.Position
-	for isExpired := false; !isExpired; isExpired = !slices.Contains(positions, expired) {
+	// The test's timeout is far shorter than the retention window, so only the rule can end this loop.
+	for c.readsFirstMessage(formatTopic(0)) {
 		c.waitUntilSettled()
-		positions = c.readPositions(formatTopic(0), client.WithEarliest(), c.publishUntilAcknowledged(c.conn, formatTopic(0), "last"))
 	}
-	if c.readsFirstMessage(formatTopic(0)) || c.readsFirstMessage(formatTopic(0)+"/#") {
-		t.Errorf("the survivor's first message is served, although that at %s has expired", expired)
+	if c.readsFirstMessage(formatTopic(0) + "/#") {
+		t.Error("a filter within the rule gets the survivor's expired message")
 	}
 	if c.readsFirstMessage("#") {
 		t.Error("a filter that is wider than the rule gets the survivor's first message")
