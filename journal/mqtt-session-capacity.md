@@ -22,7 +22,18 @@ A reserved size on the shard would keep the padding out of the log. But it chang
 padding works with every broker, and what is charged is really there.
 
 **Cost.** A save of a session with one QoS 2 topic has 1.7 KiB instead of about 0.2, and a lone delivery takes two saves. A session
-without QoS 2 has no padding.
+without QoS 2 has padding only for a wildcard's [retained messages](retained-messages.md#the-progress-of-a-session).
+
+On real processes, with three brokers and two gateways on three shared cores and a Python client. The builds alternated, and the later one has other changes too:
+
+| | d4d5e483 | With the reservation |
+|---|---|---|
+| Brokers of 64 MiB are full, and 200 sessions leave with their window in flight: a light publish (one run) | Refused | Acknowledged |
+| Then, sessions of 32 that get their 1,000 messages on one connection | 0 | 32 |
+| Median time from a lone publish to its PUBREL, in ms | 0.76, 0.59, 0.65 | 0.66, 0.55, 0.59 |
+| A backlog of 20,000 QoS 2 messages, in s | 0.33, 0.22, 0.23 | 0.30, 0.20, 0.38 |
+
+The brokers' CPU time for the padding under many QoS 2 sessions was not measured.
 
 ## Design
 
@@ -38,7 +49,7 @@ without QoS 2 has no padding.
   It now answers "busy" instead of a refusal if the write names a version that it has yet to apply.
 - **Details give way.** If a write does not fit, it omits the QoS 1 identifiers first, and then the gap receipts and the arrivals at QoS 0.
   Before, the refusal of such a write left all cursors unsaved.
-- **The format has no field for padding.** Empty entries in the table of identifiers were considered first. They have 13 bytes, so each write would have
+- **Format 5 has no field for padding,** and format 6 starts only at `finalize`. Empty entries in the table of identifiers were considered first. They have 13 bytes, so each write would have
   lost up to 12 bytes of the reservation for good. A list of topics takes any length, since readers ignore a truncated last element.
 
 ## What remains

@@ -38,6 +38,9 @@ repeat the refusal at each resume. Format 5 has no place for them, so before `fi
 
 A record of the previous release can be unconfirmed and have subscriptions. It resumes as confirmed if it was new, and otherwise ends after its backlog.
 
+On real processes, sessions of d4d5e483 with QoS 2 deliveries in flight, half-read retained messages and both unconfirmed states went through a rolling upgrade,
+a rollback and `finalize`. Each got every message once (one run).
+
 ## An incomplete session delivers its backlog first
 
 Three causes end a session: a gap, a record that was inherited after a loss beyond f and may lack a SUBSCRIBE ([K9](bugs/bug-K9-state-reverts-beyond-f.md)),
