@@ -41,6 +41,7 @@ the ratios mean something. The load was 1,000 unrelated publishes/s, and 600/s t
 | Nodes' CPU at 2,400 connects/s, % of a core | 170, 172, 172 | 156, 154, 157 | 1.1 |
 | CONNACK to SUBACK at that rate, p50, ms | 5.0, 6.2, 4.8 | 2.1, 1.6, 2.5 | **2.4** |
 | The same, p99, ms | 43, 61, 54 | 25, 17, 24 | **2.3** |
+| The same with 7,200 sessions at 600 connects/s, p50, ms | 0.88, 1.05, 1.05 | 0.68, 0.74, 0.77 | 1.4 |
 | Resident memory when idle, MiB (360 without sessions) | 1,405, 1,426, 1,396 | 1,337, 1,320, 1,336 | 1.1 |
 | The same after the kill | 1,745, 1,753, 1,749 | 1,452, 1,550, 1,465 | 1.2 |
 | Nodes' CPU when idle, % | 130, 122, 125 | 101, 92, 93 | 1.3 |
@@ -48,7 +49,7 @@ the ratios mean something. The load was 1,000 unrelated publishes/s, and 600/s t
 | One node is killed, and about 11,000 sessions resume: their longest pause, s | 1.7, 3.0, 3.0 | 2.0, 2.6, 2.2 | 1.4 |
 | The longest pause of unrelated topics in that kill, s | 0.41, 0.53, 0.49 | 1.08, 0.96, 0.95 | 0.5 |
 
-The target was a ratio of 2. **The latency of a first SUBSCRIBE misses it.** A topic's lookup, retained message and pin are one log entry; a wildcard
+The target was a ratio of 2. **The latency of a first SUBSCRIBE misses it once the CPUs are busy.** A topic's lookup, retained message and pin are one log entry; a wildcard
 needs two, and one more save when its retained messages have ended. At 7,200 connects/s that overloads the three CPUs: the p99 was 3.9 to 4.5 s, against 0.2 to 0.9 s
 (a fourth run with exact topics replaced one in which the checker crashed). Merging the pin into the first retained page was not tried.
 The sessions' pause in the kill is above 2 s in both cases; it is the time for 11,000 reconnects on those CPUs.
