@@ -83,8 +83,9 @@ func (k ShardKeys) IsZero() bool { return k == "" }
 
 // List returns the sorted keys.
 func (k ShardKeys) List() (keys []string) {
-	for key := ""; k != ""; keys = append(keys, key) {
-		key, k = k.cutFirstKey()
+	for k != "" {
+		key, rest := k.cutFirstKey()
+		keys, k = append(keys, key), rest
 	}
 	return keys
 }
