@@ -41,8 +41,6 @@ type handshake struct {
 	noticedAt, releasableSince time.Duration
 	// savedAtUnixMicro is writtenAtUnixMicro of the resumed record, or 0.
 	savedAtUnixMicro int64
-	// clockDeadline is 0 until awaitsClockReading first returns true.
-	clockDeadline time.Duration
 }
 
 func (c *connection) handleConnect(body []byte) *packet.Error {

@@ -197,6 +197,12 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 	if hasExpiry {
 		c.setSessionExpiry(expiry.Integer)
 		c.session.hasFinalExpiry = true
+		// The release can wait for another shard, behind a publish or the will, and the next connection does not.
+		c.server.schedule(slowCancellationDelay, func() {
+			if !c.session.isReleased {
+				c.saveDisconnect(func() {})
+			}
+		})
 	}
 	c.Release()
 	c.closeAfterWillCancellation()

@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +16,8 @@ const (
 	maxClockReadingCount = 5
 	// clockReadingTimeout covers a redial and an echo, and is below the usual timeouts of a client's CONNECT.
 	clockReadingTimeout = 3 * time.Second
+	// clockDeadlineLifetime outlasts the reconnect delays of stock clients.
+	clockDeadlineLifetime = 5 * time.Minute
 )
 
 // clockReading is a bound of a broker's monotonic clock.
@@ -74,8 +75,13 @@ func (h *handshake) awaitsClockReading(stored *sessionRecord) bool {
 	if !slices.ContainsFunc(stored.clockReadings, mayBeRunning) || slices.ContainsFunc(stored.clockReadings, isPrecise) {
 		return false
 	}
-	h.clockDeadline = cmp.Or(h.clockDeadline, now+clockReadingTimeout)
-	return now < h.clockDeadline
+	// The session's attempts share the wait. A client with a shorter timeout would otherwise never get its CONNACK.
+	s, key := h.server, string(h.session.key)
+	if _, isWaiting := s.clockDeadlines[key]; !isWaiting {
+		s.clockDeadlines[key] = now + clockReadingTimeout
+		s.schedule(clockDeadlineLifetime, func() { delete(s.clockDeadlines, key) })
+	}
+	return now < s.clockDeadlines[key]
 }
 
 // shiftProvisionalCursors translates those of stored to this connection's getCursorTime. It only moves them back,

@@ -73,3 +73,17 @@ func TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker(
 	payloads := resumeProvisionalCursor(t, blockRecordedBrokers)
 	checkEqual(t, "payloads", payloads, "[before during]")
 }
+
+func TestClientWithAShortTimeoutResumesWithoutALinkToARecordedBroker(t *testing.T) {
+	resumeProvisionalCursor(t, func(c *cluster) {
+		blockRecordedBrokers(c)
+		var attempt *client
+		for range 4 {
+			attempt = c.dial(1)
+			attempt.send(makeConnect(findClientID(3, "rider"), withSession(600)))
+			c.run(time.Second)
+			attempt.closeSocket()
+		}
+		checkEqual(t, "the fourth attempt has an answer", len(attempt.received) > 0, true)
+	})
+}

@@ -63,6 +63,8 @@ type Server struct {
 	notices     noticeSink
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
+	// clockDeadlines has, by a session's key, the end of its handshakes' recent wait in awaitsClockReading.
+	clockDeadlines map[string]time.Duration
 	// lateBytes is the memory of the closed connections with late publishes.
 	lateBytes int64
 
@@ -88,6 +90,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 	s := &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
+		clockDeadlines: make(map[string]time.Duration),
 	}
 	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
 	s.searchJob = stream.Job{Class: stream.CatchUp, RunStep: s.runNextSearch}

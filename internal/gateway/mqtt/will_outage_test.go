@@ -236,6 +236,18 @@ func TestDisconnectInAnOutageEndsItsSession(t *testing.T) {
 	c.connect(1, c.clientID, withSession(3600))
 }
 
+func TestDisconnectEndsItsSessionWhileItsLastPublishWaits(t *testing.T) {
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withSession(3600))
+	driver.subscribe("offers")
+	c.interruptWillShard(10 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last")})
+	driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Kill()
+	c.connect(1, c.clientID, withSession(3600))
+}
+
 func TestDisconnectBehindAWaitingPublishTakesEffectAtAnyClose(t *testing.T) {
 	for name, endConnection := range map[string]func(c *willCluster){
 		"publish timeout": func(c *willCluster) { c.run(35 * time.Second) },

@@ -204,6 +204,7 @@ func (s *session) checkRepetition(previous, d *delivery, isRecognized bool) {
 	case d.QoS == 1 && !d.Duplicate && !isFaultFree && s.hasWrongClock(d.Time): // Known issue SIM-3.
 	case d.QoS > 0 && !d.Duplicate:
 		s.report(RuleRepetition, s.current, d.Time, "%v repeats the delivery at %s without DUP", d.Packet, previous.Time)
+	case d.Retain != previous.Retain: // The live copy has expired, and the retained one is another delivery.
 	case d.ID != previous.ID && previous.answeredAt == Never && isFaultFree:
 		s.report(RuleRepetition, s.current, d.Time, "%v had the identifier %d", d.Packet, previous.ID)
 	}
