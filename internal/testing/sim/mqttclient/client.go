@@ -77,6 +77,8 @@ type Client struct {
 	phase  phase
 	// needsCleanStart lasts until a CONNACK has confirmed it.
 	needsCleanStart bool
+	// hasPersistentSession describes the latest connection with a CONNACK.
+	hasPersistentSession bool
 	// isSettling makes the client reconnect at once, and ends the breaks of handshakes.
 	isSettling    bool
 	isPingPending bool
@@ -276,18 +278,21 @@ func (c *Client) handleConnack(packet *mqttmodel.Packet) {
 	if packet.Reason != 0 {
 		return
 	}
-	if c.socket.record.Transfers[0].CleanStart {
+	connect := c.socket.record.Transfers[0]
+	if connect.CleanStart {
 		c.needsCleanStart = false
 	}
 	if c.phase == phaseConnecting {
 		c.phase = phaseConnected
 	}
-	if !packet.SessionPresent {
+	// A broken handshake may have begun the present session.
+	if !packet.SessionPresent || !c.hasPersistentSession {
 		c.subscriber.forgetSession()
-		if !c.KeepsPublishes {
-			c.publisher.forgetSession()
-		}
 	}
+	if !packet.SessionPresent && !c.KeepsPublishes {
+		c.publisher.forgetSession()
+	}
+	c.hasPersistentSession = connect.SessionExpiry > 0
 	if !c.Pipelines {
 		c.repeatPublishes()
 	}

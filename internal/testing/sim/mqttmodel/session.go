@@ -144,11 +144,11 @@ func (s *session) restartSession() {
 	clear(s.unreleased)
 }
 
-// handleBrokenHandshake takes a connection whose CONNACK the client has not read. A pipelined SUBSCRIBE confirms a new
-// session unless the shard remembers that a persistent one with subscriptions has ended.
+// handleBrokenHandshake takes a connection whose CONNACK the client has not read. Its pipelined packets can confirm a
+// new session, unless the shard remembers that a persistent one with subscriptions has ended.
 func (s *session) handleBrokenHandshake() {
-	isSubscribe := func(transfer Transfer) bool { return transfer.Type == Subscribe }
-	if s.accepted == nil || !slices.ContainsFunc(s.current.Transfers, isSubscribe) {
+	isSent := func(transfer Transfer) bool { return transfer.Direction == Sent }
+	if s.accepted == nil || !slices.ContainsFunc(s.current.Transfers[1:], isSent) {
 		return
 	}
 	isActive := func(sub *subscription) bool { return sub.state == stateActive }
