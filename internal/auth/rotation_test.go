@@ -167,6 +167,7 @@ func TestGatewayRecoversFromAnOutageOfTheProvider(t *testing.T) {
 	check(t, errors.Join(n.Kill(), n.Start()))
 	n.waitForText("/metrics", "\nhivelane_node_serving 1\n")
 	n.waitForText("/readyz", "--jwks-url")
+	n.waitForText("/acceptz", "--jwks-url")
 	if _, connack, err := n.connectMQTT(token); err == nil || connack != nil {
 		t.Errorf("CONNACK = %v with error %v, expected a close without one, which stock clients retry", connack, err)
 	}

@@ -19,7 +19,16 @@ func TestIsolatedHostFailsReadinessUntilItRejoins(t *testing.T) {
 		status, body := fetchURL(readinessURL)
 		return status == http.StatusServiceUnavailable && strings.Contains(body, "isolated")
 	})
+	nodeURL := "http://" + host.AdminAddress + "/nodes/" + host.Name + "-0"
+	waitUntil(t, "a node's failing /acceptz that names the isolation", func() bool {
+		status, body := fetchURL(nodeURL + "/acceptz")
+		return status == http.StatusNotFound && strings.Contains(body, "isolated")
+	})
 	cluster.Heal()
+	waitUntil(t, "a node's successful /acceptz", func() bool {
+		status, _ := fetchURL(nodeURL + "/acceptz")
+		return status == http.StatusOK
+	})
 	waitUntil(t, "a successful /readyz", func() bool {
 		status, _ := fetchURL(readinessURL)
 		return status == http.StatusOK

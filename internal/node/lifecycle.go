@@ -72,6 +72,26 @@ func (n *node) CheckReadiness(ctx context.Context) error {
 	return nil
 }
 
+// CheckAcceptance implements admin.Node.
+func (n *node) CheckAcceptance(ctx context.Context) error {
+	switch {
+	case !n.config.servesClients():
+		return errors.New("the node serves no clients")
+	case n.isStopping.Load():
+		return errors.New("the node is shutting down")
+	case !n.hasInitialRoutes.Load():
+		return errors.New("the node is waiting for its routes")
+	}
+	var status health.Status
+	if err := n.callEngine(ctx, func(e *engine.Engine) { status = e.Health.GetStatus() }); err != nil {
+		return err
+	}
+	if status.State != health.Healthy {
+		return fmt.Errorf("the node is %s", status)
+	}
+	return n.credentials.CheckTokenKeys()
+}
+
 // waitForRoutes sets hasInitialRoutes once the gateway can reach every shard, or some of them for routeTimeout.
 func (n *node) waitForRoutes(ctx context.Context) {
 	countLeaderlessShards := func(e *engine.Engine) int { return e.Routes.GetStatistics().LeaderlessShardCount }
@@ -84,6 +104,10 @@ func (n *node) waitForRoutes(ctx context.Context) {
 		n.logger.Warn("some shards have no reachable leader", "timeout", routeTimeout)
 	}
 	n.hasInitialRoutes.Store(true)
+	// A gateway that can verify no token stays on standby.
+	if n.waitForEngine(ctx, func(*engine.Engine) bool { return n.credentials.CheckTokenKeys() == nil }) != nil {
+		return
+	}
 	// The call fails only if the node stops.
 	_ = n.callEngine(ctx, func(e *engine.Engine) {
 		n.updateStandby(e.Health.GetStatus())

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestPhonesLoseAZoneBelowTheCapacity` and `TestListeningPhoneLeavesASilentGateway` in `internal/testing/sim`
-- **Known issue:** An MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. The SDK's default keeps the 2 s.
+- **Known issue:** Without the load balancer, an MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. Behind it, that holds only for a silent balancer. The SDK's default keeps the 2 s.
 
 From the project's earlier records. An independent model tester measured 27.0 s on real processes, and the test 27.9 to 32.7 s with a keepalive of 30 s.
 
@@ -13,3 +13,5 @@ A silent machine and an idle topic then look the same to the client until a pack
 
 MQTT 5 lets the CONNACK impose a Server Keep Alive, in whole seconds, and MQTT 3.1.1 has no such field. One second would cost a ping per client and second, 3 million at the target's scale,
 and the client's wait for the answer and before its reconnect would still come on top. This was not tried.
+
+**Behind the [load balancer](../load-balancer.md).** HAProxy closes the connections of a silent host. MQTT clients that wait 1 s to reconnect resumed after 1.5 to 1.7 s, and missed nothing. `TestBalancerFreesTheListeningPhonesOfASilentHost` asserts the resume for clients without any keepalive.

@@ -50,6 +50,9 @@ func (s *SharedState) GetIterationCount() uint64 { return s.iterationCount.Load(
 // GetConnectionCount returns the loop's client connections, or 0 if it accepts no client.
 func (s *SharedState) GetConnectionCount() int { return int(s.load.Load() & math.MaxUint32) }
 
+// IsAccepting reports whether the loop accepts clients, and is neither on standby, full nor hung.
+func (s *SharedState) IsAccepting() bool { return s.load.Load()&^math.MaxUint32 == loadFlagAccepting }
+
 // MarkHung makes the siblings accept clients without waiting siblingTimeout for this loop. A supervisor
 // calls it. The loop's next iteration publishes the true load again.
 func (s *SharedState) MarkHung() {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,7 +19,7 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
 )
 
-// The tests of this file run Debian's nginx and HAProxy. Each listens on a Unix socket, which needs no free port.
+// The tests of this file run Debian's nginx and HAProxy.
 
 const (
 	proxyTimeout   = time.Minute
@@ -72,26 +71,11 @@ func requireNoError(t *testing.T, err error) {
 
 // startProxy returns a function that dials the proxy. arguments are followed by the path of config.
 func startProxy(t *testing.T, config string, program string, arguments ...string) (dial func() *rawClient) {
-	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
-		t.Skip(err)
-	}
-	directory, err := os.MkdirTemp("", "proxy") // The path of t.TempDir can be too long for a socket.
-	requireNoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	path := filepath.Join(directory, "config")
-	requireNoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(config, "DIRECTORY", directory)), 0o600))
-	command := exec.CommandContext(t.Context(), program, append(arguments, path)...)
-	command.Stderr = t.Output()
-	requireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
+	proxy := devclustertest.StartProxy(t, config, program, arguments...)
 	return func() *rawClient {
-		for deadline := time.Now().Add(proxyTimeout); ; time.Sleep(10 * time.Millisecond) {
-			conn, err := net.Dial("unix", filepath.Join(directory, "socket"))
-			if err == nil || time.Now().After(deadline) {
-				requireNoError(t, err)
-				return newRawClient(t, conn)
-			}
-		}
+		conn, err := proxy.Dial("socket")
+		requireNoError(t, err)
+		return newRawClient(t, conn)
 	}
 }
 

@@ -29,9 +29,12 @@ const (
 	OverviewPath = "/v1/overview"
 	// HealthPath answers with the Overview's problem.Summary, and makes no node sample anything.
 	HealthPath = "/v1/health"
+	// AcceptancePath tells a load balancer whether to send new clients. It fails with 404, which HAProxy takes as "no
+	// new connections": any other failure would make it close the existing ones, and so cut a drain short.
+	AcceptancePath = "/acceptz"
 )
 
-// probeTimeout limits /healthz and /readyz.
+// probeTimeout limits each probe.
 const probeTimeout = 5 * time.Second
 
 // Node is what the probes ask of a node.
@@ -40,6 +43,8 @@ type Node interface {
 	CheckHealth(ctx context.Context) error
 	// CheckReadiness returns the reason why the node must not be relied on yet.
 	CheckReadiness(ctx context.Context) error
+	// CheckAcceptance returns the reason why new clients are better served elsewhere.
+	CheckAcceptance(ctx context.Context) error
 }
 
 // Service answers operators for the whole cluster, by calling the same Service on other nodes.
@@ -87,8 +92,9 @@ func NewHandler(config Config) http.Handler {
 // addPublicRoutes returns a handler for the probes, the metrics and the page, and for protected behind the admin token.
 func (c *Config) addPublicRoutes(protected http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /healthz", newProbeHandler(c.Node.CheckHealth))
-	mux.Handle("GET /readyz", newProbeHandler(c.Node.CheckReadiness))
+	mux.Handle("GET /healthz", newProbeHandler(c.Node.CheckHealth, http.StatusServiceUnavailable))
+	mux.Handle("GET /readyz", newProbeHandler(c.Node.CheckReadiness, http.StatusServiceUnavailable))
+	mux.Handle("GET "+AcceptancePath, newProbeHandler(c.Node.CheckAcceptance, http.StatusNotFound))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
 	addPage(mux)
 	mux.Handle("/", c.requireToken(protected))
@@ -122,12 +128,12 @@ func (c *Config) checkSite(request *http.Request) error {
 	return nil
 }
 
-func newProbeHandler(check func(context.Context) error) http.HandlerFunc {
+func newProbeHandler(check func(context.Context) error, failureStatus int) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), probeTimeout)
 		defer cancel()
 		if err := check(ctx); err != nil {
-			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			http.Error(response, err.Error(), failureStatus)
 			return
 		}
 		fmt.Fprintln(response, "ok")

@@ -14,8 +14,9 @@ import (
 
 type catchingUpNode struct{}
 
-func (catchingUpNode) CheckHealth(context.Context) error    { return nil }
-func (catchingUpNode) CheckReadiness(context.Context) error { return errors.New("catching up") }
+func (catchingUpNode) CheckHealth(context.Context) error     { return nil }
+func (catchingUpNode) CheckReadiness(context.Context) error  { return errors.New("catching up") }
+func (catchingUpNode) CheckAcceptance(context.Context) error { return errors.New("no routes") }
 
 func newTestConfig() Config {
 	return Config{
@@ -43,6 +44,7 @@ func TestAccessRules(t *testing.T) {
 	}{
 		{"health", local, "GET http://127.0.0.1:7401/healthz", "", 200, "ok"},
 		{"readiness gives its reason", local, "GET http://localhost:7401/readyz", "", 503, "catching up"},
+		{"acceptance fails with 404", local, "GET http://localhost:7401/acceptz", "", 404, "no routes"},
 		{"IPv6 loopback", local, "GET http://[::1]:7401/", "", 200, "<title>"},
 		{"change without credentials", local, "POST http://localhost:7401/v1/cluster/drain", "", 200, ""},
 		{"rebound DNS name", local, "GET http://site.example:7401/v1/overview", "", 403, `"site.example:7401"`},

@@ -132,6 +132,20 @@ func (p *adminProcess) CheckReadiness(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
+// CheckAcceptance implements admin.Node. One node that can serve is enough, since its siblings leave new clients to it.
+// It reads only shared memory: a balancer takes a late answer for the host's death, and a busy node must not delay it.
+func (p *adminProcess) CheckAcceptance(context.Context) error {
+	if p.table.IsStopping.Load() {
+		return errors.New("the host is shutting down")
+	}
+	for index := range p.Nodes {
+		if p.table.Nodes[index].Loop.IsAccepting() {
+			return nil
+		}
+	}
+	return errors.New("no node of this host serves clients, is healthy and has capacity for more")
+}
+
 func (p *adminProcess) getPhase(index int) uint32 { return p.table.Nodes[index].Phase.Load() }
 
 var phaseNames = map[uint32]string{

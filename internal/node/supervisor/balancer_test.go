@@ -1,0 +1,223 @@
+package supervisor
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	paho "github.com/eclipse/paho.mqtt.golang"
+
+	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+)
+
+// balancedCluster is three hosts behind Debian's HAProxy with the configuration in deploy/.
+type balancedCluster struct {
+	*devcluster.Cluster
+	t         *testing.T
+	proxy     devclustertest.Proxy
+	tlsConfig *tls.Config
+	token     string
+}
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	return string(data)
+}
+
+func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluster {
+	credentials := filepath.Join(t.TempDir(), "secrets")
+	requireSuccess(t, auth.Generate(credentials, nil))
+	caPath := filepath.Join(credentials, auth.ClientCAPath)
+	c := &balancedCluster{
+		t: t, token: strings.TrimSpace(readText(t, filepath.Join(credentials, auth.ClientTokenPath))),
+		tlsConfig: &tls.Config{ServerName: "localhost", RootCAs: x509.NewCertPool()},
+		Cluster: devclustertest.Start(t, devcluster.Options{
+			Hosts: 3, Shards: 8, Credentials: credentials, PeerProxy: true, NodeArguments: append(nodeArguments, "--spin=off"),
+		}),
+	}
+	c.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(readText(t, caPath)))
+	replacements := []string{
+		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
+		"/etc/haproxy/hivelane-ca.pem", caPath, "user haproxy", "nbthread 1", "group haproxy", "",
+		// A test machine stalls for longer than a host may. bench/figures/load-balancer measures the real intervals.
+		"inter 150ms fall 2 rise 5", "inter 1500ms fall 2 rise 1", "timeout connect 300ms", "timeout connect 1m",
+	}
+	for index, h := range c.Nodes {
+		_, adminPort, _ := net.SplitHostPort(h.AdminAddress)
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d", index+1), h.MQTTAddress+" port "+adminPort)
+	}
+	config := strings.NewReplacer(replacements...).Replace(readText(t, "../../../deploy/haproxy/haproxy.cfg"))
+	c.proxy = devclustertest.StartProxy(t, config, "haproxy", "-f")
+	return c
+}
+
+// readHostState returns HAProxy's state of the host at index, and the number of its client connections.
+func (c *balancedCluster) readHostState(index int) (state string, connectionCount int) {
+	conn, err := c.proxy.Dial("admin")
+	requireSuccess(c.t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "show stat\n")
+	requireSuccess(c.t, err)
+	rows, err := csv.NewReader(conn).ReadAll()
+	requireSuccess(c.t, err)
+	row := rows[slices.IndexFunc(rows, func(row []string) bool {
+		return row[0] == "accepting_hosts" && row[1] == fmt.Sprintf("host%d", index+1)
+	})]
+	connectionCount, err = strconv.Atoi(row[slices.Index(rows[0], "scur")])
+	requireSuccess(c.t, err)
+	return row[slices.Index(rows[0], "status")], connectionCount
+}
+
+// listeningPhone is a stock MQTT client with a persistent session and no keepalive, so it never notices a silence.
+type listeningPhone struct {
+	mutex    sync.Mutex
+	payloads []string // without repeats
+}
+
+func (p *listeningPhone) listPayloads() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.payloads)
+}
+
+func (c *balancedCluster) connectPhone(clientID string) *listeningPhone {
+	p := &listeningPhone{}
+	options := paho.NewClientOptions().AddBroker("tls://localhost").SetClientID(clientID).SetProtocolVersion(4).
+		SetUsername("phone").SetPassword(c.token).SetCleanSession(false).SetKeepAlive(0).SetConnectRetry(true).
+		SetConnectRetryInterval(time.Second).SetMaxReconnectInterval(time.Second)
+	options.SetCustomOpenConnectionFn(func(*url.URL, paho.ClientOptions) (net.Conn, error) {
+		conn, err := c.proxy.Dial("clients")
+		return tls.Client(conn, c.tlsConfig), err
+	})
+	options.SetDefaultPublishHandler(func(_ paho.Client, message paho.Message) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if payload := string(message.Payload()); !slices.Contains(p.payloads, payload) {
+			p.payloads = append(p.payloads, payload)
+		}
+	})
+	phone := paho.NewClient(options)
+	c.t.Cleanup(func() { phone.Disconnect(0) })
+	waitForAnswer := func(token paho.Token) {
+		if !token.WaitTimeout(testTimeout) || token.Error() != nil {
+			c.t.Fatalf("phone %s got no answer, or the error %v", clientID, token.Error())
+		}
+	}
+	waitForAnswer(phone.Connect())
+	waitForAnswer(phone.Subscribe("trip/42", 1, nil))
+	return p
+}
+
+func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
+	t.Parallel()
+	c := startBalancedCluster(t)
+	var phones []*listeningPhone
+	waitUntil(t, "the first host has a phone", func() bool {
+		phones = append(phones, c.connectPhone(strconv.Itoa(len(phones))))
+		_, connectionCount := c.readHostState(0)
+		return connectionCount > 0
+	})
+	ctx := newTestContext(t)
+	publisher, err := client.Connect(ctx, []string{c.Nodes[1].ClientAddress},
+		client.WithTLS(c.tlsConfig), client.WithToken(c.token))
+	requireSuccess(t, err)
+	defer publisher.Close()
+	expected := []string{"requested", "accepted", "arrived", "finished"}
+	for index, payload := range expected {
+		if index == 1 {
+			requireSuccess(t, c.Nodes[0].Pause())
+		}
+		_, err := publisher.Publish(ctx, "trip/42", []byte(payload))
+		requireSuccess(t, err)
+	}
+	for _, phone := range phones {
+		waitUntil(t, "a phone has the last message", func() bool { return slices.Contains(phone.listPayloads(), "finished") })
+		if payloads := phone.listPayloads(); !slices.Equal(payloads, expected) {
+			t.Errorf("a phone received %q, expected %q", payloads, expected)
+		}
+	}
+}
+
+func TestBalancerLeavesADrainingHostItsClients(t *testing.T) {
+	t.Parallel()
+	c := startBalancedCluster(t, "--drain-rate=1", "--shutdown-timeout=2m")
+	for count, index := 0, 0; count < 20; index++ {
+		c.connectPhone(strconv.Itoa(index))
+		_, count = c.readHostState(0)
+	}
+	requireSuccess(t, c.Nodes[0].SignalSupervisor(syscall.SIGTERM))
+	var state string
+	var connectionCount int
+	waitUntil(t, "the draining host gets no new clients", func() bool {
+		state, connectionCount = c.readHostState(0)
+		return !strings.HasPrefix(state, "UP")
+	})
+	if !strings.HasPrefix(state, "NOLB") || connectionCount == 0 {
+		t.Errorf("the draining host is %s with %d connections, expected NOLB with most of its 20", state, connectionCount)
+	}
+}
+
+func TestBalancerAvoidsUnhealthyHostsUnlessAllAre(t *testing.T) {
+	t.Parallel()
+	c := startBalancedCluster(t)
+	waitForState := func(index int, expected string) {
+		waitUntil(t, fmt.Sprintf("host %d is %s", index, expected), func() bool {
+			state, _ := c.readHostState(index)
+			return state == expected
+		})
+	}
+	delay := devcluster.Fault{Kind: devcluster.FaultDelay, Delay: 400 * time.Millisecond}
+	endDelay, err := delay.Start(t.Context(), c.Nodes[0])
+	requireSuccess(t, err)
+	waitForState(0, "NOLB")
+	requireSuccess(t, endDelay())
+	c.Isolate(c.Nodes[0])
+	c.Isolate(c.Nodes[1])
+	for index := range c.Nodes {
+		waitForState(index, "NOLB")
+	}
+	conn, err := c.proxy.Dial("clients")
+	requireSuccess(t, err)
+	defer conn.Close()
+	requireSuccess(t, tls.Client(conn, c.tlsConfig).HandshakeContext(newTestContext(t)))
+	c.Heal()
+	waitForState(0, "UP")
+}
+
+func TestHostAcceptsClientsWhileOneNodeCanServeThem(t *testing.T) {
+	t.Parallel()
+	// With one replica, each hung node also makes its shards unavailable.
+	h := startHosts(t, devcluster.Options{Hosts: 1, Replicas: 1, Cores: 2})[0]
+	checkAcceptance := func() error {
+		_, err := h.FetchAdminPath(t.Context(), admin.AcceptancePath)
+		return err
+	}
+	waitUntil(t, "the host accepts clients", func() bool { return checkAcceptance() == nil })
+	processes := listProcesses(t, h)
+	requireSuccess(t, h.SignalProcess(processes[1].PID, syscall.SIGSTOP))
+	// This takes longer than the watchdog needs to find the node hung.
+	expectAnswer(t, h, "/readyz", "the process does not answer")
+	waitUntil(t, "the host accepts clients despite the hung node", func() bool { return checkAcceptance() == nil })
+	requireSuccess(t, h.SignalProcess(processes[0].PID, syscall.SIGSTOP))
+	waitUntil(t, "the host asks for no clients", func() bool { return checkAcceptance() != nil })
+	expectAnswer(t, h, admin.AcceptancePath, "no node")
+}
