@@ -36,6 +36,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync`; flow-window: the window's formula |
 | [congestion](congestion.md) | A network that loses capacity as a whole | |
 | [node-health](node-health.md) | One health state per node, and silences that congestion excuses | slow-host-pauses: fewer excuses |
+| [load-balancer](load-balancer.md) | HAProxy frees the phones of a silent host, and leaves a draining one its clients | |
 | [repair-memory](repair-memory.md) | No repair for congestion, or where it would not fit | |
 
 ## Stored messages and memory
@@ -114,6 +115,7 @@ Each entry records one decision: the problem, the options with their measurement
 |---|---|
 | [baseline](baseline.md) | The first version that ran end to end |
 | [benchmark-generator](benchmark-generator.md) | A load generator that does not distort the result |
+| [real-phones](real-phones.md) | Sessions, wills and consumer groups in the benchmark, and how they are checked |
 | [benchmark-peers](benchmark-peers.md) | The best configuration of NATS |
 | [release-figures](release-figures.md) | Each release's measurements, targets and known faults |
 | [verification](verification.md) | The simulator and the history checker, and what they found |

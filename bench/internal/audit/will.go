@@ -24,8 +24,9 @@ type WillResult struct {
 	MissingCount   int64 `json:"missing_count"`
 	FalseCount     int64 `json:"false_count"`
 	DuplicateCount int64 `json:"duplicate_count"`
-	// BacklogCount counts the wills of phones that dialed within the delay and got their CONNACK after it.
-	BacklogCount int64 `json:"backlog_count"`
+	// InvoluntaryCount counts the wills of phones that dialed within the delay from noticing the disconnect. They
+	// noticed it late, or waited for their CONNACK.
+	InvoluntaryCount int64 `json:"involuntary_count"`
 }
 
 // Merge adds other to r.
@@ -35,7 +36,7 @@ func (r *WillResult) Merge(other WillResult) {
 	r.MissingCount += other.MissingCount
 	r.FalseCount += other.FalseCount
 	r.DuplicateCount += other.DuplicateCount
-	r.BacklogCount += other.BacklogCount
+	r.InvoluntaryCount += other.InvoluntaryCount
 }
 
 // absence lasts from the end of a connection to the next CONNACK. Its times are Never until they have come.
@@ -96,8 +97,9 @@ func (l *WillLog) AppendWill(now time.Duration, attempt int) {
 	l.wills = append(l.wills, receivedWill{attempt, now})
 }
 
-// Check audits the log as it is at now. origin is the plan's t = 0 on the clock of the log.
-func (l *WillLog) Check(plan *workload.Plan, origin, now time.Duration) WillResult {
+// Check audits the log as it is at now. origin is the plan's t = 0 on the clock of the log. longestLatency is that of
+// the run's messages: servers that stall postpone a will as much, which makes the run slow and not incorrect.
+func (l *WillLog) Check(plan *workload.Plan, origin, now, longestLatency time.Duration) WillResult {
 	delay := time.Duration(plan.RealPhones.WillDelaySeconds) * time.Second
 	result, hasWill := WillResult{ReceivedCount: int64(len(l.wills))}, make([]bool, len(l.absences))
 	for i, will := range l.wills {
@@ -110,12 +112,12 @@ func (l *WillLog) Check(plan *workload.Plan, origin, now time.Duration) WillResu
 		default:
 			hasWill[index] = true
 			if a := &l.absences[index]; a.dialed < a.noticed+delay-willClockTolerance {
-				result.BacklogCount++
+				result.InvoluntaryCount++
 			}
 		}
 	}
 	for index, a := range l.absences {
-		deadline := a.noticed + delay + failover.MaxPause
+		deadline := a.noticed + delay + failover.MaxPause + longestLatency
 		if a.isFault || plan.HasServerFault(a.start-origin-maxWillPostponement, deadline-origin) {
 			deadline += maxWillPostponement
 		}

@@ -78,14 +78,17 @@ func TestWills(t *testing.T) {
 		{"second absence has no will", "close@0 will=1@10 return@15 close@20 return@35", WillResult{1, 2, 1, 0, 0, 0}},
 		{"old will in a second absence", "close@0 return@2 close@3 will=1@13 return@14", wrong},
 		{"reconnect after a crash", "break@0 dial@1 return@2 will=1@20", wrong},
-		{"handshake backlog", "break@0 dial@1 will=1@10 connack@14", WillResult{ReceivedCount: 1, BacklogCount: 1}},
+		{"handshake backlog", "break@0 dial@1 will=1@10 connack@14", WillResult{ReceivedCount: 1, InvoluntaryCount: 1}},
 		{"will of a broken handshake", "close@0 will=1@10 dial@15 will=2@26 return@30", WillResult{2, 1, 0, 0, 0, 0}},
 		{"fault postpones the will", "close@195 return@240", WillResult{}},
 		{"fault loses the will", "close@195 return@255", missing},
 	} {
 		const origin = time.Hour
-		if actual := buildWillLog(test.events, origin).Check(plan, origin, origin+plan.End); actual != test.expected {
+		if actual := buildWillLog(test.events, origin).Check(plan, origin, origin+plan.End, 0); actual != test.expected {
 			t.Errorf("%s: result = %+v, expected %+v", test.name, actual, test.expected)
 		}
+	}
+	if actual := buildWillLog("close@0 return@15", 0).Check(plan, 0, plan.End, 5*time.Second); actual != (WillResult{}) {
+		t.Errorf("result after a stall of 5 s = %+v, expected no required will", actual)
 	}
 }

@@ -80,6 +80,7 @@ type Generator struct {
 	progress               Progress
 	connectingCount        int // connections of publishers, and of addServiceConnection
 	startedSubscriberCount int
+	longestLatency         time.Duration // of the deliveries in LongDelays
 	isPacerDone            bool
 	isFinished             bool
 	batches                []audit.Batch

@@ -174,7 +174,7 @@ func (r willReader) HandleFailure(err error) {
 func (g *Generator) checkWills() (result audit.WillResult) {
 	now := host.ReadClock()
 	for _, p := range g.phones {
-		result.Merge(p.willLog.Check(g.plan, g.getOrigin(), now))
+		result.Merge(p.willLog.Check(g.plan, g.getOrigin(), now, g.longestLatency))
 	}
 	return result
 }

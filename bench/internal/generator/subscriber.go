@@ -352,6 +352,7 @@ func (gr *group) recordDelivery(current *subscription, message *delivery) {
 		latency := now - message.scheduled
 		gr.statistics.SecondLatencies[message.scheduled/time.Second].Record(latency)
 		if latency >= minLongDelay && gr.ReadLimit == 0 {
+			g.longestLatency = max(g.longestLatency, latency)
 			topicName := gr.Class.FormatTopic(topic, generation)
 			keepLongestDelay(&gr.statistics.LongDelays, topicName, message.scheduled, latency, message.client)
 		}

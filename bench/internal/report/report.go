@@ -225,8 +225,8 @@ func (r *Report) SetVerdicts(invalidReasons []string) {
 	if phones := r.RealPhones; phones != nil {
 		r.Correct = r.Correct && phones.countViolations() == 0
 		addFailure(phones.countViolations() > 0, "real phones: %s", phones.describeViolations())
-		backlogCount := phones.Wills.BacklogCount
-		addFailure(backlogCount > 0, "real phones: %d wills of phones that were waiting for their CONNACK", backlogCount)
+		involuntaryCount := phones.Wills.InvoluntaryCount
+		addFailure(involuntaryCount > 0, "real phones: %d wills of phones that did not stay away", involuntaryCount)
 	}
 	r.Passed = len(r.Failures) == 0
 }

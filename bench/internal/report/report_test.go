@@ -47,13 +47,13 @@ func TestVerdictsOfRealPhones(t *testing.T) {
 	for phones, expected := range map[Phones]string{
 		{BrokenConnectionCount: 1, Wills: audit.WillResult{ReceivedCount: 2, RequiredCount: 1}}: "passed",
 
-		{Wills: audit.WillResult{BacklogCount: 1}}:   "correct, but did not pass",
-		{Wills: audit.WillResult{MissingCount: 1}}:   "INCORRECT",
-		{Wills: audit.WillResult{FalseCount: 1}}:     "INCORRECT",
-		{Wills: audit.WillResult{DuplicateCount: 1}}: "INCORRECT",
-		{LostSessionCount: 1}:                        "INCORRECT",
-		{StrayMessageCount: 1}:                       "INCORRECT",
-		{WillReaderFailureCount: 1}:                  "INCORRECT",
+		{Wills: audit.WillResult{InvoluntaryCount: 1}}: "correct, but did not pass",
+		{Wills: audit.WillResult{MissingCount: 1}}:     "INCORRECT",
+		{Wills: audit.WillResult{FalseCount: 1}}:       "INCORRECT",
+		{Wills: audit.WillResult{DuplicateCount: 1}}:   "INCORRECT",
+		{LostSessionCount: 1}:                          "INCORRECT",
+		{StrayMessageCount: 1}:                         "INCORRECT",
+		{WillReaderFailureCount: 1}:                    "INCORRECT",
 	} {
 		report := Report{RealPhones: &phones}
 		report.SetVerdicts(nil)
