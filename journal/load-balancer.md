@@ -50,4 +50,4 @@ A host whose output to its peers was delayed by 380 or 1,100 ms failed `/acceptz
   that had no connections yet. Each false detection is a reconnect storm, so this needs an idle machine.
 - **Large hosts.** 50 phones reconnect at once here. The pause of thousands is bound by [handshakes](handshakes.md), which the balancer does not shorten.
 - **A delayed host** ([K43](bugs/bug-K43-phone-on-a-delayed-gateway.md)). The kernel had no netem.
-- **A crash of the admin process.** The checks wait in its port's backlog. The supervisor restarts it at once the first time, and after 1 s the second, which is long enough to close the host's connections.
+- **Repeated crashes of the admin process.** The checks wait in its port's backlog, and one SIGKILL closed no connection in three runs. A second restart waits 1 s, which should close them all.

@@ -25,6 +25,7 @@ Around a server fault that span is 47 s, so `real-phones-failover.toml` requires
 
 - The first version required every will within 2 s of its time. Then the whole machine stalled for 5 s in page faults, three phones returned before their overdue wills, and the run was "incorrect".
   The margin now grows with the longest latency, so such a run only fails its pause limit.
+- That latency was first added to the 47 s. A pause of 4 s then left a run with 224 wills and none required. The larger of the two now applies.
 - Wills of phones that dialed in time were first counted as a handshake backlog. The first 50 were of phones that had not noticed a silent host. The count now covers both.
 
 ## Planted faults

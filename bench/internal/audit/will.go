@@ -117,12 +117,12 @@ func (l *WillLog) Check(plan *workload.Plan, origin, now, longestLatency time.Du
 		}
 	}
 	for index, a := range l.absences {
-		deadline := a.noticed + delay + failover.MaxPause + longestLatency
+		deadline, postponement := a.noticed+delay+failover.MaxPause, longestLatency
 		if a.isFault || plan.HasServerFault(a.start-origin-maxWillPostponement, deadline-origin) {
-			deadline += maxWillPostponement
+			postponement = max(postponement, maxWillPostponement)
 		}
 		// Any later CONNECT can cancel the will, even one that gets no CONNACK.
-		if min(a.dialed, now) > deadline {
+		if min(a.dialed, now) > deadline+postponement {
 			result.RequiredCount++
 			if !hasWill[index] {
 				result.MissingCount++

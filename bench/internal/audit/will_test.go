@@ -91,4 +91,7 @@ func TestWills(t *testing.T) {
 	if actual := buildWillLog("close@0 return@15", 0).Check(plan, 0, plan.End, 5*time.Second); actual != (WillResult{}) {
 		t.Errorf("result after a stall of 5 s = %+v, expected no required will", actual)
 	}
+	if actual := buildWillLog("close@195 return@255", 0).Check(plan, 0, plan.End, 5*time.Second); actual != missing {
+		t.Errorf("result after a fault with a pause of 5 s = %+v, expected %+v", actual, missing)
+	}
 }
