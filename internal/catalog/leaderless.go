@@ -297,11 +297,11 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 	if !slices.ContainsFunc(result.replies, func(answer reply[inspection]) bool { return !answer.body.IsStarting }) {
 		return nil, fmt.Errorf("the brokers have just started, and gateways may still send them newer bans and retention rules: %w", control.ErrRetry)
 	}
-	view, err := result.buildView(state)
+	impact, err := result.estimateRebuildImpact(epoch, q.Names)
 	if err != nil {
 		return nil, err
 	}
-	answer := &RecoverResponse{Nodes: q.Names, LossImpact: view.EstimateLossImpact(), Policies: countPolicies(state)}
+	answer := &RecoverResponse{Nodes: q.Names, LossImpact: impact, Policies: countPolicies(state)}
 	if q.DryRun {
 		return answer, nil
 	}
@@ -341,11 +341,9 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 	}
 	var missingNames []string
 	for _, broker := range s.state.Brokers {
-		isRunning, isGone := false, broker.Lost
+		isRunning, isGone := false, broker.Lost || s.hasSuccessor(broker)
 		for _, answer := range s.replies {
 			isRunning = isRunning || answer.sender.Node.ID == broker.Info.ID
-			process := control.Registration{DirectoryID: answer.sender.DirectoryID, FormerDirectoryID: answer.body.FormerDirectoryID, StartCount: answer.body.StartCount}
-			isGone = isGone || answer.sender.Node.ID != broker.Info.ID && process.IsSuccessorOf(broker.Incarnation)
 		}
 		isNamed := slices.Contains(lostNames, broker.Info.Name)
 		if isRunning && isNamed {
@@ -356,7 +354,8 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 		}
 	}
 	if len(missingNames) > 0 {
-		return nil, fmt.Errorf("the brokers %s are unreachable or have new data directories; restore them, or name them as lost too", strings.Join(missingNames, ", "))
+		return nil, fmt.Errorf("the brokers %s are unreachable or have new data directories or older snapshots; "+
+			"restore them, or name them as lost too", strings.Join(missingNames, ", "))
 	}
 	view, err := s.buildView(s.state)
 	if err != nil {
@@ -371,6 +370,37 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 	}
 	base.Bans, base.RetentionPolicy = newest.Bans, newest.Retention
 	return base.Rebuild(epoch, lostNames)
+}
+
+// hasSuccessor reports whether a later process than the one on record has answered from the broker's directory.
+func (s *clusterInspection) hasSuccessor(broker control.Broker) bool {
+	return slices.ContainsFunc(s.replies, func(answer reply[inspection]) bool {
+		process := control.Registration{
+			DirectoryID: answer.sender.DirectoryID, FormerDirectoryID: answer.body.FormerDirectoryID,
+			StartCount: answer.body.StartCount,
+		}
+		return answer.sender.Node.ID != broker.Info.ID && process.IsSuccessorOf(broker.Incarnation)
+	})
+}
+
+// estimateRebuildImpact also counts the replicas of restarted brokers as lost. The state still has their previous
+// processes, since the new ones can register only with the rebuilt catalog.
+func (s *clusterInspection) estimateRebuildImpact(epoch uint64, lostNames []string) (control.LossImpact, error) {
+	goneNames := slices.Clone(lostNames)
+	for _, broker := range s.state.Brokers {
+		if s.hasSuccessor(broker) && !slices.Contains(goneNames, broker.Info.Name) {
+			goneNames = append(goneNames, broker.Info.Name)
+		}
+	}
+	state, err := s.state.Rebuild(epoch, goneNames)
+	if err != nil {
+		return control.LossImpact{}, err
+	}
+	view, err := s.buildView(state)
+	if err != nil {
+		return control.LossImpact{}, err
+	}
+	return view.EstimateLossImpact(), nil
 }
 
 func countPolicies(state *control.State) *PolicyCounts {

@@ -124,3 +124,17 @@ func TestRollbackWithoutAReachableWitnessIsReported(t *testing.T) {
 	knownbug.Expect(t, "ADM-3d", len(rules) == 0 && !isRolledBack(status), "the rules are %v, and the problems %q",
 		rules, status.Problems)
 }
+
+func TestRebuildCountsTheReplicasOfRestartedBrokersAsLost(t *testing.T) {
+	c := startRolledBackCluster(t)
+	c.waitForRollbackProblem()
+	var response *RecoverResponse
+	waitUntil(t, func() (err error) {
+		response, err = c.witness.recoverBrokers(t.Context(), RecoverRequest{Catalog: true, DryRun: true})
+		return err
+	})
+	impact, shardCount := response.LossImpact, len(c.witness.getState().Shards)
+	if impact.RecreatedShardCount != shardCount || impact.ErasedShardCount != 0 || impact.BlockedShardCount != 0 {
+		t.Errorf("the impact is %+v, expected %d shards that are re-created from the witness", impact, shardCount)
+	}
+}
