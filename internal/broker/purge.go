@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -46,13 +47,16 @@ func (b *Broker) VisitUsage(id wire.ShardID, visit func(sample topic.UsageSample
 }
 
 // ProposePurge appends command to a shard that this broker leads. It calls done at
-// most once: not if the entry is lost with the leadership, or if another purge of the shard follows first.
+// most once: not if the entry is lost with the leadership.
 func (b *Broker) ProposePurge(id wire.ShardID, command *wire.PurgeCommand, done func(status wire.Status, result wire.PurgeResult)) {
 	s, status := b.shards[id], wire.StatusNotLeader
 	// An inheritance would bring the retained messages back.
 	if s != nil && !s.state.IsInheriting() {
-		s.purge = &purgeRequest{cookie: b.confirmations.drawCookie(b.clock.Now), done: done}
-		status = s.propose(b.self, s.purge.cookie, command.Append(nil), true)
+		cookie := b.confirmations.drawCookie(b.clock.Now)
+		s.pendingPurges = append(s.pendingPurges, purgeRequest{cookie: cookie, done: done})
+		if status = s.propose(b.self, cookie, command.Append(nil), true); status != wire.StatusAcknowledged {
+			s.pendingPurges = s.pendingPurges[:len(s.pendingPurges)-1]
+		}
 	}
 	if status != wire.StatusAcknowledged {
 		done(status, wire.PurgeResult{})
@@ -61,8 +65,11 @@ func (b *Broker) ProposePurge(id wire.ShardID, command *wire.PurgeCommand, done 
 
 func (s *shard) completePurge(entry *wire.Entry, status wire.Status, position wire.Position) {
 	s.requestErasure()
-	if request := s.purge; request != nil && entry.Origin == s.broker.self && entry.Cookie == request.cookie {
-		s.purge = nil
+	index := slices.IndexFunc(s.pendingPurges, func(request purgeRequest) bool { return request.cookie == entry.Cookie })
+	if index >= 0 && entry.Origin == s.broker.self {
+		request := s.pendingPurges[index]
+		// The entries of the earlier requests were lost with a leadership.
+		s.pendingPurges = slices.Delete(s.pendingPurges, 0, index+1)
 		result := wire.ConvertToPurgeResult(position)
 		result.Generation, result.Index = s.generation, s.group.GetCommitIndex()
 		request.done(status, result)

@@ -53,6 +53,28 @@ func (f *fixture) purgeTopic(topic string) {
 	f.run(time.Second)
 }
 
+func TestConcurrentPurgesOfAShardAreAllAnswered(t *testing.T) {
+	f, topics := newFixture(t, 1, Config{}), []string{"first", "second", "third"}
+	for _, topic := range topics {
+		f.publish(topic, 10)
+	}
+	var answered []string
+	leader := f.brokers[0]
+	leader.Call(func() {
+		for _, topic := range topics {
+			command := &wire.PurgeCommand{Filter: []byte(topic)}
+			leader.broker.ProposePurge(0, command, func(status wire.Status, result wire.PurgeResult) {
+				if status == wire.StatusAcknowledged && result.Index > 0 {
+					answered = append(answered, topic)
+				}
+			})
+		}
+	})
+	if f.run(time.Second); !slices.Equal(answered, topics) {
+		t.Errorf("the purges of %q were answered, expected %q", answered, topics)
+	}
+}
+
 // publishTableWithout is publishTable for a broker that is cut off from the catalog.
 func (f *fixture) publishTableWithout(node int) {
 	brokers := f.brokers

@@ -47,7 +47,7 @@ type shard struct {
 	overheadBytes, logBytes int64
 	isBackfilling           bool
 	isErasing               bool
-	purge                   *purgeRequest
+	pendingPurges           []purgeRequest
 	purges                  recordedPurges
 	purgeExchange           purgeExchange
 	timeBound               logTimeBound
