@@ -91,7 +91,11 @@ func printTopic(output io.Writer, report *admin.TopicReport) error {
 		fmt.Fprintf(table, "%s\t%d\t%s\t%q\t%q\n", c.GetLag(), c.PendingCount, c.Type, c.Name, c.Filter)
 	}
 	if stored.Retained != nil {
-		printStoredMessages(table, "RETAINED", *stored.Retained)
+		heading := "RETAINED"
+		if stored.Retained.IsPossiblyStale {
+			heading += " (POSSIBLY STALE)"
+		}
+		printStoredMessages(table, heading, *stored.Retained)
 	}
 	if len(stored.Messages) > 0 {
 		printStoredMessages(table, "POSITION", stored.Messages...)

@@ -135,7 +135,7 @@ func convertToTopicContent(description *topic.Description, maxMessageCount int) 
 func convertToStoredMessage(position wire.Position, content *wire.Content) admin.StoredMessage {
 	message := admin.StoredMessage{
 		Position: position.String(), Timestamp: time.UnixMicro(content.UnixMicro).UTC(), Publisher: string(content.Publisher),
-		PayloadBytes: len(content.Payload),
+		PayloadBytes: len(content.Payload), IsPossiblyStale: content.IsPossiblyStale,
 	}
 	prefix := content.Payload[:min(len(content.Payload), admin.MaxPayloadPrefixBytes)]
 	if utf8.Valid(content.Payload) {

@@ -58,6 +58,7 @@ func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
 	c.waitUntilSettled()
 
 	c.checkInheritedTopics("state/kept")
+	c.run(0, "RETAINED (POSSIBLY STALE)", "topic", "state/kept")
 	c.publishUntilAcknowledged(c.conn, "state/purged", "new")
 	subscription, err := c.conn.Subscribe(c.ctx, "state/purged", client.WithEarliest())
 	c.check(err)

@@ -64,6 +64,8 @@ type StoredMessage struct {
 	Payload       string `json:"payload,omitempty"`
 	PayloadBase64 []byte `json:"payload_base64,omitempty"`
 	PayloadBytes  int    `json:"payload_bytes"`
+	// IsPossiblyStale marks a retained message from before a loss beyond f.
+	IsPossiblyStale bool `json:"possibly_stale,omitempty"`
 }
 
 // TopicSuffix describes a topic's stored messages from one time on.

@@ -130,6 +130,7 @@ export interface StoredMessage {
   payload?: string;
   payload_base64?: string;
   payload_bytes: number;
+  possibly_stale?: boolean;
 }
 
 export interface TopicReport {

@@ -62,7 +62,12 @@ async function loadTopic(topic) {
       ["Lag", (consumer) => formatDuration(consumer.lag_ms), "number"],
       ["Pending", (consumer) => formatCount(consumer.pending_count), "number"],
     ])),
-    ...(stored?.retained ? [createPanel("Retained message", createMessageTable([stored.retained]))] : []),
+    ...(stored?.retained
+      ? [createPanel(
+        stored.retained.possibly_stale ? "Retained message, possibly stale after a loss" : "Retained message",
+        createMessageTable([stored.retained]),
+      )]
+      : []),
     createPanel("Latest messages", createMessageTable((stored?.messages ?? []).toReversed())),
   ];
 }
