@@ -16,18 +16,17 @@ import (
 const (
 	// leaveTimeout outlasts a failover.
 	leaveTimeout = 5 * time.Second
-	// maxGroupConcurrency is the default number of shards, each of which has one call at a time.
-	maxGroupConcurrency = 1024
 )
 
 // GroupOption configures a GroupMember.
 type GroupOption func(*groupSettings)
 
 type groupSettings struct {
-	timeout         time.Duration
-	maxAttemptCount int
-	concurrency     int
-	messageLimit    int64
+	timeout          time.Duration
+	maxAttemptCount  int
+	concurrency      int
+	messageLimit     int64
+	handleAssignment func(gained, lost []int)
 }
 
 // WithGroupTimeout sets how long one call of the handler may take. After that, the member's topics move to
@@ -43,10 +42,18 @@ func WithMaxAttempts(count int) GroupOption {
 	return func(s *groupSettings) { s.maxAttemptCount = count }
 }
 
-// WithConcurrency lets the handler run on up to count goroutines. Each shard is in one call at a time, so each topic
-// stays in order. The default is 1, and the maximum 1,024.
+// WithConcurrency lets the handler run for up to count topics at a time, each on its own goroutine. A topic is in one
+// call at a time, so it stays in order. The default is 1, and the maximum 8,192.
 func WithConcurrency(count int) GroupOption {
 	return func(s *groupSettings) { s.concurrency = count }
+}
+
+// WithAssignmentHandler tells a stateful worker of the shards that it has gained and lost, as in GroupMessage.Shard.
+// Consume calls handler before the first message of a gained shard, and starts no other call meanwhile. Calls for a
+// lost shard may still be running. A shard that another member has had in between is in both lists, so apply lost
+// first. The time of handler counts toward the member's timeout. It is not called once Consume is to end.
+func WithAssignmentHandler(handler func(gained, lost []int)) GroupOption {
+	return func(s *groupSettings) { s.handleAssignment = handler }
 }
 
 // WithMessageLimit makes the member leave once its handler has acknowledged count messages. No batch passes the limit.
@@ -72,8 +79,8 @@ func buildGroupSettings(pattern, name string, options []GroupOption) (groupSetti
 		option(&s)
 	}
 	switch {
-	case s.concurrency < 1 || s.concurrency > maxGroupConcurrency:
-		return s, fmt.Errorf("concurrency is %d, expected 1 to %d", s.concurrency, maxGroupConcurrency)
+	case s.concurrency < 1 || s.concurrency > wire.MaxGroupConcurrency:
+		return s, fmt.Errorf("concurrency is %d, expected 1 to %d", s.concurrency, wire.MaxGroupConcurrency)
 	case s.messageLimit < 1:
 		return s, fmt.Errorf("message limit is %d, expected at least 1", s.messageLimit)
 	}
@@ -85,7 +92,7 @@ type GroupMessage struct {
 	Message
 	// Attempt is 1 plus the number of failed attempts. A member's crash counts for all messages that it had received.
 	Attempt int
-	// Shard is the part of the topics to which FencingToken applies.
+	// Shard is the part of the topics that moves between members as a whole.
 	Shard int
 	// FencingToken increases, by Position.Before, each time that the shard moves to another member. A member
 	// that was paused can still be running after that; a store that rejects a token below the highest that
@@ -131,6 +138,9 @@ func (m *GroupMember) join(ctx context.Context, name string, options []GroupOpti
 	c := m.conn
 	c.mutex.Lock()
 	m.state, err = c.core.JoinGroup(request, m)
+	if err == nil && m.settings.handleAssignment != nil {
+		m.state.ReportAssignments()
+	}
 	c.pollAndUnlock()
 	if err != nil {
 		return err

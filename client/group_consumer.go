@@ -15,9 +15,6 @@ import (
 // localRetryDelay replaces the gateway's backoff on a gateway of an earlier release.
 const localRetryDelay = time.Second
 
-// callTimeoutMargin lets the gateway time a call out first if it can, since operators read its log.
-const callTimeoutMargin = 100 * time.Millisecond
-
 // RetryError is the result of a group's handler that asks for its messages again. See RetryAfter.
 type RetryError struct {
 	Delay time.Duration
@@ -26,7 +23,7 @@ type RetryError struct {
 func (e *RetryError) Error() string { return fmt.Sprintf("retry after %v", e.Delay) }
 
 // RetryAfter returns the error with which a group's handler asks for its messages again after delay, and stays in
-// the group. The handler may wrap it. Later messages of the same shards wait, and other shards continue. A delay of
+// the group. The handler may wrap it. Later messages of the same topics wait, and other topics continue. A delay of
 // 0 selects a backoff from 100 ms to 2 s, and one above an hour counts as an hour. The call counts as a failed attempt.
 func RetryAfter(delay time.Duration) error { return &RetryError{Delay: delay} }
 
@@ -84,8 +81,6 @@ type groupWorker struct {
 	batch    clientcore.GroupBatch
 	messages []GroupMessage
 	names    nameCache
-	// isRunning is set from TakeBatch to FinishBatch. Conn.mutex guards it.
-	isRunning bool
 }
 
 // runWorkers runs one worker on the caller's goroutine, so that the caller can recover from a serial handler's panic.
@@ -125,10 +120,10 @@ func (w *groupWorker) waitForBatch(ctx context.Context) bool {
 		maxCount := int(min(int64(w.batchSize), w.remainingCount-w.takenCount))
 		if !isStopping && c.core.TakeBatch(c.clock.getTime(), m.state, maxCount, &w.batch) {
 			w.takenCount += w.countMessages()
-			w.isRunning = true
 			w.scheduleFlush()
+			hasDeliveries := m.state.HasDeliveries()
 			c.mutex.Unlock()
-			if m.settings.concurrency > 1 {
+			if m.settings.concurrency > 1 && hasDeliveries {
 				m.signalAvailability() // Another worker may find a batch too.
 			}
 			return true
@@ -162,7 +157,7 @@ func (u *groupConsumer) scheduleFlush() {
 
 // countMessages does not count a gap notice.
 func (w *groupWorker) countMessages() int64 {
-	if w.batch.Messages[0].Gap != wire.GapNone {
+	if len(w.batch.Messages) == 0 || w.batch.Messages[0].Gap != wire.GapNone {
 		return 0
 	}
 	return int64(len(w.batch.Messages))
@@ -173,8 +168,10 @@ var errHandlerPanicked = errors.New("the handler panicked")
 func (w *groupWorker) handleBatch(ctx context.Context) {
 	err := errHandlerPanicked
 	defer func() { w.finishBatch(err) }()
-	if settings := &w.member.settings; settings.concurrency > 1 {
-		defer time.AfterFunc(settings.timeout+callTimeoutMargin, w.timeOutBatch).Stop()
+	if change := w.batch.Assignment; change != nil {
+		w.member.settings.handleAssignment(change.Gained, change.Lost)
+		err = nil
+		return
 	}
 	for {
 		gap := w.decodeBatch()
@@ -183,15 +180,6 @@ func (w *groupWorker) handleBatch(ctx context.Context) {
 			return
 		}
 	}
-}
-
-func (w *groupWorker) timeOutBatch() {
-	c := w.member.conn
-	c.mutex.Lock()
-	if w.isRunning {
-		c.core.TimeOutBatch(c.clock.getTime(), w.member.state, &w.batch)
-	}
-	c.pollAndUnlock()
 }
 
 // waitForLocalRetry reports whether the worker must repeat the batch itself, because its gateway cannot.
@@ -216,7 +204,6 @@ func (w *groupWorker) finishBatch(err error) {
 	retry, isRetry := errors.AsType[*RetryError](err)
 	c.mutex.Lock()
 	w.takenCount -= w.countMessages()
-	w.isRunning = false
 	switch {
 	case err == nil:
 		outcome = wire.GroupAcknowledged

@@ -60,7 +60,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [filters](filters.md) | Cursors and checkpoints for wildcards | |
 | [wildcards](wildcards.md) | Thousands of wide filters in a failover: jobs, the prefix index, small pins and limits | |
 | [shard-keys](shard-keys.md) | One shard for a narrow wildcard, and 100,000 such sessions against exact topics | |
-| [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-delivery: the delivery window; group-operations: the heartbeats |
+| [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-coordinator; group-delivery: the delivery window |
+| [group-coordinator](group-coordinator.md) | A coordinator in one home shard, and order per topic | |
 | [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
 | [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |

@@ -57,7 +57,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CON-6](bugs/bug-CON-6-count-omits-cursors.md) | fixed | `sub --count` with several filters omits cursors | `TestSubPrintsTheCursorOfEveryFilterAtItsCount` |
 | [CON-7](bugs/bug-CON-7-source-replaces-a-refreshed-token.md) | fixed | A running call of a token source replaces the token of `RefreshToken` | `TestRunningSourceCallDoesNotReplaceARefreshedToken` |
 | [CON-8](bugs/bug-CON-8-waiting-shard-stops-its-member.md) | fixed | One waiting shard with a backlog stops its member's other shards | `TestWaitingShardsBacklogDelaysNoOtherShard` |
-| [CON-8b](bugs/bug-CON-8b-many-waiting-shards.md) | open | Many waiting shards with large messages stop their member's other shards | `TestSlowCallsWithLargeMessagesDelayNoOtherShard` |
+| [CON-8b](bugs/bug-CON-8b-many-waiting-shards.md) | fixed | Many waiting shards with large messages stop their member's other shards | `TestSlowCallsWithLargeMessagesDelayNoOtherShard` |
 | [CON-9](bugs/bug-CON-9-concurrent-call-outlasts-its-timeout.md) | fixed | A hung concurrent call keeps its topics for almost twice the timeout | `TestConcurrentCallTimesOutFromItsOwnStart` |
 | [CON-10](bugs/bug-CON-10-slow-instance-moves-a-checkpoint-back.md) | fixed | In a repartitioning, a slow old instance moves the whole checkpoint back | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
 | [COP-1](bugs/bug-COP-1-checkpoint-backlog-of-a-lost-shard.md) | fixed | `groups` omitted a lost shard's new messages from a checkpoint's backlog | `TestCheckpointBacklogIncludesALostShardOfItsPartition`, `TestUnmeasuredBacklogIsNullInJSON` |
@@ -201,7 +201,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K48](bugs/bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps`, `TestNewDelayWithARisingDemandHoldsNoPhone` |
 | [K49](bugs/bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
 | [K50](bugs/bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
-| [K51](bugs/bug-K51-dead-gateway-holds-leases.md) | open | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
+| [K51](bugs/bug-K51-dead-gateway-holds-leases.md) | fixed | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
 | [K52](bugs/bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
 | [K53](bugs/bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |

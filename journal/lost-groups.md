@@ -25,6 +25,8 @@ The last row was a second silent skip of the same kind: a session that outlasted
 | Take an inheritance for proof | Its survivor can lack a group that was created just before the loss |
 | Start every resumed session at the oldest message | It would return the backlog of a group that an operator has deleted in order to drop it |
 
+With a [coordinator](group-coordinator.md), a group no longer has a record on every shard. It leaves a witness record on the three shards after its home instead, which take the leases' role in the second and third row.
+
 ## Cost and limits
 
 - For seven days after a loss of all shards, a `$share` group that really is new also gets the stored messages and a notice. For a client without `positions`, that notice is one closed connection.

@@ -33,7 +33,8 @@ func (f *groupFlags) register(command *cobra.Command) {
 	flags.DurationVar(&f.timeout, "group-timeout", wire.DefaultGroupTimeout, "give this member's topics to others if one batch takes longer than `DURATION`")
 	flags.IntVar(&f.maxAttemptCount, "max-attempts", wire.DefaultMaxAttemptCount,
 		"publish a message to dead-letter/NAME/TOPIC after `N` failed attempts, if other messages succeed")
-	flags.IntVar(&f.concurrency, "concurrency", 1, "run up to `N` commands of a group's member at a time, each with other shards")
+	flags.IntVar(&f.concurrency, "concurrency", 1,
+		"run up to `N` commands of a group's member at a time, each with other topics")
 	for _, other := range []string{"after", "earliest", "latest", "checkpoint", "partition"} {
 		command.MarkFlagsMutuallyExclusive("group", other)
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// CountMemberCursors returns the Usage.CursorCount of a group's member. Each shard has a cursor, and a
-// lease that takes the memory of four more.
+// CountMemberCursors returns the Usage.CursorCount of a group's member. Each shard has a cursor, and
+// further state that takes the memory of four more.
 func CountMemberCursors(shardCount int) int { return 5 * shardCount }
 
 // CheckGroup is CheckFilter for a member of the consumer group name.
@@ -45,6 +45,9 @@ func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.M
 func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
 	isDraining, isDegraded := c.gateway.isDraining(), c.gateway.Health.GetStatus().State == health.Degraded
 	if len(members) == 0 || !isDraining && (!isDegraded || members[0].CanAnnounceCalls()) {
+		for _, member := range members {
+			member.StoreProgress()
+		}
 		sendGoAway()
 		return
 	}
@@ -64,6 +67,14 @@ func (c *Client) HandOverMembers(members []*group.Member, sendGoAway func()) {
 			}
 		})
 	}
+}
+
+// MeasureSilence returns the time since the client's last input, without that for which the gateway did not read it.
+func (c *Client) MeasureSilence() time.Duration {
+	if c.pauseReasons&^pausedForSendQueue != 0 {
+		return 0
+	}
+	return c.gateway.Clock.GetRunningTime() - c.lastReceivedAt
 }
 
 // GetMemberCloseReason returns the reason for the members of a connection that has ended without leaving its groups.

@@ -19,6 +19,8 @@ type backlogMeasurement struct {
 	consumer *admin.Consumer
 	// cursorKey names the record with the consumer's cursor.
 	cursorKey string
+	// progress replaces it for a group with a coordinator.
+	progress map[wire.ShardID]shardSummary
 	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
 }
@@ -70,6 +72,15 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
 		m.pending.Offset = convertToOffset(wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset})
 	}
+	if summary := m.progress[id]; m.progress != nil {
+		m.pending.Offset, m.pending.TopicOffsets = convertToOffset(summary.cursor), nil
+		if len(summary.topics) > 0 {
+			m.pending.TopicOffsets = make(map[wire.TopicKey]uint64)
+		}
+		for key, cursor := range summary.topics {
+			m.pending.TopicOffsets[key] = convertToOffset(cursor)
+		}
+	}
 	redelivered := wire.NewReader(state.GetRecordValue(wire.GroupRedeliveryPrefix + m.consumer.ID))
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
 }
@@ -89,7 +100,9 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	var queries filter.Trie[*topic.BacklogQuery]
 	var measurements []*backlogMeasurement
 	for index := range request.Consumers {
-		measurements = append(measurements, newBacklogMeasurement(&request.Consumers[index], &queries))
+		m := newBacklogMeasurement(&request.Consumers[index], &queries)
+		m.progress, m.consumer.Progress = decodeProgressSummary(m.consumer.Progress), ""
+		measurements = append(measurements, m)
 	}
 	nextSlot := 0
 	measureStep := func(id wire.ShardID, state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {

@@ -104,6 +104,14 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 		for stored := range state.GetDeadLetters().ListGroups() {
 			byKey[stored.ID] = admin.Consumer{
 				Type: admin.ConsumerGroup, ID: stored.ID, Name: stored.Name, Filter: stored.Filter,
+				Progress: byKey[stored.ID].Progress,
+			}
+		}
+		for groups, index := state.GetGroups(), 0; index < groups.CountGroups(); index++ {
+			info := groups.DescribeGroup(index)
+			byKey[info.ID] = admin.Consumer{
+				Type: admin.ConsumerGroup, ID: info.ID, Name: info.Name, Filter: info.Filter,
+				Progress: encodeProgressSummary(groups.ListProgress(info.ID)),
 			}
 		}
 		return true

@@ -90,6 +90,8 @@ type Welcome struct {
 	ShardKeys           ShardKeys
 	// ClusterTime is the zero Time from a gateway of the previous release.
 	ClusterTime clustertime.Time
+	// Machine is an odd hash of the node's --machine label, or 0 from a gateway of the previous release.
+	Machine uint64
 }
 
 // Append appends the frame.
@@ -99,7 +101,7 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
 	buffer = AppendBool(AppendBool(buffer, f.IsIsolated), f.AcceptsRunningCalls)
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
-	return EndFrame(AppendClusterTime(buffer, f.ClusterTime), start)
+	return EndFrame(AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine), start)
 }
 
 // Decode parses the frame's body.
@@ -113,6 +115,9 @@ func (f *Welcome) Decode(body []byte) error {
 		f.ShardKeys = ShardKeys(r.ReadString())
 	}
 	f.ClusterTime = r.ReadClusterTime()
+	if f.Machine = 0; r.HasMore() {
+		f.Machine = r.ReadUint64()
+	}
 	return r.Finish("welcome frame")
 }
 

@@ -40,6 +40,8 @@ const (
 	MinMaxAttemptCount = 2
 	// MaxMaxAttemptCount is the highest limit.
 	MaxMaxAttemptCount = math.MaxInt16
+	// MaxGroupConcurrency limits the calls of one member at a time.
+	MaxGroupConcurrency = 8192
 	// MaxGroupRetryDelay limits the delay that a handler can request.
 	MaxGroupRetryDelay = time.Hour
 	// MaxGroupBatchBytes ends a batch. A gateway keeps twice as much in flight.
@@ -96,6 +98,10 @@ type JoinGroup struct {
 	Name   string
 	// AcceptsShardLists is absent from the frames of earlier SDKs, which read one shard from a gap notice.
 	AcceptsShardLists bool
+	// OrdersByTopic offers the frames from TypeGroupAssignment on. RunningCalls are those of earlier joins that have not
+	// been reported.
+	OrdersByTopic bool
+	RunningCalls  []GroupCall
 }
 
 // IsJoinGroup reports whether the body of a TypeSubscribeFilter frame is a JoinGroup.
@@ -107,7 +113,8 @@ func (f *JoinGroup) Append(buffer []byte) []byte {
 	buffer = AppendUint32(append(AppendUint32(buffer, f.ID), startGroup), f.TimeoutMillis)
 	buffer = AppendUint16(AppendUint16(buffer, f.MaxAttemptCount), f.Slot)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Name)
-	return EndFrame(AppendBool(buffer, f.AcceptsShardLists), start)
+	buffer = AppendBool(AppendBool(buffer, f.AcceptsShardLists), f.OrdersByTopic)
+	return EndFrame(AppendGroupCalls(buffer, f.RunningCalls), start)
 }
 
 // Decode parses the frame's body.
@@ -118,6 +125,10 @@ func (f *JoinGroup) Decode(body []byte) error {
 	f.TimeoutMillis, f.MaxAttemptCount, f.Slot = r.ReadUint32(), r.ReadUint16(), r.ReadUint16()
 	f.Filter, f.Name = r.ReadString(), r.ReadString()
 	f.AcceptsShardLists = r.HasMore() && r.ReadBool()
+	f.OrdersByTopic = r.HasMore() && r.ReadBool()
+	if f.RunningCalls = nil; r.HasMore() {
+		f.RunningCalls = r.ReadGroupCalls()
+	}
 	return r.Finish("join group frame")
 }
 
@@ -131,13 +142,15 @@ type GroupEvent struct {
 	AcceptsDrain bool
 	// AcceptsLateAcknowledgments is absent from the frames of earlier SDKs.
 	AcceptsLateAcknowledgments bool
+	// IsCoordinated accepts JoinGroup.OrdersByTopic. Otherwise the worker has one call per shard.
+	IsCoordinated bool
 }
 
 // Append appends the frame.
 func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain)
-	return EndFrame(AppendBool(buffer, f.AcceptsLateAcknowledgments), start)
+	return EndFrame(AppendBool(AppendBool(buffer, f.AcceptsLateAcknowledgments), f.IsCoordinated), start)
 }
 
 // Decode parses the frame's body.
@@ -147,6 +160,7 @@ func (f *GroupEvent) Decode(body []byte) error {
 	f.AcceptsResults = r.HasMore() && r.ReadBool()
 	f.AcceptsDrain = r.HasMore() && r.ReadBool()
 	f.AcceptsLateAcknowledgments = r.HasMore() && r.ReadBool()
+	f.IsCoordinated = r.HasMore() && r.ReadBool()
 	return r.Finish("group event frame")
 }
 
@@ -171,7 +185,7 @@ type GroupMessage struct {
 	// Sequence counts the member's deliveries from 1.
 	Sequence uint64
 	Shard    ShardID
-	// Token is the fencing token: it is higher for each later holder of the shard's lease.
+	// Token is the fencing token: it is higher for each later owner of the shard.
 	Token Position
 	// Attempt is 1 plus the number of failed attempts.
 	Attempt  uint16

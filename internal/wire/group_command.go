@@ -43,7 +43,7 @@ const (
 	GroupKeepAlive
 	// GroupAnnounce takes away a worker's attachment and shards, and keeps only its Calls for Timeout.
 	GroupAnnounce
-	// GroupInspect gives StatusConflict if the group has members. So do GroupSeek and GroupDelete.
+	// GroupInspect gives StatusConflict and their number if the group has members. So do GroupSeek and GroupDelete.
 	GroupInspect
 	// GroupSeek replaces the progress with Shards, which may also have shards that the filter cannot match.
 	GroupSeek
@@ -214,8 +214,6 @@ type GroupFlags uint8
 const (
 	// GroupIsLeaving means that the member takes no further shard.
 	GroupIsLeaving GroupFlags = 1 << iota
-	// GroupKeepsTokens means that all attachments of the worker belong to one process.
-	GroupKeepsTokens
 	// GroupHasCalls replaces the member's calls with Calls.
 	GroupHasCalls
 	// GroupHasRenewed answers GroupUpdate.IsRenewalDue.
@@ -317,8 +315,9 @@ func IsCoordinatedToken(token Position) bool { return token.Epoch&coordinatedTok
 // ShardGrant is the state of a shard that a member owns.
 type ShardGrant struct {
 	Shard ShardID
-	// Token is higher for each later owner.
-	Token uint64
+	// Token is higher for each later owner and attachment. Tenure is the first under which the worker has had the shard
+	// without interruption.
+	Token, Tenure uint64
 	// IsRevoked asks the member to release the shard. IsBorrowed means that it does so by itself, after an attempt.
 	IsRevoked, IsBorrowed bool
 	// HeldKeys are those of all members' calls on the shard.
@@ -345,15 +344,15 @@ func (r *Reader) ReadRevisedResult() RevisedResult {
 }
 
 func (g *ShardGrant) append(buffer []byte) []byte {
-	buffer = AppendUint64(AppendUint16(buffer, uint16(g.Shard)), g.Token)
+	buffer = AppendUint64(AppendUint64(AppendUint16(buffer, uint16(g.Shard)), g.Token), g.Tenure)
 	buffer = appendList(AppendBool(AppendBool(buffer, g.IsRevoked), g.IsBorrowed), g.HeldKeys, appendNumber)
 	return g.Append(appendList(buffer, g.Results, (*RevisedResult).Append))
 }
 
 func (r *Reader) readShardGrant() ShardGrant {
 	return ShardGrant{
-		ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadBool(), r.ReadBool(), readList(r, readNumber[TopicKey]),
-		readList(r, (*Reader).ReadRevisedResult), r.ReadShardProgress(),
+		ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), r.ReadBool(),
+		readList(r, readNumber[TopicKey]), readList(r, (*Reader).ReadRevisedResult), r.ReadShardProgress(),
 	}
 }
 

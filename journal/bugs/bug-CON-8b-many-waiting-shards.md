@@ -1,8 +1,10 @@
 # CON-8b: many waiting shards with large messages stop their member's other shards
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestSlowCallsWithLargeMessagesDelayNoOtherShard` in `internal/gateway/group`
-- **Known issue:** A group member's idle workers get no message while its slow calls hold 8 MiB, as five with messages of 1 MiB can, or while over 8 MiB wait behind its calls and notices, or 1/16 of the gateway's memory behind those of all members.
+- **Change:** A worker can hold one message per concurrent call beyond its 8 MiB.
+
+A group member's idle workers got no message while its slow calls held 8 MiB, as five with messages of 1 MiB can, or while over 8 MiB waited behind its calls.
 
 The rest of [CON-8](bug-CON-8-waiting-shard-stops-its-member.md), found with its fix.
 
@@ -19,3 +21,8 @@ Both limits of 8 MiB were raised by 1 MiB for each concurrent call. That passed 
 
 So the pause remains once the slow topics have a backlog, which then exceeds the gateway's 1/16. It was left out, since it would also end the documented bound on the memory of existing workers.
 Discarding the queues behind slow calls and reading them again was not built; [CON-8](bug-CON-8-waiting-shard-stops-its-member.md) says why that cannot cover notices.
+
+## Fix
+
+With [order per topic](../group-coordinator.md), the queue behind a slow call is dropped after 10 ms and read again later, and a free call gets a message whatever the bytes in flight.
+The queues behind an unacknowledged notice still count toward the limits. A handler ends that wait by returning from the notice.

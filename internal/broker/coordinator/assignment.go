@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // shard is a group's state on one data shard. It is packed, since a group has one for each.
 type shard struct {
-	offset, token, revision uint64
+	offset, token, tenure, revision uint64
 	// details is nil while the progress is only a cursor.
 	details       *shardDetails
 	generation    wire.Generation
@@ -18,6 +19,8 @@ type shard struct {
 }
 
 func (s *shard) isRevoked() bool { return s.owner != s.target && !s.isBorrowed }
+
+func (s *shard) hasBlockedTopics() bool { return s.details != nil && len(s.details.topics) > 0 }
 
 func (g *group) getShardID(index int) wire.ShardID { return g.firstShard + wire.ShardID(index) }
 
@@ -42,7 +45,7 @@ func (g *group) reviseShard(s *shard) {
 func (g *group) grantShard(s *shard, owner memberSlot, isBorrowed bool) {
 	s.owner, s.isBorrowed = owner, isBorrowed
 	g.reviseShard(s)
-	s.token = s.revision
+	s.token, s.tenure = s.revision, s.revision
 }
 
 // freeShards takes a member that is no longer active. The caller then calls balanceShards.
@@ -86,10 +89,15 @@ func (g *group) computeQuotas(active []memberSlot) []int {
 func (g *group) balanceShards() {
 	active := g.listActiveMembers()
 	quotas, targets := g.computeQuotas(active), make([]memberSlot, len(g.shards))
-	for index := range g.shards {
-		if target := g.shards[index].target; quotas[target] > 0 {
-			targets[index] = target
-			quotas[target]--
+	// A worker that crashes and joins again must not keep taking the same shards, or those with its failed messages.
+	rotation := int(rendezvous.MixBits(*g.revision) % uint64(max(len(g.shards), 1)))
+	for _, isBlocked := range []bool{true, false} {
+		for step := range g.shards {
+			index := (rotation + step) % len(g.shards)
+			if s := &g.shards[index]; s.hasBlockedTopics() == isBlocked && quotas[s.target] > 0 {
+				targets[index] = s.target
+				quotas[s.target]--
+			}
 		}
 	}
 	takers := slices.DeleteFunc(active, func(slot memberSlot) bool { return quotas[slot] == 0 })
@@ -158,7 +166,8 @@ func (g *group) buildUpdate(m *member, knownRevision uint64, update *wire.GroupU
 		}
 		s := &g.shards[index]
 		grant := wire.ShardGrant{
-			Shard: g.getShardID(index), Token: s.token, IsRevoked: s.isRevoked(), IsBorrowed: s.isBorrowed,
+			Shard: g.getShardID(index), Token: s.token, Tenure: s.tenure,
+			IsRevoked: s.isRevoked(), IsBorrowed: s.isBorrowed,
 			HeldKeys: listHeldKeys(callers, g.getShardID(index)), Results: s.getResults(), ShardProgress: s.getProgress(),
 		}
 		update.Grants = append(update.Grants, grant)

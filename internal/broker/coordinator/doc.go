@@ -19,7 +19,7 @@
 // The invariants:
 //
 //  1. A shard changes its owner only by a release from the owner's current attachment, or when the owner has left, has
-//     announced that it has no attachment, or has timed out. Each new owner gets a higher token.
+//     announced that it has no attachment, or has timed out. Each new owner or attachment gets a higher token.
 //  2. Only the owner's current attachment changes a shard's progress, in the order of its sequence numbers. An
 //     operator does so only while the group has no member.
 //  3. A shard moves without waiting for calls. Its previous owner lists them, and the next is told of them until they

@@ -78,7 +78,7 @@ func readMember(r *wire.Reader, slot memberSlot) *member {
 }
 
 func (s *shard) append(buffer []byte) []byte {
-	buffer = wire.AppendUint64(wire.AppendUint64(buffer, s.token), s.revision)
+	buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint64(buffer, s.token), s.tenure), s.revision)
 	buffer = wire.AppendBool(wire.AppendUint16(wire.AppendUint16(buffer, uint16(s.owner)), uint16(s.target)), s.isBorrowed)
 	results := s.getResults()
 	buffer = wire.AppendUint32(new(s.getProgress()).Append(buffer), uint32(len(results)))
@@ -91,7 +91,7 @@ func (s *shard) append(buffer []byte) []byte {
 // readShard appends a shard, and reports whether it is valid.
 func (g *group) readShard(r *wire.Reader) bool {
 	s := shard{
-		token: r.ReadUint64(), revision: r.ReadUint64(),
+		token: r.ReadUint64(), tenure: r.ReadUint64(), revision: r.ReadUint64(),
 		owner: memberSlot(r.ReadUint16()), target: memberSlot(r.ReadUint16()), isBorrowed: r.ReadBool(),
 	}
 	progress, resultCount := r.ReadShardProgress(), int(r.ReadUint32())

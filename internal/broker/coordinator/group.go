@@ -156,7 +156,7 @@ func (g *group) applyCommand(now time.Duration, command *wire.GroupCommand, upda
 	}
 	if command.Operation >= wire.GroupInspect {
 		g.removeOverdueMembers()
-		return g.applyOperation(now, command)
+		return g.applyOperation(now, command, update)
 	}
 	g.usedAt = now
 	status := g.applyMemberCommand(command)
@@ -179,11 +179,14 @@ func (g *group) applyCommand(now time.Duration, command *wire.GroupCommand, upda
 }
 
 // applyOperation takes the commands that are not a member's. The Store removes the group if it is to be removed.
-func (g *group) applyOperation(now time.Duration, command *wire.GroupCommand) wire.Status {
+func (g *group) applyOperation(now time.Duration, command *wire.GroupCommand, update *wire.GroupUpdate) wire.Status {
 	switch operation := command.Operation; {
 	case operation == wire.GroupEvict && now-g.usedAt >= command.Timeout:
 		// Its members have died with their gateways.
 	case operation == wire.GroupEvict || len(g.members) > 0:
+		for range g.listMembers {
+			update.OtherMemberCount++
+		}
 		return wire.StatusConflict
 	case operation == wire.GroupSeek:
 		isForeign := func(start wire.ShardReport) bool { return g.findShard(start.Shard) == nil }
@@ -224,17 +227,22 @@ func (g *group) applyMemberCommand(command *wire.GroupCommand) wire.Status {
 	return wire.StatusAcknowledged
 }
 
-// attachMember makes the new attachment learn of all the member's shards.
+// attachMember makes the new attachment learn of all the member's shards. Until it lists the worker's calls, any of
+// those shards may have one.
 func (g *group) attachMember(m *member, command *wire.GroupCommand) {
 	m.attachment, m.sequence, m.deadline = command.Attachment, 0, 0
+	calls := slices.Clone(m.calls)
 	for index := range g.shards {
-		switch s := &g.shards[index]; {
-		case s.owner != m.slot:
-		case command.Flags&wire.GroupKeepsTokens != 0:
-			g.reviseShard(s)
-		default:
-			g.grantShard(s, m.slot, s.isBorrowed)
+		s := &g.shards[index]
+		if s.owner != m.slot {
+			continue
 		}
+		g.reviseShard(s)
+		s.token = s.revision
+		calls = append(calls, wire.GroupCall{Shard: g.getShardID(index), Key: wire.WholeShardKey})
+	}
+	if command.Flags&wire.GroupHasCalls == 0 {
+		g.replaceCalls(m, calls)
 	}
 }
 
@@ -259,6 +267,9 @@ func (g *group) applyHeartbeat(m *member, command *wire.GroupCommand) {
 	switch command.Operation {
 	case wire.GroupDetach:
 		m.attachment, m.deadline = 0, g.clock+command.Timeout
+		if m.state == memberLeaving {
+			g.setMemberState(m, memberAnnouncing)
+		}
 	case wire.GroupLeave:
 		g.removeMember(m)
 		g.balanceShards()

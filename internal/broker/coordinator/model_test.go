@@ -245,6 +245,7 @@ func (m *model) buildHeartbeat(worker uint64) wire.GroupCommand {
 	if member == nil || member.attachment == 0 {
 		return wire.GroupCommand{
 			Operation: wire.GroupJoin, Worker: worker, Attachment: m.random.Uint64(), Sequence: 1, Timeout: timeout,
+			Flags: wire.GroupHasCalls,
 		}
 	}
 	c := wire.GroupCommand{
@@ -263,9 +264,15 @@ func (m *model) buildHeartbeat(worker uint64) wire.GroupCommand {
 	return c
 }
 
-func (m *model) drawCommand() wire.GroupCommand {
+func (m *model) drawCommand() (c wire.GroupCommand) {
 	c, shard := m.buildHeartbeat(1+m.random.Uint64N(5)), wire.ShardID(m.random.IntN(shardCount))
 	calls := []wire.GroupCall{{Shard: shard, Key: wire.TopicKey(m.random.IntN(3))}}[:m.random.IntN(2)]
+	// The model does not know the shards that a join without a list of calls would keep waiting.
+	defer func() {
+		if c.Operation == wire.GroupJoin {
+			c.Flags |= wire.GroupHasCalls
+		}
+	}()
 	switch choice := m.random.IntN(24); {
 	case choice < 3 && len(m.sent) > 0:
 		return m.sent[len(m.sent)-1-m.random.IntN(min(len(m.sent), 20))]

@@ -20,6 +20,8 @@ const (
 // BacklogQuery asks for the stored messages of one filter that start at or after Offset.
 type BacklogQuery struct {
 	Offset uint64
+	// TopicOffsets replaces Offset for some topics.
+	TopicOffsets map[wire.TopicKey]uint64
 	// GroupID is the consumer group whose redeliveries count, or empty.
 	GroupID string
 	// DeadLetterTopic is that of the group, which does not receive its own dead letters, or empty.
@@ -83,14 +85,17 @@ func (s *Shard) subtractOtherDeadLetters(name []byte, query *BacklogQuery) {
 }
 
 func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, queries []*BacklogQuery) (searchCount int) {
-	groupID, _ := wire.SplitRedeliveryTopic(name)
+	groupID, original := wire.SplitRedeliveryTopic(name)
+	if groupID == nil {
+		original = name
+	}
 	removedOffset, _ := s.removals.findRemovedOffset(name)
 	retention := s.findRetention(name)
 	// Abandoned consumers are all behind the oldest message, so they share one search.
 	var searchedOffset, sequence, offset uint64
 	var found bool
 	for _, query := range queries {
-		minOffset := max(query.Offset, removedOffset, s.GetStartOffset())
+		minOffset := max(query.findOffset(original), removedOffset, s.GetStartOffset())
 		if slot < query.nextSlot || minOffset > record.chain.GetHeadOffset() || groupID != nil && string(groupID) != query.GroupID ||
 			wire.IsDeadLetterTopic(name, query.DeadLetterTopic) {
 			continue
@@ -111,6 +116,15 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 		}
 	}
 	return searchCount
+}
+
+func (q *BacklogQuery) findOffset(topic []byte) uint64 {
+	if len(q.TopicOffsets) > 0 {
+		if offset, isBlocked := q.TopicOffsets[wire.ComputeTopicKey(topic)]; isBlocked {
+			return offset
+		}
+	}
+	return q.Offset
 }
 
 func (q *BacklogQuery) recordOldest(message oldestMessage) {

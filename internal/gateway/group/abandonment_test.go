@@ -36,7 +36,7 @@ func (h *harness) startJoins(principal string, count int) (members []*group.Memb
 
 func TestJoinsOfOnePrincipalArePacedAndDelayNoOther(t *testing.T) {
 	const groupCount = 900
-	h := newHarness(t, 0, 0)
+	h := newHarness(t, 0, wire.MinPeerProtocolVersion)
 	h.world.Conditions.Latency = time.Millisecond
 	h.startJoins("heavy", groupCount)
 	h.runFor(30 * time.Millisecond)
@@ -69,7 +69,7 @@ func TestGroupWithoutMembersHasAGapOnlyWhereItsMessageExpired(t *testing.T) {
 
 func TestEvictionTakesOnlyLeasesWhoseMessagesHaveExpired(t *testing.T) {
 	const retention, abandonedCount, keptCount = 4 * time.Second, 600, 512
-	h := newHarness(t, retention, 0)
+	h := newHarness(t, retention, wire.MinPeerProtocolVersion)
 	active, w := h.joinGroup("job/+", "active"), h.startWorker()
 	h.publish(0, "handled")
 	w.acknowledgeBatches(0)
@@ -115,7 +115,7 @@ func (h *harness) abandonGroups(count int) {
 
 func TestAbandonedGroupsMakeRoomForNewOnes(t *testing.T) {
 	const limitBytes, roundCount, groupsPerRound = 4 << 20, 80, 10
-	h := newHarnessWithMemoryLimit(t, time.Hour, 0, limitBytes)
+	h := newHarnessWithMemoryLimit(t, time.Hour, wire.MinPeerProtocolVersion, limitBytes)
 	deployed := h.startWorker()
 	h.runFor(10 * time.Minute)
 	h.publish(0, "handled")

@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,40 +10,117 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// The first member starts at the end, and its connection or its gateway ends at each step of the creation.
-func TestInterruptedCreationSkipsNoMessage(t *testing.T) {
-	for _, isKilled := range []bool{false, true} {
-		for _, leaseCount := range []int{0, 1, shardCount} {
-			t.Run(fmt.Sprint("isKilled=", isKilled, "/leaseCount=", leaseCount), func(t *testing.T) {
-				h := newHarness(t, 0, 0)
-				first := h.addGateway()
-				for shard := range shardCount {
-					h.publish(shard, "before")
-				}
-				var member *group.Member
-				first.process.Call(func() {
-					member, _ = first.gateway.Groups.Join(&worker{harness: first}, group.JoinRequest{
-						Filter: "job/+", Name: "work", Principal: "service", StartsAtEnd: true,
-						Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
-					})
-				})
-				h.world.RunUntil(time.Second, func() bool {
-					return h.countRecords(wire.GroupMembersPrefix) > 0 && h.countRecords(wire.GroupLeasePrefix) >= leaseCount
-				})
-				if isKilled {
-					first.process.Kill()
-				} else {
-					first.process.Call(func() { member.Close(group.Left, nil) })
-				}
-				for shard := range shardCount {
-					h.publish(shard, "after")
-				}
-				w := h.startWorker()
-				w.isValid = func(string) bool { return true }
-				w.finishBatch(wire.GroupAcknowledged, w.received...)
-				h.runFor(10 * time.Second)
-				h.checkEqual("deliveries", fmt.Sprint(len(w.received)), 2*shardCount)
-			})
-		}
+func (h *harness) startJoinAtEnd(name string, isResumed bool) *joinRecorder {
+	r := &joinRecorder{worker: worker{harness: h}}
+	h.process.Call(func() {
+		r.member, _ = h.gateway.Groups.Join(r, group.JoinRequest{
+			Filter: "job/+", Name: name, Principal: "service", StartsAtEnd: true, IsResumed: isResumed,
+			Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+		})
+	})
+	return r
+}
+
+// The first member starts at the end, and its gateway dies at each step of the creation.
+func TestCreationIsStoredWholeOrNotAtAll(t *testing.T) {
+	for delay := time.Duration(0); delay < 3*time.Millisecond; delay += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, wire.Version6)
+			first := h.addGateway()
+			for shard := range shardCount {
+				h.publish(shard, "before")
+			}
+			first.startJoinAtEnd("work", false)
+			h.runFor(delay)
+			first.process.Kill()
+			for shard := range shardCount {
+				h.publish(shard, "after")
+			}
+			expectedCount := (2 - h.countCoordinatedGroups()) * shardCount
+			w := h.startWorker()
+			h.runFor(4 * time.Second)
+			h.checkEqual("deliveries", len(w.acknowledgeAll()), expectedCount)
+		})
 	}
+}
+
+func TestResumedMemberOfAnExpiredGroupGetsItsBacklog(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.publish(0, "backlog")
+	w := h.startJoinAtEnd("work", true)
+	h.runFor(time.Second)
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")...)
+	w.expectBatch("backlog#1")
+}
+
+// The gateway that converts the group dies at each step, while a member of another gateway still has a call.
+func TestConversionKeepsThePositions(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 200 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
+			converter, old := h.addGateway(), h.startWorker()
+			h.publish(0, "handled", "running")
+			batch := old.takeBatch()
+			old.finishBatch(wire.GroupAcknowledged, batch[0])
+			old.mayFail = true
+			h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
+			h.publish(1, "backlog")
+			early := h.startRecordedJoin()
+			h.runFor(10 * time.Second)
+			h.checkEqual("result of a join during the call", early.result, "")
+			early.closeMember(group.Left)
+			old.finishBatch(wire.GroupAcknowledged, batch[1])
+
+			converter.startJoinAtEnd("work", true).killGatewayAfter(delay)
+			w := h.startWorker()
+			h.runFor(4 * time.Second)
+			h.checkEqual("the token rises", batch[0].Token.Before(w.expectBatch("backlog#1")[0].Token), true)
+		})
+	}
+}
+
+func (r *joinRecorder) killGatewayAfter(delay time.Duration) {
+	r.runFor(delay)
+	r.process.Kill()
+}
+
+func TestAbandonedCoordinatedGroupsMakeRoomOnceTheirMessagesHaveExpired(t *testing.T) {
+	const retention = 2 * time.Minute
+	h := newHarnessWithMemoryLimit(t, retention, wire.Version6, 1<<20)
+	w := h.startWorker()
+	h.publish(0, "handled")
+	w.acknowledgeAll()
+	w.closeMember(group.Left)
+	createGroups := func(prefix string, count int) (results []string) {
+		for index := 0; index < count && !slices.Contains(results, wire.StatusSubjectQuota.String()); index++ {
+			r := h.startJoinAtEnd(fmt.Sprint(prefix, index), false)
+			r.runFor(settleDuration)
+			r.closeMember(group.Left)
+			results = append(results, r.result)
+		}
+		return slices.Compact(results)
+	}
+	h.checkEqual("results", createGroups("abandoned", 2000), []string{"confirmed", wire.StatusSubjectQuota.String()})
+	h.runFor(2 * retention)
+	h.checkEqual("results after the window", createGroups("later", 100), "[confirmed]")
+
+	h.publish(0, "stored")
+	evicted := h.startJoinAtEnd("work", false)
+	h.runFor(time.Second)
+	evicted.finishBatch(wire.GroupAcknowledged, evicted.expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")...)
+	evicted.expectBatch("stored#1")
+}
+
+func TestCreationsOfOnePrincipalDelayNoOther(t *testing.T) {
+	const groupCount = 900
+	h := newHarness(t, 0, wire.Version6)
+	h.world.Conditions.Latency = time.Millisecond
+	h.startJoins("heavy", groupCount)
+	light := h.startRecordedJoin()
+	h.world.RunUntil(time.Second, func() bool { return light.result != "" })
+	if count := h.countCoordinatedGroups(); light.result != "confirmed" || count > groupCount/2 {
+		t.Errorf("the join is %q after %d creations, expected confirmed before half of them", light.result, count)
+	}
+	h.runFor(2 * time.Second)
+	h.checkEqual("groups", h.countCoordinatedGroups(), groupCount+1)
 }

@@ -29,12 +29,17 @@ var creditPolicy = flow.Policy{MaxSize: maxMeasuredCredit, QueueDelay: creditPer
 type credit struct {
 	base, granted, concurrency int
 	measured                   flow.Window
+	// isFixed limits the credit to granted, since the worker starts each delivery at once.
+	isFixed bool
 }
 
-func newCredit(lacksRecall bool) credit {
+func newCredit(request *JoinRequest) credit {
 	c := credit{base: maxBaseCredit, concurrency: 1, measured: flow.NewWindow(&creditPolicy)}
-	if lacksRecall {
+	if request.LacksRecall {
 		c.base = initialCreditWithoutRecall
+	}
+	if request.Concurrency > 0 {
+		c.granted, c.concurrency, c.isFixed = request.Concurrency, request.Concurrency, true
 	}
 	return c
 }
@@ -57,27 +62,31 @@ func (c *credit) recordAcknowledgment(now time.Duration, acknowledged *delivery)
 
 // computeLimit returns the most deliveries that may be in flight.
 func (c *credit) computeLimit(now time.Duration) int {
+	if c.isFixed {
+		return c.granted
+	}
 	return max(int(c.measured.ComputeSize(now)), c.base, c.granted)
 }
 
-// computeShardLimit returns one shard's part of the credit. A shard has one call at a time, so with more it would
+// computeStrandLimit returns one strand's part of the credit. A strand has one call at a time, so with more it would
 // leave the other calls without messages.
-func (m *Member) computeShardLimit() int {
-	// A worker without recall would run a shard's later deliveries before a retry.
+func (m *Member) computeStrandLimit() int {
+	// A worker without recall would run a strand's later deliveries before a retry.
 	if m.request.LacksRecall && !m.areRetriesDisabled {
 		return 1
 	}
 	return max(m.credit.computeLimit(m.tier.getTime())/m.credit.concurrency, 1)
 }
 
-// hasShardCredit reports whether the lease's own deliveries permit another. The second half of maxPendingBytes is
+// hasCredit reports whether the strand's own deliveries permit another. The second half of maxPendingBytes is
 // divided among the worker's calls, so that slow ones leave some for the others.
-func (l *lease) hasShardCredit() bool {
-	m := l.member
-	hasBytes := m.credit.concurrency == 1 || m.pendingBytes < maxPendingBytes/2 || l.inFlightBytes < maxPendingBytes/2/m.credit.concurrency
-	return hasBytes && int(l.inFlightCount) < m.computeShardLimit()
+func (s *strand) hasCredit() bool {
+	m := s.member
+	hasBytes := m.credit.concurrency == 1 || m.pendingBytes < maxPendingBytes/2 ||
+		s.inFlightBytes < maxPendingBytes/2/m.credit.concurrency
+	return hasBytes && int(s.inFlightCount) < m.computeStrandLimit()
 }
 
-// DisableRetries records that the worker reports no failure without leaving, so a shard can have several
+// DisableRetries records that the worker reports no failure without leaving, so a strand can have several
 // deliveries in flight.
 func (m *Member) DisableRetries() { m.areRetriesDisabled = true }

@@ -28,26 +28,26 @@ const (
 	reasonTooLarge = "too_large"
 )
 
-func (l *lease) needsPermit() bool {
-	return l.isAtLastAttempt() && !l.failure.hasEvidence() && l.failure.duration >= permitInterval
+func (s *strand) needsPermit() bool {
+	return s.isAtLastAttempt() && !s.failure.hasEvidence() && s.failure.duration >= permitInterval
 }
 
 // requestPermit tries to create the group's permit record, which expires after permitInterval. Success replaces the
 // evidence, so the message becomes a dead letter if it fails once more.
-func (l *lease) requestPermit(done func()) {
-	m, waiting := l.member, l.issueTicket()
+func (s *strand) requestPermit(done func()) {
+	m, waiting := s.member, s.issueTicket()
 	create := wire.RecordCommand{
 		Operation: wire.RecordSwap, Request: m.tier.drawID(), TimeToLiveMillis: uint64(permitInterval.Milliseconds()),
 		Key: []byte("dead-letter/permit/" + m.group.id), Owner: []byte("dead-letter/" + m.request.Principal),
-		MaxOwnedCount: maxOwnedRecordCount, Value: wire.AppendUint16(nil, uint16(l.shard)),
+		MaxOwnedCount: maxOwnedRecordCount, Value: wire.AppendUint16(nil, uint16(s.shard)),
 	}
 	m.proposeWhileListed(m.group.shard, create.Append(nil), func(answer result) {
 		if !waiting.isValid() {
 			return
 		}
 		if answer.status == wire.StatusAcknowledged {
-			l.failure.evidence = evidencePermit
-			l.scheduleCommit()
+			s.failure.evidence = evidencePermit
+			s.source.handleDelay(s)
 		}
 		done()
 	})
@@ -57,12 +57,12 @@ func (m *Member) isOwnDeadLetter(topic []byte) bool {
 	return wire.IsDeadLetterTopic(topic, m.deadLetterTopic)
 }
 
-// giveUpHead makes the first queued message a dead letter in three steps: it stores the dead letter on the lease's
+// giveUpHead makes the first queued message a dead letter in three steps: it stores the dead letter on the strand's
 // shard, publishes its notification, and passes the message. The next holder can repeat each step without an effect.
-// A refusal delays only this shard.
-func (l *lease) giveUpHead(reason string) {
-	m, t, waiting := l.member, l.member.tier, l.issueTicket()
-	l.head = headDeadLetter
+// A refusal delays only this strand.
+func (s *strand) giveUpHead(reason string) {
+	m, t, waiting := s.member, s.member.tier, s.issueTicket()
+	s.head = headDeadLetter
 	continueWith := func(nextStep func()) func(answer result) {
 		return func(answer result) {
 			switch {
@@ -70,15 +70,15 @@ func (l *lease) giveUpHead(reason string) {
 			case answer.status == wire.StatusAcknowledged:
 				nextStep()
 			default:
-				l.waitAfterRefusal(answer.status)
+				s.waitAfterRefusal(answer.status)
 			}
 		}
 	}
-	isStored, pass := t.storesDeadLetters(), continueWith(func() { l.passDeadLetter(reason) })
-	notification := l.buildNotification(reason, isStored)
+	isStored, pass := t.storesDeadLetters(), continueWith(func() { s.passDeadLetter(reason) })
+	notification := s.buildNotification(reason, isStored)
 	notify := func() {
 		// Two groups that fail on each other's notifications would otherwise exchange them without end.
-		if topic, _ := l.queue.getHeadData(); bytes.HasPrefix(topic, []byte(wire.FormatDeadLetterTopic(""))) {
+		if topic, _ := s.queue.getHeadData(); bytes.HasPrefix(topic, []byte(wire.FormatDeadLetterTopic(""))) {
 			t.schedule(0, func() { pass(result{status: wire.StatusAcknowledged}) })
 			return
 		}
@@ -88,54 +88,56 @@ func (l *lease) giveUpHead(reason string) {
 		notify()
 		return
 	}
-	addition := l.buildDeadLetter(reason)
-	m.proposeWhileListed(l.shard, addition.Append(nil), func(answer result) {
-		if waiting.isValid() && answer.status.IsRefusal() && l.failure.wasReportedSingly {
+	addition := s.buildDeadLetter(reason)
+	m.hasStoredDeadLetter = true
+	m.proposeWhileListed(s.shard, addition.Append(nil), func(answer result) {
+		if waiting.isValid() && answer.status.IsRefusal() && s.failure.wasReportedSingly {
 			// Another attempt harms no worker, and frees the shard without an operator if the cause has ended.
-			l.failure.deadLetterEnd = wire.ShardCursor{}
+			s.failure.deadLetterEnd = wire.ShardCursor{}
 		}
 		continueWith(notify)(answer)
 	})
 }
 
-func (l *lease) waitAfterRefusal(status wire.Status) {
-	if m := l.member; m.tier.getTime() >= m.group.nextRefusalLogAt {
+func (s *strand) waitAfterRefusal(status wire.Status) {
+	if m := s.member; m.tier.getTime() >= m.group.nextRefusalLogAt {
 		m.group.nextRefusalLogAt = m.tier.getTime() + refusalLogInterval
-		m.tier.config.Logger.Warn("a dead letter is refused, so its shard waits",
-			"group", m.request.Name, "shard", l.shard, "status", status.String())
+		m.tier.config.Logger.Warn("a dead letter is refused, so its topic waits",
+			"group", m.request.Name, "shard", s.shard, "status", status.String())
 	}
-	l.increaseBackoff()
-	l.rewind()
-	l.continueIfIdle()
+	s.increaseBackoff()
+	s.rewind()
+	s.continueIfIdle()
 }
 
-func (l *lease) passDeadLetter(reason string) {
-	m, head := l.member, *l.queue.getHead()
-	topic, _ := l.queue.getHeadData()
+func (s *strand) passDeadLetter(reason string) {
+	m, head := s.member, *s.queue.getHead()
+	topic, _ := s.queue.getHeadData()
 	m.tier.statistics.DeadLetterCount++
 	m.tier.config.Logger.Warn("a group gives up a message",
 		"group", m.request.Name, "topic", string(topic), "position", head.position.String(), "reason", reason)
 	if reason == reasonTooLarge && m.state < memberClosed {
 		m.sink.ReportOversizeMessage(string(topic), head.position)
 	}
-	l.popEntry()
-	l.passEntry(head.end)
-	l.applyResults()
+	s.popEntry()
+	s.passEntry(head.end)
+	s.applyResults()
 	m.Resume()
 }
 
-// computeDeadLetterRequest returns a number that each holder of the lease derives for the first queued message, so that
-// shards drop a second copy of a command. The cursor tells a redelivery from its original, as the position does not.
-func (l *lease) computeDeadLetterRequest() uint64 {
-	topic, _ := l.queue.getHeadData()
-	identity := append([]byte(l.member.group.id), topic...)
-	identity = wire.AppendPosition(identity, l.queue.getHead().end.ConvertToPosition())
-	return xxhash.Sum64(wire.AppendUint64(identity, uint64(l.failure.startUnixMicro)))
+// computeDeadLetterRequest returns a number that each holder of the strand derives for the first queued message, so
+// that shards drop a second copy of a command. The cursor tells a redelivery from its original, as the position does
+// not.
+func (s *strand) computeDeadLetterRequest() uint64 {
+	topic, _ := s.queue.getHeadData()
+	identity := append([]byte(s.member.group.id), topic...)
+	identity = wire.AppendPosition(identity, s.queue.getHead().end.ConvertToPosition())
+	return xxhash.Sum64(wire.AppendUint64(identity, uint64(s.failure.startUnixMicro)))
 }
 
-func (l *lease) buildDeadLetter(reason string) wire.DeadLetterCommand {
-	m, head := l.member, l.queue.getHead()
-	topic, encodedContent := l.queue.getHeadData()
+func (s *strand) buildDeadLetter(reason string) wire.DeadLetterCommand {
+	m, head := s.member, s.queue.getHead()
+	topic, encodedContent := s.queue.getHeadData()
 	var content wire.Content
 	_ = content.Decode(encodedContent) // Ingress has encoded it.
 	// The clone keeps Add from writing into the queue.
@@ -143,18 +145,19 @@ func (l *lease) buildDeadLetter(reason string) wire.DeadLetterCommand {
 	content.Headers = content.Headers.Add(wire.OriginalPositionHeader, head.position.String())
 	content.Flags &^= wire.PublishRetain
 	return wire.DeadLetterCommand{
-		Operation: wire.DeadLetterAdd, Request: l.computeDeadLetterRequest(), End: head.end,
+		Operation: wire.DeadLetterAdd, Request: s.computeDeadLetterRequest(), End: head.end,
+		HasCoordinator: m.leaseHolder == nil,
 		Letter: wire.DeadLetter{
 			Group: wire.DeadLetterGroup{ID: m.group.id, Name: m.request.Name, Filter: m.request.Filter},
-			Topic: string(topic), Position: head.position, Reason: reason, AttemptCount: l.failure.count,
+			Topic: string(topic), Position: head.position, Reason: reason, AttemptCount: s.failure.count,
 			GivenUpUnixMicro: m.tier.config.Clock.UnixMicro, Principal: m.request.Principal, Content: content.Append(nil),
 		},
 	}
 }
 
-func (l *lease) buildNotification(reason string, isStored bool) wire.PublishCommand {
-	m, position := l.member, l.queue.getHead().position
-	topic, encodedContent := l.queue.getHeadData()
+func (s *strand) buildNotification(reason string, isStored bool) wire.PublishCommand {
+	m, position := s.member, s.queue.getHead().position
+	topic, encodedContent := s.queue.getHeadData()
 	var content wire.Content
 	_ = content.Decode(encodedContent) // Ingress has encoded it.
 	headers := wire.Headers(nil).
@@ -166,7 +169,7 @@ func (l *lease) buildNotification(reason string, isStored bool) wire.PublishComm
 	if isStored {
 		headers = headers.Add(wire.DeadLetterStoredHeader, "true")
 	}
-	headers = headers.Add(attemptsHeader, strconv.Itoa(int(l.failure.count)))
+	headers = headers.Add(attemptsHeader, strconv.Itoa(int(s.failure.count)))
 	for name, value := range content.Headers.All() {
 		// A reader would take a publisher's own header with the prefix for the gateway's. The origin is that of the message alone.
 		if !bytes.HasPrefix(name, []byte(deadLetterHeaderPrefix)) && !wire.IsServerHeader(name) {
@@ -181,7 +184,7 @@ func (l *lease) buildNotification(reason string, isStored bool) wire.PublishComm
 	content.Publisher = fairshare.DecodePrincipal([]byte(m.request.Principal)).Subject
 	// The name includes the message's topic, so that permissions and topic quotas can follow it.
 	return wire.PublishCommand{
-		Producer:      l.computeDeadLetterRequest(),
+		Producer:      s.computeDeadLetterRequest(),
 		PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 		Topic:         slices.Concat(m.deadLetterTopic, []byte("/"), topic), Content: content.Append(nil),
 	}

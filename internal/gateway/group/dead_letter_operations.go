@@ -14,9 +14,7 @@ import (
 // deadLetterPageBytes ends a DeadLetterPage.
 const deadLetterPageBytes = 1 << 20
 
-func (t *Groups) storesDeadLetters() bool {
-	return t.config.Routes.GetFinalizedVersion() >= wire.Version6
-}
+func (t *Groups) storesDeadLetters() bool { return t.HasCoordinators() }
 
 // Redeliver gives a group each of its dead letters again, and calls done once with their number.
 func (t *Groups) Redeliver(pattern, name string, done func(count int, err error)) {

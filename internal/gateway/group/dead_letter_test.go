@@ -93,7 +93,7 @@ func (h *harness) startSharedSubscription() *worker {
 }
 
 func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
-	h := newHarnessWithMemoryLimit(t, time.Hour, 0, 4<<20)
+	h := newHarnessWithMemoryLimit(t, time.Hour, wire.MinPeerProtocolVersion, 4<<20)
 	h.publish(0, "older")
 	h.startSharedSubscription().closeMember(group.Left)
 	for round := 0; round < 80 && h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0; round++ {
@@ -105,4 +105,13 @@ func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
 	h.runFor(time.Second)
 	w.finishBatch(wire.GroupAcknowledged, w.takeBatch()...)
 	w.expectBatch("next#1")
+}
+
+func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.startSharedSubscription().closeMember(group.Left)
+	h.publish(0, "earlier")
+	w := h.startSharedSubscription()
+	h.publish(0, "later")
+	h.checkEqual("deliveries", w.takeBatch(), "[earlier#1 later#1]")
 }

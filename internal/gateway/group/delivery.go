@@ -36,8 +36,8 @@ const (
 
 // delivery is a message or a gap notice that the sink has taken.
 type delivery struct {
-	// lease is nil for a gap notice.
-	lease *lease
+	// strand is nil for a gap notice.
+	strand *strand
 	// report is set in deliveryFailed, and may be in deliveryInterrupted.
 	report *failureReport
 	// end is the cursor after the message, and unixMicro its timestamp.
@@ -46,7 +46,7 @@ type delivery struct {
 	sentAt    time.Duration
 	// digest is the message's wire.ComputeMessageDigest.
 	digest uint64
-	// nextSequence is the lease's next delivery.
+	// nextSequence is the strand's next delivery.
 	nextSequence uint64
 	contentBytes int32
 	// precedingCount is the number of deliveries that were pending at sentAt.
@@ -80,14 +80,17 @@ type deliveries struct {
 	acknowledgedCount, expiredCount                uint64
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
-	// failingShards has up to outageShardCount of the shards that have failed since the last success.
-	failingShards []wire.ShardID
+	// busyStrandCount counts the strands with a delivery in flight.
+	busyStrandCount int
+	// failingStrands has up to outageStrandCount of those that have failed since the last success.
+	failingStrands []wire.GroupCall
 	// progressedAt is the time at which the first of sent became the first.
 	progressedAt time.Duration
 	// longestDrainWait is the longest time for which a delivery has been the first of sent in memberDraining.
 	longestDrainWait time.Duration
-	// recalledShards wait for the next sendRecalls.
+	// recalledShards, or recalledKeys for a TopicWorker, wait for the next sendRecalls.
 	recalledShards wire.ShardList
+	recalledKeys   []wire.TopicKey
 	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
 	isSinkFull         bool
 	areRetriesDisabled bool
@@ -156,19 +159,21 @@ func (m *Member) countPending(counted *delivery, sign int) {
 	}
 }
 
-// sendMessage delivers the lease's next message. The caller removes it from the queue, and calls applyResults.
-func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
-	if l.state != leaseActive {
-		invariant.Panicf("lease of shard %d: a delivery starts in state %d", l.shard, l.state)
+// sendMessage delivers the strand's next message. The caller removes it from the queue, and calls applyResults.
+func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
+	if s.state != strandActive {
+		invariant.Panicf("strand of shard %d: a delivery starts in state %d", s.shard, s.state)
 	}
-	m, message := l.member, &l.member.tier.message
-	*message = wire.GroupMessage{Shard: l.shard, Token: l.token, Attempt: 1, Position: next.position, Topic: topic, Content: content}
-	record := delivery{lease: l, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
-	record.isSerialRetry, record.digest = l.isSerialRetry(), wire.ComputeMessageDigest(topic, next.position)
-	if l.isRetry(next.end) {
-		record.evidence = l.assessAttempt()
-		message.Attempt += l.failure.count
-		if l.inFlightCount > 0 {
+	m, message := s.member, &s.member.tier.message
+	*message = wire.GroupMessage{
+		Shard: s.shard, Token: s.token, Attempt: 1, Position: next.position, Topic: topic, Content: content,
+	}
+	record := delivery{strand: s, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
+	record.isSerialRetry, record.digest = s.isSerialRetry(), wire.ComputeMessageDigest(topic, next.position)
+	if s.isRetry(next.end) {
+		record.evidence = s.assessAttempt()
+		message.Attempt += s.failure.count
+		if s.inFlightCount > 0 {
 			message.Attempt = min(message.Attempt, m.getSerialRetryThreshold()+1)
 		}
 	}
@@ -177,18 +182,20 @@ func (l *lease) sendMessage(next *entry, topic, content []byte) Outcome {
 	if outcome == Refused || outcome == TooLarge {
 		return outcome
 	}
-	if l.failure != nil && l.inFlightCount == 0 {
-		l.failure.sizeRefusalCount = 0
+	if s.failure != nil && s.inFlightCount == 0 {
+		s.failure.sizeRefusalCount = 0
 	}
-	m.isExclusive = outcome == Sent && l.needsExclusiveAttempt()
-	if l.inFlightCount == 0 {
-		l.oldestSequence = message.Sequence
+	m.isExclusive = outcome == Sent && s.needsExclusiveAttempt()
+	if s.inFlightCount == 0 {
+		s.oldestSequence = message.Sequence
+		m.busyStrandCount++
 	} else {
-		m.getDelivery(l.newestSequence).nextSequence = message.Sequence
+		m.getDelivery(s.newestSequence).nextSequence = message.Sequence
 	}
-	l.newestSequence = message.Sequence
-	l.inFlightCount++
-	l.inFlightBytes += len(content)
+	s.newestSequence = message.Sequence
+	s.inFlightCount++
+	s.source.countInFlight(1)
+	s.inFlightBytes += len(content)
 	return outcome
 }
 
@@ -230,70 +237,73 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 	m.countPending(resolved, -1)
 	m.isExclusive = false
 	m.notifyIfIdle()
-	l, now := resolved.lease, m.tier.getTime()
+	s, now := resolved.strand, m.tier.getTime()
 	switch {
-	case l == nil:
+	case s == nil:
 		m.finishNotice(*resolved)
 		m.retireDeliveries()
 		return
 	case resolved.state == deliveryAcknowledged:
 		m.acknowledgedCount++
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
-		m.failingShards = nil
+		m.failingStrands = nil
 		m.credit.recordAcknowledgment(now, resolved)
 		if resolved.isSerialRetry {
 			m.serialSuccessCount++
 		}
 	case resolved.state == deliveryFailed:
-		m.addFailingShard(l.shard)
-		m.recallShard(l.shard)
+		s.countAsFailing()
+		s.requestRecall()
 		m.serialSuccessCount = 0
 		if resolved.isSerialRetry {
 			m.pauseSerialRetries(serialRetryPause)
 		}
 	}
-	l.applyResults()
+	s.applyResults()
 }
 
-// applyResults applies the results of the lease's deliveries in order, up to the first pending one.
-func (l *lease) applyResults() {
-	m := l.member
-	for l.inFlightCount > 0 && m.getDelivery(l.oldestSequence).state != deliveryPending {
-		oldest := m.getDelivery(l.oldestSequence)
-		l.oldestSequence = oldest.nextSequence
-		l.inFlightCount--
-		l.inFlightBytes -= int(oldest.contentBytes)
-		l.applyResult(oldest)
+// applyResults applies the results of the strand's deliveries in order, up to the first pending one.
+func (s *strand) applyResults() {
+	m := s.member
+	for s.inFlightCount > 0 && m.getDelivery(s.oldestSequence).state != deliveryPending {
+		oldest := m.getDelivery(s.oldestSequence)
+		s.oldestSequence = oldest.nextSequence
+		if s.inFlightCount--; s.inFlightCount == 0 {
+			m.busyStrandCount--
+		}
+		s.inFlightBytes -= int(oldest.contentBytes)
+		s.applyResult(oldest)
+		s.source.countInFlight(-1)
 	}
 	m.retireDeliveries()
-	l.continueIfIdle()
-	l.listHead()
+	s.continueIfIdle()
+	s.listHead()
 }
 
-func (l *lease) applyResult(oldest *delivery) {
-	if l.isCursorHeld {
-		if oldest.state == deliveryFailed && l.failure != nil {
-			l.extendFailure(oldest.end)
+func (s *strand) applyResult(oldest *delivery) {
+	if s.isCursorHeld {
+		if oldest.state == deliveryFailed && s.failure != nil {
+			s.extendFailure(oldest.end)
 		}
 		return
 	}
 	switch oldest.state {
 	case deliveryAcknowledged:
-		l.passEntry(oldest.end)
+		s.passEntry(oldest.end)
 		return
 	case deliveryFailed:
-		l.recordFailure(oldest)
+		s.recordFailure(oldest)
 	case deliveryInterrupted:
-		l.ensureFailure(oldest.end)
+		s.ensureFailure(oldest.end)
 		if oldest.report == nil {
-			l.increaseBackoff()
+			s.increaseBackoff()
 		} else {
-			l.setDelay(oldest.report.delay)
-			l.failure.interrupted = l.describeInterruptedCall(oldest)
+			s.setDelay(oldest.report.delay)
+			s.failure.interrupted = s.describeInterruptedCall(oldest)
 		}
 	case deliveryReturned, deliveryPending:
 	}
-	l.rewind()
+	s.rewind()
 }
 
 func (m *Member) retireDeliveries() {
@@ -320,7 +330,7 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 		m.delayRunningCalls()
 	case Moved, ClosedInDrain:
 		report := new(failureReport)
-		if reason == Moved {
+		if reason == Moved && m.leaseHolder != nil {
 			report.worker = movedWorker{client: m.request.Client, memberID: m.id}
 		}
 		if m.CanAnnounceCalls() {
@@ -346,23 +356,35 @@ func (m *Member) delayRunningCalls() {
 	m.resolveDeliveries(1, m.getLastSequence(), deliveryInterrupted, &failureReport{delay: otherDelay})
 }
 
-// recallDeliveries asks the worker for the lease's deliveries that it has not started.
-func (l *lease) recallDeliveries() {
-	if l.inFlightCount > 0 {
-		l.member.recallShard(l.shard)
+// recallDeliveries asks the worker for the strand's deliveries that it has not started.
+func (s *strand) recallDeliveries() {
+	if s.inFlightCount > 0 && s.source.needsRecall(s) {
+		s.requestRecall()
 	}
 }
 
-func (m *Member) recallShard(shard wire.ShardID) {
-	if len(m.recalledShards) == 0 {
+func (s *strand) requestRecall() {
+	m := s.member
+	if len(m.recalledShards)+len(m.recalledKeys) == 0 {
 		m.tier.schedule(0, m.sendRecalls)
 	}
-	m.recalledShards = m.recalledShards.Add(shard)
+	if m.request.TopicWorker != nil {
+		m.recalledKeys = append(m.recalledKeys, s.key)
+	} else {
+		m.recalledShards = m.recalledShards.Add(s.shard)
+	}
 }
 
 func (m *Member) sendRecalls() {
-	if len(m.recalledShards) > 0 && m.state < memberClosed {
+	switch {
+	case m.state >= memberClosed:
+	case len(m.recalledKeys) > 0:
+		m.request.TopicWorker.RecallTopics(m.recalledKeys)
+	case len(m.recalledShards) > 0:
 		m.sink.RecallShards(m.recalledShards)
+		for shard := range m.recalledShards.All {
+			m.coordination.handleRecall(shard)
+		}
 	}
-	m.recalledShards = nil
+	m.recalledShards, m.recalledKeys = nil, nil
 }

@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	// A lease sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
+	// A strand sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
 	turnsPerCredit = 32
 	// A member has one serial retry in flight, and one more for each successesPerSerialRetry that it has acknowledged
 	// since its last failure. At one per call, the 20,000 retries of an outage would take a batch handler an hour.
 	successesPerSerialRetry = 8
 	// serialRetryPause follows each failure of a serial retry, so that an outage costs a member at most 100
-	// repeated calls per second, however many shards it has.
+	// repeated calls per second, however many strands it has.
 	serialRetryPause = 10 * time.Millisecond
-	// initialSerialRetryPause lets a new member receive other shards' messages first. A retry that crashes each
+	// initialSerialRetryPause lets a new member receive other strands' messages first. A retry that crashes each
 	// restarted worker at once would otherwise stop the whole group, and leave no evidence against itself.
 	initialSerialRetryPause = 200 * time.Millisecond
 )
 
-// headState says what the first entry of a lease's queue waits for.
+// headState says what the first entry of a strand's queue waits for.
 type headState uint8
 
 const (
@@ -35,105 +35,123 @@ const (
 	headInNotice
 	// headDeadLetter waits for the steps of giveUpHead.
 	headDeadLetter
+	// headOffered waits for the release of its shard to a borrower.
+	headOffered
 )
 
-// dispatcher selects a member's next delivery. Leases take turns, so no shard waits for another's backlog.
+// dispatcher selects a member's next delivery. Strands take turns, so no strand waits for another's backlog.
 type dispatcher struct {
 	ready, serialRetries fifo.Queue[ticket]
 	// serialSuccessCount counts the acknowledged serial retries since the last failed one.
 	serialSuccessCount int
 	serialPausedUntil  time.Duration
-	// queuedBytes is the sum over the leases' queues, of which stalledBytes do not count toward maxQueuedBytes.
+	// queuedBytes is the sum over the strands' queues, of which stalledBytes do not count toward maxQueuedBytes.
 	queuedBytes, stalledBytes int
 	spareQueues               queuePool
+	// spareStrands have ended, and save an allocation for each message of a topic that is not busy.
+	spareStrands []*strand
 	// isExclusive is set while an exclusive attempt is in flight.
 	isExclusive, isFeedBlocked, isResumeScheduled bool
 }
 
 // listHead starts the next step of the first queued entry.
-func (l *lease) listHead() {
-	l.passAcknowledgedEntries()
-	if l.queue == nil || l.head != headUnlisted {
+func (s *strand) listHead() {
+	s.source.passAcknowledgedEntries(s)
+	if s.queue == nil || s.head != headUnlisted {
 		return
 	}
-	m, head := l.member, l.queue.getHead()
-	isDeadLetter := l.failure != nil && l.failure.deadLetterEnd == head.end
+	m, head := s.member, s.queue.getHead()
+	isDeadLetter := s.failure != nil && s.failure.deadLetterEnd == head.end
 	isOrdinary := head.gap == wire.GapNone && !isDeadLetter && !head.isOversize
 	switch {
-	case !isOrdinary && l.inFlightCount > 0:
+	case (!isOrdinary && s.inFlightCount > 0) || !s.source.canSend(s, head.end):
 	case head.gap != wire.GapNone:
-		m.addWaitingGap(l)
+		m.addWaitingGap(s)
 	case isDeadLetter:
-		l.giveUpHead(reasonFailed)
+		s.giveUpHead(reasonFailed)
 	case head.isOversize:
-		l.handleOversizeHead()
-	case !l.hasShardCredit():
-	case !l.isSerialRetry():
-		l.head = headReady
-		m.ready.Push(l.issueTicket())
+		s.handleOversizeHead()
+	case !s.hasCredit():
+	case !s.isSerialRetry():
+		s.head = headReady
+		m.ready.Push(s.issueTicket())
 	default:
-		if borrower := l.selectBorrower(); borrower != 0 {
-			l.failure.countAtOffer = l.failure.count
-			l.offerTo(borrower)
+		if otherIndex := s.selectBorrower(); otherIndex >= 0 {
+			s.failure.countAtOffer = s.failure.count
+			s.source.offerShard(s, otherIndex)
 			return
 		}
-		l.head = headSerialRetry
-		m.serialRetries.Push(l.issueTicket())
+		s.head = headSerialRetry
+		m.serialRetries.Push(s.issueTicket())
 	}
 }
 
 // canDeliver reports whether the member may start a delivery.
 func (m *Member) canDeliver() bool {
-	now := m.tier.getTime()
-	if m.state != memberActive || now >= m.group.validUntil || m.isExclusive {
+	if m.state != memberActive || m.isExclusive || m.sent.Len() >= maxSentCount || !m.coordination.isValid() {
 		return false
 	}
-	return m.pendingCount < m.credit.computeLimit(now) && m.pendingBytes < maxPendingBytes && m.sent.Len() < maxSentCount
+	// A free call may take a topic beyond the limits, since the deliveries that wait for slow calls can fill them.
+	hasFreeCall := m.leaseHolder == nil && m.busyStrandCount < m.credit.concurrency
+	return hasFreeCall || m.isWithinLimits()
 }
 
-// canSendAtOnce reports whether the lease's next message needs nothing but its turn.
-func (l *lease) canSendAtOnce() bool {
-	m := l.member
-	if l.failure != nil || m.isSinkFull {
+func (m *Member) isWithinLimits() bool {
+	return m.pendingCount < m.credit.computeLimit(m.tier.getTime()) && m.pendingBytes < maxPendingBytes
+}
+
+// canTakeTurn takes a strand of a member that can deliver. If it is false, a later result lists the strand again.
+func (s *strand) canTakeTurn(end wire.ShardCursor) bool {
+	return (s.inFlightCount == 0 || s.member.isWithinLimits()) && s.source.canSend(s, end)
+}
+
+// canSendAtOnce reports whether the strand's next message, which ends at end, needs nothing but its turn.
+func (s *strand) canSendAtOnce(end wire.ShardCursor) bool {
+	m := s.member
+	if s.failure != nil || m.isSinkFull || s.source.hasAcknowledgedEntries() {
 		return false
 	}
-	return m.canDeliver() && l.hasShardCredit()
+	return m.canDeliver() && s.hasCredit() && s.canTakeTurn(end)
 }
 
-func (l *lease) canBypassQueue() bool {
-	return l.queue == nil && !l.member.hasWaitingDeliveries() && l.canSendAtOnce()
+func (s *strand) canBypassQueue(end wire.ShardCursor) bool {
+	return s.queue == nil && !s.member.hasWaitingDeliveries() && s.canSendAtOnce(end)
 }
 
-func (l *lease) canContinueTurn() bool {
-	return l.queue != nil && l.queue.getHead().gap == wire.GapNone && !l.queue.getHead().isOversize && l.canSendAtOnce()
+func (s *strand) canContinueTurn() bool {
+	if s.queue == nil {
+		return false
+	}
+	head := s.queue.getHead()
+	return head.gap == wire.GapNone && !head.isOversize && s.canSendAtOnce(head.end)
 }
 
 func (m *Member) hasWaitingDeliveries() bool {
 	return m.ready.Len() > 0 || m.serialRetries.Len() > 0 || m.notice == noticeDue
 }
 
-// findFirstLease drops the invalid tickets at the front of tickets. It returns nil if none is left.
-func findFirstLease(tickets *fifo.Queue[ticket]) *lease {
+// findFirstStrand drops the invalid tickets at the front of tickets. It returns nil if none is left.
+func findFirstStrand(tickets *fifo.Queue[ticket]) *strand {
 	for ; tickets.Len() > 0; tickets.Pop() {
 		if first := tickets.Get(0); first.isValid() {
-			return first.lease
+			return first.strand
 		}
 	}
 	return nil
 }
 
-// selectTickets returns the queue whose first lease sends next, or nil.
+// selectTickets returns the queue whose first strand sends next, or nil.
 func (m *Member) selectTickets() *fifo.Queue[ticket] {
-	switch l := findFirstLease(&m.serialRetries); {
-	case l == nil || m.tier.getTime() < m.serialPausedUntil:
-	case l.lacksEvidence() && m.pendingCount > m.pendingSerialCount:
+	switch s := findFirstStrand(&m.serialRetries); {
+	case s == nil || m.tier.getTime() < m.serialPausedUntil:
+	case s.lacksEvidence() && m.pendingCount > m.pendingSerialCount:
 		// After a success of those deliveries, a failure of the retry is evidence.
-	case l.needsExclusiveAttempt() && m.pendingCount > 0:
+	case s.needsExclusiveAttempt() && m.pendingCount > 0:
 		return nil
 	case m.pendingSerialCount <= m.serialSuccessCount/successesPerSerialRetry:
 		return &m.serialRetries
 	}
-	if findFirstLease(&m.ready) == nil {
+	if findFirstStrand(&m.ready) == nil {
 		return nil
 	}
 	return &m.ready
@@ -149,29 +167,34 @@ func (m *Member) sendNext() bool {
 		m.isSinkFull = false
 		return false
 	}
-	l := tickets.Get(0).lease
-	if !l.sendHead() {
+	s := tickets.Get(0).strand
+	if !s.canTakeTurn(s.queue.getHead().end) {
+		tickets.Pop()
+		s.head = headUnlisted
+		return true
+	}
+	if !s.sendHead() {
 		return false
 	}
 	// Sending several messages of a queue together saves cache misses.
-	for count := 1; count < m.credit.computeLimit(m.tier.getTime())/turnsPerCredit && l.canContinueTurn(); count++ {
-		l.sendHead()
+	for count := 1; count < m.credit.computeLimit(m.tier.getTime())/turnsPerCredit && s.canContinueTurn(); count++ {
+		s.sendHead()
 	}
 	tickets.Pop()
-	l.applyResults()
+	s.applyResults()
 	return true
 }
 
 // sendHead returns false if the sink is full.
-func (l *lease) sendHead() bool {
-	topic, content := l.queue.getHeadData()
-	switch l.sendMessage(l.queue.getHead(), topic, content) {
+func (s *strand) sendHead() bool {
+	topic, content := s.queue.getHeadData()
+	switch s.sendMessage(s.queue.getHead(), topic, content) {
 	case Refused:
 		return false
 	case TooLarge:
-		l.head = headUnlisted
+		s.head = headUnlisted
 	case Sent, Completed:
-		l.popEntry()
+		s.popEntry()
 	}
 	return true
 }
@@ -203,10 +226,10 @@ func (m *Member) scheduleResume() {
 // GrantCredit keeps concurrency calls of batchSize messages supplied. Both are at least 1.
 func (m *Member) GrantCredit(batchSize, concurrency int) {
 	m.credit.grant(batchSize, concurrency)
-	// Only a lease with deliveries in flight can be waiting at its previous limit.
+	// Only a strand with deliveries in flight can be waiting at its previous limit.
 	for index := range m.sent.Len() {
-		if l := m.sent.GetPointer(index).lease; l != nil {
-			l.listHead()
+		if s := m.sent.GetPointer(index).strand; s != nil {
+			s.listHead()
 		}
 	}
 	m.Resume()

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A shard's backoff doubles from minBackoff to maxBackoff, which is also its delay after an outage has ended.
+	// A strand's backoff doubles from minBackoff to maxBackoff, which is also its delay after an outage has ended.
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 2 * time.Second
 	// serialRetryFailureCount is the number of failures from which retries are serial. One failure is usually a
@@ -18,9 +18,9 @@ const (
 	// maxFailureInterval limits what the time between two failures adds to failure.duration, since the group may
 	// have had no member meanwhile.
 	maxFailureInterval = time.Minute
-	// outageShardCount is the number of shards whose failures, without a success between them, indicate an outage.
-	// So do failures on all shards of a member that has fewer, but more than one.
-	outageShardCount = 8
+	// outageStrandCount is the number of strands whose failures, without a success between them, indicate an outage.
+	// For a member with fewer shards it is their number, but at least 2.
+	outageStrandCount = 8
 	// maxKindChangeCount limits the restarts of a message's evidence. One that crashes a worker, while another returns a
 	// failure for it, changes its failureKind with every attempt.
 	maxKindChangeCount = 4
@@ -52,7 +52,7 @@ const (
 	kindReported
 )
 
-// failure is the history of the first message after a lease's cursor. It is part of the lease record.
+// failure is the history of the first message after a strand's cursor. It is stored with that cursor.
 //
 // A retry is a message that a member had when it failed. Serial retries are delivered few at a time
 // (dispatch.go), so that a further failure shows which one is at fault.
@@ -65,7 +65,7 @@ type failure struct {
 	crashCount, reportedCount uint16
 	// failedEnd follows the last message of the latest failure. Later retries have not shared all the failures.
 	failedEnd wire.ShardCursor
-	// messageUnixMicro is the message's timestamp, which gives the lag while the shard is not read.
+	// messageUnixMicro is the message's timestamp, which gives the lag while the strand is not read.
 	messageUnixMicro int64
 	// The next attempt waits for delay after lastUnixMicro, which is cluster time.
 	lastUnixMicro int64
@@ -90,19 +90,19 @@ type failure struct {
 	// startUnixMicro tells this series of failures from one of the same message before a seek or a deletion. A gateway
 	// of the previous release resets it to 0.
 	startUnixMicro int64
-	// interrupted, unless its token is zero, is the call for which delay waits (late_acknowledgment.go).
+	// interrupted, unless its token is zero, is the call for which delay waits (interruption.go).
 	interrupted interruptedCall
 }
 
 func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
 
 // updateEvidence follows the count of a failed attempt.
-func (l *lease) updateEvidence(failed *delivery) {
-	f, report, previousKind := l.failure, failed.report, l.failure.kind
+func (s *strand) updateEvidence(failed *delivery) {
+	f, report, previousKind := s.failure, failed.report, s.failure.kind
 	switch {
-	case !report.isCrash && (report.isSingle || l.isSerialRetry()):
+	case !report.isCrash && (report.isSingle || s.isSerialRetry()):
 		f.kind = kindReported
-	case l.isSerialRetry():
+	case s.isSerialRetry():
 		f.kind = kindCrash
 	}
 	hasKindChanged := f.kind != previousKind && f.kindChangeCount < maxKindChangeCount
@@ -113,7 +113,7 @@ func (l *lease) updateEvidence(failed *delivery) {
 	followsRecovery := f.evidence == evidenceOutage && failed.evidence == evidenceSuccess
 	mayHaveNewCause := f.kind == kindShared || hasKindChanged || followsRecovery
 	if mayHaveNewCause {
-		l.sequenceAtFailure = report.startedSequence
+		s.sequenceAtFailure = report.startedSequence
 	}
 	if followsRecovery {
 		// Many bad messages look like repeated outages, so a restart of reportedCount would keep them below the limit.
@@ -131,35 +131,35 @@ func (l *lease) updateEvidence(failed *delivery) {
 }
 
 // assessAttempt returns the evidence that the failure of a retry would give, if it were sent now.
-func (l *lease) assessAttempt() evidence {
-	switch m := l.member; {
-	case len(m.failingShards)+m.pendingSerialCount >= min(max(m.leaseCount, 2), outageShardCount):
+func (s *strand) assessAttempt() evidence {
+	switch m := s.member; {
+	case len(m.failingStrands)+m.pendingSerialCount >= min(max(m.coordination.countShards(), 2), outageStrandCount):
 		return evidenceOutage
-	case l.failure.kind != kindShared && l.hasMemberSucceeded():
+	case s.failure.kind != kindShared && s.hasMemberSucceeded():
 		return evidenceSuccess
 	}
 	return evidenceNone
 }
 
-func (m *Member) addFailingShard(shard wire.ShardID) {
-	if len(m.failingShards) < outageShardCount && !slices.Contains(m.failingShards, shard) {
-		m.failingShards = append(m.failingShards, shard)
+func (s *strand) countAsFailing() {
+	if m := s.member; len(m.failingStrands) < outageStrandCount && !slices.Contains(m.failingStrands, s.getCall()) {
+		m.failingStrands = append(m.failingStrands, s.getCall())
 	}
 }
 
-func (l *lease) ensureFailure(end wire.ShardCursor) *failure {
-	if !l.isRetry(end) {
-		l.failure = &failure{retryEnd: end, startUnixMicro: l.member.tier.config.Clock.UnixMicro}
+func (s *strand) ensureFailure(end wire.ShardCursor) *failure {
+	if !s.isRetry(end) {
+		s.failure = &failure{retryEnd: end, startUnixMicro: s.member.tier.config.Clock.UnixMicro}
 	}
-	return l.failure
+	return s.failure
 }
 
-func (l *lease) isRetry(end wire.ShardCursor) bool {
-	return l.failure != nil && end.Compare(l.failure.retryEnd) <= 0
+func (s *strand) isRetry(end wire.ShardCursor) bool {
+	return s.failure != nil && end.Compare(s.failure.retryEnd) <= 0
 }
 
-func (l *lease) isSerialRetry() bool {
-	return l.failure != nil && l.failure.count >= l.member.getSerialRetryThreshold()
+func (s *strand) isSerialRetry() bool {
+	return s.failure != nil && s.failure.count >= s.member.getSerialRetryThreshold()
 }
 
 func (m *Member) getSerialRetryThreshold() uint16 {
@@ -167,53 +167,53 @@ func (m *Member) getSerialRetryThreshold() uint16 {
 }
 
 // isAtLastAttempt reports whether one more failure reaches the member's attempt limit.
-func (l *lease) isAtLastAttempt() bool {
-	return l.failure != nil && max(l.failure.crashCount, l.failure.reportedCount) >= l.member.request.MaxAttemptCount-1
+func (s *strand) isAtLastAttempt() bool {
+	return s.failure != nil && max(s.failure.crashCount, s.failure.reportedCount) >= s.member.request.MaxAttemptCount-1
 }
 
 // needsExclusiveAttempt reports whether the next message must be the member's only delivery, because a crash
 // would make it a dead letter.
-func (l *lease) needsExclusiveAttempt() bool {
-	return l.isAtLastAttempt() && l.inFlightCount == 0 && l.failure.hasEvidence() && !l.failure.wasReportedSingly
+func (s *strand) needsExclusiveAttempt() bool {
+	return s.isAtLastAttempt() && s.inFlightCount == 0 && s.failure.hasEvidence() && !s.failure.wasReportedSingly
 }
 
 // hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
-func (l *lease) hasMemberSucceeded() bool { return l.member.lastSuccessSequence > l.sequenceAtFailure }
+func (s *strand) hasMemberSucceeded() bool { return s.member.lastSuccessSequence > s.sequenceAtFailure }
 
-func (l *lease) lacksEvidence() bool { return !l.failure.hasEvidence() && !l.hasMemberSucceeded() }
+func (s *strand) lacksEvidence() bool { return !s.failure.hasEvidence() && !s.hasMemberSucceeded() }
 
 // recordFailure counts a failed attempt of the first message after the cursor.
-func (l *lease) recordFailure(failed *delivery) {
-	m, f, report := l.member, l.ensureFailure(failed.end), failed.report
+func (s *strand) recordFailure(failed *delivery) {
+	m, f, report := s.member, s.ensureFailure(failed.end), failed.report
 	if f.count > 0 && f.lastUnixMicro != 0 {
-		f.duration += min(l.measureTimeSinceFailure(), maxFailureInterval)
+		f.duration += min(s.measureTimeSinceFailure(), maxFailureInterval)
 	}
 	f.count = min(f.count+1, math.MaxUint16-1)
 	f.messageUnixMicro = failed.unixMicro
-	l.updateEvidence(failed)
+	s.updateEvidence(failed)
 	f.wasReportedSingly = report.isSingle && !report.isCrash
-	f.hasBorrowerFailed = f.hasBorrowerFailed || l.isBorrowed
+	f.hasBorrowerFailed = f.hasBorrowerFailed || s.source.isBorrowed()
 	similarCount := f.addSimilarFailure(failed)
-	hasTriedEnoughMembers := f.hasBorrowerFailed || len(m.listOtherMembers()) == 0
+	hasTriedEnoughMembers := f.hasBorrowerFailed || m.coordination.countOtherMembers() == 0
 	switch {
 	case similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() && hasTriedEnoughMembers:
 		f.deadLetterEnd = failed.end
-		l.setDelay(0)
+		s.setDelay(0)
 	case report.delay > 0:
-		l.setDelay(report.delay)
+		s.setDelay(report.delay)
 	case f.count == 1 && report.isCrash:
-		l.setDelay(0)
+		s.setDelay(0)
 	default:
-		l.increaseBackoff()
+		s.increaseBackoff()
 	}
 }
 
 // extendFailure adds the message before end, which has failed together with the first.
-func (l *lease) extendFailure(end wire.ShardCursor) {
-	l.failure.failedEnd = end
+func (s *strand) extendFailure(end wire.ShardCursor) {
+	s.failure.failedEnd = end
 	// All the messages of a first failure are retries.
-	if l.failure.count == 1 && !l.isRetry(end) {
-		l.failure.retryEnd = end
+	if s.failure.count == 1 && !s.isRetry(end) {
+		s.failure.retryEnd = end
 	}
 }
 
@@ -231,25 +231,25 @@ func (f *failure) addSimilarFailure(failed *delivery) uint16 {
 	return *count
 }
 
-func (l *lease) increaseBackoff() { l.setDelay(min(max(2*l.failure.delay, minBackoff), maxBackoff)) }
+func (s *strand) increaseBackoff() { s.setDelay(min(max(2*s.failure.delay, minBackoff), maxBackoff)) }
 
-func (l *lease) setDelay(delay time.Duration) {
-	l.failure.delay, l.failure.interrupted = delay, interruptedCall{}
-	l.failure.lastUnixMicro = l.member.tier.config.Clock.GetClusterTime().UnixMicro()
-	l.scheduleCommit()
+func (s *strand) setDelay(delay time.Duration) {
+	s.failure.delay, s.failure.interrupted = delay, interruptedCall{}
+	s.failure.lastUnixMicro = s.member.tier.config.Clock.GetClusterTime().UnixMicro()
+	s.source.handleDelay(s)
 }
 
-func (l *lease) measureTimeSinceFailure() time.Duration {
-	elapsedMicros := l.member.tier.config.Clock.GetClusterTime().UnixMicro() - l.failure.lastUnixMicro
+func (s *strand) measureTimeSinceFailure() time.Duration {
+	elapsedMicros := s.member.tier.config.Clock.GetClusterTime().UnixMicro() - s.failure.lastUnixMicro
 	return time.Duration(min(max(elapsedMicros, 0), wire.MaxGroupRetryDelay.Microseconds())) * time.Microsecond
 }
 
-func (l *lease) computeRemainingDelay() time.Duration {
-	if l.failure == nil {
+func (s *strand) computeRemainingDelay() time.Duration {
+	if s.failure == nil {
 		return 0
 	}
-	m, delay := l.member, max(l.failure.delay-l.measureTimeSinceFailure(), 0)
-	if l.failure.count > m.getSerialRetryThreshold() {
+	m, delay := s.member, max(s.failure.delay-s.measureTimeSinceFailure(), 0)
+	if s.failure.count > m.getSerialRetryThreshold() {
 		// A message that has failed as a serial retry takes its turn after a new member's other retries.
 		return max(delay, m.serialPausedUntil-m.tier.getTime())
 	}
@@ -258,13 +258,13 @@ func (l *lease) computeRemainingDelay() time.Duration {
 
 // resetFailure follows the acknowledgment of the first retry. The others have shared only its failures before the
 // serial retries.
-func (l *lease) resetFailure() {
-	f := l.failure
+func (s *strand) resetFailure() {
+	f := s.failure
 	if f == nil {
 		return
 	}
 	next := failure{retryEnd: f.retryEnd, count: f.count, startUnixMicro: f.startUnixMicro}
-	if f.count > l.member.getSerialRetryThreshold() {
+	if f.count > s.member.getSerialRetryThreshold() {
 		// The message had failed as a serial retry too, so the cause was temporary, and the others need no serial retry.
 		next.count = 1
 	} else if f.kind == kindReported {
@@ -274,7 +274,7 @@ func (l *lease) resetFailure() {
 	next.failedEnd = f.failedEnd
 	next.crashCount, next.reportedCount = min(f.crashCount, next.count), min(f.reportedCount, next.count)
 	if f.evidence == evidenceOutage {
-		// If the outage resumes, a short backoff would use up the attempts before the other shards fail again.
+		// If the outage resumes, a short backoff would use up the attempts before the other strands fail again.
 		next.evidence, next.delay = f.evidence, min(f.delay, maxBackoff)
 	}
 	*f = next

@@ -71,7 +71,7 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 		{"long topic", longTopic, "dead-letter/work/" + longTopic},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
+			h := newHarness(t, 0, 0)
 			reader, _ := h.startDeadLetterReader(), h.startFailingWorker()
 			h.publishContents(test.topic, wire.Content{
 				Publisher: []byte("phone"), Headers: wire.Headers(nil).Add("dead-letter-topic", "forged").Add("trace", "7"), Payload: []byte("poison"),
@@ -83,7 +83,7 @@ func TestDeadLetterWithEvidence(t *testing.T) {
 			h.checkEqual("publisher, whom brokers charge", string(deadLetter.content.Publisher), "service")
 			var headers []string
 			for name, value := range deadLetter.content.Headers.All() {
-				if string(name) != "dead-letter-position" {
+				if string(name) != "dead-letter-position" && string(name) != wire.DeadLetterStoredHeader {
 					headers = append(headers, fmt.Sprintf("%s=%s", name, value))
 				}
 			}

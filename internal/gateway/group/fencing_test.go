@@ -23,8 +23,17 @@ func (h *harness) deleteGroupDuringPause(paused *harness) error {
 	return err
 }
 
+func (h *harness) countCoordinatedGroups() (count int) {
+	for shard := range wire.ShardID(shardCount) {
+		state, _ := h.broker.FindLedState(shard)
+		count += state.GetGroups().CountGroups()
+	}
+	return count
+}
+
 func (h *harness) countGroupRecords() int {
-	return h.countRecords(wire.GroupLeasePrefix) + h.countRecords(wire.GroupMembersPrefix) + h.countRecords(wire.GroupNamePrefix)
+	return h.countCoordinatedGroups() + h.countRecords(wire.GroupLeasePrefix) +
+		h.countRecords(wire.GroupMembersPrefix) + h.countRecords(wire.GroupNamePrefix)
 }
 
 func TestPausedGatewayDoesNotUndoADeletion(t *testing.T) {
@@ -113,7 +122,7 @@ func TestDelayedCreationLeavesNoRecordAfterADeletion(t *testing.T) {
 func TestCreationOutlastsAConcurrentDeletion(t *testing.T) {
 	for delay := time.Duration(0); delay < 2*time.Millisecond; delay += 100 * time.Microsecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			h := newHarness(t, 0, 0)
+			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
 			h.publish(3, "stored")
 			h.world.Schedule(delay, func() {
 				for shard := range wire.ShardID(shardCount) {

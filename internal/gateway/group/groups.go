@@ -1,18 +1,16 @@
 // Package group runs consumer groups for every client protocol. A group is a filter and a name; its members
 // share the filter's shards, so each topic is handled by one member at a time, in order.
 //
-// All replicated state is in keyed records, which are changed by compare-and-swap:
+// The coordinator in the group's home shard (package coordinator) decides which member owns a shard, and stores the
+// progress. A member (member.go) reaches it through an attachment (attachment.go), which sends heartbeats
+// (heartbeat.go). The first join creates the group, or converts it from the leases of the previous release
+// (creation.go).
 //
-//   - One membership record lists the members (membership.go). Each gateway derives the same assignment of
-//     shards from it, and renews a heartbeat record for its own members (heartbeat.go).
-//   - One lease record on each shard names its holder and has the committed cursor (lease.go). A lease ends
-//     when its holder releases it or is no longer in the membership record.
-//
-// A member (member.go) and each of its leases are state machines. A message waits in its lease's queue (queue.go) for
-// a turn (dispatch.go) and for credit (credit.go), and the cursor passes it only after its acknowledgment (delivery.go).
-// A failure rewinds one shard and is stored in its lease record (failure.go). Repeated failures lead to another member
-// (offer.go), and with evidence against an outage to a dead letter (dead_letter.go), which its shard stores until an
-// operator redelivers or discards it (dead_letter_operations.go).
+// An owned shard (owned_shard.go) divides its stream (shard_stream.go) into one strand per topic (strand.go). A message
+// waits in its strand's queue (queue.go) for a turn (dispatch.go) and for credit (credit.go), and the cursor passes it
+// only after its acknowledgment (delivery.go). A failure rewinds one strand (failure.go). Repeated failures lead to
+// another member (offer.go), and with evidence against an outage to a dead letter (dead_letter.go), which its shard
+// stores until an operator redelivers or discards it (dead_letter_operations.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group
@@ -68,7 +66,8 @@ type Statistics struct {
 type Groups struct {
 	config     Config
 	shardCount int
-	// memberships has the groups with a member on this node, by record key.
+	// links has the groups with a member on this node, by ID. memberships has those from before wire.Version6.
+	links       map[string]*coordinatorLink
 	memberships map[string]*membership
 	// heartbeats is indexed by shard, and has nil where no membership needs one.
 	heartbeats [heartbeatShardCount]*heartbeat
@@ -79,14 +78,17 @@ type Groups struct {
 	stalledBytes, stalledLimitBytes int64
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
 	phase time.Duration
-	// message is scratch space; a value on the stack would escape through the Sink interface.
-	message wire.GroupMessage
+	// message and receivedMessage are scratch space; a value on the stack would escape through an interface.
+	message              wire.GroupMessage
+	receivedMessage      wire.FilterMessage
+	hasEndedLeaseMembers bool
 }
 
 // New returns a Groups.
 func New(config Config) *Groups {
 	return &Groups{
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership),
+		links: make(map[string]*coordinatorLink),
 		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
@@ -94,6 +96,10 @@ func New(config Config) *Groups {
 // Poll runs the due tasks and returns the next deadline. They call the tiers that were polled before this
 // one, so it asks for another Poll after running any.
 func (t *Groups) Poll() time.Duration {
+	if !t.hasEndedLeaseMembers && t.HasCoordinators() {
+		t.hasEndedLeaseMembers = true
+		t.endLeaseMembers()
+	}
 	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()))
 	for range tasksPerPoll {
 		task, isDue := t.timers.TakeExpired(t.getTime())
@@ -107,6 +113,11 @@ func (t *Groups) Poll() time.Duration {
 		t.pacer.continueVisits(t.getTime())
 	}
 	return deadline
+}
+
+// HasCoordinators reports whether new members join a coordinator.
+func (t *Groups) HasCoordinators() bool {
+	return t.config.Routes.GetFinalizedVersion() >= wire.Version6
 }
 
 func (t *Groups) getTime() time.Duration { return t.config.Clock.Now }
@@ -143,6 +154,17 @@ func (r result) isRefused() bool { return r.status.IsRefusal() && r.status != wi
 // isAbsent reports whether a wire.RecordGet found no record.
 func (r result) isAbsent() bool { return r.status == wire.StatusAcknowledged && r.position.IsZero() }
 
+// getAbsence applies to a wire.GroupCommand with wire.StatusUnknown.
+func (r result) getAbsence() wire.GroupAbsence {
+	reader := wire.NewReader(r.value)
+	return wire.GroupAbsence(reader.ReadUint8())
+}
+
+// isInconclusive reports whether the command may or may not have been applied, and can be sent again.
+func (r result) isInconclusive() bool {
+	return r.status == wire.StatusRetry || r.status == wire.StatusUnavailable || r.status.IsTransient()
+}
+
 // proposal repeats an idempotent command through any outage.
 type proposal struct {
 	tier         *Groups
@@ -153,13 +175,21 @@ type proposal struct {
 	isAbandoned *bool
 	// canSend, unless it is nil, delays each attempt until it returns true.
 	canSend func() bool
-	done    func(answer result)
+	// isSingleAttempt passes an inconclusive answer to done, instead of repeating the command.
+	isSingleAttempt bool
+	done            func(answer result)
 	// slot is the latest attempt's slot in the pacer.
 	slot heldSlots
 }
 
 func (t *Groups) propose(shard wire.ShardID, command []byte, isAbandoned *bool, done func(answer result)) {
 	(&proposal{tier: t, shard: shard, command: command, isAbandoned: isAbandoned, done: done}).send()
+}
+
+// proposeOnce is for a command that the caller's next one replaces.
+func (t *Groups) proposeOnce(shard wire.ShardID, command []byte, isAbandoned *bool, done func(answer result)) {
+	p := &proposal{tier: t, shard: shard, command: command, isAbandoned: isAbandoned, isSingleAttempt: true, done: done}
+	p.send()
 }
 
 func (p *proposal) send() {
@@ -179,12 +209,12 @@ func (p *proposal) send() {
 // HandleResult implements ingress.Sink.
 func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	p.tier.pacer.releaseSlots(p.slot)
-	if status == wire.StatusRetry || status == wire.StatusUnavailable || status.IsTransient() {
+	answer := result{status, position, bytes.Clone(value)}
+	if answer.isInconclusive() && !p.isSingleAttempt {
 		p.tier.schedule(p.tier.computeBackoff(maxRetryDelay, p.failureCount), p.send)
 		p.failureCount++
 		return
 	}
-	answer := result{status, position, bytes.Clone(value)}
 	p.tier.schedule(0, func() {
 		if !*p.isAbandoned {
 			p.done(answer)

@@ -38,7 +38,7 @@ type harness struct {
 	lastID uint64
 }
 
-// newHarness takes 0 for the default retention and for the newest finalizedVersion.
+// newHarness takes 0 for the default retention and for defaultVersion.
 func newHarness(t *testing.T, retention time.Duration, finalizedVersion int) *harness {
 	return newHarnessWithMemoryLimit(t, retention, finalizedVersion, 0)
 }
@@ -54,9 +54,12 @@ func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedV
 	}
 	for _, info := range []wire.NodeInfo{brokerInfo, {ID: 2, Name: "gateway", Address: "gateway", Roles: wire.RoleIngress | wire.RoleEgress}} {
 		h.config = engine.Config{
-			Self: info, Directory: table.Directory, FinalizedVersion: finalizedVersion, Logger: slog.New(slog.DiscardHandler),
-			Cluster: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: cmp.Or(retention, 10*time.Minute)},
-			Broker:  broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes, MemoryLimitBytes: limitBytes},
+			Self: info, Directory: table.Directory, Logger: slog.New(slog.DiscardHandler),
+			FinalizedVersion: cmp.Or(finalizedVersion, defaultVersion),
+			Cluster: wire.Cluster{
+				ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: cmp.Or(retention, 10*time.Minute),
+			},
+			Broker: broker.Config{OnHeap: true, TopicQuotaBytes: topicQuotaBytes, MemoryLimitBytes: limitBytes},
 		}
 		h.startNode()
 		if info.ID == brokerInfo.ID {

@@ -1,276 +1,292 @@
 package group
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A gateway shows that its members are alive by renewing a heartbeat record, which expires after heartbeatTimeout
-// of log time. Only that gateway writes the record, so renewals never conflict. The gateways of a group form a ring
-// in order of node ID. Each probes the record of its successor, and removes that gateway's members if it is absent.
-//
-// A gateway whose record has expired creates it again, and delivers only after it has then written the membership
-// record. That write changes its entries' write counts, which cancels any removal that an earlier probe has started.
-//
-// A group uses the records on two shards, so that it outlasts the outage of one. Either lets a gateway deliver, and a
-// removal needs the absence of both.
+// Each heartbeat carries everything that the coordinator has not confirmed, so none has to be repeated, and the loss of
+// one delays nothing by more than an interval.
 const (
-	heartbeatInterval = 500 * time.Millisecond
-	// A gateway delivers for heartbeatTimeout after it sent its last acknowledged heartbeat. The others remove
-	// its members no sooner. The time outlasts a failover of the record's shard.
-	heartbeatTimeout = failover.MaxPause + 2*heartbeatInterval
-	// heartbeatShardCount is the number of shards that have heartbeat records, and so a format. Groups share the
-	// records, so that an idle group costs no renewal. With a single shard, its outage would pause every group.
-	heartbeatShardCount = 16
-	heartbeatsPerGroup  = 2
-	// At every heartbeatsPerRead heartbeats, a gateway reads the membership records in case it has missed a notice.
-	heartbeatsPerRead = 4
-	// recordRenewalInterval keeps the membership record and the name record of a group with members from expiring.
-	recordRenewalInterval = time.Hour
+	// heartbeatInterval also bounds the acknowledged messages that are repeated after a gateway's death.
+	heartbeatInterval = wire.GroupHeartbeatInterval
+	// maxPendingHeartbeatCount limits the unanswered ones, which then cover more than any liveness.
+	maxPendingHeartbeatCount = 16
+	// shardReportBytes estimates an encoded wire.ShardReport besides its lists.
+	shardReportBytes = 50
+	// maxCursorAge limits the time between two reports of a shard that has no message for the group.
+	maxCursorAge = time.Hour
 )
 
-// heartbeat is this gateway's heartbeat record on one shard, and the groups that rely on it.
-type heartbeat struct {
-	tier        *Groups
-	shard       wire.ShardID
-	memberships []*membership
-	tickCount   int
-	version     wire.RecordVersion
-	// firstVersion names the record's current lifetime. It is zero while the record may be absent.
-	firstVersion wire.RecordVersion
-	// renewedAt is when the last acknowledged renewal was sent, and answeredAt when the last answer arrived.
-	renewedAt, answeredAt time.Duration
-	// No probe counts before probeAt.
-	probeAt           time.Duration
-	pendingProbeCount int
-	// hasFoundExpiry repeats the probes at once, since the next gateway of a ring may have died too.
-	hasFoundExpiry       bool
-	isRenewing, isClosed bool
+// heartbeatSender is the state of an attachment's commands.
+type heartbeatSender struct {
+	sequence                   uint64
+	pendingCount, failureCount int
+	// changedShards have a change that the coordinator has not confirmed.
+	changedShards     []*ownedShard
+	storedCallVersion uint64
+	cursorsReportedAt time.Duration
+	// detachTimeout, unless it is 0, keeps the member after the attachment. keepsShards then leaves it its shards.
+	detachTimeout time.Duration
+	keepsShards   bool
+	// wasLeaving is set once the member has announced its leave.
+	wasLeaving bool
+	// isHeartbeatDue means that a change must not wait for the next tick.
+	isHeartbeatDue, isHeartbeatScheduled bool
+	// wasHomeLeaderless is that of the previous tick.
+	wasHomeLeaderless, hasRenewed bool
 }
 
-// observation is what a gateway knows of the liveness of one entry of a membership record.
-type observation struct {
-	writeCount uint32
-	// wasAbsent says, for each of the group's heartbeats, that the member's gateway had no record at this writeCount.
-	wasAbsent [heartbeatsPerGroup]bool
+// sentHeartbeat is what an answer confirms.
+type sentHeartbeat struct {
+	operation             wire.GroupOperation
+	sequence, callVersion uint64
+	resultCount           int
+	validUntil            time.Duration
+	shards                []reportedShard
+	hasRenewed            bool
 }
 
-func (o observation) hasExpired() bool { return !slices.Contains(o.wasAbsent[:], false) }
-
-func makeHeartbeatKey(node wire.NodeID) []byte {
-	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix), uint64(node))
+type reportedShard struct {
+	*ownedShard
+	reportedVersion uint64
 }
 
-// listHeartbeatShards repeats the shard of a cluster that has only one.
-func (t *Groups) listHeartbeatShards(keys *groupKeys) (shards [heartbeatsPerGroup]wire.ShardID) {
-	for index := range shards {
-		shards[index] = wire.ShardID((int(keys.shard) + index) % min(heartbeatShardCount, t.shardCount))
-	}
-	return shards
-}
-
-func (t *Groups) attachHeartbeat(g *membership) {
-	for index, shard := range t.listHeartbeatShards(&g.groupKeys) {
-		if t.heartbeats[shard] == nil {
-			t.heartbeats[shard] = &heartbeat{tier: t, shard: shard, answeredAt: t.getTime()}
-			t.schedule(0, t.heartbeats[shard].runTick)
-		}
-		h := t.heartbeats[shard]
-		if !slices.Contains(g.heartbeats[:], h) {
-			h.memberships = append(h.memberships, g)
-		}
-		g.heartbeats[index] = h
+// requestHeartbeat sends one now, or else after the answer to the one in flight. A closed member does not wait for
+// that, since the next join of its worker would overtake its last progress.
+func (a *attachment) requestHeartbeat() {
+	a.isHeartbeatDue = true
+	if !a.isHeartbeatScheduled && (a.pendingCount == 0 || a.member.state == memberClosed) {
+		a.scheduleHeartbeat(0)
 	}
 }
 
-// hasHeartbeatRecord waits up to one tick for a new heartbeat, so that one write of the membership record confirms both.
-func (g *membership) hasHeartbeatRecord() bool {
-	hasRecord := func(h *heartbeat) bool { return !h.firstVersion.IsZero() }
-	isStarting := func(h *heartbeat) bool { return !hasRecord(h) && h.tickCount <= 1 }
-	return slices.ContainsFunc(g.heartbeats[:], hasRecord) && !slices.ContainsFunc(g.heartbeats[:], isStarting)
+func (a *attachment) scheduleHeartbeat(delay time.Duration) {
+	a.isHeartbeatScheduled = true
+	a.member.tier.schedule(delay, func() {
+		if a.isHeartbeatScheduled = false; a.isHeartbeatDue {
+			a.sendHeartbeat()
+		}
+	})
 }
 
-func (h *heartbeat) runTick() {
-	t := h.tier
-	h.memberships = slices.DeleteFunc(h.memberships, func(g *membership) bool { return g.isClosed })
-	if len(h.memberships) == 0 {
-		h.isClosed = true
-		t.heartbeats[h.shard] = nil
+// StoreProgress precedes a request to move. The worker's next join could otherwise overtake the last acknowledgments.
+func (m *Member) StoreProgress() {
+	if a, isAttached := m.coordination.(*attachment); isAttached {
+		a.sendHeartbeat()
+	}
+}
+
+func (a *attachment) runTick() {
+	if a.state == attachmentEnded {
 		return
 	}
-	t.scheduleAligned(heartbeatInterval, h.runTick)
-	h.tickCount++
-	h.renewRecord()
-	h.probeSuccessors()
-	for _, g := range h.memberships {
-		if h != g.heartbeats[0] {
-			continue
+	m, t := a.member, a.member.tier
+	t.scheduleAligned(heartbeatInterval, a.runTick)
+	a.link.subscribeToNotices()
+	// A cursor also passes other groups' messages. A stale one would cost the next owner a longer scan.
+	if t.getTime()-a.cursorsReportedAt >= min(t.config.Routes.GetCluster().Retention/4, maxCursorAge) {
+		a.cursorsReportedAt = t.getTime()
+		for o := range a.listShards {
+			if o.front != o.settledEnd {
+				o.markChanged()
+			}
 		}
-		g.subscribeToNotices()
-		// A membership without members has yet to remove its last entries.
-		if len(g.members) == 0 || t.getTime()-g.writtenAt >= recordRenewalInterval {
-			g.requestWrite()
-		} else if h.tickCount%heartbeatsPerRead == 0 {
-			g.requestRead()
-		}
+	}
+	if len(a.declaredCalls) > 0 && t.getTime()-a.joinedAt >= m.request.Timeout {
+		m.EndCalls(slices.Clone(a.declaredCalls))
+	}
+	a.continueWithoutLeader()
+	a.sendHeartbeat()
+}
+
+// continueWithoutLeader keeps the member working while the home shard has no leader, since no shard can move then.
+// One tick is no proof, since routes arrive a moment after a link.
+func (a *attachment) continueWithoutLeader() {
+	t := a.member.tier
+	isLeaderless := t.config.Routes.IsKnownLeaderless(a.link.shard)
+	if isLeaderless && a.wasHomeLeaderless && a.state == attachmentCurrent {
+		a.extendValidity(t.getTime() + min(2*heartbeatInterval, a.computeLiveness()))
+	}
+	a.wasHomeLeaderless = isLeaderless
+}
+
+func (a *attachment) extendValidity(validUntil time.Duration) {
+	wasValid := a.isValid()
+	if a.validUntil = max(a.validUntil, validUntil); !wasValid {
+		a.member.scheduleResume()
 	}
 }
 
-func (h *heartbeat) renewRecord() {
-	if h.isRenewing {
+func (a *attachment) sendHeartbeat() {
+	m, t := a.member, a.member.tier
+	switch {
+	case a.state == attachmentEnded || a.pendingCount >= maxPendingHeartbeatCount:
 		return
+	case a.state == attachmentCurrent:
+	case a.pendingCount > 0:
+		return
+	case m.isLeaving() && a.id == 0 && len(a.results) == 0:
+		m.remove()
+		return
+	case !m.isLeaving() || a.id == 0:
+		a.id = t.drawID()
 	}
-	h.isRenewing = true
-	t, sentAt := h.tier, h.tier.getTime()
-	// The record has no owner, since a quota must not stop the members that a principal already has.
-	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Request: t.drawID(), Expected: h.version, Key: makeHeartbeatKey(t.config.Self),
-		TimeToLiveMillis: uint64(heartbeatTimeout.Milliseconds()),
-	}
-	t.propose(h.shard, command.Append(nil), &h.isClosed, func(answer result) { h.handleRenewal(sentAt, answer) })
+	a.isHeartbeatDue = false
+	command, sent := a.buildHeartbeat()
+	a.pendingCount++
+	t.proposeOnce(a.link.shard, command.Append(nil), &m.isRemoved, func(answer result) { a.handleAnswer(sent, answer) })
 }
 
-func (h *heartbeat) handleRenewal(sentAt time.Duration, answer result) {
-	now := h.tier.getTime()
-	h.isRenewing = false
-	h.version = answer.getVersion()
-	if silence := now - h.answeredAt; silence > 2*heartbeatInterval {
-		// The shard may not have answered the other gateways either.
-		h.probeAt = now + min(silence-heartbeatInterval, heartbeatTimeout)
+func (a *attachment) buildHeartbeat() (*wire.GroupCommand, *sentHeartbeat) {
+	m := a.member
+	a.sequence++
+	a.wasLeaving = m.isLeaving() && !a.keepsShards
+	command := &wire.GroupCommand{
+		Operation: wire.GroupHeartbeat, GroupID: a.link.id, Worker: a.worker, Attachment: a.id, Sequence: a.sequence,
+		Timeout: a.computeLiveness(), KnownRevision: a.knownRevision,
 	}
-	h.answeredAt = now
-	switch answer.status {
-	case wire.StatusAcknowledged:
-		h.renewedAt = sentAt
-		if h.firstVersion.IsZero() {
-			h.firstVersion = answer.getVersion()
+	setFlag := func(flag wire.GroupFlags, isSet bool) {
+		if isSet {
+			command.Flags |= flag
 		}
-		for _, g := range h.memberships {
-			g.extendValidity()
-		}
-	case wire.StatusConflict:
-		h.firstVersion = wire.RecordVersion{}
-		h.renewRecord()
+	}
+	setFlag(wire.GroupIsLeaving, a.wasLeaving)
+	setFlag(wire.GroupHasRenewed, a.hasRenewed)
+	setFlag(wire.GroupHasDeadLetters, m.hasStoredDeadLetter)
+	sent := &sentHeartbeat{sequence: a.sequence, validUntil: m.tier.getTime() + command.Timeout, hasRenewed: a.hasRenewed}
+
+	// A call must not end before its result, and a shard must not move before its calls are listed.
+	isComplete := a.addResults(command, sent)
+	if isComplete && a.callVersion > a.storedCallVersion {
+		command.Flags |= wire.GroupHasCalls
+		command.Calls, sent.callVersion = a.listCalls(), a.callVersion
+	}
+	isComplete = isComplete && a.addShardReports(command, sent)
+	isFinished := m.state == memberClosed || (m.isLeaving() && m.pendingCount == 0 && len(a.declaredCalls) == 0)
+	switch {
+	case a.state == attachmentJoining && (!isFinished || len(a.results) > 0):
+		command.Operation = wire.GroupJoin
+	case !isComplete || !isFinished:
+	case a.detachTimeout > 0:
+		command.Operation, command.Timeout = wire.GroupDetach, a.detachTimeout
 	default:
-		h.firstVersion = wire.RecordVersion{}
-		for _, g := range h.memberships {
-			for _, m := range slices.Clone(g.members) {
-				m.failForRefusal(answer)
-			}
+		command.Operation = wire.GroupLeave
+	}
+	a.isHeartbeatDue = a.isHeartbeatDue || (m.isLeaving() && (!isComplete || command.Operation == wire.GroupJoin))
+	sent.operation = command.Operation
+	return command, sent
+}
+
+// addResults reports whether all of them fit.
+func (a *attachment) addResults(command *wire.GroupCommand, sent *sentHeartbeat) bool {
+	count := 0
+	for pageBytes := 0; count < len(a.results) && pageBytes < wire.GroupPageBytes; count++ {
+		pageBytes += shardReportBytes + len(a.results[count].Topics) + len(a.results[count].Digests)
+	}
+	command.Results, sent.resultCount = a.results[:count], a.storedResultCount+count
+	a.sentResultCount = max(a.sentResultCount, sent.resultCount)
+	a.isHeartbeatDue = a.isHeartbeatDue || count < len(a.results)
+	return count == len(a.results)
+}
+
+// addShardReports reports whether all of them fit. Those that do not come first in the next heartbeat.
+func (a *attachment) addShardReports(command *wire.GroupCommand, sent *sentHeartbeat) bool {
+	command.Shards = make([]wire.ShardReport, 0, len(a.changedShards))
+	sent.shards = make([]reportedShard, 0, len(a.changedShards))
+	pageBytes := 0
+	for index, o := range a.changedShards {
+		report := o.buildReport()
+		pageBytes += shardReportBytes + len(report.Topics) + len(report.Digests)
+		if index > 0 && pageBytes > wire.GroupPageBytes {
+			omitted := a.changedShards[index:]
+			a.isHeartbeatDue = a.isHeartbeatDue || slices.ContainsFunc(omitted, func(o *ownedShard) bool { return o.isReleased })
+			a.changedShards = slices.Concat(omitted, a.changedShards[:index])
+			return false
 		}
-	}
-}
-
-// extendValidity follows an acknowledged renewal or write.
-func (g *membership) extendValidity() {
-	hadExpired := g.validUntil <= g.tier.getTime()
-	for index, h := range g.heartbeats {
-		switch {
-		case h.firstVersion.IsZero():
-		case h.firstVersion != g.confirmedHeartbeats[index]:
-			g.requestWrite()
-		default:
-			g.validUntil = max(g.validUntil, h.renewedAt+heartbeatTimeout)
-		}
-	}
-	if hadExpired {
-		for _, m := range slices.Clone(g.members) {
-			m.Resume()
-		}
-	}
-}
-
-// findSuccessor returns the next gateway of the ring whose record on the shard of h is not known to have expired, or this one.
-func (g *membership) findSuccessor(h *heartbeat) wire.NodeID {
-	self, index := g.tier.config.Self, slices.Index(g.heartbeats[:], h)
-	successor := self
-	for _, entry := range g.record.entries {
-		// The unsigned distances wrap around, so that self is the furthest.
-		if entry.node-self-1 < successor-self-1 && !g.observations[entry.id].wasAbsent[index] {
-			successor = entry.node
-		}
-	}
-	return successor
-}
-
-// probedGroup has the entries that a membership record had before a probe was sent.
-type probedGroup struct {
-	*membership
-	entries []memberEntry
-}
-
-// probeSuccessors reads the heartbeat record of each gateway that follows this one in some group's ring.
-func (h *heartbeat) probeSuccessors() {
-	t := h.tier
-	if h.pendingProbeCount > 0 || !h.canJudgeOthers() {
-		return
-	}
-	h.hasFoundExpiry = false
-	bySuccessor := make(map[wire.NodeID][]probedGroup)
-	for _, g := range h.memberships {
-		if successor := g.findSuccessor(h); successor != t.config.Self {
-			bySuccessor[successor] = append(bySuccessor[successor], probedGroup{g, g.record.entries})
-		}
-	}
-	h.pendingProbeCount = len(bySuccessor)
-	for _, successor := range slices.Sorted(maps.Keys(bySuccessor)) {
-		t.propose(h.shard, buildRead(wire.RecordGet, makeHeartbeatKey(successor)), &h.isClosed, func(answer result) {
-			h.pendingProbeCount--
-			if answer.isAbsent() && h.canJudgeOthers() {
-				h.expireGateway(successor, bySuccessor[successor])
-			}
-			if h.hasFoundExpiry {
-				h.probeSuccessors()
-			}
-		})
-	}
-}
-
-// canJudgeOthers reports whether the shard has answered this gateway for long enough to have answered the others too.
-func (h *heartbeat) canJudgeOthers() bool {
-	now := h.tier.getTime()
-	return now >= h.probeAt && now-h.answeredAt <= 2*heartbeatInterval
-}
-
-func (h *heartbeat) expireGateway(node wire.NodeID, groups []probedGroup) {
-	for _, g := range groups {
-		for _, entry := range g.entries {
-			if entry.node == node && g.expireEntry(entry, h) {
-				h.hasFoundExpiry = true
-			}
-		}
-	}
-}
-
-// expireEntry reports whether it has recorded that a member's gateway had no record on the shard of h after it had
-// written probed. The last such absence starts the member's removal.
-func (g *membership) expireEntry(probed memberEntry, h *heartbeat) bool {
-	observed, found := g.observations[probed.id]
-	if !found || observed.writeCount != probed.writeCount {
-		return false
-	}
-	for index, candidate := range g.heartbeats {
-		observed.wasAbsent[index] = observed.wasAbsent[index] || candidate == h
-	}
-	g.observations[probed.id] = observed
-	if observed.hasExpired() {
-		g.requestWrite()
+		command.Shards, sent.shards = append(command.Shards, report), append(sent.shards, reportedShard{o, o.version})
 	}
 	return true
 }
 
-func (g *membership) observeEntries(entries []memberEntry) {
-	observations := make(map[uint64]observation, len(entries))
-	for _, entry := range entries {
-		observed, found := g.observations[entry.id]
-		if !found || observed.writeCount != entry.writeCount {
-			observed = observation{writeCount: entry.writeCount}
+func (a *attachment) handleAnswer(sent *sentHeartbeat, answer result) {
+	m := a.member
+	a.pendingCount--
+	switch {
+	case answer.isInconclusive():
+		if a.isHeartbeatDue = true; a.pendingCount == 0 && !a.isHeartbeatScheduled {
+			a.scheduleHeartbeat(m.tier.computeBackoff(heartbeatInterval, a.failureCount))
+			a.failureCount++
 		}
-		observations[entry.id] = observed
+		return
+	case answer.status == wire.StatusAcknowledged:
+		a.failureCount = 0
+		a.handleAcknowledgment(sent, answer)
+	case sent.operation == wire.GroupJoin:
+		a.handleRejectedJoin(answer)
+	case answer.isRefused():
+		m.failForRefusal(answer)
+		m.remove()
+	default:
+		a.end()
 	}
-	g.observations = observations
+	if a.isHeartbeatDue && a.state != attachmentEnded {
+		a.requestHeartbeat()
+	}
+}
+
+// handleRejectedJoin leaves the next attempt to the creation or to the next tick.
+func (a *attachment) handleRejectedJoin(answer result) {
+	m := a.member
+	a.id = 0
+	switch {
+	case m.isLeaving():
+		m.remove()
+	case answer.status == wire.StatusUnknown:
+		a.link.createGroup(m, answer)
+	case answer.status == wire.StatusRateLimit:
+		if m.tier.getTime()-a.joinedAt >= fullGroupTimeout {
+			m.failForFullGroup()
+		}
+	case answer.isRefused():
+		m.failForRefusal(answer)
+	}
+}
+
+func (a *attachment) handleAcknowledgment(sent *sentHeartbeat, answer result) {
+	m, update := a.member, wire.DecodeGroupUpdate(answer.value)
+	a.link.notifyWorkers(update.ChangedWorkers)
+	if sent.operation == wire.GroupDetach || sent.operation == wire.GroupLeave {
+		m.remove()
+		return
+	}
+	if a.state == attachmentJoining {
+		a.state, a.cursorsReportedAt = attachmentCurrent, m.tier.getTime()
+		m.tier.schedule(minInterruptionWait, a.endPreviousCalls)
+	}
+	if update.Sequence == sent.sequence {
+		a.confirmHeartbeat(sent)
+	}
+	a.applyUpdate(&update, wire.Generation(answer.position.Epoch))
+	if update.IsRenewalDue {
+		a.link.renewGroup(update.HasDeadLetters, func() { a.hasRenewed = true })
+	}
+}
+
+func (a *attachment) confirmHeartbeat(sent *sentHeartbeat) {
+	a.extendValidity(sent.validUntil)
+	a.confirmResults(sent.resultCount)
+	a.storedCallVersion = max(a.storedCallVersion, sent.callVersion)
+	a.hasRenewed = a.hasRenewed && !sent.hasRenewed
+	for _, reported := range sent.shards {
+		reported.storedVersion = max(reported.storedVersion, reported.reportedVersion)
+	}
+	a.changedShards = slices.DeleteFunc(a.changedShards, func(o *ownedShard) bool {
+		if o.storedVersion == o.version {
+			o.finalReport = nil
+		}
+		return o.storedVersion == o.version
+	})
 }

@@ -24,14 +24,14 @@ func TestLateAcknowledgmentPassesExactlyItsMessages(t *testing.T) {
 	for _, test := range []struct {
 		name            string
 		reportedIndexes []int
-		tokenOffset     uint64
+		isEarlierToken  bool
 		// expectedAtOnce precedes the end of the delay.
 		expectedAtOnce, expectedLater string
 	}{
-		{"whole call", []int{0, 1}, 0, "c#1", ""},
-		{"first message", []int{0}, 0, "b#1 c#1", ""},
-		{"second message", []int{1}, 0, "a#1 b#1 c#1", ""},
-		{"another token", []int{0, 1}, 1, "", "a#1 b#1 c#1"},
+		{"whole call", []int{0, 1}, false, "c#1", ""},
+		{"first message", []int{0}, false, "b#1 c#1", ""},
+		{"second message", []int{1}, false, "a#1 b#1 c#1", ""},
+		{"token from before the group", []int{0, 1}, true, "", "a#1 b#1 c#1"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t, 0, 0)
@@ -40,7 +40,9 @@ func TestLateAcknowledgmentPassesExactlyItsMessages(t *testing.T) {
 			batch, successor := drained.expectBatch("a#1 b#1"), interruptBatch(drained)
 			h.publish(0, "c")
 			report := wire.GroupLateAcknowledgment{Token: batch[0].Token}
-			report.Token.Sequence += test.tokenOffset
+			if test.isEarlierToken {
+				report.Token.Sequence = 0
+			}
 			for _, index := range test.reportedIndexes {
 				report.Digests = wire.AppendMessageDigest(report.Digests, batch[index].Topic, batch[index].Position)
 			}

@@ -4,18 +4,25 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/wire"
 )
+
+// listMembers returns the members on this node, in an order that does not depend on a map's.
+func (t *Groups) listMembers() (members []*Member) {
+	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
+		members = append(members, t.memberships[id].members...)
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.links)) {
+		members = append(members, t.links[id].members...)
+	}
+	return members
+}
 
 // ListMembers describes the members on this node, whose name is gateway.
 func (t *Groups) ListMembers(gateway string) (listed []MemberInfo) {
-	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
-		for _, m := range t.memberships[id].members {
-			info := m.Describe()
-			info.Gateway = gateway
-			listed = append(listed, info)
-		}
+	for _, m := range t.listMembers() {
+		info := m.Describe()
+		info.Gateway = gateway
+		listed = append(listed, info)
 	}
 	return listed
 }
@@ -23,16 +30,11 @@ func (t *Groups) ListMembers(gateway string) (listed []MemberInfo) {
 // GetStatistics returns the current counters.
 func (t *Groups) GetStatistics() Statistics {
 	statistics := t.statistics
-	for _, g := range t.memberships {
-		statistics.MemberCount += len(g.members)
-		for _, m := range g.members {
-			if m.CountBufferedBytes() > 0 {
-				statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.Describe().LagMillis)*time.Millisecond)
-			}
+	for _, m := range t.listMembers() {
+		statistics.MemberCount++
+		if m.CountBufferedBytes() > 0 {
+			statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.Describe().LagMillis)*time.Millisecond)
 		}
 	}
 	return statistics
 }
-
-// DecodeLeaseCursor returns the committed cursor in the value of a lease record, or the zero cursor for no value.
-func DecodeLeaseCursor(value []byte) wire.ShardCursor { return decodeLease(value).cursor }

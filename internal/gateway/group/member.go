@@ -2,7 +2,6 @@ package group
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +15,13 @@ const (
 	tickInterval = 250 * time.Millisecond
 	// releaseTimeout ends the wait of a closed member for a shard that does not answer.
 	releaseTimeout = 10 * time.Second
+)
+
+const (
+	// A join of a full group is repeated for fullGroupTimeout before it is refused. The view of the record may be out of
+	// date, and a member's leave is confirmed before its gateway has removed the entry.
+	fullGroupTimeout    = time.Second
+	fullGroupRetryDelay = 250 * time.Millisecond
 )
 
 // Outcome is what a Sink did with a delivery.
@@ -55,13 +61,13 @@ const (
 type memberState uint8
 
 const (
-	// memberJoining waits for the membership record, and for the lease records of a new group.
+	// memberJoining waits for the group to admit it, and for the creation of a new group.
 	memberJoining memberState = iota
-	// memberActive is the only state that acquires leases and starts deliveries.
+	// memberActive is the only state that takes shards and starts deliveries.
 	memberActive
-	// memberDraining releases each lease once its deliveries have results.
+	// memberDraining gives up its shards, and waits for the results of its deliveries.
 	memberDraining
-	// memberClosed has no sink and no pending delivery, and releases its leases.
+	// memberClosed has no sink and no pending delivery, and stores its last progress.
 	memberClosed
 	memberRemoved
 )
@@ -102,42 +108,78 @@ type JoinRequest struct {
 	IsResumed bool
 	// LacksRecall means that Sink.RecallShards has no effect, so the worker runs every delivery that it has received.
 	LacksRecall bool
+	// Concurrency, unless it is 0, is the number of calls that such a worker runs at a time.
+	Concurrency int
 	// NeedsNoticePerShard means that the worker would take a gap notice for that of its first shard alone.
 	NeedsNoticePerShard bool
+	// TopicWorker is nil unless the worker orders its calls by topic. It needs Groups.HasCoordinators.
+	// RunningCalls are then those of its earlier joins.
+	TopicWorker  TopicWorker
+	RunningCalls []wire.GroupCall
+}
+
+// TopicWorker is the further part of a Sink whose worker orders its calls by topic, keeps sending while it lives, and
+// reports the calls that outlast a join.
+type TopicWorker interface {
+	// RecallTopics replaces Sink.RecallShards.
+	RecallTopics(keys []wire.TopicKey)
+	// ChangeAssignment precedes the first delivery of a gained shard.
+	ChangeAssignment(change *wire.GroupAssignment)
+	// MeasureSilence returns the time for which the gateway has been reading the worker in vain.
+	MeasureSilence() time.Duration
+}
+
+// coordination decides which shards a member has, and stores its progress. It is an attachment, or else a leaseHolder.
+type coordination interface {
+	// isValid reports whether no other member can have taken the shards. isListed adds that the group has admitted it.
+	isValid() bool
+	isListed() bool
+	// countOtherMembers counts those that can borrow a shard.
+	countOtherMembers() int
+	countShards() int
+	// mayFindGap reports whether a shard that waits for no other member has yet to be read.
+	mayFindGap() bool
+	// findReader returns nil unless the shard's feed is open.
+	findReader(shard wire.ShardID) shardReader
+	// listStrands and listCursors are iterators. A cursor precedes a shard's unfinished messages.
+	listStrands(yield func(*strand) bool)
+	listCursors(yield func(wire.ShardID, wire.ShardCursor) bool)
+
+	handleLateAcknowledgment(report *wire.GroupLateAcknowledgment)
+	// handleRecall follows Sink.RecallShards, and handleFullQueues the stop of the feed at maxQueuedBytes.
+	handleRecall(shard wire.ShardID)
+	handleFullQueues()
+	// prepareClose sees the pending deliveries of a closed member, and returns the reason that applies to them.
+	prepareClose(reason CloseReason) CloseReason
+	// announceLeave follows the entry into memberDraining or memberClosed, and leads to Member.remove.
+	announceLeave()
+	handleRemoval()
 }
 
 // Member is one worker of a group.
 type Member struct {
-	tier    *Groups
-	group   *membership
-	id      uint64
+	tier         *Groups
+	group        *localGroup
+	coordination coordination
+	// leaseHolder is the coordination before wire.Version6, and otherwise nil.
+	*leaseHolder
 	request JoinRequest
 	state   memberState
 	// sink is nil from memberClosed on.
 	sink            Sink
 	subscription    *filterfeed.Subscription
 	deadLetterTopic []byte
-	// leases is indexed by shard, and has nil for those that the member neither holds nor acquires.
-	leases     []*lease
-	leaseCount int
-	// changedLeases wait for their commit.
-	changedLeases []*lease
-	cancelRenewal func()
 	dispatcher
 	deliveries
 	notices
-	lateAcknowledgments
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
 	// idleHandler is the argument of FinishDeliveries, until it is called.
 	idleHandler func()
 
-	// isAdmitted is set once the membership record lists the member, and isInitializing once it creates lease records.
-	isAdmitted, isInitializing bool
 	// isRemoved is set in memberRemoved. The member's proposals refer to it.
-	isRemoved bool
-	// isReconciliationQueued is set while a pass of reconcileLeases has not reached its first shard.
-	isReconciliationQueued, isTickScheduled bool
+	isRemoved                            bool
+	hasStoredDeadLetter, isTickScheduled bool
 }
 
 func (m *Member) setState(next memberState) {
@@ -159,18 +201,20 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	if err := wire.ValidateGroupLimits(request.Timeout, int(request.MaxAttemptCount)); err != nil {
 		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: err.Error()}
 	}
-	m := &Member{tier: t, id: t.drawID(), request: request, sink: sink, leases: make([]*lease, t.shardCount)}
-	m.credit, m.deadLetterTopic = newCredit(request.LacksRecall), []byte(wire.FormatDeadLetterTopic(request.Name))
+	m := &Member{tier: t, request: request, sink: sink}
+	m.credit, m.deadLetterTopic = newCredit(&request), []byte(wire.FormatDeadLetterTopic(request.Name))
 	subscription, err := t.config.Filters.SubscribeSelected((*feedSink)(m), request.Principal, request.Filter)
 	if err != nil {
 		return nil, err
 	}
-	m.subscription, m.group = subscription, t.findOrCreateMembership(request.Filter, request.Name)
+	m.subscription = subscription
+	if t.HasCoordinators() {
+		m.attachToCoordinator()
+	} else {
+		m.joinByLeases()
+	}
 	subscription.AcceptRedeliveries(m.group.id)
 	subscription.SendGapReceipts()
-	m.group.members, m.group.principal = append(m.group.members, m), request.Principal
-	m.group.requestWrite()
-	m.scheduleRenewal()
 	m.warnIfCallsOutlastADrain()
 	return m, nil
 }
@@ -187,13 +231,13 @@ func (m *Member) warnIfCallsOutlastADrain() {
 		"timeout", m.request.Timeout, "max_drain_duration", config.MaxDrainDuration)
 }
 
-// Drain starts no further delivery. Each shard moves once its deliveries have results. done may be nil, and is called
-// once the last shard is released.
+// Drain starts no further delivery. Each topic moves once its deliveries have results. done may be nil, and is called
+// once the last has.
 func (m *Member) Drain(done func()) {
 	m.addRemovalHandler(done)
 	if !m.isLeaving() {
 		m.setState(memberDraining)
-		m.announceLeave()
+		m.coordination.announceLeave()
 	}
 }
 
@@ -221,24 +265,20 @@ func (m *Member) Close(reason CloseReason, done func()) {
 		return
 	}
 	m.setState(memberClosed)
-	m.abandonDeliveries(reason)
-	m.announceLeave()
-	// The timeout starts after the pass that releases the leases, which may wait for those of other members.
-	m.tier.visitShards(m.request.Principal, func(wire.ShardID) {}, func() { m.tier.schedule(releaseTimeout, m.remove) })
+	m.abandonDeliveries(m.coordination.prepareClose(reason))
+	m.coordination.announceLeave()
 }
 
 // InterruptMembers ends the members that still have deliveries when a drain runs out of time. A plain exit would
 // leave their shards to the heartbeat's expiry, after which other members would overlap the running calls.
 func (t *Groups) InterruptMembers() {
-	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
-		for _, m := range slices.Clone(t.memberships[id].members) {
-			if m.pendingCount == 0 {
-				continue
-			}
-			t.config.Logger.Warn("a group member did not finish its deliveries within --shutdown-timeout",
-				"group", m.request.Name, "member", m.request.Label, "in_flight_count", m.pendingCount)
-			m.fail(interrupted, wire.StatusRetry, "the gateway is shutting down")
+	for _, m := range t.listMembers() {
+		if m.pendingCount == 0 {
+			continue
 		}
+		t.config.Logger.Warn("a group member did not finish its deliveries within --shutdown-timeout",
+			"group", m.request.Name, "member", m.request.Label, "in_flight_count", m.pendingCount)
+		m.fail(interrupted, wire.StatusRetry, "the gateway is shutting down")
 	}
 }
 
@@ -250,11 +290,6 @@ func (m *Member) addRemovalHandler(handler func()) {
 	default:
 		m.removalHandlers = append(m.removalHandlers, handler)
 	}
-}
-
-func (m *Member) announceLeave() {
-	m.group.requestWrite()
-	m.reconcileLeases()
 }
 
 func (m *Member) fail(reason CloseReason, status wire.Status, detail string) {
@@ -272,81 +307,40 @@ func (m *Member) failForRefusal(answer result) {
 	m.fail(Left, answer.status, detail)
 }
 
+func (m *Member) failForFullGroup() {
+	detail := fmt.Sprintf("group %q is at its limit of %d members", m.request.Name, wire.MaxGroupMemberCount)
+	m.fail(Left, wire.StatusRateLimit, detail)
+}
+
+func (m *Member) failForRemoval() {
+	m.fail(Moved, wire.StatusRetry, fmt.Sprintf(
+		"group %q has removed the member, because it or its gateway was silent, or the worker joined again", m.request.Name))
+}
+
+// activate confirms the join.
+func (m *Member) activate() {
+	m.setState(memberActive)
+	m.pauseSerialRetries(initialSerialRetryPause)
+	m.sink.ConfirmJoin()
+}
+
+// proposeWhileListed is propose for a write that no version fences. Each attempt waits for coordination.isListed.
+func (m *Member) proposeWhileListed(shard wire.ShardID, command []byte, done func(answer result)) {
+	write := &proposal{tier: m.tier, shard: shard, command: command, isAbandoned: &m.isRemoved, done: done}
+	write.canSend = m.coordination.isListed
+	write.send()
+}
+
 func (m *Member) remove() {
 	if m.state == memberRemoved {
 		return
 	}
 	m.setState(memberRemoved)
 	m.isRemoved = true
-	m.cancelRenewal()
 	m.group.members = slices.DeleteFunc(m.group.members, func(other *Member) bool { return other == m })
-	m.group.requestWrite()
+	m.coordination.handleRemoval()
 	for _, handler := range m.removalHandlers {
 		m.tier.schedule(0, handler)
-	}
-}
-
-// applyMembership follows a change of the members.
-func (m *Member) applyMembership() {
-	record := &m.group.record
-	if !record.hasMember(m.id) {
-		if m.isAdmitted {
-			m.fail(Moved, wire.StatusRetry, fmt.Sprintf(
-				"group %q has removed the member, because its gateway was silent or the worker joined again", m.request.Name))
-		}
-		return
-	}
-	m.isAdmitted = true
-	switch {
-	case m.isLeaving():
-	case !record.isInitialized:
-		m.createLeaseRecords()
-	case m.state == memberJoining:
-		m.setState(memberActive)
-		m.pauseSerialRetries(initialSerialRetryPause)
-		m.sink.ConfirmJoin()
-	}
-	m.reconcileLeases()
-}
-
-func (m *Member) isAssigned(shard wire.ShardID) bool {
-	return m.state == memberActive && m.group.assignment != nil && m.group.assignment[shard] == m.id
-}
-
-// reconcileLeases acquires and revokes leases until they match the assignment.
-func (m *Member) reconcileLeases() {
-	m.removeIfReleased()
-	if m.isReconciliationQueued || m.state == memberJoining || m.state == memberRemoved {
-		return
-	}
-	m.isReconciliationQueued = true
-	m.tier.visitShards(m.request.Principal, func(shard wire.ShardID) {
-		if shard == 0 {
-			m.isReconciliationQueued = false
-		}
-		m.reconcileLease(shard)
-	}, nil)
-}
-
-func (m *Member) reconcileLease(shard wire.ShardID) {
-	switch l := m.leases[shard]; {
-	case m.isAssigned(shard) && l == nil:
-		m.addLease(shard).readRecord()
-	case l != nil && l.state != leaseAcquiring && !l.shouldHold():
-		l.revoke()
-	}
-}
-
-func (m *Member) addLease(shard wire.ShardID) *lease {
-	l := &lease{member: m, shard: shard, sequenceAtFailure: m.getLastSequence()}
-	m.leases[shard] = l
-	m.leaseCount++
-	return l
-}
-
-func (m *Member) removeIfReleased() {
-	if m.isLeaving() && m.leaseCount == 0 && m.lateReportBytes == 0 {
-		m.remove()
 	}
 }
 
@@ -377,7 +371,7 @@ func (m *Member) runTick() {
 		m.scheduleTick()
 	} else {
 		// This frees the buffers of an earlier backlog.
-		m.sent, m.spareQueues = fifo.Queue[delivery]{}, queuePool{}
+		m.sent, m.spareQueues, m.spareStrands = fifo.Queue[delivery]{}, queuePool{}, nil
 	}
 	m.sink.UpdateUsage()
 }

@@ -12,7 +12,7 @@ type MemberInfo struct {
 	Filter  string `json:"filter"`
 	Member  string `json:"member"`
 	Gateway string `json:"gateway"`
-	// ShardCount is the number of leases that the member holds.
+	// ShardCount is the number of shards that the member owns.
 	ShardCount        int    `json:"shard_count"`
 	AcknowledgedCount uint64 `json:"acknowledged_count"`
 	InFlightCount     int    `json:"in_flight_count"`
@@ -35,20 +35,19 @@ func (m *Member) Describe() MemberInfo {
 			info.LagMillis = max(info.LagMillis, (m.tier.config.Clock.UnixMicro-unixMicro)/1000)
 		}
 	}
-	for _, l := range m.leases {
-		if l == nil || l.state == leaseAcquiring {
-			continue
-		}
+	for shard, cursor := range m.coordination.listCursors {
 		info.ShardCount++
-		if head := m.subscription.GetHead(l.shard); head.Generation == l.cursor.Generation && head.Offset > l.cursor.Offset {
-			info.LagBytes += head.Offset - l.cursor.Offset
+		if head := m.subscription.GetHead(shard); head.Generation == cursor.Generation && head.Offset > cursor.Offset {
+			info.LagBytes += head.Offset - cursor.Offset
 		}
-		if l.queue != nil {
-			_, content := l.queue.getHeadData()
+	}
+	for s := range m.coordination.listStrands {
+		if s.queue != nil {
+			_, content := s.queue.getHeadData()
 			addAge(wire.ReadTimestamp(content))
 		}
-		if l.failure != nil {
-			addAge(l.failure.messageUnixMicro)
+		if s.failure != nil {
+			addAge(s.failure.messageUnixMicro)
 		}
 	}
 	for index := range m.sent.Len() {
@@ -59,15 +58,10 @@ func (m *Member) Describe() MemberInfo {
 	return info
 }
 
-// HasGroups reports whether the node has a member, or has yet to remove one from its membership record.
-func (t *Groups) HasGroups() bool { return len(t.memberships) > 0 }
+// HasGroups reports whether the node has a member, or has yet to store the leave of one.
+func (t *Groups) HasGroups() bool { return len(t.memberships)+len(t.links) > 0 }
 
 // HasPendingDeliveries reports whether a worker has yet to report the result of a delivery.
 func (t *Groups) HasPendingDeliveries() bool {
-	for _, g := range t.memberships {
-		if slices.ContainsFunc(g.members, func(m *Member) bool { return m.pendingCount > 0 }) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.listMembers(), func(m *Member) bool { return m.pendingCount > 0 })
 }

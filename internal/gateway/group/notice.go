@@ -11,7 +11,7 @@ import (
 const (
 	// noticeDelay lets the other shards find their gaps, which usually have the same cause.
 	noticeDelay = 50 * time.Millisecond
-	// maxNoticeDelay limits the further wait for shards whose leases or scans are slow.
+	// maxNoticeDelay limits the further wait for shards whose strands or scans are slow.
 	maxNoticeDelay = 3 * time.Second
 	// noticeRetryDelay follows a handler's failure on a notice, unless it requests another delay.
 	noticeRetryDelay = time.Second
@@ -27,25 +27,25 @@ const (
 	noticeInFlight
 )
 
-// notices merges a member's gaps. One notice is in flight at a time, and covers all leases whose next entry is a gap
+// notices merges a member's gaps. One notice is in flight at a time, and covers all strands whose next entry is a gap
 // of its reason. Those have no message in flight, and send none until the notice is acknowledged.
 type notices struct {
 	notice noticeState
-	// waitingGaps are in headAwaitsNotice, and notifiedLeases in headInNotice.
-	waitingGaps    []ticket
-	notifiedLeases []notifiedLease
+	// waitingGaps are in headAwaitsNotice, and notifiedStrands in headInNotice.
+	waitingGaps     []ticket
+	notifiedStrands []notifiedStrand
 }
 
-type notifiedLease struct {
-	*lease
+type notifiedStrand struct {
+	*strand
 	// gapEnd is the cursor after the gap.
 	gapEnd  wire.ShardCursor
 	receipt wire.GapReceipt
 }
 
-func (m *Member) addWaitingGap(l *lease) {
-	l.head = headAwaitsNotice
-	m.waitingGaps = append(m.waitingGaps, l.issueTicket())
+func (m *Member) addWaitingGap(s *strand) {
+	s.head = headAwaitsNotice
+	m.waitingGaps = append(m.waitingGaps, s.issueTicket())
 	if m.notice == noticeIdle {
 		m.delayNotice(noticeDelay)
 	}
@@ -56,19 +56,10 @@ func (m *Member) delayNotice(delay time.Duration) {
 	m.scheduleNotice(delay, m.tier.getTime()+maxNoticeDelay)
 }
 
-// mayFindGap reports whether a shard that waits for no other member has yet to be read.
-func (m *Member) mayFindGap() bool {
-	for shard, l := range m.leases {
-		if l == nil && m.isAssigned(wire.ShardID(shard)) || l != nil && l.state == leaseAcquiring && (l.pollCount == 0 || l.holder == m.id) {
-			return true
-		}
-	}
-	return m.subscription.IsCollectingGaps()
-}
-
 func (m *Member) scheduleNotice(delay, deadline time.Duration) {
 	m.tier.schedule(delay, func() {
-		if m.tier.getTime() < deadline && len(m.waitingGaps) > 0 && m.mayFindGap() {
+		if m.tier.getTime() < deadline && len(m.waitingGaps) > 0 &&
+			(m.coordination.mayFindGap() || m.subscription.IsCollectingGaps()) {
 			m.scheduleNotice(noticeDelay, deadline)
 			return
 		}
@@ -91,20 +82,23 @@ func (m *Member) sendNotice() bool {
 		return waiting == first || !m.request.NeedsNoticePerShard && waiting.queue.getHead().gap == reason
 	}
 	var shards wire.ShardList
-	var covered []notifiedLease
+	var covered []notifiedStrand
 	for _, waiting := range m.waitingGaps {
 		if isCovered(waiting) {
 			shards = shards.Add(waiting.shard)
-			covered = append(covered, notifiedLease{waiting.lease, waiting.queue.getHead().end, waiting.queue.getHead().gapReceipt})
+			gap := waiting.queue.getHead()
+			covered = append(covered, notifiedStrand{waiting.strand, gap.end, gap.gapReceipt})
 		}
 	}
 	outcome := m.deliver(&wire.GroupMessage{Shard: first.shard, Token: first.token, Attempt: 1, Gap: reason, Content: shards}, delivery{})
 	if outcome == Refused {
 		return false
 	}
-	m.notices = notices{notice: noticeInFlight, waitingGaps: slices.DeleteFunc(m.waitingGaps, isCovered), notifiedLeases: covered}
-	for _, l := range covered {
-		l.head = headInNotice
+	m.notices = notices{
+		notice: noticeInFlight, waitingGaps: slices.DeleteFunc(m.waitingGaps, isCovered), notifiedStrands: covered,
+	}
+	for _, s := range covered {
+		s.head = headInNotice
 	}
 	if outcome == Completed {
 		m.finishNotice(*m.getDelivery(m.getLastSequence()))
@@ -126,21 +120,21 @@ func (m *Member) finishNotice(resolved delivery) {
 	default:
 		m.delayNotice(noticeRetryDelay)
 	}
-	for _, l := range m.notifiedLeases {
-		l.head = headUnlisted
+	for _, s := range m.notifiedStrands {
+		s.head = headUnlisted
 		if resolved.state == deliveryAcknowledged {
-			if l.state == leaseActive {
-				l.popEntry()
+			if s.state == strandActive {
+				s.popEntry()
 			}
-			l.gapReceipt = l.receipt
-			l.passEntry(l.gapEnd)
+			s.gapReceipt = s.receipt
+			s.passEntry(s.gapEnd)
 		} else if resolved.state == deliveryInterrupted && resolved.report != nil && m.CanAnnounceCalls() {
 			// The report's delay is omitted, since no late acknowledgment would end it.
-			l.ensureFailure(l.cursor)
-			l.setDelay(0)
-			l.failure.interrupted = interruptedCall{token: l.token, worker: resolved.report.worker}
+			s.ensureFailure(s.cursor)
+			s.setDelay(0)
+			s.failure.interrupted = interruptedCall{token: s.token, worker: resolved.report.worker}
 		}
-		l.applyResults()
+		s.applyResults()
 	}
-	m.notifiedLeases = nil
+	m.notifiedStrands = nil
 }

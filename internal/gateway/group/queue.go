@@ -6,26 +6,26 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// maxQueuedBytes limits the queues of all of a member's leases. On overflow the feed stops, and catches up by
+	// maxQueuedBytes limits the queues of all of a member's strands. On overflow the feed stops, and catches up by
 	// scans once they are below resumeQueuedBytes.
 	maxQueuedBytes    = 1 << 20
 	resumeQueuedBytes = maxQueuedBytes / 2
 	// maxStalledBytes limits the queues that do not count toward maxQueuedBytes; see excludeStalledQueues.
 	maxStalledBytes = 8 << 20
-	// minShardQueuedBytes keeps a lease from reopening its feed for every few messages.
-	minShardQueuedBytes = 32 << 10
+	// minQueuedBytesShare keeps a strand from reopening its feed for every few messages.
+	minQueuedBytesShare = 32 << 10
 	entryBytes          = int(unsafe.Sizeof(entry{}))
 )
 
 // entry is a message or a gap that waits for its delivery.
 type entry struct {
 	// end is the cursor after the entry.
-	end                      wire.ShardCursor
+	end wire.ShardCursor
+	// position is that of a message, or the cursor before a gap.
 	position                 wire.Position
 	gapReceipt               wire.GapReceipt
 	topicBytes, contentBytes int32
@@ -34,7 +34,7 @@ type entry struct {
 	isOversize bool
 }
 
-// entryQueue has the entries of one lease. data has their topics and contents.
+// entryQueue has the entries of one strand. data has their topics and contents.
 type entryQueue struct {
 	entries  fifo.Queue[entry]
 	data     bytes.Buffer
@@ -86,79 +86,83 @@ const (
 	feedOpen
 )
 
-func (l *lease) openFeed() {
-	l.feed = feedOpen
-	l.member.subscription.OpenShard(l.shard, l.receivedEnd, l.gapReceipt)
+func (s *strand) closeFeed() {
+	if s.feed == feedOpen {
+		s.source.closeStream(s)
+	}
+	s.feed = feedClosed
+	s.source.handleQueueChange(s)
 }
 
-func (l *lease) closeFeed() {
-	l.feed = feedClosed
-	l.member.subscription.CloseShard(l.shard)
-}
-
-func (l *lease) pushEntry(added entry, topic, content []byte) {
-	if l.queue == nil {
-		l.queue = l.member.spareQueues.takeQueue()
+func (s *strand) pushEntry(added entry, topic, content []byte) {
+	if s.queue == nil {
+		s.queue = s.member.spareQueues.takeQueue()
 	}
 	added.topicBytes, added.contentBytes = int32(len(topic)), int32(len(content))
-	l.queue.entries.Push(added)
-	l.queue.data.Write(topic)
-	l.queue.data.Write(content)
-	l.member.queuedBytes += entryBytes + len(topic) + len(content)
-	l.member.scheduleTick()
+	s.queue.entries.Push(added)
+	s.queue.data.Write(topic)
+	s.queue.data.Write(content)
+	s.member.queuedBytes += entryBytes + len(topic) + len(content)
+	s.member.scheduleTick()
+	s.source.handleQueueChange(s)
 }
 
-// popEntry removes the head, and opens a closed feed once less than the member's credit and the lease's share of bytes is left.
-func (l *lease) popEntry() {
-	m, q := l.member, l.queue
+// popEntry removes the head, and opens a closed feed once less than the member's credit and the strand's share of
+// bytes is left.
+func (s *strand) popEntry() {
+	m, q := s.member, s.queue
 	removed := q.entries.Pop()
 	m.queuedBytes -= entryBytes + len(q.data.Next(int(removed.topicBytes+removed.contentBytes)))
-	l.head = headUnlisted
+	s.head = headUnlisted
 	if removed.gap != wire.GapNone {
 		q.gapCount--
 	}
 	if q.entries.Len() == 0 {
 		m.spareQueues.returnQueue(q)
-		l.queue = nil
+		s.queue = nil
 	}
-	if l.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) && q.countBytes() < m.computeShardQueuedBytes() {
-		l.feed = feedOpening
+	if s.feed == feedClosed && q.entries.Len() < m.credit.computeLimit(m.tier.getTime()) &&
+		q.countBytes() < m.computeQueuedBytesShare() {
+		s.feed = feedOpening
 		m.tier.schedule(0, func() {
-			if l.feed == feedOpening {
-				l.feed = feedOpen
-				m.subscription.ContinueShard(l.shard, l.receivedEnd)
+			if s.feed == feedOpening {
+				s.feed = feedOpen
+				s.source.openStream(s, true)
 			}
 		})
 	}
+	s.source.handleQueueChange(s)
 }
 
-func (l *lease) discardQueue() {
-	if q := l.queue; q != nil {
-		l.member.queuedBytes -= q.countBytes()
-		l.queue = nil
-		l.member.scheduleResume()
+func (s *strand) discardQueue() {
+	if q := s.queue; q != nil {
+		s.member.queuedBytes -= q.countBytes()
+		s.queue = nil
+		s.member.scheduleResume()
+		s.source.handleQueueChange(s)
 	}
-	if l.head != headInNotice {
-		l.head = headUnlisted
+	if s.head != headInNotice {
+		s.head = headUnlisted
 	}
 }
 
-// computeShardQueuedBytes returns the share of maxQueuedBytes for a lease that waits for its own call.
-func (m *Member) computeShardQueuedBytes() int {
-	return max(resumeQueuedBytes/m.credit.concurrency, minShardQueuedBytes)
+// computeQueuedBytesShare returns the share of maxQueuedBytes for a strand that waits for its own call.
+func (m *Member) computeQueuedBytesShare() int {
+	return max(resumeQueuedBytes/m.credit.concurrency, minQueuedBytesShare)
 }
 
-// excludeStalledQueues lets the other shards continue if the queues are full of entries that wait for their own shard's
-// call, notice or dead letter. Discarding those entries instead would lose the ones that are about to expire.
+// excludeStalledQueues lets the other strands continue if the queues are full of entries that wait for their own
+// strand's call, notice or dead letter. Discarding those entries instead would lose the ones that are about to
+// expire.
 func (m *Member) excludeStalledQueues() {
 	m.setStalledBytes(m.stalledBytes)
 	isOnlyCallRunning := m.credit.granted > 0 && m.credit.concurrency == 1 && m.pendingCount > 0
-	if !m.isFeedBlocked || m.isSinkFull || isOnlyCallRunning || findFirstLease(&m.ready) != nil {
+	if !m.isFeedBlocked || m.isSinkFull || isOnlyCallRunning || findFirstStrand(&m.ready) != nil {
 		return
 	}
-	for _, l := range m.leases {
-		if l != nil && l.queue != nil {
-			l.closeFeed()
+	for s := range m.coordination.listStrands {
+		if s.queue != nil {
+			s.closeFeed()
 		}
 	}
 	unusedBytes := max(m.tier.stalledLimitBytes-m.tier.stalledBytes, 0)
@@ -176,100 +180,47 @@ func (m *Member) setStalledBytes(byteCount int) {
 // LimitStalledBytes limits what all members together may queue beyond their usual limit, behind slow calls and notices.
 func (t *Groups) LimitStalledBytes(limitBytes int64) { t.stalledLimitBytes = limitBytes }
 
-// addMessage sends or copies the next message of an active lease.
-func (l *lease) addMessage(message *wire.FilterMessage) {
-	m, added := l.member, entry{end: message.Span.GetEnd(), position: message.Position}
-	l.receivedEnd = added.end
-	if l.canBypassQueue() {
-		if outcome := l.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {
-			l.applyResults()
-			return
+// addMessage sends or copies the next message of an active strand.
+func (s *strand) addMessage(message *wire.FilterMessage) (isQueued bool) {
+	m, added := s.member, entry{end: message.Span.GetEnd(), position: message.Position}
+	s.receivedEnd = added.end
+	if s.canBypassQueue(added.end) {
+		if outcome := s.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {
+			s.applyResults()
+			return false
 		}
 	}
-	l.pushEntry(added, message.Topic, message.Content)
-	// One shard's backlog must not fill the member's queues. The messages after a gap are the next to expire, so
-	// reading them later would give another gap.
-	exceedsShare := !l.hasShardCredit() && m.credit.concurrency > 1 && l.queue.countBytes() >= m.computeShardQueuedBytes()
-	if l.queue.gapCount == 0 && (exceedsShare || l.queue.entries.Len() >= 2*m.credit.computeLimit(m.tier.getTime())) {
-		l.closeFeed()
-	}
-	if l.head == headUnlisted {
-		l.listHead()
+	s.pushEntry(added, message.Topic, message.Content)
+	if s.head == headUnlisted {
+		s.listHead()
 		m.scheduleResume()
 	}
+	return true
+}
+
+// isQueueFull keeps one backlog from filling the member's queues. It does not apply to the messages after a gap, which
+// are the next to expire, so that reading them later would give another gap.
+func (s *strand) isQueueFull() bool {
+	return s.exceedsByteShare() || s.queue.entries.Len() >= 2*s.member.credit.computeLimit(s.member.tier.getTime())
+}
+
+// exceedsByteShare takes a strand with a queue.
+func (s *strand) exceedsByteShare() bool {
+	m := s.member
+	return m.credit.concurrency > 1 && s.queue.countBytes() >= m.computeQueuedBytesShare() && !s.hasCredit()
 }
 
 // addGap merges consecutive gaps of one reason, unless the notice of the first has been sent.
-func (l *lease) addGap(reason wire.GapReason, end wire.ShardCursor, receipt wire.GapReceipt) {
-	l.receivedEnd = end
-	if q := l.queue; q != nil && (q.entries.Len() > 1 || l.head != headInNotice) {
+func (s *strand) addGap(reason wire.GapReason, end wire.ShardCursor, receipt wire.GapReceipt) {
+	start, followsMessage := s.receivedEnd, s.followsMessage
+	s.receivedEnd, s.followsMessage = end, false
+	if q := s.queue; q != nil && !followsMessage && (q.entries.Len() > 1 || s.head != headInNotice) {
 		if last := q.entries.GetPointer(q.entries.Len() - 1); last.gap == reason {
 			last.end, last.gapReceipt = end, receipt
 			return
 		}
 	}
-	l.pushEntry(entry{end: end, gap: reason, gapReceipt: receipt}, nil, nil)
-	l.queue.gapCount++
-	l.listHead()
-}
-
-// skipTo passes a part of the stream that has no message for the group.
-func (l *lease) skipTo(end wire.ShardCursor) {
-	l.receivedEnd = end
-	l.continueIfIdle()
-}
-
-// feedSink is a Member as a filterfeed.Sink.
-type feedSink Member
-
-func (k *feedSink) findReadingLease(shard wire.ShardID) *lease {
-	if l := k.leases[shard]; l != nil && l.feed == feedOpen {
-		return l
-	}
-	return nil
-}
-
-func (k *feedSink) checkCapacity() bool {
-	(*Member)(k).setStalledBytes(k.stalledBytes)
-	k.isFeedBlocked = k.queuedBytes-k.stalledBytes >= maxQueuedBytes
-	return !k.isFeedBlocked
-}
-
-// HandleFilterMessage implements filterfeed.Sink.
-func (k *feedSink) HandleFilterMessage(message wire.FilterMessage) bool {
-	switch l := k.findReadingLease(message.Span.Shard); {
-	case l == nil:
-	case (*Member)(k).isOwnDeadLetter(message.Topic):
-		// A group whose filter matches its own dead letters would fail on each a second time.
-		l.skipTo(message.Span.GetEnd())
-	case l.passIfAcknowledged(&message):
-	case !k.checkCapacity():
-		return false
-	default:
-		l.addMessage(&message)
-	}
-	return true
-}
-
-// HandleFilterProgress implements filterfeed.Sink.
-func (k *feedSink) HandleFilterProgress(progress wire.FilterProgress) bool {
-	if progress.Kind == wire.ProgressGap && !k.checkCapacity() {
-		return false
-	}
-	for span := range progress.Spans.All() {
-		switch l := k.findReadingLease(span.Shard); {
-		case l == nil:
-		case progress.Kind == wire.ProgressGap:
-			receipt, _ := span.GetGapReceipt()
-			l.addGap(progress.Gap, span.GetEnd(), receipt)
-		default:
-			l.skipTo(span.GetEnd())
-		}
-	}
-	return true
-}
-
-// HandleFilterFailure implements filterfeed.Sink.
-func (k *feedSink) HandleFilterFailure(err *filterfeed.RequestError) {
-	(*Member)(k).fail(Left, err.Status, err.Detail)
+	s.pushEntry(entry{end: end, position: start.ConvertToPosition(), gap: reason, gapReceipt: receipt}, nil, nil)
+	s.queue.gapCount++
+	s.listHead()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
@@ -52,7 +53,7 @@ func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
-	h := newHarness(t, 0, 0)
+	h := newHarness(t, 0, wire.MinPeerProtocolVersion)
 	h.runOnGateway(func() { h.gateway.Gateway.SetMemoryLimit(32 << 20) })
 	first, second := h.joinGroup("job/+", "first"), h.joinGroup("job/+", "second")
 	first.grantCredit(1, shardCount)
@@ -65,4 +66,17 @@ func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
 	first.closeMember(group.Left)
 	h.runFor(time.Second)
 	h.checkEqual("MiB of the remaining member", strconv.Itoa(second.member.CountBufferedBytes()>>20), 3)
+}
+
+func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {
+	h := newHarness(t, 0, wire.Version6)
+	w := h.startWorker()
+	w.grantCredit(4, shardCount)
+	for _, shard := range []int{0, 0, 0, 1, 2, 3, 4, 5} {
+		h.publish(shard, strings.Repeat("x", 1<<20))
+	}
+	w.takeBatch()
+	h.publish(shardCount-1, "other")
+	h.runFor(time.Second)
+	w.expectBatch("other#1")
 }

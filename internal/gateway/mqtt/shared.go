@@ -77,7 +77,7 @@ func (c *connection) joinGroup(joined *subscription) *packet.Error {
 	member, refusal := c.JoinGroup(sink, group.JoinRequest{
 		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true, LacksRecall: true,
 		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
-		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed,
+		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed, Concurrency: int(c.memberLimits.concurrency),
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink

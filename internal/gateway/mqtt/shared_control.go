@@ -12,15 +12,16 @@ import (
 
 const (
 	// These user properties of a CONNECT apply to all of the connection's shared subscriptions.
-	propertyGroupTimeout = "group_timeout"
-	propertyMaxAttempts  = "max_attempts"
+	propertyGroupTimeout     = "group_timeout"
+	propertyMaxAttempts      = "max_attempts"
+	propertyGroupConcurrency = "group_concurrency"
 	// propertyGroupRetries takes disableRetriesText. Unlike a publish to retryTopic, the previous release ignores it.
 	propertyGroupRetries = "group_retries"
 
 	// A publish to retryTopic asks for a shared subscription's delivery again. A PUBACK's reason code cannot do that:
 	// MQTT 5 requires a server to discard the message after a failure code, and 3.1.1 has no codes.
 	retryTopic = "$hivelane/retry"
-	// disableRetriesText gives up the connection's retries for several deliveries in flight per shard.
+	// disableRetriesText gives up the connection's retries for several deliveries in flight per topic.
 	disableRetriesText = "off"
 )
 
@@ -28,6 +29,8 @@ const (
 type memberLimits struct {
 	timeoutMillis   uint32
 	maxAttemptCount uint16
+	// concurrency is 0 unless the client has set it.
+	concurrency uint16
 	// areRetriesDisabled is set by disableRetriesText, and hasJoined by the first shared subscription.
 	areRetriesDisabled, hasJoined bool
 }
@@ -45,11 +48,20 @@ func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_
 			return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected an integer", propertyMaxAttempts, text)
 		}
 	}
+	var concurrency uint64
+	if text, found := properties.FindUser(propertyGroupConcurrency); found {
+		concurrency, err = strconv.ParseUint(string(text), 10, 16)
+		if err != nil || concurrency < 1 || concurrency > wire.MaxGroupConcurrency {
+			return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected 1 to %d",
+				propertyGroupConcurrency, text, wire.MaxGroupConcurrency)
+		}
+	}
 	retriesText, areRetriesDisabled := properties.FindUser(propertyGroupRetries)
 	if areRetriesDisabled && string(retriesText) != disableRetriesText {
 		return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected %q", propertyGroupRetries, retriesText, disableRetriesText)
 	}
 	limits := memberLimits{timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount), areRetriesDisabled: areRetriesDisabled}
+	limits.concurrency = uint16(concurrency)
 	return limits, wire.ValidateGroupLimits(timeout, maxAttemptCount)
 }
 

@@ -45,9 +45,9 @@ func TestLostGroupSkipsNoLaterMessage(t *testing.T) {
 		allShards = append(allShards, shard)
 	}
 	for name, lostShards := range map[string][]wire.ShardID{
-		"lease":                {topicShard},
-		"lease and membership": slices.Compact([]wire.ShardID{topicShard, homeShard}),
-		"all shards":           allShards,
+		"topic":          {topicShard},
+		"topic and home": slices.Compact([]wire.ShardID{topicShard, homeShard}),
+		"all shards":     allShards,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
@@ -67,7 +67,7 @@ func TestLostGroupSkipsNoLaterMessage(t *testing.T) {
 			if len(lostShards) == testShardCount {
 				return
 			}
-			// An intact shard shows that a group is new, whichever shard has its membership record.
+			// An intact shard shows that a group is new, whichever shard is its home.
 			for name := range strings.FieldsSeq("a b c d e f h i") {
 				fresh := c.connect(1, name, withPositions)
 				fresh.subscribe("$share/" + name + "/trip")
@@ -90,14 +90,11 @@ func TestResumedMemberIsToldThatItsGroupHasExpiredUnlessItWasDeleted(t *testing.
 		expectsBacklog bool
 	}{
 		"deleted": {func(e *engine.Engine) { e.Groups.Delete(groupID, func(error) {}) }, false},
-		// A deletion without a fence has the effect of the records' expiry, which takes seven days.
-		"expired": {func(e *engine.Engine) {
-			for shard := range wire.ShardID(testShardCount) {
-				for _, prefix := range []string{wire.GroupLeasePrefix, wire.GroupMembersPrefix} {
-					deletion := wire.RecordCommand{Operation: wire.RecordDelete, Key: []byte(prefix + groupID)}
-					e.Ingress.Propose(ignoredResults{}, ingress.Tag{}, shard, deletion.Append(nil))
-				}
-			}
+		// An expiry takes seven days, and leaves less proof than an eviction. Package group tests that case.
+		"evicted": {func(e *engine.Engine) {
+			eviction := wire.GroupCommand{Operation: wire.GroupEvict, GroupID: groupID}
+			homeShard := wire.HashToShard([]byte(wire.GroupMembersPrefix+groupID), testShardCount)
+			e.Ingress.Propose(ignoredResults{}, ingress.Tag{}, homeShard, eviction.Append(nil))
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -140,7 +140,10 @@ func TestRetryRequestRepeatsASharedMessageAfterItsDelay(t *testing.T) {
 
 func TestMemberLimitsAreValidatedAndApplied(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	for _, property := range [][]string{{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"}, {"group_retries", "0"}} {
+	for _, property := range [][]string{
+		{"group_timeout", "90"}, {"group_timeout", "2h"}, {"max_attempts", "1"}, {"max_attempts", "many"},
+		{"group_retries", "0"}, {"group_concurrency", "0"}, {"group_concurrency", "8193"},
+	} {
 		_, answer := c.tryConnect(0, "refused", withUserProperties(property...))
 		checkEqual(t, fmt.Sprint("CONNACK reason for ", property), answer.ReasonCode, packets.ConnackImplementationSpecificError)
 	}
@@ -393,5 +396,25 @@ func TestMemberWithoutRetriesHasSeveralMessagesOfATopicInFlight(t *testing.T) {
 			worker.requestRetry(first, "")
 			worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
 		})
+	}
+}
+
+func TestMemberHasAsManyTopicsInFlightAsItsConcurrency(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	worker, publisher := c.connect(0, "worker", withUserProperties("group_concurrency", "100")), c.connect(1, "publisher")
+	worker.subscribe(sharedFilter)
+	for index := range 240 {
+		publisher.publish(fmt.Sprint("quote/", index/2), "x")
+	}
+	for range 2 {
+		c.run(5 * time.Second)
+		topics := make(map[string]bool)
+		for _, received := range worker.received {
+			topics[received.(*packets.Publish).Topic] = true
+		}
+		checkEqual(t, "deliveries and topics in flight", [2]int{len(worker.received), len(topics)}, [2]int{100, 100})
+		for range 100 {
+			worker.send(&packets.Puback{PacketID: expect[*packets.Publish](worker).PacketID})
+		}
 	}
 }

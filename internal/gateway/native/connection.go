@@ -3,8 +3,11 @@
 package native
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
@@ -128,6 +131,12 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleGroupLateAcknowledgment(body)
 	case wire.TypeGroupRunningCalls:
 		return c.handleGroupRunningCalls(body)
+	case wire.TypeGroupCallEnd:
+		return c.handleGroupCallEnd(body)
+	case wire.TypeGroupKeepAlive:
+		return c.handleGroupKeepAlive(body)
+	case wire.TypeGroupHeartbeat:
+		return nil
 	case wire.TypeGroupCredit:
 		return c.handleGroupCredit(body)
 	case wire.TypeLeaveGroup:
@@ -177,6 +186,7 @@ func (c *connection) sendWelcome() {
 		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
 		ShardKeys:  g.Cluster.ShardKeys,
 		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil, ClusterTime: g.Clock.GetClusterTime(),
+		Machine: xxhash.Sum64String(cmp.Or(g.Self.Machine, g.Self.Name)) | 1,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()

@@ -2,6 +2,7 @@ package native
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,14 +19,18 @@ type memberSink struct {
 	member *group.Member
 	name   string
 	// bufferedBytes is the member's part of filterSet.memberBytes.
-	bufferedBytes int
-	isBlocked     bool
+	bufferedBytes            int
+	isBlocked, isCoordinated bool
 }
 
 func (c *connection) handleJoinGroup(body []byte) error {
 	var request wire.JoinGroup
 	if err := request.Decode(body); err != nil {
 		return err
+	}
+	if len(request.RunningCalls) > wire.MaxGroupCallCount {
+		return fmt.Errorf("a join has %d running calls, expected at most %d",
+			len(request.RunningCalls), wire.MaxGroupCallCount)
 	}
 	c.Yield()
 	filters, shardCount := c.getFilters(), c.gateway.Cluster.ShardCount
@@ -42,11 +47,15 @@ func (c *connection) handleJoinGroup(body []byte) error {
 		return nil
 	}
 	sink := &memberSink{filterSink: filterSink{connection: c, id: request.ID, pattern: request.Filter, cursorCount: cursorCount}, name: request.Name}
-	sink.member, refusal = c.JoinGroup(sink, group.JoinRequest{
+	join := group.JoinRequest{
 		Filter: request.Filter, Name: request.Name, Client: c.computeWorkerID(request.Slot),
 		Timeout: time.Duration(request.TimeoutMillis) * time.Millisecond, MaxAttemptCount: request.MaxAttemptCount,
 		NeedsNoticePerShard: !request.AcceptsShardLists,
-	})
+	}
+	if sink.isCoordinated = request.OrdersByTopic && c.gateway.Groups.HasCoordinators(); sink.isCoordinated {
+		join.TopicWorker, join.RunningCalls = sink, request.RunningCalls
+	}
+	sink.member, refusal = c.JoinGroup(sink, join)
 	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
 		return nil
@@ -126,6 +135,31 @@ func (c *connection) handleGroupRunningCalls(body []byte) error {
 	return nil
 }
 
+func (c *connection) handleGroupCallEnd(body []byte) error {
+	var frame wire.GroupCallEnd
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if sink := c.filters.findMember(frame.ID); sink != nil {
+		c.Yield()
+		sink.member.EndCalls(frame.Calls)
+	}
+	return nil
+}
+
+func (c *connection) handleGroupKeepAlive(body []byte) error {
+	var frame wire.GroupKeepAliveRequest
+	if err := frame.Decode(body); err != nil {
+		return err
+	}
+	if c.gateway.Groups != nil && c.CheckGroup(frame.Filter, frame.Name, 0, 0) == nil {
+		c.Yield()
+		budget := &c.getFilters().runningCalls
+		c.gateway.Groups.KeepMemberAlive(budget, frame.Filter, frame.Name, c.computeWorkerID(frame.Slot))
+	}
+	return nil
+}
+
 func (c *connection) handleGroupCredit(body []byte) error {
 	var frame wire.GroupCredit
 	if err := frame.Decode(body); err != nil {
@@ -168,7 +202,10 @@ func (k *memberSink) close() {
 
 func (k *memberSink) sendEvent(frameType wire.Type) {
 	if c := k.connection; !c.IsClosed() {
-		event := wire.GroupEvent{Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true, AcceptsLateAcknowledgments: true}
+		event := wire.GroupEvent{
+			Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true, AcceptsLateAcknowledgments: true,
+			IsCoordinated: k.isCoordinated,
+		}
 		c.Conn.Commit(event.Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
@@ -199,6 +236,26 @@ func (k *memberSink) RecallShards(shards wire.ShardList) {
 		c.Conn.Commit((&wire.GroupRecall{ID: k.id, Shards: shards}).Append(c.Conn.Buffer(len(shards))), stream.Normal)
 	}
 }
+
+// RecallTopics implements group.TopicWorker.
+func (k *memberSink) RecallTopics(keys []wire.TopicKey) {
+	for part := range slices.Chunk(keys, wire.MaxGroupCallCount) {
+		if c := k.connection; !c.IsClosed() {
+			c.Conn.Commit((&wire.GroupTopicRecall{ID: k.id, Keys: part}).Append(c.Conn.Buffer(0)), stream.Normal)
+		}
+	}
+}
+
+// ChangeAssignment implements group.TopicWorker.
+func (k *memberSink) ChangeAssignment(change *wire.GroupAssignment) {
+	if c := k.connection; !c.IsClosed() {
+		change.ID = k.id
+		c.Conn.Commit(change.Append(c.Conn.Buffer(0)), stream.Normal)
+	}
+}
+
+// MeasureSilence implements group.TopicWorker.
+func (k *memberSink) MeasureSilence() time.Duration { return k.connection.MeasureSilence() }
 
 // ReportOversizeMessage implements group.Sink. No message is too large for the native protocol.
 func (k *memberSink) ReportOversizeMessage(string, wire.Position) {}

@@ -45,6 +45,8 @@ type Consumer struct {
 	LacksCursor bool `json:"lacks_cursor,omitempty"`
 	// CursorShards has the shards that hold a checkpoint's cursor.
 	CursorShards ShardProgression `json:"cursor_shards,omitzero"`
+	// Progress passes the cursors of a group with a coordinator between nodes, in base64. The cluster's list omits it.
+	Progress string `json:"progress,omitempty"`
 	Backlog
 }
 
@@ -166,6 +168,9 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 			}
 		}
 	}
+	for index := range list.Consumers {
+		list.Consumers[index].Progress = ""
+	}
 	return list, nil
 }
 
@@ -185,7 +190,7 @@ func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 		merged, found := byID[consumer.ID]
 		lacksCursor := consumer.LacksCursor && (!found || merged.LacksCursor)
 		cursorShards := merged.CursorShards.Merge(consumer.CursorShards)
-		if merged.Name == "" {
+		if merged.Name == "" || consumer.Progress != "" {
 			merged = consumer
 		}
 		merged.LacksCursor, merged.CursorShards = lacksCursor, cursorShards
@@ -224,6 +229,7 @@ func splitBacklogRequest(consumers []Consumer) (requests []BacklogRequest) {
 			continue
 		}
 		consumerBytes := consumerJSONBytes + jsonEscapeBytes*(len(consumer.Name)+len(consumer.Filter)+len(consumer.Subject))
+		consumerBytes += len(consumer.Progress)
 		if consumerBytes > remainingBytes {
 			requests = append(requests, BacklogRequest{})
 			remainingBytes = maxRequestBytes

@@ -59,6 +59,13 @@ func (t *Table) HasUnreachableShard() bool {
 	return false
 }
 
+// IsKnownLeaderless reports whether a shard has no leader that this node or a replica linked with it can reach. Such a
+// replica would offer to be a proxy. It is false on an isolated node, whose replicas may be cut off with it.
+func (t *Table) IsKnownLeaderless(shard wire.ShardID) bool {
+	isLinked := func(id wire.NodeID) bool { return t.links.GetPeer(id) != nil }
+	return t.leaders[shard] == nil && slices.ContainsFunc(t.routes[shard].Replicas, isLinked) && !t.IsIsolated()
+}
+
 // HasLastSessionTimedOut reports whether the latest session to end did so by silence, not by a reset.
 func (t *Table) HasLastSessionTimedOut() bool { return t.hasTimedOut }
 

@@ -17,7 +17,7 @@ func (c *Core) recordCluster(s *Subscription) {
 
 // takeClusterNotice fills batch with a gap notice for all shards, once no other batch is running.
 func (c *Core) takeClusterNotice(s *Subscription, batch *GroupBatch) bool {
-	if s.group.runningCount > 0 {
+	if len(s.group.running) > 0 {
 		return false
 	}
 	var shards wire.ShardList
@@ -25,14 +25,12 @@ func (c *Core) takeClusterNotice(s *Subscription, batch *GroupBatch) bool {
 		shards = shards.Add(wire.ShardID(shard))
 	}
 	notice := wire.GroupMessage{Gap: wire.GapNoCheckpoint, Attempt: 1, Content: shards}
-	*batch = GroupBatch{Messages: append(batch.Messages[:0], notice), noticeClusterID: s.group.clusterID}
-	s.group.runningCount++
+	batch.Messages, batch.noticeClusterID = append(batch.Messages, notice), s.group.clusterID
 	return true
 }
 
-func (c *Core) finishClusterNotice(s *Subscription, batch *GroupBatch, outcome wire.GroupOutcome) {
+func (s *Subscription) finishClusterNotice(batch *GroupBatch, outcome wire.GroupOutcome) {
 	if outcome == wire.GroupAcknowledged && batch.noticeClusterID == s.group.clusterID {
 		s.group.needsClusterNotice = false
 	}
-	c.SetPaused(s, false)
 }

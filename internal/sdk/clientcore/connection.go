@@ -62,8 +62,11 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
-	// acceptsRunningCalls is that field of the welcome.
+	// machine and acceptsRunningCalls are those fields of the welcome.
+	machine             uint64
 	acceptsRunningCalls bool
+	// isStandby marks standbyState.connection.
+	isStandby bool
 	// isHelloTokenReplaced means that a refusal of the handshake does not apply to the current token.
 	isHelloTokenReplaced bool
 
@@ -71,6 +74,7 @@ type Connection struct {
 	needsBacklogReport bool
 	silentProbeCount   uint8
 	lastSentAt         time.Duration
+	lastReceivedAt     time.Duration
 	lastPingAt         time.Duration
 	nextProbeAt        time.Duration
 	probe              probe
@@ -89,12 +93,18 @@ func (c *Connection) HandleOpen() {
 		Producer: c.core.producerID, Name: config.Name, Token: config.Token, AcceptsMergedGaps: true, UsesSaveFlags: true,
 	}
 	c.control = hello.Append(c.control)
-	c.resumeEarly()
+	if !c.isStandby {
+		c.resumeEarly()
+	}
 }
 
 // HandleClose reports that the dial failed or the stream ended.
 func (c *Connection) HandleClose(now time.Duration, cause error) {
 	if c.state == stateClosed {
+		return
+	}
+	if c.isStandby {
+		c.closeStandby(now)
 		return
 	}
 	if cause == nil && c.state == stateHandshaking {
@@ -117,6 +127,9 @@ func (c *Connection) release() {
 	core := c.core
 	c.state, c.control, c.isPingDue = stateClosed, nil, false
 	core.connections = slices.DeleteFunc(core.connections, func(other *Connection) bool { return other == c })
+	if c.isStandby {
+		core.standby.connection = nil
+	}
 	if core.ingress == c {
 		core.ingress = nil
 		core.producer.HandleDisconnect()
@@ -130,7 +143,7 @@ func (c *Connection) release() {
 
 // HandleData processes the complete frames of data and returns their size.
 func (c *Connection) HandleData(now time.Duration, data []byte) (consumedBytes int) {
-	c.core.now = now
+	c.core.now, c.lastReceivedAt = now, now
 	c.resetSilence(now)
 	c.endProbe(now)
 	for c.state != stateClosed {
@@ -218,13 +231,17 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	if c.state != stateHandshaking || welcome.ShardCount == 0 || welcome.ShardCount > 1<<16 {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
-	c.acceptsRunningCalls = welcome.AcceptsRunningCalls
+	c.machine, c.acceptsRunningCalls = welcome.Machine, welcome.AcceptsRunningCalls
 	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
 	if keepalive := c.core.config.Keepalive; keepalive > DefaultKeepalive {
 		// Phones that connect together, as after the loss of a machine, would otherwise ping together for good.
 		c.lastPingAt += timer.AddJitter(keepalive, c.core.producerID) - max(maxPingInterval, keepalive)
+	}
+	if c.isStandby {
+		c.adoptStandby(now, &welcome)
+		return nil
 	}
 	return c.core.adoptConnection(now, c, &welcome)
 }

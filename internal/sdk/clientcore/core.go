@@ -137,7 +137,10 @@ type Core struct {
 	// checkpointSaves are the unanswered requests on the egress connection.
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32
-	runningCalls          []runningCalls
+	// members are the subscriptions of consumer groups, and may include ended ones.
+	members      []*Subscription
+	standby      standbyState
+	runningCalls []runningCalls
 
 	// now is the time of the current call, for the producer's callback.
 	now      time.Duration
@@ -163,7 +166,14 @@ func New(config Config) *Core {
 var discardLogger = slog.New(slog.DiscardHandler)
 
 // GetConnections returns the connections that are not closed. The slice is valid until the next call.
-func (c *Core) GetConnections() []*Connection { return c.connections }
+func (c *Core) GetConnections() []*Connection {
+	b := &c.standby
+	if b.connection == nil {
+		return c.connections
+	}
+	b.allConnections = append(append(b.allConnections[:0], c.connections...), b.connection)
+	return b.allConnections
+}
 
 // GetProducer returns the producer, for its read-only methods.
 func (c *Core) GetProducer() *producer.Producer { return &c.producer }
@@ -183,7 +193,7 @@ func (c *Core) Poll(now time.Duration) (deadline time.Duration) {
 	for id, found := c.delayedIDs.TakeExpired(now); found; id, found = c.delayedIDs.TakeExpired(now) {
 		c.queueSubscribe(id)
 	}
-	deadline = min(c.dialMissingRoles(now), c.announceRunningCalls(now))
+	deadline = min(c.dialMissingRoles(now), c.pollMembers(now), c.announceRunningCalls(now))
 	for _, connection := range c.connections {
 		deadline = min(deadline, connection.getDeadline())
 	}
@@ -244,7 +254,7 @@ func (c *Core) SetToken(token string) {
 	for _, candidate := range c.selector.servers {
 		candidate.isRefusing = false
 	}
-	for _, connection := range c.connections {
+	for _, connection := range c.GetConnections() {
 		if connection.state >= stateHandshaking {
 			connection.isHelloTokenReplaced = true
 			connection.control = (&wire.RefreshToken{Token: token}).Append(connection.control)
@@ -258,7 +268,7 @@ func (c *Core) Close(now time.Duration, cause error) {
 		return
 	}
 	c.now, c.closeErr = now, cause
-	for _, connection := range slices.Clone(c.connections) {
+	for _, connection := range slices.Clone(c.GetConnections()) {
 		connection.release()
 	}
 	c.producer.AbandonAll(now, cause)

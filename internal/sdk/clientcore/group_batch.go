@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -14,57 +13,69 @@ const (
 	AcknowledgmentInterval = time.Millisecond
 	// maxBodyChunkBytes limits the allocations that small deliveries share. A member that keeps up reuses one.
 	maxBodyChunkBytes = 1 << 20
-	// noticeKey is the orderKey of gap notices. Their shards have no message in flight meanwhile.
-	noticeKey = -1
 )
-
-// waitingDelivery is a delivery that no handler has received.
-type waitingDelivery struct {
-	// body is that of a valid wire.GroupMessage.
-	body     []byte
-	sequence uint64
-	// orderKey is the shard, or noticeKey. Deliveries with one key are in one batch at a time.
-	orderKey int32
-}
 
 // groupJoin is the state of one join of a member.
 type groupJoin struct {
-	// waiting is in the order of arrival. The gateway bounds it to twice wire.MaxGroupBatchBytes.
-	waiting   fifo.Queue[waitingDelivery]
+	deliveryQueue
 	bodyChunk []byte
-	// runningKeys has the running batches of a concurrent member by their keys. failedKeys has the keys whose deliveries
-	// are returned until the next recall, since they would overtake a failed one.
-	runningKeys     map[int32]*GroupBatch
-	failedKeys      map[int32]bool
+	// failedKeys has the keys whose deliveries are returned until the next recall, since they would overtake a failed one.
+	failedKeys      map[wire.TopicKey]bool
 	startedSequence uint64
 	recallCount     int
-	// lastBatch is the running batch of a serial member, if it has one.
-	lastBatch *GroupBatch
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
-	unsent         wire.GroupResult
-	unsentSince    time.Duration
-	acceptsResults bool
-	acceptsDrain   bool
+	unsent      wire.GroupResult
+	unsentSince time.Duration
+	// The remaining fields are from the confirmation.
+	isConfirmed, isCoordinated                       bool
+	acceptsResults, acceptsDrain, acceptsLateReports bool
 }
 
 // GroupBatch is the input of one call of a handler. It can be reused after FinishBatch.
 type GroupBatch struct {
-	// Messages are in each shard's order. A gap notice is alone.
-	Messages  []wire.GroupMessage
-	join      *groupJoin
-	startedAt time.Duration
+	// Messages are in each topic's order. A gap notice is alone.
+	Messages []wire.GroupMessage
+	// Assignment, unless it is nil, replaces Messages.
+	Assignment *AssignmentChange
+	// keys has that of each message.
+	keys []wire.TopicKey
+	// runningIndex is that in groupState.running.
+	runningIndex int
+	join         *groupJoin
+	startedAt    time.Duration
 	// recallCount is that of join at startedAt.
 	recallCount int
 	// noticeClusterID is set, instead of join, in the notice that the cluster has been replaced by that one.
 	noticeClusterID uint64
 }
 
-func getOrderKey(message *wire.GroupMessage) int32 {
-	if message.Gap != wire.GapNone {
-		return noticeKey
+// appendCalls appends the topics of the batch, or the shards of its gap notice.
+func (b *GroupBatch) appendCalls(calls []wire.GroupCall) []wire.GroupCall {
+	for index := 0; b.join != nil && index < len(b.Messages); index++ {
+		message := &b.Messages[index]
+		if message.Gap == wire.GapNone {
+			calls = append(calls, wire.GroupCall{Shard: message.Shard, Key: b.keys[index]})
+			continue
+		}
+		for shard := range message.GetGapShards().All {
+			calls = append(calls, wire.GroupCall{Shard: shard, Key: wire.WholeShardKey})
+		}
 	}
-	return int32(message.Shard)
+	return calls
 }
+
+// computeKey returns the unit of order of a delivery: its topic, or its shard in a join without a coordinator.
+func (j *groupJoin) computeKey(message *wire.GroupMessage) wire.TopicKey {
+	switch {
+	case message.Gap != wire.GapNone:
+		return wire.WholeShardKey
+	case j.isCoordinated:
+		return wire.ComputeTopicKey(message.Topic)
+	}
+	return convertShardToKey(message.Shard)
+}
+
+func convertShardToKey(shard wire.ShardID) wire.TopicKey { return wire.TopicKey(shard) + 1 }
 
 func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 	var frame wire.GroupMessage
@@ -78,13 +89,17 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 	}
 	// A gateway that delivers has not begun to stop, so it has time to take the earlier acknowledgments.
 	s.group.late = lateAcknowledgments{}
-	j, key := s.group.join, getOrderKey(&frame)
+	j := s.group.join
+	if s.group.assignment != nil && !j.isCoordinated {
+		s.group.assignment.recordToken(&frame)
+	}
+	key := j.computeKey(&frame)
 	if j.failedKeys[key] {
 		c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, frame.Sequence)
 		c.FlushResults(s)
 		return nil
 	}
-	if j.waiting.Len() == 0 && s.group.runningCount == 0 {
+	if !j.hasDeliveries() && len(s.group.running) == 0 {
 		j.bodyChunk = j.bodyChunk[:0]
 	}
 	if cap(j.bodyChunk)-len(j.bodyChunk) < len(body) {
@@ -92,7 +107,7 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 	}
 	j.bodyChunk = append(j.bodyChunk, body...)
 	stored := slices.Clip(j.bodyChunk[len(j.bodyChunk)-len(body):])
-	j.waiting.Push(waitingDelivery{body: stored, sequence: frame.Sequence, orderKey: key})
+	j.arrivals.Push(waitingDelivery{body: stored, sequence: frame.Sequence, key: key})
 	c.config.HandleEvent(Event{Kind: EventGroupMessage, Context: s.context})
 	return nil
 }
@@ -102,79 +117,79 @@ func (c *Core) handleGroupRecall(s *Subscription, body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
-	s.group.join.recallCount++
-	recalledKeys := make(map[int32]bool)
+	var keys []wire.TopicKey
 	for shard := range frame.Shards.All {
-		recalledKeys[int32(shard)] = true
-		delete(s.group.join.failedKeys, int32(shard))
+		keys = append(keys, convertShardToKey(shard))
 	}
-	c.returnDeliveries(s, recalledKeys)
+	c.recallKeys(s, keys)
 	return nil
 }
 
-func (c *Core) returnDeliveries(s *Subscription, keys map[int32]bool) {
-	j := s.group.join
-	for range j.waiting.Len() {
-		if next := j.waiting.Pop(); keys[next.orderKey] {
-			c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, next.sequence)
-		} else {
-			j.waiting.Push(next)
-		}
+func (c *Core) handleGroupTopicRecall(s *Subscription, body []byte) error {
+	var frame wire.GroupTopicRecall
+	err := frame.Decode(body)
+	if err == nil {
+		c.recallKeys(s, frame.Keys)
+	}
+	return err
+}
+
+func (c *Core) recallKeys(s *Subscription, keys []wire.TopicKey) {
+	s.group.join.recallCount++
+	recalledKeys := make(map[wire.TopicKey]bool)
+	for _, key := range keys {
+		recalledKeys[key] = true
+		delete(s.group.join.failedKeys, key)
+	}
+	c.returnDeliveries(s, recalledKeys)
+}
+
+func (c *Core) returnDeliveries(s *Subscription, keys map[wire.TopicKey]bool) {
+	for _, sequence := range s.group.join.removeDeliveries(keys) {
+		c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, sequence)
 	}
 	c.FlushResults(s)
 }
 
-// TakeBatch fills batch with up to maxCount of the oldest deliveries whose shards are in no running batch. If it
+// HasDeliveries reports whether another TakeBatch may succeed.
+func (s *Subscription) HasDeliveries() bool { return s.group.join.hasDeliveries() }
+
+// TakeBatch fills batch with up to maxCount of the oldest deliveries whose topics are in no running batch. If it
 // returns true, the caller runs the handler and calls FinishBatch.
 func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch *GroupBatch) bool {
-	g, j := s.group, s.group.join
+	g := s.group
 	// A gateway of an earlier release takes only cumulative acknowledgments, so the calls must end in order.
-	if !s.isSent || g.isLeaving || g.runningCount > 0 && !j.acceptsResults {
+	if !s.isSent || g.isLeaving || (len(g.running) > 0 && !g.join.acceptsResults) {
 		return false
+	}
+	*batch = GroupBatch{Messages: batch.Messages[:0], keys: batch.keys[:0], startedAt: now, runningIndex: len(g.running)}
+	if !c.fillBatch(s, batch, maxCount) {
+		return false
+	}
+	g.running = append(g.running, batch)
+	return true
+}
+
+func (c *Core) fillBatch(s *Subscription, batch *GroupBatch, maxCount int) bool {
+	g, j := s.group, s.group.join
+	if a := g.assignment; a != nil {
+		if a.isRunning {
+			return false
+		}
+		if batch.Assignment = a.takeChange(); batch.Assignment != nil {
+			a.isRunning = true
+			return true
+		}
 	}
 	if g.needsClusterNotice {
 		return c.takeClusterNotice(s, batch)
 	}
-	*batch = GroupBatch{Messages: batch.Messages[:0], join: j, startedAt: now, recallCount: j.recallCount}
-	j.fillBatch(batch, maxCount)
-	if len(batch.Messages) == 0 {
-		return false
+	batch.join, batch.recallCount = j, j.recallCount
+	j.fillBatch(batch, maxCount, g.credit.Concurrency > 1)
+	for index := range batch.Messages {
+		j.startedSequence = max(j.startedSequence, batch.Messages[index].Sequence)
 	}
-	g.runningCount++
-	j.lastBatch = batch
-	j.startedSequence = max(j.startedSequence, batch.Messages[len(batch.Messages)-1].Sequence)
-	for index := 0; g.credit.Concurrency > 1 && index < len(batch.Messages); index++ {
-		j.runningKeys[getOrderKey(&batch.Messages[index])] = batch
-	}
-	return true
-}
-
-func (j *groupJoin) fillBatch(batch *GroupBatch, maxCount int) {
-	var readCount, skippedCount, batchBytes int
-	for readCount < j.waiting.Len() && len(batch.Messages) < maxCount && batchBytes < wire.MaxGroupBatchBytes {
-		next := j.waiting.Get(readCount)
-		readCount++
-		if j.runningKeys[next.orderKey] != nil || next.orderKey == noticeKey && len(batch.Messages) > 0 {
-			*j.waiting.GetPointer(skippedCount) = next
-			skippedCount++
-			continue
-		}
-		batch.Messages = append(batch.Messages, wire.GroupMessage{})
-		message := &batch.Messages[len(batch.Messages)-1]
-		_ = message.Decode(next.body) // handleGroupMessage has validated it.
-		batchBytes += len(message.Content)
-		if next.orderKey == noticeKey {
-			break
-		}
-	}
-	// The skipped deliveries move up to the unread ones.
-	takenCount := len(batch.Messages)
-	for index := skippedCount - 1; index >= 0; index-- {
-		*j.waiting.GetPointer(takenCount + index) = j.waiting.Get(index)
-	}
-	for range takenCount {
-		j.waiting.Pop()
-	}
+	return len(batch.Messages) > 0
 }
 
 // CanReportFailure reports whether the batch's gateway repeats a failed batch while the member stays.
@@ -185,44 +200,22 @@ func (c *Core) IsBatchCurrent(s *Subscription, batch *GroupBatch) bool {
 	return s.isSent && (batch.join == s.group.join || batch.join == nil)
 }
 
-// TimeOutBatch ends the join as failed if batch, which is running, has exceeded the member's timeout. A gateway does not
-// know when a concurrent call has started, and counts only from the end of the earlier ones.
-func (c *Core) TimeOutBatch(now time.Duration, s *Subscription, batch *GroupBatch) {
-	g := s.group
-	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
-	if !s.isSent || batch.join != g.join || g.isLeaving || now-batch.startedAt < timeout {
-		return
-	}
-	c.GetLogger().Warn("a call of a group's handler timed out", "group", g.request.Name, "timeout", timeout)
-	c.FlushResults(s)
-	c.SetPaused(s, true)
-	c.resetMember(s)
-}
-
 // FinishBatch records the outcome of a batch. retryDelay applies to wire.GroupFailed, and 0 selects the gateway's
 // backoff. An acknowledgment may wait for later ones, so a caller that finds no next batch calls FlushResults.
 // FinishBatch reports whether the Core needs a Poll.
 func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch, outcome wire.GroupOutcome, retryDelay time.Duration) bool {
 	g, j := s.group, batch.join
-	if g.runningCount == 0 {
-		invariant.Panicf("a batch of group %q finishes with runningCount=0", g.request.Name)
+	if batch.runningIndex >= len(g.running) || g.running[batch.runningIndex] != batch {
+		invariant.Panicf("a batch of group %q finishes without being among the %d running", g.request.Name, len(g.running))
 	}
-	g.runningCount--
-	if j == nil {
-		c.finishClusterNotice(s, batch, outcome)
+	last := g.running[len(g.running)-1]
+	last.runningIndex, g.running[batch.runningIndex] = batch.runningIndex, last
+	g.running = g.running[:len(g.running)-1]
+	if j == nil || !c.IsBatchCurrent(s, batch) {
+		c.finishUnlinkedBatch(now, s, batch, outcome)
 		return true
 	}
-	if !c.IsBatchCurrent(s, batch) {
-		if outcome == wire.GroupAcknowledged {
-			g.late.addBatch(batch)
-		}
-		c.finishRunningCall(now, batch, outcome)
-		c.SetPaused(s, g.runningCount > 0)
-		return true
-	}
-	for index := 0; len(j.runningKeys) > 0 && index < len(batch.Messages); index++ {
-		delete(j.runningKeys, getOrderKey(&batch.Messages[index]))
-	}
+	j.freeKeys(batch)
 	switch {
 	case outcome == wire.GroupAcknowledged:
 		return c.acknowledgeBatch(now, s, batch)
@@ -232,6 +225,27 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 		c.LeaveGroup(s, true)
 	}
 	return true
+}
+
+// finishUnlinkedBatch takes a batch that has no deliveries of the current join.
+func (c *Core) finishUnlinkedBatch(now time.Duration, s *Subscription, batch *GroupBatch, outcome wire.GroupOutcome) {
+	g := s.group
+	switch {
+	case batch.Assignment != nil:
+		g.assignment.isRunning = false
+	case batch.join == nil:
+		s.finishClusterNotice(batch, outcome)
+	default:
+		if outcome == wire.GroupAcknowledged {
+			g.late.addBatch(batch)
+		}
+		g.late.endedCalls = batch.appendCalls(g.late.endedCalls)
+		c.finishRunningCall(now, s, batch, outcome)
+		c.sendLateReports(s)
+	}
+	if len(g.running) == 0 {
+		c.SetPaused(s, false)
+	}
 }
 
 func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *GroupBatch) (hasOutput bool) {
@@ -263,7 +277,7 @@ func (c *Core) reportFailure(s *Subscription, batch *GroupBatch, retryDelay time
 	}
 	for index := range batch.Messages {
 		c.addResult(s, result, batch.Messages[index].Sequence)
-		if key := getOrderKey(&batch.Messages[index]); key != noticeKey {
+		if key := batch.keys[index]; key != wire.WholeShardKey {
 			j.failedKeys[key] = true
 		}
 	}

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -15,9 +16,16 @@ type groupState struct {
 	// credit has no BatchSize until GrantCredit.
 	credit wire.GroupCredit
 	join   *groupJoin
-	// runningCount counts the batches between TakeBatch and FinishBatch, including those of an earlier join.
-	runningCount int
-	isLeaving    bool
+	// running has the batches between TakeBatch and FinishBatch, including those of an earlier join.
+	running []*GroupBatch
+	// timeoutCheckAt is never later than the timeout of one of them.
+	timeoutCheckAt time.Duration
+	// hasCoordinator is that of the last confirmed join, whose gateway was last heard at about answeredAt.
+	hasCoordinator bool
+	answeredAt     time.Duration
+	// assignment is nil without ReportAssignments.
+	assignment            *assignmentState
+	isDraining, isLeaving bool
 	// clusterID is that of the last join. needsClusterNotice lasts from a change of it until the handler has had the notice.
 	clusterID          uint64
 	needsClusterNotice bool
@@ -27,21 +35,36 @@ type groupState struct {
 }
 
 func newGroupJoin() *groupJoin {
-	return &groupJoin{runningKeys: make(map[int32]*GroupBatch), failedKeys: make(map[int32]bool)}
+	queue := deliveryQueue{busyKeys: make(map[wire.TopicKey]busyKey)}
+	return &groupJoin{deliveryQueue: queue, failedKeys: make(map[wire.TopicKey]bool)}
 }
 
-// JoinGroup opens a subscription as a member. It sets the request's ID, Slot and AcceptsShardLists.
+func (g *groupState) getTimeout() time.Duration {
+	return time.Duration(g.request.TimeoutMillis) * time.Millisecond
+}
+
+// findOldestStart returns now if no batch is running.
+func (g *groupState) findOldestStart(now time.Duration) time.Duration {
+	for _, batch := range g.running {
+		now = min(now, batch.startedAt)
+	}
+	return now
+}
+
+// JoinGroup opens a subscription as a member. It sets the request's ID, Slot and options.
 func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, error) {
 	if err := cmp.Or(c.closeErr, filter.Validate(request.Filter), wire.ValidateGroupName(request.Name)); err != nil {
 		return nil, err
 	}
-	request.AcceptsShardLists = true
+	request.AcceptsShardLists, request.OrdersByTopic = true, true
 	request.Slot = 0
 	for c.isSlotUsed(&request) {
 		request.Slot++
 	}
 	group := &groupState{request: request, join: newGroupJoin()}
-	return c.addSubscription(&Subscription{context: context, topic: request.Filter, group: group}), nil
+	member := c.addSubscription(&Subscription{context: context, topic: request.Filter, group: group})
+	c.members = append(c.members, member)
+	return member, nil
 }
 
 func (c *Core) isSlotUsed(request *wire.JoinGroup) bool {
@@ -54,7 +77,7 @@ func (c *Core) isSlotUsed(request *wire.JoinGroup) bool {
 }
 
 func (g *groupState) appendJoin(buffer []byte, id uint32) []byte {
-	g.request.ID = id
+	g.request.ID, g.request.RunningCalls = id, g.listUnreportedCalls()
 	return g.request.Append(buffer)
 }
 
@@ -74,7 +97,8 @@ func (c *Core) sendCredit(s *Subscription) {
 // DrainMember precedes the LeaveGroup of a member that takes no further batch. The shards that are in none of its
 // running batches then move at once.
 func (c *Core) DrainMember(s *Subscription) {
-	if g := s.group; s.isSent && g.join.acceptsDrain && g.runningCount > 0 && !g.isLeaving {
+	s.group.isDraining = true
+	if g := s.group; s.isSent && g.join.acceptsDrain && len(g.running) > 0 && !g.isLeaving {
 		c.FlushResults(s)
 		c.egress.control = (&wire.LeaveGroup{ID: s.id, IsDrain: true}).Append(c.egress.control)
 	}
@@ -98,8 +122,9 @@ func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
 	}
 }
 
-// resetMember follows the end of a join. A member with a running batch may be hung, and would then stop a share
-// again, so it stays paused until its last batch has finished.
+// resetMember follows the end of a join. A member with a coordinator joins again at once, and names its running calls.
+// One whose call has used half of its timeout may be hung, and would then stop a share again. It stays paused until
+// its last batch has finished, as any member without a coordinator does.
 func (c *Core) resetMember(s *Subscription) {
 	switch g := s.group; {
 	case g == nil:
@@ -107,9 +132,11 @@ func (c *Core) resetMember(s *Subscription) {
 		c.endSubscription(s, nil)
 	default:
 		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
-		c.addRunningCalls(s)
 		g.join = newGroupJoin()
-		s.isPaused = g.runningCount > 0
+		mayBeHung := c.now-g.findOldestStart(c.now) >= g.getTimeout()/2
+		if s.isPaused = len(g.running) > 0 && (s.isPaused || !g.hasCoordinator || mayBeHung); s.isPaused {
+			c.addRunningCalls(s)
+		}
 	}
 }
 
@@ -124,6 +151,10 @@ func (c *Core) handleGroupFrame(s *Subscription, frameType wire.Type, body []byt
 		return c.handleGroupMessage(s, body)
 	case wire.TypeGroupRecall:
 		return c.handleGroupRecall(s, body)
+	case wire.TypeGroupTopicRecall:
+		return c.handleGroupTopicRecall(s, body)
+	case wire.TypeGroupAssignment:
+		return c.handleGroupAssignment(s, body)
 	}
 	return nil
 }
@@ -134,17 +165,20 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 		return err
 	}
 	s.failureCount = 0
-	s.group.join.acceptsResults, s.group.join.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
-	c.sendCredit(s)
-	if frame.AcceptsLateAcknowledgments {
-		for _, report := range s.group.late.reports {
-			report.ID = s.id
-			c.egress.control = report.Append(c.egress.control)
-		}
+	g, j := s.group, s.group.join
+	j.acceptsResults, j.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
+	j.isConfirmed, j.isCoordinated, j.acceptsLateReports = true, frame.IsCoordinated, frame.AcceptsLateAcknowledgments
+	g.hasCoordinator, g.answeredAt = frame.IsCoordinated, c.now
+	if g.assignment != nil {
+		g.assignment.joinTenures = make(map[wire.ShardID]wire.Position)
 	}
-	s.group.late = lateAcknowledgments{}
-	if s.group.leavesAfterJoin {
+	c.sendCredit(s)
+	c.sendLateReports(s)
+	switch {
+	case g.leavesAfterJoin:
 		c.LeaveGroup(s, false)
+	case g.isDraining:
+		c.DrainMember(s)
 	}
 	if !s.isConfirmed {
 		s.isConfirmed = true

@@ -33,7 +33,7 @@ func (c *Connection) isIsolated() bool { return c.isolation.checkCount > 0 }
 func (c *Connection) recordIsolation(now time.Duration, isIsolated bool) {
 	core, i := c.core, &c.isolation
 	switch {
-	case c.state != stateEstablished:
+	case c.state != stateEstablished || c.isStandby:
 	case !isIsolated && c.isIsolated():
 		*i = isolation{}
 		core.cancelSurplusDials()
@@ -59,5 +59,7 @@ func (c *Core) wouldInterruptCall(roles wire.Roles) bool {
 	if c.egress == nil || c.egress.isUsable() || !c.egress.server.roles.Has(roles) {
 		return false
 	}
-	return slices.ContainsFunc(c.subscriptions.list(), func(s *Subscription) bool { return s.group != nil && s.isSent && s.group.runningCount > 0 })
+	return slices.ContainsFunc(c.subscriptions.list(), func(s *Subscription) bool {
+		return s.group != nil && s.isSent && len(s.group.running) > 0
+	})
 }

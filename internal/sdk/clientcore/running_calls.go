@@ -19,68 +19,64 @@ const (
 	maxReportWait = 3 * time.Second
 )
 
-// runningCalls are those that were running when a member's join ended. The client announces them, so that other members
-// do not get their messages meanwhile.
+// runningCalls are those that were running when a member's join ended, if it waits for them. The client announces
+// them, so that other members do not get their messages meanwhile.
 type runningCalls struct {
 	member *Subscription
-	join   *groupJoin
 	// endTimes has the time until which each shard is announced.
-	endTimes             map[int32]time.Duration
+	endTimes map[wire.ShardID]time.Duration
+	// callCounts counts the elements of listShards over the running batches.
+	callCounts           map[wire.ShardID]int
 	joinEndedAt, renewAt time.Duration
 }
 
-// addRunningCalls precedes the replacement of the member's join.
+func (c *Core) findRunningCalls(s *Subscription) (index int) {
+	return slices.IndexFunc(c.runningCalls, func(calls runningCalls) bool { return calls.member == s })
+}
+
+// addRunningCalls follows the pause of a member.
 func (c *Core) addRunningCalls(s *Subscription) {
-	g, ended := s.group, s.group.join
-	if g.runningCount == 0 || ended.lastBatch == nil {
+	if c.findRunningCalls(s) >= 0 {
 		return
 	}
-	batches := map[*GroupBatch]bool{ended.lastBatch: g.credit.Concurrency <= 1}
-	for _, batch := range ended.runningKeys {
-		batches[batch] = true
-	}
-	timeout := time.Duration(g.request.TimeoutMillis) * time.Millisecond
-	calls := runningCalls{member: s, join: ended, joinEndedAt: c.now, endTimes: make(map[int32]time.Duration)}
-	for batch, isRunning := range batches {
-		if !isRunning {
+	calls := runningCalls{member: s, joinEndedAt: c.now, endTimes: make(map[wire.ShardID]time.Duration)}
+	calls.callCounts = make(map[wire.ShardID]int)
+	for _, batch := range s.group.running {
+		// The gateway's timeout starts a little earlier. An announcement would keep the shards for another second.
+		if c.now+callTimeoutMargin >= batch.startedAt+s.group.getTimeout() {
 			continue
 		}
-		for _, key := range batch.listShards() {
-			calls.endTimes[key] = batch.startedAt + timeout
+		for _, shard := range batch.listShards() {
+			calls.endTimes[shard] = max(calls.endTimes[shard], batch.startedAt+s.group.getTimeout())
+			calls.callCounts[shard]++
 		}
 	}
 	c.runningCalls = append(c.runningCalls, calls)
 }
 
-// listShards returns those of the batch's messages or gap notice, with repetitions.
-func (b *GroupBatch) listShards() (shards []int32) {
-	for _, message := range b.Messages {
-		if message.Gap == wire.GapNone {
-			shards = append(shards, int32(message.Shard))
-			continue
-		}
-		for shard := range message.GetGapShards().All {
-			shards = append(shards, int32(shard))
-		}
-	}
-	return shards
-}
-
 // finishRunningCall takes a batch of a join that has ended.
-func (c *Core) finishRunningCall(now time.Duration, batch *GroupBatch, outcome wire.GroupOutcome) {
-	index := slices.IndexFunc(c.runningCalls, func(calls runningCalls) bool { return calls.join == batch.join })
+func (c *Core) finishRunningCall(now time.Duration, s *Subscription, batch *GroupBatch, outcome wire.GroupOutcome) {
+	index := c.findRunningCalls(s)
 	if index < 0 {
 		return
 	}
-	endTimes, endTime := c.runningCalls[index].endTimes, now
+	calls, endTime := &c.runningCalls[index], now
 	if outcome == wire.GroupAcknowledged {
 		endTime += maxReportWait
 	}
-	for _, key := range batch.listShards() {
-		if endTimes[key] > endTime {
-			endTimes[key] = endTime
+	for _, shard := range batch.listShards() {
+		if calls.callCounts[shard]--; calls.callCounts[shard] == 0 && calls.endTimes[shard] > endTime {
+			calls.endTimes[shard] = endTime
 		}
 	}
+}
+
+// listShards returns those of the batch's calls, with repetitions.
+func (b *GroupBatch) listShards() (shards []wire.ShardID) {
+	for _, call := range b.appendCalls(nil) {
+		shards = append(shards, call.Shard)
+	}
+	return shards
 }
 
 // announceRunningCalls returns the next deadline.
@@ -90,7 +86,7 @@ func (c *Core) announceRunningCalls(now time.Duration) (deadline time.Duration) 
 		if hasEnded := calls.member.id == 0 || !calls.member.isPaused; hasEnded || now < calls.renewAt {
 			return hasEnded
 		}
-		maps.DeleteFunc(calls.endTimes, func(_ int32, endTime time.Duration) bool { return now >= endTime })
+		maps.DeleteFunc(calls.endTimes, func(_ wire.ShardID, endTime time.Duration) bool { return now >= endTime })
 		return len(calls.endTimes) == 0
 	})
 	for index := 0; index < len(c.runningCalls) && c.egress != nil && c.egress.acceptsRunningCalls; index++ {
@@ -110,9 +106,9 @@ func (calls *runningCalls) appendAnnouncements(now time.Duration, buffer []byte)
 	var continuing, ending wire.ShardList
 	for _, key := range slices.Sorted(maps.Keys(calls.endTimes)) {
 		if calls.endTimes[key] < now+fullDuration {
-			ending = ending.Add(wire.ShardID(key))
+			ending = ending.Add(key)
 		} else {
-			continuing = continuing.Add(wire.ShardID(key))
+			continuing = continuing.Add(key)
 		}
 	}
 	appendFrame := func(duration time.Duration, shards wire.ShardList) {

@@ -131,6 +131,9 @@ func (c *Connection) HasPreviousDialFailed() bool { return c.server.failureCount
 // dial. Each becomes a server of its own, and the servers of the name's other addresses are removed.
 func (c *Connection) HandleResolution(addresses []string) (selected string) {
 	selector, dialed := &c.core.selector, c.server
+	if c.isStandby && slices.Contains(addresses, dialed.resolvedAddress) {
+		return dialed.resolvedAddress
+	}
 	if c.state == stateClosed || !slices.Contains(selector.servers, dialed) {
 		return addresses[0]
 	}

@@ -16,6 +16,8 @@ type clientDriver struct {
 	readPauseCount int
 	dialCount      int
 	closedCount    int
+	// delayOpen, if set, stands for a slow TLS handshake.
+	delayOpen func(open func())
 }
 
 // clientSocket is the stream.Handler of one clientcore.Connection.
@@ -37,7 +39,11 @@ func (d *clientDriver) Dial(connection *clientcore.Connection) {
 			conn.Close()
 		}
 		conn.SetReadPaused(d.readPauseCount > 0)
-		connection.HandleOpen()
+		if d.delayOpen != nil {
+			d.delayOpen(func() { d.process.Call(connection.HandleOpen) })
+		} else {
+			connection.HandleOpen()
+		}
 		return socket
 	}, socket.HandleClose)
 }

@@ -25,7 +25,9 @@ func TestGroupMovesTheTopicsOfADeadGateway(t *testing.T) {
 		g.expect(5*time.Second, 400)
 		delay = g.finish()
 	})
-	expectKnownPause(t, "K51", delay)
+	if delay > failover.MaxPause {
+		t.Errorf("a message took %s, expected at most %s", delay, failover.MaxPause)
+	}
 }
 
 // Each run stops one shard, so one of them stops that of the group's heartbeats. Only shards with a majority get messages.

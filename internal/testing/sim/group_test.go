@@ -37,6 +37,7 @@ type groupService struct {
 	tokenHolders          map[shardToken]*groupWorker
 	gapCounts             map[wire.ShardID]int
 	poisonAttempts        []uint16
+	groupModel
 }
 
 type shardToken struct {
@@ -49,6 +50,7 @@ func newGroupService(s *Simulation) *groupService {
 		sim: s, maxHandlingTime: time.Millisecond, timeout: 2 * time.Second, publishedAt: make(map[topicPosition]time.Duration),
 		startedAt: make(map[topicPosition]time.Duration), finishedAt: make(map[topicPosition]time.Duration),
 		tokenHolders: make(map[shardToken]*groupWorker), gapCounts: make(map[wire.ShardID]int),
+		groupModel: newGroupModel(),
 	}
 }
 
@@ -72,6 +74,7 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 	}
 	if message.Gap == wire.GapNone {
 		g.checkOrder(key, message.Shard, w)
+		g.checkCallStart(w, message)
 		return
 	}
 	for shard := range message.GetGapShards().All {
@@ -306,16 +309,17 @@ func TestIdleGroupGetsNoGapFromOtherTraffic(t *testing.T) {
 
 func drawGroupHandler(s *Simulation) groupHandler {
 	return groupHandler{
-		batchSize: chooseOne(s.random, 1, 1, 3, 1000), concurrency: chooseOne(s.random, 1, 1, 4),
+		batchSize: chooseOne(s.random, 1, 1, 3, 1000), concurrency: chooseOne(s.random, 1, 1, 4, 64),
 		minHandlingTime: chooseOne(s.random, 0, 0, 20*time.Millisecond),
 		requestsRetry:   true, failureProbability: chooseOne(s.random, 0, 0, 0.002),
+		tracksAssignment: s.random.IntN(2) == 0,
 	}
 }
 
 func runGroupScenario(s *Simulation) {
 	s.waitUntilRepaired()
 	g := newGroupService(s)
-	g.timeout = wire.DefaultGroupTimeout
+	g.timeout, g.permitsOverlaps = wire.DefaultGroupTimeout, true
 	g.startConfirmedWorker()
 	g.startPublishing(s.drawActionInterval)
 	var changeWorkers func()
@@ -353,7 +357,7 @@ func TestGroupsUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			config := DrawConfig(seed)
-			config.FaultsDuringStart, config.IsUpgrading = false, false
+			config.FaultsDuringStart = false
 			if _, err := runScenario(config, nil, runGroupScenario); err != nil {
 				t.Error(err)
 			}

@@ -21,6 +21,8 @@ type groupHandler struct {
 	requestsRetry bool
 	// failureProbability is 1 for a broken worker.
 	failureProbability float64
+	// tracksAssignment checks each message against the calls of an assignment handler.
+	tracksAssignment bool
 }
 
 // groupWorker calls its handler as the SDK's ConsumeBatches does.
@@ -31,9 +33,10 @@ type groupWorker struct {
 	state                      *clientcore.Subscription
 	handledCount, runningCount int
 	// batchKeys has the messages of the latest call.
-	batchKeys map[topicPosition]bool
+	batchKeys      map[topicPosition]bool
+	assignedShards map[int]bool
 
-	isConfirmed, isHung, isStopping bool
+	isConfirmed, isHung, isStopping, isKilled bool
 }
 
 func (g *groupService) startWorker(servers ...*node) *groupWorker {
@@ -59,6 +62,9 @@ func (g *groupService) startWorkerWithHandler(handler groupHandler, servers ...*
 	if err != nil {
 		s.abortf("join the group: %v", err)
 	}
+	if w.tracksAssignment {
+		w.state.ReportAssignments()
+	}
 	w.core.GrantCredit(w.state, w.batchSize, w.concurrency)
 	w.process.Call(func() {})
 	g.workers = append(g.workers, w)
@@ -80,11 +86,15 @@ func (g *groupService) forgetWorker(w *groupWorker) {
 func (w *groupWorker) stop() {
 	w.service.forgetWorker(w)
 	w.isStopping = true
-	w.process.Call(w.startCalls)
+	w.process.Call(func() {
+		w.core.DrainMember(w.state)
+		w.startCalls()
+	})
 }
 
 func (w *groupWorker) kill() {
 	w.service.forgetWorker(w)
+	w.isKilled = true
 	w.process.Kill()
 }
 
@@ -111,6 +121,11 @@ func (w *groupWorker) startCalls() {
 			w.core.FlushResults(w.state)
 			return
 		}
+		if batch.Assignment != nil {
+			w.checkAssignment(batch.Assignment)
+			w.core.FinishBatch(w.process.Clock.Now, w.state, batch, wire.GroupAcknowledged, 0)
+			continue
+		}
 		w.runningCount++
 		w.startCall(batch)
 	}
@@ -135,6 +150,7 @@ func (w *groupWorker) finishCall(batch *clientcore.GroupBatch, hasFailed bool) {
 	g, outcome := w.service, wire.GroupFailed
 	for index := range batch.Messages {
 		g.recordEnd(&batch.Messages[index], hasFailed)
+		g.recordCallEnd(w, &batch.Messages[index])
 	}
 	switch {
 	case !hasFailed:

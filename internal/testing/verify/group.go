@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +25,7 @@ const (
 	maxCallDuration      = 100 * time.Millisecond
 	groupBatchSize       = 10_000
 	maxWorkerConcurrency = 3
+	steadyWorkerCount    = 3
 	// All calls fail for handlerOutageDuration at the end of each handlerOutagePeriod, as during an outage of a
 	// database. That is long enough for the default number of attempts.
 	handlerOutagePeriod   = 8 * time.Second
@@ -35,7 +36,9 @@ const (
 // The checker thereby finds a message that is skipped or overtakes another. A repetition is permitted only
 // under another fencing token; any other reaches the checker as a duplicate.
 type consumerGroup struct {
-	traffic     *traffic
+	traffic *traffic
+	// pattern matches the trips.
+	pattern     string
 	startTime   time.Time
 	workerCount atomic.Uint64
 	// mutex guards the values of trips, and hasCreationNotice.
@@ -50,21 +53,59 @@ type groupTrip struct {
 	position, token client.Position
 }
 
-// startGroup returns once the group exists. Its workers keep being replaced until the Run closes.
-func (t *traffic) startGroup(ctx context.Context) error {
-	g := &consumerGroup{traffic: t, startTime: time.Now(), trips: make(map[string]*groupTrip, len(t.trips))}
+// createGroup returns once the group of pattern exists. isSlow leaves it out of the pause limit.
+func (t *traffic) createGroup(ctx context.Context, pattern string, isSlow bool) (*consumerGroup, *client.Conn, error) {
+	g := &consumerGroup{traffic: t, pattern: pattern, startTime: time.Now(), trips: make(map[string]*groupTrip)}
 	conn, member, err := g.joinGroup(ctx, 1)
+	if err != nil {
+		return nil, nil, err
+	}
+	member.Close()
+	for _, topic := range t.trips {
+		g.trips[topic] = &groupTrip{Subscription: t.run.recordSubscribe(history.Event{Topic: topic, Slow: isSlow})}
+		g.trips[topic].confirm(client.Position{})
+	}
+	return g, conn, nil
+}
+
+// startSteadyGroup starts a group whose workers stay, and whose calls succeed at once. The pause limit applies to it.
+func (t *traffic) startSteadyGroup(ctx context.Context) error {
+	g, conn, err := t.createGroup(ctx, t.run.topicPrefix+"trip/#", false)
 	if err != nil {
 		return err
 	}
-	member.Close()
-	if err := g.subscribeToDeadLetters(ctx, conn); err != nil {
+	t.run.disconnect(conn)
+	for range steadyWorkerCount {
+		_, member, err := g.joinGroup(ctx, 1)
+		if err != nil {
+			return err
+		}
+		t.run.listeners.Go(func() {
+			// The other workers take over from one that fails, and messages that none gets are a violation.
+			_ = member.Consume(t.run.operations, func(message client.GroupMessage, gap *client.GapError) error {
+				if gap != nil {
+					g.recordGap(gap)
+				} else {
+					g.recordDelivery(message)
+				}
+				return nil
+			})
+		})
+	}
+	return nil
+}
+
+// startGroup starts the steady group, and another whose workers keep failing and being replaced until the Run closes.
+func (t *traffic) startGroup(ctx context.Context) error {
+	if err := t.startSteadyGroup(ctx); err != nil {
 		return err
 	}
-	for _, topic := range t.trips {
-		// A handover after a gateway's death may take longer than P5 allows a subscription.
-		g.trips[topic] = &groupTrip{Subscription: t.run.recordSubscribe(history.Event{Topic: topic, Slow: true})}
-		g.trips[topic].confirm(client.Position{})
+	g, conn, err := t.createGroup(ctx, t.run.topicPrefix+"trip/+", true)
+	if err != nil {
+		return err
+	}
+	if err := g.subscribeToDeadLetters(ctx, conn); err != nil {
+		return err
 	}
 	for index := range t.GroupWorkerCount {
 		random := rand.New(rand.NewPCG(t.Seed, ^uint64(index)))
@@ -98,11 +139,19 @@ func (g *consumerGroup) joinGroup(ctx context.Context, concurrency int, options 
 	if err != nil {
 		return nil, nil, err
 	}
-	member, err := conn.JoinGroup(ctx, r.topicPrefix+"trip/+", groupName, client.WithConcurrency(concurrency))
+	member, err := conn.JoinGroup(ctx, g.pattern, groupName, client.WithConcurrency(concurrency))
 	if err != nil {
 		r.disconnect(conn)
 	}
 	return conn, member, err
+}
+
+// callbackWriter calls itself for each write.
+type callbackWriter func()
+
+func (w callbackWriter) Write(data []byte) (int, error) {
+	w()
+	return len(data), nil
 }
 
 // runWorker consumes for a random time, and then leaves or closes its connection as a crash would. It ignores
@@ -110,14 +159,15 @@ func (g *consumerGroup) joinGroup(ctx context.Context, concurrency int, options 
 func (g *consumerGroup) runWorker(random *rand.Rand) {
 	r := g.traffic.run
 	var isInterrupted atomic.Bool
-	recordDial := client.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	// The SDK warns of each connection that it loses.
+	warnings := callbackWriter(func() {
 		// A gateway that stops gracefully must wait for the running calls.
 		if !r.isRestarting.Load() {
 			isInterrupted.Store(true)
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	})
-	conn, member, err := g.joinGroup(r.operations, 1+random.IntN(maxWorkerConcurrency), recordDial)
+	recordLoss := client.WithLogger(slog.New(slog.NewTextHandler(warnings, &slog.HandlerOptions{Level: slog.LevelWarn})))
+	conn, member, err := g.joinGroup(r.operations, 1+random.IntN(maxWorkerConcurrency), recordLoss)
 	if err != nil {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 func TestMemberKeepsItsLeasesWithOneHeartbeatRecord(t *testing.T) {
 	for lostShard := range wire.ShardID(shardCount) {
 		t.Run(fmt.Sprint(lostShard), func(t *testing.T) {
-			h := newHarness(t, 0, 0)
+			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
 			paused := h.addGateway()
 			holder, other := paused.startWorker(), h.startWorker()
 			for shard := range shardCount {

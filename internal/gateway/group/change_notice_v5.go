@@ -27,14 +27,7 @@ func (g *membership) publishNotice() {
 }
 
 func (g *membership) publishOnNoticeTopic(payload []byte) {
-	t := g.tier
-	content := wire.Content{UnixMicro: t.config.Clock.UnixMicro, Payload: payload}
-	notice := wire.PublishCommand{
-		Producer: t.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: g.getNoticeTopic(), Content: content.Append(nil),
-	}
-	isObsolete := new(false)
-	t.schedule(heartbeatInterval, func() { *isObsolete = true })
-	t.propose(t.config.Routes.FindShard(notice.Topic), notice.Append(nil), isObsolete, func(result) {})
+	g.publishOnTopic(g.getNoticeTopic(), payload)
 }
 
 // ConfirmSubscription implements egress.Sink. A change may have preceded it.
@@ -53,6 +46,3 @@ func (g *membership) ReportGap(*egress.Subscription, wire.GapReason) { g.request
 
 // FailSubscription implements egress.Sink. The next heartbeat subscribes again.
 func (g *membership) FailSubscription(*egress.Subscription, wire.Status, string) {}
-
-// AppendPrincipal implements egress.Sink.
-func (g *membership) AppendPrincipal(buffer []byte) []byte { return append(buffer, g.principal...) }

@@ -10,7 +10,10 @@ import (
 func TestLeaseRecordExtendsTheFormatOfThePreviousRelease(t *testing.T) {
 	const previousRecordBytes = 59
 	retryEnd := wire.ShardCursor{Generation: 1, Offset: 5}
-	record := leaseRecord{holder: 1, revision: wire.Position{Epoch: 2, Sequence: 3}, cursor: wire.ShardCursor{Generation: 1, Offset: 4}}
+	record := leaseRecord{
+		progress{cursor: wire.ShardCursor{Generation: 1, Offset: 4}},
+		leaseOwnership{holder: 1, revision: wire.Position{Epoch: 2, Sequence: 3}},
+	}
 	if encoded := record.encode(); len(encoded) != previousRecordBytes || decodeLease(encoded) != record {
 		t.Errorf("a record without a failure has %d bytes and decodes as %+v, expected %d and %+v", len(encoded), decodeLease(encoded), previousRecordBytes, record)
 	}

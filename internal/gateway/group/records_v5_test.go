@@ -10,7 +10,7 @@ import (
 
 // FuzzRecords checks that a decoded record survives its next write, and that any members get an assignment.
 func FuzzRecords(f *testing.F) {
-	f.Add((&leaseRecord{holder: 1, isOffered: true, failure: &failure{count: 3}}).encode())
+	f.Add((&leaseRecord{progress{failure: &failure{count: 3}}, leaseOwnership{holder: 1, isOffered: true}}).encode())
 	f.Add((&membershipRecord{isInitialized: true, entries: []memberEntry{{id: 1}, {id: 2, isLeaving: true}}}).encode())
 	f.Fuzz(func(t *testing.T, value []byte) {
 		lease, members := decodeLease(value), decodeMembership(value)

@@ -19,24 +19,14 @@ func (t *Groups) wasRecreatedSince(shard wire.ShardID, version wire.RecordVersio
 	return t.config.Routes.GetRoute(shard).Generation > version.GetGeneration()
 }
 
-// isListed reports whether the membership record lists the member, and no missing heartbeat can have changed that.
-func (m *Member) isListed() bool {
-	return m.tier.getTime() < m.group.validUntil && m.group.record.hasMember(m.id)
-}
-
-// proposeWhileListed is propose for a write without an expected version. Each attempt waits for isListed.
-func (m *Member) proposeWhileListed(shard wire.ShardID, command []byte, done func(answer result)) {
-	(&proposal{tier: m.tier, shard: shard, command: command, isAbandoned: &m.isRemoved, canSend: m.isListed, done: done}).send()
-}
-
 // isKnownToExist reports whether the group has a membership record that no operator can have deleted yet.
 func (g *membership) isKnownToExist() bool {
-	return !g.version.IsZero() && g.tier.getTime() < max(g.validUntil, g.writtenAt+heartbeatTimeout)
+	return !g.version.IsZero() && g.tier.getTime() < max(g.validUntil, g.writtenAt+leaseHeartbeatTimeout)
 }
 
 // checkListing reads the membership record, since this gateway may have missed that the member was replaced.
 func (m *Member) checkListing(done func(isListed bool)) {
-	g := m.group
+	g := m.membership
 	m.tier.propose(g.shard, buildRead(wire.RecordGet, g.key), &m.isRemoved, func(answer result) {
 		record := decodeMembership(answer.value)
 		isListed := record.hasMember(m.id)

@@ -15,17 +15,13 @@ import (
 const (
 	lateRecordPrefix = "group/late/"
 	latePollInterval = 500 * time.Millisecond
-	// minInterruptionWait lets the announcement or the report of a worker that has just reconnected arrive.
-	minInterruptionWait = 200 * time.Millisecond
 	// reconnectTimeout is how long the shards of a moved worker wait for its first announcement, unless it joins again.
 	// A gateway's death leaves it as long.
-	reconnectTimeout = heartbeatTimeout
+	reconnectTimeout = leaseHeartbeatTimeout
 	// minLateRecordLifetime outlasts the delay. A record also lasts as long as its messages, for a group without members.
 	minLateRecordLifetime = 2 * maxInterruptionDelay
 	// interruptionWriteTimeout is how long a report waits for the stopping gateway to store the call.
 	interruptionWriteTimeout = time.Second
-	// lateReportOverheadBytes estimates the memory of a report's proposals besides its digests.
-	lateReportOverheadBytes = 512
 )
 
 // lateAcknowledgments is a member's state for late records.
@@ -41,60 +37,18 @@ type lateRecord struct {
 	digests []byte
 }
 
-// interruptedCall describes the deliveries of one lease that had no result when their gateway stopped.
-type interruptedCall struct {
-	token wire.Position
-	// end is the cursor after them, or zero if that is unknown. digestSum is the sum of their digests.
-	end       wire.ShardCursor
-	digestSum uint64
-	// worker is zero unless the member was Moved.
-	worker movedWorker
-}
-
-// movedWorker has the JoinRequest.Client and the ID of a member that has ended.
-type movedWorker struct{ client, memberID uint64 }
-
 // hasRejoined reports whether the worker is a member again, and so has finished its calls.
 func (w movedWorker) hasRejoined(record *membershipRecord) bool {
 	return w.memberID != 0 && slices.ContainsFunc(record.entries, func(entry memberEntry) bool { return entry.client == w.client && entry.id != w.memberID })
 }
 
-func (l *lease) getInterruptedToken() wire.Position {
-	if l.failure == nil {
-		return wire.Position{}
-	}
-	return l.failure.interrupted.token
-}
+func (m *Member) makeLateKey() []byte { return []byte(lateRecordPrefix + m.membership.id) }
 
-// describeInterruptedCall covers first, which follows the cursor, and the pending deliveries directly after it.
-func (l *lease) describeInterruptedCall(first *delivery) interruptedCall {
-	call := interruptedCall{token: l.token, end: first.end, digestSum: first.digest, worker: first.report.worker}
-	for last, count := first, int32(0); count < l.inFlightCount; count++ {
-		if last = l.member.getDelivery(last.nextSequence); last.state != deliveryPending {
-			break
-		}
-		call.end, call.digestSum = last.end, call.digestSum+last.digest
-	}
-	return call
-}
-
-func sumDigests(digests []byte) (sum uint64) {
-	r := wire.NewReader(digests)
-	for range len(digests) / wire.MessageDigestBytes {
-		sum += r.ReadUint64()
-	}
-	return sum
-}
-
-func (m *Member) makeLateKey() []byte { return []byte(lateRecordPrefix + m.group.id) }
-
-// HandleLateAcknowledgment stores report if the lease of its shard waits for that call. It does not retain report.
-func (m *Member) HandleLateAcknowledgment(report *wire.GroupLateAcknowledgment) {
-	shard, token := report.Shard, report.Token
+// handleLateAcknowledgment stores report if the lease of its shard waits for that call.
+func (h *leaseHolder) handleLateAcknowledgment(report *wire.GroupLateAcknowledgment) {
+	m, shard, token := h.member, report.Shard, report.Token
 	reportBytes := lateReportOverheadBytes + len(report.Digests)
-	// The limit admits everything that a member can have had in flight. A report beyond it is dropped.
-	limitBytes := m.tier.shardCount*lateReportOverheadBytes + maxGrantedCredit*wire.MessageDigestBytes
-	if int(shard) >= m.tier.shardCount || token.IsZero() || m.lateReportBytes+reportBytes > limitBytes {
+	if m.lateReportBytes+reportBytes > m.tier.computeLateReportLimit() {
 		return
 	}
 	m.lateReportBytes += reportBytes
@@ -120,10 +74,11 @@ func (m *Member) HandleLateAcknowledgment(report *wire.GroupLateAcknowledgment) 
 // checkInterruption passes whether the lease of shard waits for the call with token. Until deadline, it waits for the
 // release by a holder that is no longer a member, since the worker's next join can overtake that write.
 func (m *Member) checkInterruption(shard wire.ShardID, token wire.Position, deadline time.Duration, done func(isInterrupted bool)) {
-	m.tier.propose(shard, buildRead(wire.RecordGet, m.group.leaseKey), &m.isRemoved, func(stored result) {
+	m.tier.propose(shard, buildRead(wire.RecordGet, m.membership.leaseKey), &m.isRemoved, func(stored result) {
 		record := decodeLease(stored.value)
 		isInterrupted := record.failure != nil && record.failure.interrupted.token == token
-		if isInterrupted || record.holder == 0 || m.group.record.hasMember(record.holder) || m.tier.getTime() >= deadline {
+		if isInterrupted || record.holder == 0 || m.membership.record.hasMember(record.holder) ||
+			m.tier.getTime() >= deadline {
 			done(isInterrupted)
 			return
 		}
@@ -148,7 +103,8 @@ func (l *lease) waitForInterruptedCall(waitedSince, deadline time.Duration, done
 		}
 		// No report follows the call of a gap notice, which has no end.
 		call := l.failure.interrupted
-		if hasNoticeEnded := call.end == (wire.ShardCursor{}) && call.worker.hasRejoined(&m.group.record); client != 0 && !hasNoticeEnded {
+		hasNoticeEnded := call.end == (wire.ShardCursor{}) && call.worker.hasRejoined(&m.membership.record)
+		if client != 0 && !hasNoticeEnded {
 			pollAfter(latePollInterval)
 		} else {
 			done()
@@ -178,7 +134,7 @@ func (l *lease) waitForInterruptedCall(waitedSince, deadline time.Duration, done
 func (l *lease) isWorkerReconnecting(waitedSince time.Duration) bool {
 	m, worker := l.member, l.failure.interrupted.worker
 	elapsed := max(l.measureTimeSinceFailure(), m.tier.getTime()-waitedSince)
-	return worker.memberID != 0 && elapsed < reconnectTimeout && !worker.hasRejoined(&m.group.record)
+	return worker.memberID != 0 && elapsed < reconnectTimeout && !worker.hasRejoined(&m.membership.record)
 }
 
 // acceptLateRecord passes a completely reported call without a read, which would give a gap for a message that has been
@@ -222,7 +178,7 @@ func (l *lease) passIfAcknowledged(message *wire.FilterMessage) bool {
 }
 
 // passAcknowledgedEntries is passIfAcknowledged for the messages that were queued behind a gap notice.
-func (l *lease) passAcknowledgedEntries() {
+func (l *lease) passAcknowledgedEntries(*strand) {
 	for len(l.member.lateRecords) > 0 && l.queue != nil && l.head == headUnlisted {
 		head := *l.queue.getHead()
 		if topic, _ := l.queue.getHeadData(); head.gap != wire.GapNone || !l.takeLateDigest(topic, head.position) {

@@ -22,11 +22,12 @@ const (
 	maxAnnouncementCount = 14 * maxOwnedRecordCount
 )
 
-// takeoverToken, which no delivery has, is the interruptedCall.token of a lease that was released between its takeover and leaseActive.
+// takeoverToken, which no delivery has, is the interruptedCall.token of a lease that was released between its
+// takeover and strandActive.
 var takeoverToken = wire.Position{Sequence: 1}
 
-// RunningCallBudget limits one connection's writes of running records. The zero value has none.
-type RunningCallBudget struct {
+// runningWriteBudget limits one connection's writes of running records. The zero value has none.
+type runningWriteBudget struct {
 	// recent has the announcements of the last runningWriteTimeout, which follow expiredCount others.
 	recent       fifo.Queue[*announcement]
 	expiredCount int
@@ -46,9 +47,9 @@ type announcementWriter struct{ nextIndex, writeCount int }
 
 func makeRunningKey(groupID string) []byte { return []byte(wire.GroupRunningPrefix + groupID) }
 
-// RecordRunningCalls writes the running records of calls for an encoded principal, whose permission the caller has checked.
-// client is the worker's JoinRequest.Client.
-func (t *Groups) RecordRunningCalls(budget *RunningCallBudget, principal string, client uint64, calls *wire.GroupRunningCalls) {
+func (t *Groups) writeRunningRecords(
+	budget *runningWriteBudget, principal string, client uint64, calls *wire.GroupRunningCalls,
+) {
 	if budget.recent.Len() >= maxAnnouncementCount {
 		return
 	}
@@ -73,7 +74,7 @@ func (t *Groups) RecordRunningCalls(budget *RunningCallBudget, principal string,
 	t.schedule(runningWriteTimeout, func() { t.expireAnnouncement(budget) })
 }
 
-func (t *Groups) startRunningWrites(budget *RunningCallBudget, shard int) {
+func (t *Groups) startRunningWrites(budget *runningWriteBudget, shard int) {
 	w := &budget.shards[shard]
 	w.nextIndex = max(w.nextIndex, budget.expiredCount)
 	for ; w.writeCount < maxRunningWritesPerShard && w.nextIndex < budget.expiredCount+budget.recent.Len(); w.nextIndex++ {
@@ -89,12 +90,12 @@ func (t *Groups) startRunningWrites(budget *RunningCallBudget, shard int) {
 }
 
 // expireAnnouncement abandons the writes of the oldest one.
-func (t *Groups) expireAnnouncement(budget *RunningCallBudget) {
+func (t *Groups) expireAnnouncement(budget *runningWriteBudget) {
 	oldest := budget.recent.Pop()
 	oldest.isAbandoned = true
 	budget.expiredCount++
 	if budget.recent.Len() == 0 {
-		*budget = RunningCallBudget{}
+		*budget = runningWriteBudget{}
 		return
 	}
 	for shard := oldest.unwritten.FindNext(0); shard >= 0; shard = oldest.unwritten.FindNext(shard + 1) {
@@ -107,7 +108,7 @@ func (t *Groups) expireAnnouncement(budget *RunningCallBudget) {
 
 // readRunningRecord passes the JoinRequest.Client of the worker that announces a call on the lease's shard, or 0.
 func (l *lease) readRunningRecord(done func(client uint64)) {
-	l.propose(buildRead(wire.RecordGet, makeRunningKey(l.member.group.id)), func(stored result) {
+	l.propose(buildRead(wire.RecordGet, makeRunningKey(l.member.membership.id)), func(stored result) {
 		if stored.isRefused() {
 			stored.value = nil
 		}
@@ -120,7 +121,8 @@ func (l *lease) readRunningRecord(done func(client uint64)) {
 func (l *lease) waitForPreviousWorker(waiting ticket, done func()) {
 	m := l.member
 	l.readRunningRecord(func(client uint64) {
-		if client == 0 || slices.ContainsFunc(m.group.record.entries, func(entry memberEntry) bool { return entry.client == client }) {
+		isCaller := func(entry memberEntry) bool { return entry.client == client }
+		if client == 0 || slices.ContainsFunc(m.membership.record.entries, isCaller) {
 			done()
 		} else if waiting.isValid() {
 			m.tier.schedule(takeoverDelay, func() { l.waitForPreviousWorker(waiting, done) })

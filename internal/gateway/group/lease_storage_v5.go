@@ -30,7 +30,7 @@ type leaseStorage struct {
 	pollCount uint8
 	// isCommitDue means that the lease has changed since the start of its last write.
 	isWriting, isCommitDue bool
-	// isTakeover means that the previous holder has not released the lease. It lasts until leaseActive.
+	// isTakeover means that the previous holder has not released the lease. It lasts until strandActive.
 	isTakeover bool
 }
 
@@ -39,11 +39,11 @@ func (l *lease) propose(command []byte, done func(answer result)) {
 }
 
 func (l *lease) writeRecord(done func(answer result)) {
-	l.propose(l.member.buildLeaseSwap(l.version, &l.leaseRecord), done)
+	l.propose(l.member.buildLeaseSwap(l.version, l.getRecord()), done)
 }
 
 func (m *Member) buildLeaseSwap(expected wire.RecordVersion, record *leaseRecord) []byte {
-	command := m.tier.makeSwapCommand(m.group.leaseKey, m.request.Principal, expected, record.encode())
+	command := m.tier.makeSwapCommand(m.membership.leaseKey, m.request.Principal, expected, record.encode())
 	command.Filter = []byte(m.request.Filter)
 	return command.Append(nil)
 }
@@ -51,7 +51,7 @@ func (m *Member) buildLeaseSwap(expected wire.RecordVersion, record *leaseRecord
 // readRecord starts an attempt to acquire the lease.
 func (l *lease) readRecord() {
 	if l.shouldHold() {
-		l.propose(buildRead(wire.RecordGetOrStart, l.member.group.leaseKey), l.acquireIfFree)
+		l.propose(buildRead(wire.RecordGetOrStart, l.member.membership.leaseKey), l.acquireIfFree)
 	} else {
 		l.end()
 	}
@@ -62,7 +62,7 @@ func (l *lease) acquireIfFree(stored result) {
 	if stored.isRefused() {
 		m.failForRefusal(stored)
 	}
-	l.isBorrowed = record.holder == m.id && (record.isOffered || l.isBorrowed)
+	l.wasOffered = record.holder == m.id && (record.isOffered || l.wasOffered)
 	if !l.shouldHold() {
 		l.end()
 		return
@@ -70,7 +70,7 @@ func (l *lease) acquireIfFree(stored result) {
 	if record.holder != l.holder || record.isOffered != l.isOffered {
 		l.takeoverAt = 0
 	}
-	l.leaseRecord, l.version = record, stored.getVersion()
+	l.progress, l.leaseOwnership, l.version = record.progress, record.leaseOwnership, stored.getVersion()
 	if len(stored.value) == 0 {
 		l.cursor = m.tier.findOldestCursor(l.shard, stored)
 		// The group's creation wrote the record, so it was evicted or lost, and acknowledged messages may repeat.
@@ -84,7 +84,7 @@ func (l *lease) acquireIfFree(stored result) {
 		return
 	}
 	l.isTakeover = l.isTakeover || l.holder != 0 && !l.isOffered
-	l.holder, l.revision = m.id, convertToRevision(m.group.version)
+	l.holder, l.revision = m.id, convertToRevision(m.membership.version)
 	l.isOffered = false
 	l.heldSince = m.tier.getTime()
 	if l.version.IsZero() {
@@ -94,18 +94,13 @@ func (l *lease) acquireIfFree(stored result) {
 	}
 }
 
-// findOldestCursor takes the answer to a wire.RecordGetOrStart that has found no record.
-func (t *Groups) findOldestCursor(shard wire.ShardID, start result) wire.ShardCursor {
-	return t.config.Routes.FindOldestCursor(start.status, wire.MakeEmptySpan(shard, wire.ConvertToShardCursor(start.position))).GetEnd()
-}
-
 // createRecord acquires a lease whose record is absent, unless that is because the group was deleted.
 func (l *lease) createRecord() {
 	m := l.member
 	m.readFence(l.shard, func(fence wire.RecordVersion) {
 		m.checkListing(func(isListed bool) {
 			if isListed {
-				m.proposeWhileListed(l.shard, m.buildLeaseSwap(fence, &l.leaseRecord), l.finishAcquisition)
+				m.proposeWhileListed(l.shard, m.buildLeaseSwap(fence, l.getRecord()), l.finishAcquisition)
 			} else {
 				m.tier.schedule(l.computePollDelay(), l.readRecord)
 			}
@@ -115,7 +110,7 @@ func (l *lease) createRecord() {
 
 // checkAvailability reports whether the stored holder permits an acquisition.
 func (l *lease) checkAvailability() bool {
-	m, g, delay := l.member, l.member.group, takeoverDelay
+	m, g, delay := l.member, l.member.membership, takeoverDelay
 	switch {
 	case l.holder == 0 || l.holder == m.id:
 		return true
@@ -219,7 +214,7 @@ func (m *Member) renewLeases() {
 }
 
 func (l *lease) commitIfHeld() {
-	if leaseAcquiring < l.state && l.state < leaseLost && !l.isWriting {
+	if strandStarting < l.state && l.state < strandLost && !l.isWriting {
 		l.commit(l.continueIfIdle)
 	}
 }
@@ -255,7 +250,7 @@ func (l *lease) commit(done func()) {
 		l.isWriting, l.version = false, answer.getVersion()
 		switch {
 		case answer.isRefused():
-			l.setState(leaseLost)
+			l.setState(strandLost)
 			m.failForRefusal(answer)
 			l.continueIfIdle()
 		case answer.status != wire.StatusConflict:

@@ -2,7 +2,6 @@ package group
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,21 +13,9 @@ import (
 // change makes every gateway read, so without a pause the bytes of a deploy would grow with the cube of the members.
 const readPausePerEntry = 200 * time.Microsecond
 
-const (
-	// A join of a full group is repeated for fullGroupTimeout before it is refused. The view of the record may be out of
-	// date, and a member's leave is confirmed before its gateway has removed the entry.
-	fullGroupTimeout    = time.Second
-	fullGroupRetryDelay = 250 * time.Millisecond
-)
-
 // membership is one group on this gateway: its view of the membership record, and the local members.
 type membership struct {
-	tier *Groups
-	groupKeys
-	filter, name string
-	members      []*Member
-	// principal is charged for the membership record. It is that of the latest local member.
-	principal string
+	localGroup
 
 	record  membershipRecord
 	version wire.RecordVersion
@@ -44,8 +31,7 @@ type membership struct {
 	// readAt is when the last read was sent, and writtenAt the last acknowledged write.
 	readAt, writtenAt time.Duration
 	// nameRenewalAt is the time from which a write also stores the name record.
-	nameRenewalAt                     time.Duration
-	nextExpiryLogAt, nextRefusalLogAt time.Duration
+	nameRenewalAt time.Duration
 	// conflictCount counts the writes that ended in a conflict since the last acknowledged one.
 	conflictCount int
 	// creatorID is the last local member that has created all lease records, or 0.
@@ -58,8 +44,8 @@ type membership struct {
 	// One read, write or backoff is under way while isBusy.
 	isBusy, needsRead, needsWrite, needsNotice bool
 	// hasLostRecord is set from the loss of an initialized record with its shard until its replacement is initialized.
-	hasLostRecord                  bool
-	hasWarnedOfLongCalls, isClosed bool
+	hasLostRecord bool
+	isClosed      bool
 }
 
 func (t *Groups) findOrCreateMembership(filter, name string) *membership {
@@ -67,7 +53,7 @@ func (t *Groups) findOrCreateMembership(filter, name string) *membership {
 	if g := t.memberships[id]; g != nil {
 		return g
 	}
-	g := &membership{tier: t, groupKeys: t.makeGroupKeys(id), filter: filter, name: name}
+	g := &membership{localGroup: localGroup{tier: t, groupKeys: t.makeGroupKeys(id), filter: filter, name: name}}
 	g.notices.Sink = g
 	t.memberships[id] = g
 	t.attachHeartbeat(g)
@@ -160,7 +146,7 @@ func (g *membership) writeRecord() {
 			// The first conflict is with an earlier write. Later ones are with gateways that write now, so the
 			// version is out of date after the backoff.
 			if g.conflictCount > 1 {
-				t.schedule(t.computeBackoff(heartbeatInterval, g.conflictCount-2), g.readRecord)
+				t.schedule(t.computeBackoff(leaseHeartbeatInterval, g.conflictCount-2), g.readRecord)
 				return
 			}
 		default:
@@ -268,7 +254,7 @@ func (g *membership) deferJoins(waiting []*Member) {
 		if deadline := cmp.Or(g.joinDeadlines[m.id], now+fullGroupTimeout); now < deadline {
 			deadlines[m.id] = deadline
 		} else {
-			m.fail(Left, wire.StatusRateLimit, fmt.Sprintf("group %q is at its limit of %d members", g.name, maxMemberCount))
+			m.failForFullGroup()
 		}
 	}
 	g.joinDeadlines = deadlines

@@ -2,8 +2,6 @@ package group
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
@@ -14,14 +12,8 @@ const (
 	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
 	maxOwnedRecordCount = 1024
 	// maxMemberCount bounds the membership record to 15 KB.
-	maxMemberCount = 512
+	maxMemberCount = wire.MaxGroupMemberCount
 )
-
-// ComputeID returns a group's ID. It omits the token's subject, so that any permitted worker continues the group.
-func ComputeID(filter, name string) string {
-	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(nil, filter), name))
-	return hex.EncodeToString(digest[:16])
-}
 
 // groupKeys names the records of the group with the ID id.
 type groupKeys struct {

@@ -1,0 +1,230 @@
+package group
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A worker that sends its own signs of life is replaced after workerLiveness without one. For any other, only its
+	// gateway is heard, and gatewayLiveness leaves a stock client the time to reconnect.
+	workerLiveness  = wire.GroupWorkerLiveness
+	gatewayLiveness = 3 * time.Second
+)
+
+// attachmentState only increases.
+type attachmentState uint8
+
+const (
+	// attachmentJoining has at most one command in flight, each with a new ID. A repeated join could otherwise follow
+	// the member's timeout, and add it again without the shards that the attachment believes to own.
+	attachmentJoining attachmentState = iota
+	// attachmentCurrent lasts until the coordinator has answered its last command, or has rejected one.
+	attachmentCurrent
+	attachmentEnded
+)
+
+// attachment is the coordination of a member by its group's coordinator.
+type attachment struct {
+	member *Member
+	link   *coordinatorLink
+	state  attachmentState
+	// worker and id are those of a wire.GroupCommand. id is 0 while the coordinator cannot know of the attachment.
+	worker, id uint64
+	joinedAt   time.Duration
+	// validUntil is the time up to which the coordinator cannot have removed the member.
+	validUntil time.Duration
+	// knownRevision, otherMemberCount and hasMoreGrants are from the latest wire.GroupUpdate.
+	knownRevision    uint64
+	otherMemberCount int
+	hasMoreGrants    bool
+
+	// shards is indexed by shard. It keeps a released one, to recognize a grant that preceded the release.
+	shards     []*ownedShard
+	ownedCount int
+	// strands has those of the owned shards' topics.
+	strands map[wire.GroupCall]*strand
+	// assignmentChange waits for sendAssignmentChange.
+	assignmentChange      wire.GroupAssignment
+	isStallCheckScheduled bool
+	outlastingCalls
+	heartbeatSender
+}
+
+func (m *Member) attachToCoordinator() {
+	t, link := m.tier, m.tier.findOrCreateLink(m.request.Filter, m.request.Name)
+	a := &attachment{
+		member: m, link: link, worker: m.request.Client, joinedAt: t.getTime(),
+		shards: make([]*ownedShard, t.shardCount), strands: make(map[wire.GroupCall]*strand),
+	}
+	// A connection that subscribes again must not replace its own member, which still waits for acknowledgments.
+	if previous := link.findAttachment(a.worker); previous != nil && previous.member.state == memberDraining {
+		a.worker = t.drawID()
+	}
+	m.coordination, m.group = a, &link.localGroup
+	link.members, link.principal = append(link.members, m), m.request.Principal
+	a.declareCalls()
+	a.requestHeartbeat()
+	t.scheduleAligned(heartbeatInterval, a.runTick)
+}
+
+// computeLiveness returns how much longer the member is to last without a further sign of life.
+func (a *attachment) computeLiveness() time.Duration {
+	if worker := a.member.request.TopicWorker; worker != nil && a.member.state < memberClosed {
+		return max(workerLiveness-worker.MeasureSilence(), 0)
+	}
+	return gatewayLiveness
+}
+
+func (a *attachment) isValid() bool          { return a.member.tier.getTime() < a.validUntil }
+func (a *attachment) isListed() bool         { return a.state == attachmentCurrent && a.isValid() }
+func (a *attachment) countOtherMembers() int { return a.otherMemberCount }
+func (a *attachment) countShards() int       { return a.ownedCount }
+func (a *attachment) mayFindGap() bool       { return a.hasMoreGrants }
+
+func (a *attachment) findReader(shard wire.ShardID) shardReader {
+	if o := a.shards[shard]; o != nil && o.isReading {
+		return o
+	}
+	return nil
+}
+
+func (a *attachment) listShards(yield func(*ownedShard) bool) {
+	for _, o := range a.shards {
+		if o != nil && !o.isReleased && !yield(o) {
+			return
+		}
+	}
+}
+
+func (a *attachment) listStrands(yield func(*strand) bool) {
+	for o := range a.listShards {
+		for _, s := range o.strands {
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+func (a *attachment) listCursors(yield func(wire.ShardID, wire.ShardCursor) bool) {
+	for o := range a.listShards {
+		if !yield(o.id, o.findOldestCursor()) {
+			return
+		}
+	}
+}
+
+// applyUpdate takes the answer from a generation of the home shard. An answer that was overtaken has nothing new.
+func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Generation) {
+	m := a.member
+	a.otherMemberCount = int(update.OtherMemberCount)
+	if m.state == memberJoining {
+		m.activate()
+	}
+	if update.Revision <= a.knownRevision || m.state >= memberClosed {
+		return
+	}
+	a.knownRevision, a.hasMoreGrants = update.Revision, update.HasMore
+	for index := range update.Grants {
+		grant := &update.Grants[index]
+		o, token := a.shards[grant.Shard], wire.MakeFencingToken(generation, grant.Token)
+		if o == nil || o.token != token {
+			o = a.addShard(grant, token)
+		}
+		if !o.isReleased {
+			o.applyGrant(grant)
+		}
+	}
+	a.sendAssignmentChange()
+	if update.HasMore {
+		a.requestHeartbeat()
+	}
+}
+
+// recordAssignmentChange takes the zero tenure for a lost shard.
+func (a *attachment) recordAssignmentChange(shard wire.ShardID, tenure wire.Position) {
+	if a.member.request.TopicWorker == nil {
+		return
+	}
+	if len(a.assignmentChange.Shards) == 0 {
+		a.member.tier.schedule(0, a.sendAssignmentChange)
+	}
+	a.assignmentChange.Shards = append(a.assignmentChange.Shards, wire.ShardTenure{Shard: shard, Tenure: tenure})
+}
+
+// sendAssignmentChange also tells the worker once that it has heard of all the shards from before this join.
+func (a *attachment) sendAssignmentChange() {
+	m, change := a.member, &a.assignmentChange
+	// The worker must not start a delivery of a shard after it has been told of its loss.
+	m.sendRecalls()
+	becomesComplete := !change.IsComplete && !a.hasMoreGrants
+	if m.request.TopicWorker != nil && m.state < memberClosed && (len(change.Shards) > 0 || becomesComplete) {
+		change.IsComplete = change.IsComplete || becomesComplete
+		m.request.TopicWorker.ChangeAssignment(change)
+	}
+	change.Shards = nil
+}
+
+func (a *attachment) announceLeave() {
+	if m := a.member; m.state == memberClosed {
+		m.tier.schedule(releaseTimeout, m.remove)
+	}
+	for o := range a.listShards {
+		if !a.keepsShards {
+			o.release(0)
+		}
+	}
+	a.requestHeartbeat()
+}
+
+func (a *attachment) handleRemoval() {
+	a.state = attachmentEnded
+	a.link.closeIfUnused()
+}
+
+// end follows an answer after which the coordinator has no use for further commands.
+func (a *attachment) end() {
+	a.member.failForRemoval()
+	a.member.remove()
+}
+
+// prepareClose keeps the member for a worker that may return through another gateway, and keeps other members from
+// the topics of its calls meanwhile.
+func (a *attachment) prepareClose(reason CloseReason) CloseReason {
+	m, isTopicWorker := a.member, a.member.request.TopicWorker != nil
+	if reason == interrupted && isTopicWorker {
+		// Its next join says which calls still run, so no delay has to guess.
+		reason = Moved
+	}
+	if (reason != Moved && reason != ClosedInDrain) || !m.CanAnnounceCalls() {
+		return reason
+	}
+	calls := a.listCalls()
+	for o := range a.listShards {
+		for _, s := range o.strands {
+			if s.inFlightCount > 0 {
+				calls = append(calls, s.getCall())
+			}
+		}
+		if o.hasNoticeInFlight() {
+			calls = append(calls, wire.GroupCall{Shard: o.id, Key: wire.WholeShardKey})
+		}
+	}
+	// Any other worker joins again only after its calls, so its shards move.
+	a.keepsShards = isTopicWorker && !a.wasLeaving
+	switch {
+	case len(calls) == 0 && !a.keepsShards:
+		return reason
+	case isTopicWorker:
+		a.detachTimeout = workerLiveness
+	case reason == Moved:
+		a.detachTimeout = gatewayLiveness
+	default:
+		a.detachTimeout = minInterruptionWait
+	}
+	a.declaredCalls, a.handedOver = calls, nil
+	a.callVersion++
+	return reason
+}

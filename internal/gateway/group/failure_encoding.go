@@ -1,0 +1,64 @@
+package group
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// encode returns a wire.BlockedTopic.Failure. It accepts a nil receiver.
+func (f *failure) encode() []byte {
+	if f == nil {
+		return nil
+	}
+	return f.appendHistory(wire.AppendPosition(nil, f.retryEnd.ConvertToPosition()), false)
+}
+
+// decodeFailure returns nil for an empty input.
+func decodeFailure(encoded []byte) *failure {
+	if len(encoded) == 0 {
+		return nil
+	}
+	r := wire.NewReader(encoded)
+	f := &failure{retryEnd: wire.ConvertToShardCursor(r.ReadPosition())}
+	f.readHistory(&r)
+	return f
+}
+
+// appendHistory appends all fields but retryEnd, as they end a lease record. That has isOffered among them.
+func (f *failure) appendHistory(buffer []byte, isOffered bool) []byte {
+	buffer = wire.AppendUint64(wire.AppendUint16(buffer, f.count), uint64(f.messageUnixMicro))
+	buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(f.lastUnixMicro)), uint64(f.delay))
+	buffer = wire.AppendPosition(wire.AppendUint64(buffer, uint64(f.duration)), f.deadLetterEnd.ConvertToPosition())
+	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.countAtOffer), f.sizeRefusalCount)
+	buffer = append(buffer, byte(f.evidence), byte(f.kind), f.kindChangeCount)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, f.wasReportedSingly), isOffered)
+	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
+	buffer = wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
+	buffer = wire.AppendUint64(buffer, uint64(f.startUnixMicro))
+	if call := f.interrupted; !call.token.IsZero() {
+		buffer = wire.AppendPosition(wire.AppendPosition(buffer, call.token), call.end.ConvertToPosition())
+		buffer = wire.AppendUint64(buffer, call.digestSum)
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, call.worker.client), call.worker.memberID)
+	}
+	return buffer
+}
+
+// readHistory leaves absent fields zero.
+func (f *failure) readHistory(r *wire.Reader) (isOffered bool) {
+	f.count = max(f.count, r.ReadUint16())
+	f.messageUnixMicro = int64(r.ReadUint64())
+	f.lastUnixMicro, f.delay = int64(r.ReadUint64()), time.Duration(r.ReadUint64())
+	f.duration, f.deadLetterEnd = time.Duration(r.ReadUint64()), wire.ConvertToShardCursor(r.ReadPosition())
+	f.countAtOffer, f.sizeRefusalCount = r.ReadUint16(), r.ReadUint16()
+	f.evidence, f.kind = evidence(r.ReadUint8()), failureKind(r.ReadUint8())
+	f.kindChangeCount, f.wasReportedSingly = r.ReadUint8(), r.ReadBool()
+	isOffered = r.ReadBool()
+	f.crashCount, f.reportedCount = r.ReadUint16(), r.ReadUint16()
+	f.failedEnd, f.hasBorrowerFailed = wire.ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
+	f.startUnixMicro = int64(r.ReadUint64())
+	f.interrupted = interruptedCall{token: r.ReadPosition(), end: wire.ConvertToShardCursor(r.ReadPosition())}
+	f.interrupted.digestSum = r.ReadUint64()
+	f.interrupted.worker = movedWorker{client: r.ReadUint64(), memberID: r.ReadUint64()}
+	return isOffered
+}
