@@ -42,7 +42,8 @@ func checkProposal(propose *wire.Propose) (wire.CommandKind, error) {
 	}
 	kind := wire.CommandKind(propose.Command[0])
 	isStateCommand := kind == wire.CommandRecord || kind == wire.CommandDeadLetter || kind == wire.CommandPinFilters ||
-		kind == wire.CommandGroup
+		kind == wire.CommandGroup || kind == wire.CommandRecordBatch || kind == wire.CommandReclaim ||
+		kind == wire.CommandHolderKeepalive
 	if kind != wire.CommandPublish && !kind.IsTouch() && !isStateCommand {
 		return 0, fmt.Errorf("%w proposal: only a leader appends a command of kind %d", wire.ErrMalformed, kind)
 	}
@@ -67,6 +68,8 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 		return s.propose(origin, propose.Cookie, propose.Command, true), nil
 	case s.state.IsInheriting():
 		return wire.StatusBusy, nil
+	case kind == wire.CommandHolderKeepalive:
+		return s.answerHolderKeepalive(origin)
 	case kind == wire.CommandPinFilters:
 		s.limitPins(propose.Command)
 	}

@@ -52,6 +52,7 @@ type shard struct {
 	purgeExchange           purgeExchange
 	timeBound               logTimeBound
 	comparison              comparison
+	holders                 holderWatch
 	// purgeRequesters have asked for the purges, and get the later ones too.
 	purgeRequesters []link.Session
 	// lastUpgrade is the latest one that this replica has appended.

@@ -82,6 +82,7 @@ func (s *shard) maintain() {
 	s.evictAbandonedLeases()
 	s.evictAbandonedGroups()
 	s.cancelBannedWills()
+	s.endLostHolds()
 	s.proposeComparison()
 	if s.group.IsLeader() && s.group.GetLogTime() >= s.state.GetNextDeadline() {
 		s.proposeControl(0, wire.TickCommand)

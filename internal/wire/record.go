@@ -150,8 +150,13 @@ type RecordCommand struct {
 	// keeps its first filter, whose gaps are exact for as long as the record exists. With RecordGetOrStart, the start
 	// follows what rules have expired of the filter, and the value with StatusUnknown is its GapReceipt.
 	Filter []byte
-	Value  []byte
+	// Hold, which needs Version6, defers the time to live of a written or renewed record until that hold ends.
+	Hold  Hold
+	Value []byte
 }
+
+// heldOperation is an escape in the encoded Operation, which Hold and the rest of the Operation follow.
+const heldOperation RecordOperation = 0xfe
 
 // filteredOperation is an escape in the encoded Operation, which Filter and the Operation follow.
 const filteredOperation RecordOperation = 0xff
@@ -159,6 +164,9 @@ const filteredOperation RecordOperation = 0xff
 // Append appends the command with its kind.
 func (c *RecordCommand) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(CommandRecord))
+	if c.Hold != (Hold{}) || c.Operation == heldOperation {
+		buffer = c.Hold.Append(append(buffer, byte(heldOperation)))
+	}
 	if len(c.Filter) > 0 || c.Operation == filteredOperation {
 		buffer = AppendBytes16(append(buffer, byte(filteredOperation)), c.Filter)
 	}
@@ -172,7 +180,10 @@ func (c *RecordCommand) Append(buffer []byte) []byte {
 func (c *RecordCommand) Decode(command []byte) error {
 	r := NewReader(command)
 	r.ReadUint8()
-	c.Operation, c.Filter = RecordOperation(r.ReadUint8()), nil
+	c.Operation, c.Filter, c.Hold = RecordOperation(r.ReadUint8()), nil, Hold{}
+	if c.Operation == heldOperation {
+		c.Hold, c.Operation = r.ReadHold(), RecordOperation(r.ReadUint8())
+	}
 	if c.Operation == filteredOperation {
 		c.Filter, c.Operation = r.ReadBytes16(), RecordOperation(r.ReadUint8())
 	}

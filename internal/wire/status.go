@@ -13,6 +13,8 @@ const (
 	StatusRetry Status = 1
 	// StatusUnknown means that the cluster can no longer tell whether an earlier attempt was accepted.
 	StatusUnknown Status = 2
+	// StatusUnlogged is a leader's own answer to a command that enters no log. No client receives it.
+	StatusUnlogged Status = 3
 )
 
 // With these statuses the attempt had no effect, and the producer sends it again.
@@ -52,6 +54,7 @@ var statusDescriptions = map[Status]string{
 	StatusAcknowledged:       "acknowledged",
 	StatusRetry:              "the attempt was interrupted",
 	StatusUnknown:            "the cluster no longer knows whether an earlier attempt was accepted",
+	StatusUnlogged:           "answered without a log entry",
 	StatusNotLeader:          "the shard's leader changed",
 	StatusPredecessorMissing: "an earlier publish on the topic is missing",
 	StatusTooOld:             "the attempt was in transit for too long",

@@ -57,6 +57,8 @@ func (s *Shard) EstimateDemand(command []byte) Demand {
 		}
 	case kind == wire.CommandRecord && record.Decode(command) == nil:
 		return s.estimateRecordDemand(&record)
+	case kind == wire.CommandRecordBatch:
+		return s.estimateBatchDemand(command)
 	case kind == wire.CommandGroup:
 		return s.estimateGroupDemand(command)
 	case kind == wire.CommandDeadLetter:

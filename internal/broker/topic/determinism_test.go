@@ -77,7 +77,26 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 			command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
 		}
 	}
+	if g.reference.version >= wire.Version6 && g.random.IntN(2) == 0 {
+		command.Hold = wire.Hold{Node: wire.NodeID(1 + g.random.IntN(2)), Serial: 1 + g.random.Uint64N(6)}
+	}
 	return command.Append(nil)
+}
+
+func (g *commandGenerator) drawHoldCommand() []byte {
+	if g.random.IntN(3) == 0 {
+		return wire.RecordBatch(nil).Add(g.drawRecordCommand()).Add(g.drawRecordCommand())
+	}
+	list := wire.HoldList{
+		Kind: wire.CommandHolderLost + wire.CommandKind(g.random.IntN(2)), Node: wire.NodeID(1 + g.random.IntN(2)),
+		LastSerial: g.random.Uint64N(7),
+	}
+	for serial := range uint64(7) {
+		if g.random.IntN(4) > 0 {
+			list.Serials = append(list.Serials, serial)
+		}
+	}
+	return list.Append(nil)
 }
 
 func (g *commandGenerator) drawDeadLetterCommand() []byte {
@@ -192,6 +211,8 @@ func (g *commandGenerator) drawCommand() []byte {
 		return g.drawDeadLetterCommand()
 	case draw < 110:
 		return g.drawGroupCommand()
+	case draw < 122 && g.reference.version >= wire.Version6:
+		return g.drawHoldCommand()
 	}
 	return g.drawPublish()
 }

@@ -98,6 +98,7 @@ func (s *Shard) selectInheritedKind(message *retainedEntry) byte {
 
 func (r *keyedRecord) shiftTimes(offset time.Duration) {
 	r.writtenAt += offset
+	r.hold.heldAt += offset
 	r.expiresAt = shiftExpiry(r.expiresAt, offset)
 }
 

@@ -31,6 +31,7 @@ type keyedRecord struct {
 	// writtenAt is the log time at which value was written.
 	writtenAt, expiresAt time.Duration
 	queueIndex           int
+	hold                 recordHold
 	// filter is nil unless the record holds a cursor (consumer_filters.go). forgottenRedeliveryOffset is then the
 	// offset from which no forgotten topic had a redelivery for the record's group.
 	filter                    *consumerFilter
@@ -82,6 +83,7 @@ type recordSet struct {
 	filters     consumerFilterSet
 	// willsBySession has the pending wills with a wire.WillFence, in no order.
 	willsBySession map[uint64][]*keyedRecord
+	holders        map[wire.NodeID]*holder
 	usageAccount
 }
 
@@ -94,6 +96,7 @@ func (s *recordSet) add(record *keyedRecord) {
 	s.countGroupRecord(record, 1)
 	s.ledger.countWideSession(record, 1)
 	s.indexWill(record)
+	s.indexHold(record)
 	s.filters.countRecord(record, 1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage())
 }
@@ -107,10 +110,11 @@ func (s *recordSet) remove(record *keyedRecord) {
 	s.countGroupRecord(record, -1)
 	s.ledger.countWideSession(record, -1)
 	s.unindexWill(record)
+	s.unindexHold(record)
 	s.filters.countRecord(record, -1)
 	s.charge(record.owner, decodeOwner([]byte(record.owner)), record.getUsage().negate())
 	if len(s.queue) == 0 {
-		s.byKey, s.queue, s.willsBySession = nil, nil, nil
+		s.byKey, s.queue, s.willsBySession, s.holders = nil, nil, nil, nil
 	}
 }
 
@@ -132,7 +136,7 @@ func (s *Shard) getRecordDeadline() time.Duration {
 
 func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte) {
 	var command wire.RecordCommand
-	if command.Decode(encoded) != nil || !s.isValidRecordCommand(&command) {
+	if command.Decode(encoded) != nil || !s.isValidRecordCommand(&command) || !s.isValidHold(&command) {
 		return wire.StatusInvalid, wire.Position{}, nil
 	}
 	switch command.Operation {
@@ -238,6 +242,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 	case operation == wire.RecordRenew && isExpected && record != nil:
 		renewed := *record
 		renewed.request, renewed.expiresAt = command.Request, expiresAt
+		renewed.setHold(command, s.now)
 		s.records.replace(record, &renewed)
 	case record == nil && s.isConvertedMembership(command.Key):
 		return wire.StatusRateLimit
@@ -251,6 +256,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
 		}
+		written.setHold(command, s.now)
 		written.filter, written.forgottenRedeliveryOffset = s.selectRecordFilter(record, command)
 		// A key names its subject, so a replacement changes the owner only between connections without tokens.
 		growth := written.getUsage().add(record.getUsage().negate())

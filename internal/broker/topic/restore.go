@@ -146,8 +146,10 @@ func (s *Shard) readProducer(r *wire.Reader) error {
 }
 
 func readKeyedRecord(r *wire.Reader) (record *keyedRecord, isValid bool) {
+	hold, key := readHoldAndKey(r)
 	record = &keyedRecord{
-		key: r.ReadString(), owner: r.ReadString(), value: cloneBytes(r.ReadBytes32()), willTopic: cloneBytes(r.ReadBytes16()),
+		hold: hold, key: key,
+		owner: r.ReadString(), value: cloneBytes(r.ReadBytes32()), willTopic: cloneBytes(r.ReadBytes16()),
 		willFlags: wire.PublishFlags(r.ReadUint8()), version: r.ReadUint64(), request: r.ReadUint64(), writtenAt: readTime(r), expiresAt: readTime(r),
 	}
 	return record, !isTruncated(r) && isValidRecord([]byte(record.key), record.value, record.willTopic)

@@ -185,6 +185,12 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		position = result.ConvertToPosition()
 	case wire.CommandRecord:
 		return s.applyRecord(command)
+	case wire.CommandRecordBatch:
+		return s.applyRecordBatch(command)
+	case wire.CommandReclaim:
+		return s.applyReclaim(command)
+	case wire.CommandHolderLost:
+		status = s.applyHolderLost(command)
 	case wire.CommandDeadLetter:
 		return s.applyDeadLetter(command)
 	case wire.CommandGroup:

@@ -169,7 +169,7 @@ func (s *Shard) appendRecord(buffer []byte, index int) []byte {
 }
 
 func (r *keyedRecord) append(buffer []byte) []byte {
-	buffer = wire.AppendBytes16(wire.AppendBytes16(buffer, r.key), r.owner)
+	buffer = wire.AppendBytes16(wire.AppendBytes16(r.hold.append(buffer), r.key), r.owner)
 	buffer = wire.AppendBytes16(wire.AppendBytes32(buffer, r.value), r.willTopic)
 	buffer = wire.AppendUint64(wire.AppendUint64(append(buffer, byte(r.willFlags)), r.version), r.request)
 	return appendTime(appendTime(buffer, r.writtenAt), r.expiresAt)

@@ -27,6 +27,10 @@ func (u *UnprovenWrites) ApplyCommand(encoded []byte) {
 	case s.isInheriting || s.version == wire.InitialShardVersion:
 	case kind == wire.CommandRecord:
 		s.applyUnprovenRecord(encoded)
+	case kind == wire.CommandRecordBatch && s.version >= wire.Version6:
+		for command := range wire.RecordBatch(encoded).All() {
+			s.applyUnprovenRecord(command)
+		}
 	case kind == wire.CommandDeadLetter:
 		s.applyUnprovenDeadLetter(encoded)
 	case kind == wire.CommandPublish:

@@ -264,6 +264,9 @@ func (c *connection) HandleClose(error) {
 		if c.session.wasPersistent {
 			statistics.PersistentSessionCount--
 		}
+		if !c.hasDisconnectedNormally {
+			c.server.countConnectionLoss()
+		}
 	}
 	statistics.ClosingCount++
 	// A handshake may wait for its will's shard for longer than a takeover waits for the session's release.
@@ -284,6 +287,7 @@ func (c *connection) continueClosing() {
 	}
 	c.isClosing = false
 	c.settleWill(func() {
+		c.will.hold.release()
 		c.releaseSession(func() {
 			c.awaitLatePublishes(func() {
 				delete(c.server.connections, c.session.token)

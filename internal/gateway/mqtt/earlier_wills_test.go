@@ -38,7 +38,7 @@ func TestInterruptedResumeLosesNoWill(t *testing.T) {
 					if c.run(time.Second); returns {
 						c.tryConnect(1, "driver", withSession(60))
 					}
-					c.run(20 * time.Second)
+					c.run(20*time.Second + willPostponement)
 					if willCount := len(dispatch.received); returns != (willCount == 0) || willCount > test.maxWillCount {
 						t.Fatalf("%d wills after an interruption at %s, with returns=%t", willCount, delay, returns)
 					}

@@ -25,7 +25,7 @@ func (s *Server) continueLateSaves(shard wire.ShardID) {
 	}
 	for _, closed := range s.lateSaves[shard] {
 		// The shard's time has gone on if only this gateway was cut off, so a later save would prolong the session.
-		if !closed.isMoving || s.clock.Now-closed.session.writtenAt < s.getSessionLease() {
+		if !closed.isMoving || closed.getRecordAge() < s.getSessionLease() {
 			closed.saveDisconnect(func() {})
 		}
 	}

@@ -37,7 +37,7 @@ func (c *connection) getRememberedSeconds() uint32 {
 		return 0
 	}
 	// The session can be saved without the outcome until the publish times out.
-	lifetime := c.getStateLifetime() + s.getSessionLease() + producer.DefaultTimeout
+	lifetime := c.getStateLifetime() + wire.HolderTimeout + s.getSessionLease() + producer.DefaultTimeout
 	return uint32(min(max(lifetime, s.gateway.Cluster.Retention)/time.Second, math.MaxUint32))
 }
 

@@ -2,9 +2,9 @@
 // ingress, egress and filter code as the native protocol; docs/mqtt.md describes the behavior.
 //
 // A gateway keeps nothing that must survive it. A session is a record on the shard of its client ID,
-// which one connection at a time owns, and a will is a leased record on the shard of its topic. All
-// connections of a session publish as one producer, each with higher counters than the one before,
-// so a shard refuses the late publishes of a replaced connection.
+// which one connection at a time owns, and a will is a record on the shard of its topic. The gateway
+// holds both while their connection is open (holds.go). All connections of a session publish as one producer, each with
+// higher counters than the one before, so a shard refuses the late publishes of a replaced connection.
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package mqtt
@@ -61,6 +61,10 @@ type Server struct {
 	// connections is indexed by token, from the CONNECT until the session has been released and no publish is unresolved.
 	connections map[uint64]*connection
 	notices     noticeSink
+	holds       holdTable
+	// saveBatches has the batch of each shard that takes further saves.
+	saveBatches map[wire.ShardID]*saveBatch
+	storm       stormDetector
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
 	// clockDeadlines has, by a session's key, the end of its handshakes' recent wait in awaitsClockReading.
@@ -90,7 +94,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 	s := &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
-		clockDeadlines: make(map[string]time.Duration),
+		clockDeadlines: make(map[string]time.Duration), saveBatches: make(map[wire.ShardID]*saveBatch),
 	}
 	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
 	s.searchJob = stream.Job{Class: stream.CatchUp, RunStep: s.runNextSearch}

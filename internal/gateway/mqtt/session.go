@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -15,12 +16,11 @@ const (
 	minSaveInterval   = 200 * time.Millisecond
 	maxSaveInterval   = 10 * time.Second
 	saveDeliveryCount = 1000
-	// savesPerRenewal is the number of save intervals after which an unchanged record is written again.
-	savesPerRenewal = 6
-	// leaseSlack lets a renewal fail for a while. A connection stops leaseMargin before its record can
-	// expire, so that none of its publishes is still on a link by then.
-	leaseSlack  = 30 * time.Second
-	leaseMargin = wire.MaxLinkAge + 5*time.Second
+	// A session's lease is savesPerLease save intervals and leaseSlack. A connection stops leaseMargin before its
+	// record can expire, so that none of its publishes is still on a link by then.
+	savesPerLease = 12
+	leaseSlack    = 30 * time.Second
+	leaseMargin   = wire.MaxLinkAge + 5*time.Second
 
 	// Each connection of a session has its own range of counters. Above maxInheritedCounter, after
 	// 8 million connections, the session starts anew.
@@ -28,7 +28,7 @@ const (
 	maxInheritedCounter   = 1 << 63
 )
 
-// session is a connection's hold on its session record.
+// session is a connection's side of its session record.
 type session struct {
 	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
 	expiry time.Duration
@@ -44,8 +44,10 @@ type session struct {
 	version  wire.RecordVersion
 	// openedAt precedes the time at which the client sent its CONNECT. An earlier connection may publish until fencedUntil.
 	openedAt, fencedUntil time.Duration
-	// writtenAt is the start of the last successful write.
-	writtenAt time.Duration
+	// writtenAt is the start of the last successful write. If that had transient state, another is due at followUpAt.
+	writtenAt, followUpAt time.Duration
+	// hold is nil before the first write, and until the cluster is finalized.
+	hold *hold
 	// startUnixMicro is getCursorTime at a monotonic time of 0, or 0 before its first call.
 	startUnixMicro int64
 	// waiters are called after the next write, which starts once no other is in flight.
@@ -102,42 +104,24 @@ func (c *connection) setSessionExpiry(seconds uint32) {
 	}
 }
 
-func (s *Server) getSaveInterval() time.Duration {
-	return min(max(s.gateway.Cluster.Retention/20, minSaveInterval), maxSaveInterval)
+// getSessionLease returns how long an owned record outlives its hold, besides the session expiry.
+func (s *Server) getSessionLease() time.Duration {
+	return savesPerLease*s.getSaveInterval() + leaseSlack
 }
 
-// getSessionLease returns how long an owned record outlives its last write, besides the session expiry.
-func (s *Server) getSessionLease() time.Duration {
-	return 2*savesPerRenewal*s.getSaveInterval() + leaseSlack
+// getRecordAge returns an upper bound of the time for which the record's time to live has been running.
+func (c *connection) getRecordAge() time.Duration {
+	return c.server.clock.Now - max(c.session.writtenAt, c.session.hold.getConfirmedAt())
 }
 
 // checkSessionLease stops a connection whose record may have expired, as after a pause of the gateway.
 // A later connection would not inherit its producer, so nothing would keep their publishes in order.
 func (c *connection) checkSessionLease() {
-	if age := c.server.clock.Now - c.session.writtenAt; c.phase == phaseConnected && age > c.server.getSessionLease()-leaseMargin {
-		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be renewed for %s", age.Round(time.Second)))
+	if age := c.getRecordAge(); c.phase == phaseConnected && age > c.server.getSessionLease()-leaseMargin {
+		c.disconnect(packet.NewError(packet.ReasonServerUnavailable,
+			"the session's shard has not confirmed it for %s", age.Round(time.Second)))
 		c.abandonPublishes()
 	}
-}
-
-func (c *connection) scheduleSessionSave() {
-	c.server.schedulePeriodic(c.server.getSaveInterval(), c.bindWeakly((*connection).maintainSession))
-}
-
-func (c *connection) maintainSession() {
-	s := c.server
-	c.checkSessionLease()
-	if c.IsClosed() {
-		return
-	}
-	c.trimInFlight()
-	c.session.capacity.firstLevel = growthOptional
-	isRenewalDue := s.clock.Now-c.session.writtenAt >= (savesPerRenewal-1)*s.getSaveInterval()
-	// Without notices, only a save finds out about a takeover.
-	if c.session.changeCount > 0 && c.getStateLifetime() > 0 || isRenewalDue || s.mayMissNotices() && s.gateway.Routes.GetLeader(c.session.shard) != nil {
-		c.saveSessionLazily()
-	}
-	c.scheduleSessionSave()
 }
 
 // countCursorChange notes that the saved cursors are behind.
@@ -192,11 +176,11 @@ func (c *connection) saveSession(done func(isSaved bool)) {
 	c.session.waiters = append(c.session.waiters, done)
 	if !c.session.isWriting {
 		c.session.isWriting = true
-		c.server.schedule(0, c.writeSession)
+		c.server.schedule(0, func() { c.writeSession(c.server.proposeRecord) })
 	}
 }
 
-func (c *connection) writeSession() {
+func (c *connection) writeSession(propose recordProposer) {
 	state := &c.session
 	if !state.isWriting || len(state.waiters) == 0 {
 		invariant.Panicf("session %q is written with isWriting=%t and %d waiters", state.key, state.isWriting, len(state.waiters))
@@ -209,14 +193,14 @@ func (c *connection) writeSession() {
 		}
 		state.isWriting = len(state.waiters) > 0
 		if state.isWriting {
-			c.writeSession()
+			c.writeSession(c.server.proposeRecord)
 		}
 	}
 	if !state.isOwned {
 		finish(false)
 		return
 	}
-	c.swapSession(state.isReleased, func(answer result) {
+	c.swapSession(state.isReleased, propose, func(answer result) {
 		state.hasMetOutage = answer.isOutage()
 		if answer.status == wire.StatusConflict {
 			stored := decodeSessionRecord(answer.value)
@@ -224,7 +208,7 @@ func (c *connection) writeSession() {
 				// An earlier write that timed out took effect after all.
 				state.version, state.waiters = answer.getVersion(), append(waiters, state.waiters...)
 				state.capacity.storedBytes = int32(len(answer.value))
-				c.writeSession()
+				c.writeSession(c.server.proposeRecord)
 				return
 			}
 			isLater := stored != nil && stored.producer == state.producer && stored.lastCounter > c.inbox.lastCounter
@@ -244,21 +228,26 @@ func (c *connection) writeSession() {
 }
 
 // swapSession writes the current state on the condition that the record is at session.version.
-func (c *connection) swapSession(isReleased bool, done func(answer result)) {
-	c.swapSessionAtLevel(isReleased, c.session.capacity.firstLevel, done)
+func (c *connection) swapSession(isReleased bool, propose recordProposer, done func(answer result)) {
+	if !isReleased && c.session.hold == nil {
+		c.session.hold = c.requestHold(c.session.shard)
+	}
+	c.swapSessionAtLevel(isReleased, c.session.capacity.firstLevel, propose, done)
 }
 
-func (c *connection) swapSessionAtLevel(isReleased bool, level growthLevel, done func(answer result)) {
+func (c *connection) swapSessionAtLevel(
+	isReleased bool, level growthLevel, propose recordProposer, done func(answer result),
+) {
 	s, state := c.server, &c.session
-	timeToLive := c.getStateLifetime() + s.getSessionLease()
+	timeToLive, held := c.getStateLifetime()+s.getSessionLease(), state.hold
 	if isReleased {
-		timeToLive = c.getReleasedTimeToLive()
+		timeToLive, held = c.getReleasedTimeToLive(), nil
 	}
 	record := c.buildSessionRecord(isReleased)
 	sized := c.encodeAtCapacity(record, level)
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
-		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Value: sized.value,
+		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Hold: held.getID(), Value: sized.value,
 	}
 	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
 	switch {
@@ -275,15 +264,20 @@ func (c *connection) swapSessionAtLevel(isReleased bool, level growthLevel, done
 	}
 	c.renewRememberedTopics(record)
 	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
-	s.proposeRecord(state.shard, command, func(answer result) {
+	followUpAt := stream.Never
+	if record.hasTransientState() {
+		followUpAt = startedAt + s.getFollowUpDelay()
+	}
+	propose(state.shard, command, func(answer result) {
 		switch answer.status {
 		case wire.StatusAcknowledged:
-			state.version, state.writtenAt = answer.getVersion(), startedAt
+			state.version, state.writtenAt, state.followUpAt = answer.getVersion(), startedAt, followUpAt
+			held.recordWrite(startedAt)
 			c.recordStoredSize(sized)
 			c.settleRememberedTopics(settledCounter, isReleased)
 		case wire.StatusSubjectQuota, wire.StatusMemoryLimit:
 			if nextLevel, canRepeat := c.reduceGrowth(sized); canRepeat {
-				c.swapSessionAtLevel(isReleased, nextLevel, done)
+				c.swapSessionAtLevel(isReleased, nextLevel, s.proposeRecord, done)
 				return
 			}
 		default:
@@ -302,7 +296,10 @@ func (c *connection) releaseSession(done func()) {
 	if c.phase == phaseConnected && !c.isTakenOver {
 		c.renewPins()
 	}
-	c.saveDisconnect(done)
+	c.saveDisconnect(func() {
+		c.session.hold.release()
+		done()
+	})
 }
 
 // saveDisconnect repeats its save through an outage while the record lacks what only a DISCONNECT has told: the expiry, or that

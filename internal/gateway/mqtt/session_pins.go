@@ -26,7 +26,7 @@ const (
 	// first check, which spreads a reconnect storm.
 	pinCheckInterval = 30 * time.Second
 	// pinMargin covers a late renewal, and the time for which a session outlives its gateway.
-	pinMargin = 3 * time.Minute
+	pinMargin = 3*time.Minute + 2*wire.HolderTimeout
 	// pinTimeout bounds the wait of a SUBACK for its pins.
 	pinTimeout = 500 * time.Millisecond
 	// A closed connection repeats its failed pins until its session expires. Nobody is charged for such a connection,
@@ -126,7 +126,7 @@ func (c *connection) retryPins() bool {
 	if queue.hasRetryTimer {
 		return true
 	}
-	recordAge := s.clock.Now - c.session.writtenAt
+	recordAge := c.getRecordAge()
 	isStored := c.session.isReleased && !c.isTakenOver && recordAge < c.session.expiry
 	lacksPin := func(next *subscription) bool { return c.needsPin(next) && !next.isPinned }
 	if !isStored || s.pinRetryingCount == maxPinRetryingCount || !slices.ContainsFunc(c.subscriptions.byID, lacksPin) {

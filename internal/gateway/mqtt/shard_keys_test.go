@@ -46,7 +46,8 @@ func TestConfinedWildcardGetsRetainedMessagesWillsAndItsBacklog(t *testing.T) {
 
 func TestConfinedWildcardIsNotAffectedByTheLossOfAnotherShard(t *testing.T) {
 	c, prefix := newKeyedCluster(t)
-	phone, service := c.connect(0, "phone", withPositions), c.connect(1, "service")
+	// The loss of a session's own record closes its connection.
+	phone, service := c.connect(0, findClientID(1, "phone"), withPositions), c.connect(1, findClientID(1, "service"))
 	phone.subscribe(prefix + "/#")
 	c.recreateEmptyShard(0)
 	c.run(5 * time.Second)

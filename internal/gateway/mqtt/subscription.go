@@ -427,7 +427,7 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	if progress.Kind == wire.ProgressRetainedEnd {
 		s.hasRetainedScan = false
 	}
-	// A watermark passes no match, so its save can wait for the renewal: from an older cursor, one shard's index finds
+	// A watermark passes no match, so its save can wait (needsPeriodicSave): from an older cursor, one shard's index finds
 	// the next match, and the pin proves that none has expired.
 	isConfined := len(s.cursors) == 1
 	canDeferSave := progress.Kind == wire.ProgressWatermark && isConfined && s.isPinned && !s.hasProvisionalCursor()

@@ -56,7 +56,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 	h.session.capacity = recordCapacity{
 		storedBytes: int32(len(current.value)), subscriptionBytes: h.subscriptions.savedBytes,
 	}
-	h.swapSession(false, func(answer result) {
+	h.swapSession(false, h.server.proposeRecord, func(answer result) {
 		if answer.status == wire.StatusConflict {
 			// Only a mark conflicts with a creation that finds no record.
 			h.hasExpiryMark = h.hasExpiryMark || version.IsZero() && answer.getVersion().IsZero()
@@ -223,7 +223,7 @@ func formatNoticeTopic(node wire.NodeID) []byte {
 }
 
 // sendTakeoverNotice asks the owner of a session to close. If the notice is lost, the owner finds out
-// at its next save. It calls done once the notice is stored or its first attempt has failed.
+// by its keepalives. It calls done once the notice is stored or its first attempt has failed.
 func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 	switch {
 	case stored.owner == 0:
@@ -237,11 +237,12 @@ func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
 			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
 		}
-		s.proposeNotice(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), s.clock.Now+savesPerRenewal*s.getSaveInterval(), done)
+		deadline := s.clock.Now + s.getFollowUpDelay() + s.getSaveInterval()
+		s.proposeNotice(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), deadline, done)
 	}
 }
 
-// proposeNotice repeats a failed notice until deadline, by which the owner has saved.
+// proposeNotice repeats a failed notice until deadline, by which the owner has found out otherwise.
 func (s *Server) proposeNotice(shard wire.ShardID, command []byte, deadline time.Duration, done func()) {
 	s.propose(shard, command, func(answer result) {
 		done()
@@ -249,11 +250,6 @@ func (s *Server) proposeNotice(shard wire.ShardID, command []byte, deadline time
 			s.schedulePeriodic(noticeRetryInterval, func() { s.proposeNotice(shard, command, deadline, func() {}) })
 		}
 	})
-}
-
-// mayMissNotices reports whether the shard of this gateway's takeover notices is unavailable.
-func (s *Server) mayMissNotices() bool {
-	return s.gateway.Routes.GetLeader(s.gateway.Ingress.FindShard(formatNoticeTopic(s.gateway.Self.ID))) == nil
 }
 
 func (s *Server) closeReplacedConnection(token uint64) {

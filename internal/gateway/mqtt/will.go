@@ -12,10 +12,7 @@ import (
 )
 
 const (
-	// A will is renewed at half the keepalive, within these limits.
-	minWillRenewalInterval = time.Second
-	maxWillRenewalInterval = 10 * time.Second
-	// willLeaseSlack lets a renewal outlast a failover.
+	// willLeaseSlack lets a write of a will outlast a failover.
 	willLeaseSlack = proposalTimeout
 	// slowCancellationDelay is well within releaseTimeout, and spares a normal DISCONNECT a second save.
 	slowCancellationDelay = 10 * time.Millisecond
@@ -25,7 +22,7 @@ const (
 	maxWillWait = 5 * time.Second
 )
 
-// will is a connection's hold on its will record. The shard publishes it when its lease ends, so the
+// will is a connection's side of its will record. The shard publishes it when its time to live ends, so the
 // gateway keeps only the topic, to check it against a refreshed token.
 type will struct {
 	topic []byte
@@ -45,9 +42,11 @@ type will struct {
 	// replacesPublish is set once a close has dropped a publish to topic. The will then stands even if a DISCONNECT follows.
 	replacesPublish bool
 	// earlier are the delayed wills that the handshake has yet to cancel.
-	earlier         []willReference
-	version         wire.RecordVersion
-	delay           time.Duration
+	earlier []willReference
+	version wire.RecordVersion
+	delay   time.Duration
+	// hold is nil until the cluster is finalized. Until then, the will is renewed after each renewalInterval.
+	hold            *hold
 	renewalInterval time.Duration
 }
 
@@ -62,11 +61,9 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 		return nil, err
 	}
 	c.will = will{
-		topic: bytes.Clone(request.Topic), shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true, renewalInterval: maxWillRenewalInterval,
-		delay: time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
-	}
-	if keepAlive > 0 {
-		c.will.renewalInterval = min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
+		topic: bytes.Clone(request.Topic), shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true,
+		delay:           time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
+		renewalInterval: computeWillRenewalInterval(keepAlive),
 	}
 	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
@@ -114,8 +111,20 @@ func (c *connection) checkWillPermission() *packet.Error {
 // A session that the gateway has ended keeps its delay, since its client is expected to reconnect at once.
 func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.getStateLifetime()) }
 
+// getWillTimeToLive returns the value for the writes of an open connection.
+func (c *connection) getWillTimeToLive() time.Duration {
+	if c.will.hold == nil {
+		return c.getRenewedWillLease()
+	}
+	return c.getPostponedWillDelay()
+}
+
+// getWillLease returns the time after which a will is published if the gateway does nothing more for it.
 func (c *connection) getWillLease() time.Duration {
-	return c.will.renewalInterval + willLeaseSlack + c.getWillDelay()
+	if c.will.hold == nil {
+		return c.getRenewedWillLease()
+	}
+	return wire.HolderTimeout + willLeaseSlack + c.getPostponedWillDelay()
 }
 
 // storeWill follows the claim of the session, so a later connection always finds the will. If that one
@@ -137,8 +146,11 @@ func (h *handshake) storeWill() {
 	}
 	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
 	content.StartExpiry(h.server.clock.GetClusterTime(), h.server.gateway.Routes.GetFinalizedVersion())
+	h.will.hold = h.requestHold(h.will.shard)
+	startedAt := h.server.clock.Now
 	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(), TimeToLiveMillis: uint64(h.getWillLease().Milliseconds()),
+		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(),
+		TimeToLiveMillis: uint64(h.getWillTimeToLive().Milliseconds()), Hold: h.will.hold.getID(),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}
 	// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
@@ -151,6 +163,7 @@ func (h *handshake) storeWill() {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
 		h.will.isPending = h.will.isPending && (answer.isAcknowledged() || answer.hasUnansweredCopy)
 		if answer.isAcknowledged() {
+			h.will.hold.recordWrite(startedAt)
 			h.activate()
 		} else {
 			h.abort("store the will", answer.status)
@@ -158,28 +171,12 @@ func (h *handshake) storeWill() {
 	})
 }
 
-func (c *connection) scheduleWillRenewal() {
-	if c.will.isPending && !c.IsClosed() {
-		c.server.schedulePeriodic(c.will.renewalInterval, c.bindWeakly((*connection).renewWill))
+// handleEndedWill closes a connection whose will is no longer pending on its shard.
+func (c *connection) handleEndedWill() {
+	if !c.will.isDiscarded {
+		c.disconnect(packet.NewError(packet.ReasonUnspecified,
+			"the will was published or cancelled while the connection was open"))
 	}
-}
-
-func (c *connection) renewWill() {
-	if c.IsClosed() || c.will.isDiscarded {
-		return
-	}
-	renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillLease(), isObsolete: c.IsClosed}
-	renewal.send(c.will.version, func(answer result) {
-		switch {
-		case answer.isAcknowledged():
-			c.will.version = answer.getVersion()
-			c.scheduleWillRenewal()
-		case answer.status == wire.StatusConflict && !c.will.isDiscarded:
-			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
-		default:
-			c.server.schedule(maxRetryDelay, c.renewWill)
-		}
-	})
 }
 
 // willRenewal sets the remaining time of a will.
@@ -188,6 +185,7 @@ type willRenewal struct {
 	shard      wire.ShardID
 	token      uint64
 	timeToLive time.Duration
+	hold       wire.Hold
 	// isObsolete, if set, reports that a later renewal must not be overwritten.
 	isObsolete func() bool
 }
@@ -195,6 +193,7 @@ type willRenewal struct {
 // send follows changes of the version. It ends with a conflict if the will is no longer pending.
 func (r willRenewal) send(version wire.RecordVersion, done func(answer result)) {
 	command := wire.RecordCommand{Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version, TimeToLiveMillis: uint64(r.timeToLive.Milliseconds())}
+	command.Hold = r.hold
 	r.server.proposeRecord(r.shard, command, func(answer result) {
 		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
 			r.send(answer.getVersion(), done)
@@ -247,11 +246,22 @@ func (c *connection) settleWill(done func()) {
 	case c.isWillRefused():
 		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
 	default:
+		scheduled := scheduledWill{
+			willReference: willReference{c.session.token, c.will.shard},
+			scheduledAt:   c.server.clock.Now, postponedDelay: c.getPostponedWillDelay(),
+		}
+		if c.server.isInStorm() {
+			c.will.delay = scheduled.postponedDelay
+		}
 		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
 		renewal.send(c.will.version, func(answer result) {
 			c.will.isDelayed = renewal.timeToLive > 0
 			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
 			c.will.isUnsettled = answer.isOutage()
+			if answer.isAcknowledged() && scheduled.postponedDelay > renewal.timeToLive {
+				scheduled.version = answer.getVersion()
+				c.server.watchScheduledWill(scheduled)
+			}
 			if !c.will.isPending && c.will.isCreatedOnce {
 				// The published will has left an empty record, which only a late copy of its creation needs.
 				c.server.proposeRecord(c.will.shard, c.buildWillDeletion(), func(result) {})
@@ -261,7 +271,7 @@ func (c *connection) settleWill(done func()) {
 	}
 }
 
-// discardWill cancels the will at once. The connection's last publishes can take longer than the will's lease.
+// discardWill cancels the will at once. The gateway may die during the connection's last publishes.
 func (c *connection) discardWill() {
 	if !c.will.isPending || c.will.isDiscarded {
 		return
@@ -308,19 +318,22 @@ func (c *connection) cancelWill(deadline time.Duration, done func()) {
 			return
 		}
 		if c.will.isUnsettled = answer.isOutage(); c.will.isUnsettled {
-			s.repeatWillCancellation(c.will.shard, command)
+			s.repeatWillCancellation(c.will.shard, command, c.will.hold)
+			c.will.hold = nil
 		}
 		done()
 	})
 }
 
-// repeatWillCancellation has no deadline, because a will's lease stands still for as long as its shard does.
+// repeatWillCancellation has no deadline, and takes over the will's hold, whose end would publish the will.
 // It keeps no connection, and an unavailable shard gets no new wills.
-func (s *Server) repeatWillCancellation(shard wire.ShardID, command wire.RecordCommand) {
+func (s *Server) repeatWillCancellation(shard wire.ShardID, command wire.RecordCommand, held *hold) {
 	s.schedule(willLeaseSlack/5, func() {
 		s.proposeRecord(shard, command, func(answer result) {
 			if answer.isOutage() {
-				s.repeatWillCancellation(shard, command)
+				s.repeatWillCancellation(shard, command, held)
+			} else {
+				held.release()
 			}
 		})
 	})

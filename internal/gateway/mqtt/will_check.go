@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
-	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -27,7 +26,9 @@ func (p *publisher) needsWillCheck(topic []byte) bool {
 	if !bytes.Equal(topic, c.will.topic) {
 		return false
 	}
-	isFenced := p == c.inbox.own
+	// After the timeout, the will may have been published so long ago that its shard has forgotten the fence.
+	mayHaveLapsed := c.will.hold != nil && c.server.clock.Now-c.will.hold.getConfirmedAt() >= wire.HolderTimeout
+	isFenced := p == c.inbox.own && !mayHaveLapsed
 	return len(p.unchecked) > 0 || c.will.isPending && !c.will.isDiscarded && !isFenced
 }
 
@@ -49,7 +50,7 @@ func (p *publisher) readWill(canRepeat bool) {
 		switch {
 		case answer.isAcknowledged() && len(answer.value) == 0 && !c.will.isDiscarded:
 			p.unchecked = nil
-			c.disconnect(packet.NewError(packet.ReasonUnspecified, "the will was published or cancelled while the connection was open"))
+			c.handleEndedWill()
 			c.abandonPublishes()
 		case answer.isAcknowledged() && s.clock.PausedTime > pausedTime && canRepeat:
 			p.readWill(false)

@@ -1,0 +1,214 @@
+package mqtt
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The session and the will of an open connection are held records (wire/hold.go), which cost no log entry while
+// nothing changes. The gateway sends each of their shards a keepalive, and the answer is a digest of the holds that the
+// shard has. If that differs from the gateway's own, a wire.CommandReclaim makes them equal again. The cause does not
+// matter: a timeout, a takeover without a notice, a re-creation, or a release that has failed.
+//
+// Invariants:
+//   - A hold is in its holdSet from before its first write until the gateway no longer needs the record. So a reclaim
+//     never ends a hold that is in use, and it ends any other.
+//   - A hold's record lasts for its time to live beyond getConfirmedAt.
+
+type holdState uint8
+
+const (
+	// holdRequested lasts until a write with the hold is acknowledged, and returns if the shard lacks the hold.
+	holdRequested holdState = iota
+	holdStored
+	holdReleased
+)
+
+// hold is the gateway's side of a wire.Hold. Its methods accept a nil receiver, which is no hold.
+type hold struct {
+	set    *holdSet
+	serial uint64
+	// token is that of the connection, which the hold can outlive.
+	token uint64
+	state holdState
+	// confirmedAt is the start of the last write, or what getConfirmedAt returned when holdStored ended.
+	confirmedAt time.Duration
+}
+
+// agreement is the result of comparing a holdSet with its shard.
+type agreement uint8
+
+const (
+	agreementFull agreement = iota
+	// agreementInDoubt follows one different digest, which a write in flight can explain.
+	agreementInDoubt
+	// agreementReclaiming follows a second one, until the reclaim has an answer.
+	agreementReclaiming
+)
+
+// holdSet has the gateway's holds on one shard.
+type holdSet struct {
+	server    *Server
+	shard     wire.ShardID
+	agreement agreement
+	bySerial  map[uint64]*hold
+	digest    wire.HoldDigest
+	// confirmedAt is the start of the last request whose answer proved that the shard has every stored hold.
+	confirmedAt time.Duration
+}
+
+// holdTable has all holds of a gateway.
+type holdTable struct {
+	// sets is indexed by shard. It is nil until the first hold, which starts the keepalives.
+	sets       []holdSet
+	lastSerial uint64
+}
+
+var keepaliveCommand = []byte{byte(wire.CommandHolderKeepalive)}
+
+// canHold is false until the cluster is finalized at peer protocol 6 (renewal_v5.go).
+func (s *Server) canHold() bool { return s.gateway.Routes.GetFinalizedVersion() >= wire.Version6 }
+
+// requestHold returns a new hold on shard, or nil unless canHold.
+func (c *connection) requestHold(shard wire.ShardID) *hold {
+	s, table := c.server, &c.server.holds
+	if !s.canHold() {
+		return nil
+	}
+	if table.sets == nil {
+		table.sets = make([]holdSet, s.gateway.Cluster.ShardCount)
+		s.schedule(wire.HolderKeepaliveInterval, s.sendKeepalives)
+	}
+	set := &table.sets[shard]
+	if set.bySerial == nil {
+		set.server, set.shard, set.bySerial = s, shard, make(map[uint64]*hold)
+	}
+	table.lastSerial++
+	requested := &hold{set: set, serial: table.lastSerial, token: c.session.token}
+	set.bySerial[requested.serial] = requested
+	set.digest.Toggle(requested.serial)
+	return requested
+}
+
+// getID returns the value for a write.
+func (h *hold) getID() wire.Hold {
+	if h == nil {
+		return wire.Hold{}
+	}
+	return wire.Hold{Node: h.set.server.gateway.Self.ID, Serial: h.serial}
+}
+
+func (h *hold) isStored() bool { return h != nil && h.state == holdStored }
+
+// recordWrite follows the acknowledgment of a write with the hold.
+func (h *hold) recordWrite(startedAt time.Duration) {
+	if h != nil && h.state != holdReleased {
+		h.state, h.confirmedAt = holdStored, startedAt
+	}
+}
+
+// getConfirmedAt returns the last time at which the shard is known to have had the hold, or 0.
+func (h *hold) getConfirmedAt() time.Duration {
+	switch {
+	case h == nil:
+		return 0
+	case h.state == holdStored:
+		return max(h.confirmedAt, h.set.confirmedAt)
+	}
+	return h.confirmedAt
+}
+
+// release needs no write. If the record still has the hold, a reclaim or the end of the keepalives starts its time to
+// live.
+func (h *hold) release() {
+	if h == nil || h.state == holdReleased {
+		return
+	}
+	h.confirmedAt, h.state = h.getConfirmedAt(), holdReleased
+	h.set.digest.Toggle(h.serial)
+	if delete(h.set.bySerial, h.serial); len(h.set.bySerial) == 0 {
+		h.set.bySerial = nil
+	}
+}
+
+// sendKeepalives addresses all shards at once, so that those of one broker share a packet.
+func (s *Server) sendKeepalives() {
+	for shard := range s.holds.sets {
+		s.holds.sets[shard].sendKeepalive()
+	}
+	s.schedule(wire.HolderKeepaliveInterval, s.sendKeepalives)
+}
+
+// sendKeepalive repeats no failed keepalive, since several more fit wire.HolderTimeout.
+func (s *holdSet) sendKeepalive() {
+	if len(s.bySerial) > 0 {
+		s.server.gateway.Ingress.Propose(s, ingress.Tag{Counter: uint64(s.server.clock.Now)}, s.shard, keepaliveCommand)
+	}
+}
+
+// ResumeProposals implements ingress.Sink.
+func (s *holdSet) ResumeProposals() { s.sendKeepalive() }
+
+// HandleResult implements ingress.Sink. tag has the time of the keepalive.
+func (s *holdSet) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+	reader := wire.NewReader(value)
+	switch {
+	case status != wire.StatusUnlogged || s.agreement == agreementReclaiming:
+	case wire.HoldDigest(reader.ReadUint64()) == s.digest:
+		s.agreement, s.confirmedAt = agreementFull, max(s.confirmedAt, time.Duration(tag.Counter))
+	case s.agreement == agreementFull:
+		s.agreement = agreementInDoubt
+	default:
+		s.reclaim()
+	}
+}
+
+func (s *holdSet) reclaim() {
+	server := s.server
+	listed := wire.HoldList{
+		Kind: wire.CommandReclaim, Node: server.gateway.Self.ID, LastSerial: server.holds.lastSerial,
+		Serials: slices.Sorted(maps.Keys(s.bySerial)),
+	}
+	if len(listed.Serials) > wire.MaxHoldListCount {
+		listed.Serials = listed.Serials[:wire.MaxHoldListCount]
+		listed.LastSerial = slices.Max(listed.Serials)
+	}
+	// The write of any other hold may follow the reclaim in the log.
+	var stored []*hold
+	for _, serial := range listed.Serials {
+		if next := s.bySerial[serial]; next.isStored() {
+			stored = append(stored, next)
+		}
+	}
+	s.agreement = agreementReclaiming
+	startedAt := server.clock.Now
+	server.propose(s.shard, listed.Append(nil), func(answer result) {
+		var missing wire.HoldList
+		if !answer.isAcknowledged() || missing.Decode(answer.value) != nil {
+			s.agreement = agreementInDoubt
+			return
+		}
+		for _, next := range stored {
+			if next.isStored() && missing.Contains(next.serial) {
+				next.confirmedAt, next.state = next.getConfirmedAt(), holdRequested
+				server.schedule(0, next.reportLoss)
+			}
+		}
+		s.agreement, s.confirmedAt = agreementFull, max(s.confirmedAt, startedAt)
+	})
+}
+
+// reportLoss tells the connection that its record is gone or has another holder.
+func (h *hold) reportLoss() {
+	switch c := h.set.server.connections[h.token]; {
+	case c == nil || c.IsClosed():
+	case h == c.will.hold:
+		c.handleEndedWill()
+	case c.phase == phaseConnected:
+		c.saveSessionLazily() // The conflict tells a takeover from a loss.
+	}
+}

@@ -1,0 +1,218 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// willPostponement is what a gateway's loss and a storm add to a Will Delay Interval.
+const willPostponement = 30 * time.Second
+
+// countEntriesDuring returns the log entries of all shards. Each of the three brokers has every shard.
+func (c *cluster) countEntriesDuring(run func()) int {
+	countEntries := func() int { return int(c.brokers[0].engine.Broker.GetStatistics().CommittedEntryCount) }
+	initialCount := countEntries()
+	run()
+	return countEntries() - initialCount
+}
+
+// connectPhones gives each phone a session and a will on "status/INDEX".
+func (c *cluster) connectPhones(phoneCount int, willDelaySeconds uint32) (phones []*client) {
+	for index := range phoneCount {
+		will := withWill(fmt.Sprint("status/", index), willDelaySeconds)
+		phones = append(phones, c.connect(0, fmt.Sprint("phone-", index), withSession(600), will))
+	}
+	return phones
+}
+
+func (c *cluster) subscribeToWills() *client {
+	dispatch := c.connect(1, "dispatch")
+	dispatch.subscribe("status/+")
+	return dispatch
+}
+
+func (c *client) acknowledgeAutomatically() {
+	c.handlePacket = func(received packets.Packet) {
+		if message, isPublish := received.(*packets.Publish); isPublish {
+			c.unsent = append(c.unsent, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+			c.flush()
+		}
+	}
+}
+
+func TestSessionsShareTheirLogEntries(t *testing.T) {
+	t.Parallel()
+	const phoneCount, intervalCount, saveInterval = 100, 12, 10 * time.Second
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+	pricing, phones := c.connect(1, "pricing"), c.connectPhones(phoneCount, 30)
+	for _, phone := range phones {
+		phone.subscribe("surge")
+		phone.acknowledgeAutomatically()
+	}
+	c.run(saveInterval)
+	// The shards append a few entries of their own, such as their clocks.
+	const backgroundCount = 5 * testShardCount
+	if count := c.countEntriesDuring(func() { c.run(intervalCount * saveInterval) }); count > backgroundCount {
+		t.Errorf("%d idle sessions cause %d entries, expected at most %d", phoneCount, count, backgroundCount)
+	}
+	count := c.countEntriesDuring(func() {
+		for range intervalCount {
+			pricing.publish("surge", "price")
+			c.run(saveInterval)
+		}
+	})
+	// Each interval has the publish, and on each shard one batch and two comparisons of the replicas.
+	if limit := intervalCount*(1+3*testShardCount) + backgroundCount; count > limit {
+		t.Errorf("%d busy sessions cause %d entries, expected at most %d", phoneCount, count, limit)
+	}
+
+	c.gateways[0].Kill()
+	pricing.publish("surge", "last")
+	for index := range phones {
+		c.resume(1, fmt.Sprint("phone-", index), withSession(600)).expectPayloads("last")
+	}
+}
+
+func TestIdleSessionsAreRewrittenAfterARecreation(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	pricing := c.connect(1, "pricing")
+	var phones []*client
+	for _, prefix := range []string{"a", "b", "c"} {
+		phones = append(phones, c.connect(0, findClientID(0, prefix), withSession(600)))
+		phones[len(phones)-1].subscribe("surge")
+	}
+	// Each version of the shard's next generation conflicts with those that the gateway knows.
+	c.recreateShards(0)
+	c.run(10 * time.Second)
+	c.gateways[0].Kill()
+	pricing.publish("other", "unrelated")
+	for _, prefix := range []string{"a", "b", "c"} {
+		phone := c.resume(1, findClientID(0, prefix), withSession(600))
+		c.run(5 * time.Second)
+		checkEqual(t, "whether the resumed session has ended as inherited", phone.isClosed, false)
+	}
+}
+
+func TestWillsAndSessionsEndAfterTheirGateway(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch := c.subscribeToWills()
+	c.connect(0, "immediate", withWill("status/immediate", 0))
+	c.connect(0, "delayed", withSession(100), withWill("status/delayed", 5)).subscribe("surge")
+	c.run(10 * time.Minute)
+	c.gateways[0].Kill()
+
+	c.run(wire.HolderTimeout - wire.HolderKeepaliveInterval)
+	dispatch.expectPayloads()
+	c.run(wire.HolderKeepaliveInterval + time.Second)
+	checkEqual(t, "wills after the timeout", len(dispatch.received), 1)
+	c.run(willPostponement)
+	checkEqual(t, "wills before the delay's end", len(dispatch.received), 1)
+	c.run(5 * time.Second)
+	dispatch.expectPayloads("offline", "offline")
+	c.run(200 * time.Second)
+	c.connect(1, "delayed", withSession(100))
+}
+
+func TestKeepalivesTakeAProxy(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch, phones := c.subscribeToWills(), c.connectPhones(16, 0)
+	c.world.Block(c.gateways[0].Address, c.brokers[0].Address)
+	c.world.Block(c.brokers[0].Address, c.gateways[0].Address)
+	c.run(2 * time.Minute)
+	dispatch.expectPayloads()
+	for _, phone := range phones {
+		phone.publish("surge", "still connected")
+	}
+}
+
+func TestPausedGatewayReclaimsWhatIsNotDue(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch, phones := c.subscribeToWills(), c.connectPhones(8, 5)
+	immediate := c.connect(0, "immediate", withWill("status/immediate", 0))
+	c.gateways[0].Pause()
+	c.run(2 * wire.HolderTimeout)
+	c.gateways[0].Resume()
+	c.run(3 * time.Minute)
+
+	checkEqual(t, "topic of the will", dispatch.expectPayloads("offline")[0].Topic, "status/immediate")
+	checkEqual(t, "whether the connection of that will is closed", immediate.isClosed, true)
+	for _, phone := range phones {
+		phone.publish("surge", "still connected")
+	}
+}
+
+func TestRecordsEndAlthoughTheirReleaseHasFailed(t *testing.T) {
+	c := newWillCluster(t)
+	// Its holds keep the gateway's keepalives to the will's shard going.
+	c.connect(0, findClientID(0, "other"), withWill(findTopic("other/", 3), 0))
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptWillShard(20 * time.Second)
+	driver.closeSocket()
+	c.run(20*time.Second + 3*wire.HolderKeepaliveInterval)
+	checkEqual(t, "wills", len(c.dispatch.received), 1)
+}
+
+func TestOpenConnectionsConvertAtTheFinalization(t *testing.T) {
+	t.Parallel()
+	// The gateway dies before, during and after the conversion.
+	for _, uptime := range []time.Duration{0, 5 * time.Second, 9 * time.Second, 5 * time.Minute} {
+		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
+			c.finalizedVersion = wire.MinPeerProtocolVersion
+		})
+		const phoneCount = 20
+		dispatch, phones := c.subscribeToWills(), c.connectPhones(phoneCount, 0)
+		c.run(30 * time.Second)
+		c.brokers[0].Call(func() { c.brokers[0].engine.Links.Finalize(wire.Version6) })
+		c.run(uptime)
+		checkEqual(t, "wills of open connections", len(dispatch.received), 0)
+		if uptime > time.Minute {
+			if count := c.countEntriesDuring(func() { c.run(time.Minute) }); count >= 2*phoneCount {
+				t.Errorf("%d converted sessions cause %d entries in a minute", phoneCount, count)
+			}
+		}
+		for _, phone := range phones {
+			checkEqual(t, "whether a phone is closed", phone.isClosed, false)
+		}
+		c.gateways[0].Kill()
+		c.run(15 * time.Second)
+		checkEqual(t, "wills", len(dispatch.received), phoneCount)
+	}
+}
+
+func TestStormPostponesDelayedWills(t *testing.T) {
+	t.Parallel()
+	const phoneCount, willDelay = 150, 5 * time.Second
+	for _, test := range []struct {
+		name          string
+		lossCount     int
+		lossInterval  time.Duration
+		expectedDelay time.Duration
+	}{
+		{"storm", 120, 5 * time.Millisecond, willDelay + willPostponement},
+		{"few losses", 20, 5 * time.Millisecond, willDelay},
+		{"slow losses", 120, 15 * time.Millisecond, willDelay},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			dispatch, phones := c.subscribeToWills(), c.connectPhones(phoneCount, uint32(willDelay/time.Second))
+			immediate := c.connect(0, "immediate", withWill("status/immediate", 0))
+			start := c.world.Now()
+			for _, phone := range append(phones[:test.lossCount:test.lossCount], immediate) {
+				phone.process.Call(phone.conn.Close)
+				c.run(test.lossInterval)
+			}
+			c.tryConnect(1, "phone-0", withSession(600))
+			c.run(start + test.expectedDelay - c.world.Now())
+			checkEqual(t, "wills before the delay's end", len(dispatch.received), 1)
+			c.run(3 * time.Second)
+			checkEqual(t, "wills after it", len(dispatch.received), test.lossCount)
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package mqtt
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The sessions of one shard are examined at the same times, and those that need a save share one log entry.
+
+const (
+	// saveTimeGranularity lets the shards share wake-ups.
+	saveTimeGranularity = 20 * time.Millisecond
+	// saveBatchDelay puts a batch behind all timers of its save time.
+	saveBatchDelay    = time.Millisecond
+	maxSaveBatchBytes = 64 << 10
+	// savesPerFollowUp is the number of save intervals after which a record with transient state is written again.
+	savesPerFollowUp = 5
+)
+
+// recordProposer is Server.proposeRecord or Server.proposeInBatch.
+type recordProposer func(shard wire.ShardID, command wire.RecordCommand, done func(answer result))
+
+// saveBatch has the swaps of one shard that wait for saveBatchDelay.
+type saveBatch struct {
+	saves     []batchedSave
+	byteCount int
+}
+
+type batchedSave struct {
+	command []byte
+	done    func(answer result)
+}
+
+func (s *Server) getSaveInterval() time.Duration {
+	return min(max(s.gateway.Cluster.Retention/20, minSaveInterval), maxSaveInterval)
+}
+
+func (s *Server) getFollowUpDelay() time.Duration { return savesPerFollowUp * s.getSaveInterval() }
+
+// findPeriodEnd returns the end of the period of shard that includes now. The shards' periods are staggered.
+func (s *Server) findPeriodEnd(shard wire.ShardID, period, now time.Duration) time.Duration {
+	offset := (period / time.Duration(s.gateway.Cluster.ShardCount) * time.Duration(shard)).Truncate(saveTimeGranularity)
+	return (now + offset).Truncate(period) + period - offset
+}
+
+func (c *connection) scheduleSessionSave() {
+	s := c.server
+	s.timers.Add(s.findPeriodEnd(c.session.shard, s.getSaveInterval(), s.clock.Now),
+		c.bindWeakly((*connection).maintainSession))
+}
+
+func (c *connection) maintainSession() {
+	s, state := c.server, &c.session
+	c.checkSessionLease()
+	if c.IsClosed() {
+		return
+	}
+	c.trimInFlight()
+	state.capacity.firstLevel = growthOptional
+	switch {
+	case !c.needsPeriodicSave():
+	case state.isWriting || state.hold == nil:
+		c.saveSessionLazily()
+	default:
+		state.isWriting, state.waiters = true, append(state.waiters, func(bool) {})
+		c.writeSession(s.proposeInBatch)
+	}
+	c.scheduleSessionSave()
+}
+
+func (c *connection) needsPeriodicSave() bool {
+	s, state := c.server, &c.session
+	hasState := c.getStateLifetime() > 0
+	if hasState && state.changeCount > 0 {
+		return true
+	}
+	if state.hold == nil {
+		return c.isSessionRenewalDue()
+	}
+	// An inherited record may lack its last writes, and a resume would end its session.
+	isInherited := state.version.GetGeneration() != s.gateway.Routes.GetRoute(state.shard).Generation
+	// A watermark does not count as a change, because the filter's pin keeps an older cursor valid. A pin that has
+	// lapsed would not, so the cursor is saved as often as the pin is.
+	refreshAt := s.findPeriodEnd(state.shard, windowsPerPinRenewal*s.gateway.Cluster.Retention, state.writtenAt)
+	return !state.hold.isStored() || isInherited || s.clock.Now >= state.followUpAt ||
+		(hasState && s.clock.Now >= refreshAt)
+}
+
+// hasTransientState reports whether the record needs a further save even if no cursor changes: to free the space of
+// its deliveries and its retained scans, or to drop or extend its receipts (renewRememberedTopics).
+func (r *sessionRecord) hasTransientState() bool {
+	isScanning := func(saved *subscription) bool { return saved.lacksRetained }
+	return len(r.packetIDs)+len(r.receipts)+len(r.pendingEntries) > 0 || r.hasProvisionalCursor() ||
+		slices.ContainsFunc(r.subscriptions, isScanning)
+}
+
+// proposeInBatch is proposeRecord for a wire.RecordSwap that can wait for others.
+func (s *Server) proposeInBatch(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	command.Request = s.drawID()
+	save, batch := batchedSave{command.Append(nil), done}, s.saveBatches[shard]
+	if batch == nil || batch.byteCount+len(save.command) > maxSaveBatchBytes {
+		batch = new(saveBatch)
+		s.saveBatches[shard] = batch
+		s.schedule(saveBatchDelay, func() {
+			delete(s.saveBatches, shard)
+			s.proposeBatch(shard, batch.saves)
+		})
+	}
+	batch.saves, batch.byteCount = append(batch.saves, save), batch.byteCount+len(save.command)
+}
+
+// proposeBatch repeats alone each save that the batch has not stored, which then gets the exact reason.
+func (s *Server) proposeBatch(shard wire.ShardID, saves []batchedSave) {
+	if len(saves) == 1 {
+		s.propose(shard, saves[0].command, saves[0].done)
+		return
+	}
+	var batch wire.RecordBatch
+	for _, save := range saves {
+		batch = batch.Add(save.command)
+	}
+	s.propose(shard, batch, func(answer result) {
+		versions := wire.NewReader(answer.value)
+		for _, save := range saves {
+			own := result{status: answer.status, position: versions.ReadPosition()}
+			if answer.isOutage() || (answer.isAcknowledged() && !own.position.IsZero()) {
+				save.done(own)
+			} else {
+				s.propose(shard, save.command, save.done)
+			}
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package mqtt
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// When many connections break at once, their clients queue for handshakes, and their wills would report that backlog as
+// absent clients. So the wills that have a delay wait for willPostponement longer: those of a gateway whose holds end,
+// and those of a gateway in a storm.
+//
+// A storm begins when a gateway loses 1/stormDivisor of its connections, and at least minStormCount, within
+// stormWindow. It includes those losses, and lasts for willPostponement, since the backlog breaks further handshakes.
+
+const (
+	willPostponement = 30 * time.Second
+	stormWindow      = time.Second
+	stormDivisor     = 10
+	// minStormCount handshakes cause no backlog.
+	minStormCount = 100
+)
+
+// stormDetector has the events of the last stormWindow.
+type stormDetector struct {
+	// lossTimes are the ends of accepted connections without a normal DISCONNECT.
+	lossTimes fifo.Queue[time.Duration]
+	wills     fifo.Queue[scheduledWill]
+	// endsAt is the end of the latest storm.
+	endsAt time.Duration
+}
+
+// scheduledWill waits for its delay, which began at scheduledAt.
+type scheduledWill struct {
+	willReference
+	version                     wire.RecordVersion
+	scheduledAt, postponedDelay time.Duration
+}
+
+// getPostponedWillDelay is getWillDelay in a storm. The will is still due when its session ends.
+func (c *connection) getPostponedWillDelay() time.Duration {
+	if c.getWillDelay() == 0 {
+		return 0
+	}
+	return min(c.will.delay+willPostponement, c.getStateLifetime())
+}
+
+func (s *Server) isInStorm() bool { return s.clock.Now < s.storm.endsAt }
+
+// countConnectionLoss follows the update of Statistics.ConnectionCount.
+func (s *Server) countConnectionLoss() {
+	d, windowStart := &s.storm, s.clock.Now-stormWindow
+	for d.lossTimes.Len() > 0 && d.lossTimes.Get(0) < windowStart {
+		d.lossTimes.Pop()
+	}
+	d.lossTimes.Push(s.clock.Now)
+	lossCount := d.lossTimes.Len()
+	if lossCount >= minStormCount && lossCount*stormDivisor >= s.statistics.ConnectionCount+lossCount {
+		d.endsAt = s.clock.Now + willPostponement
+		s.postponeRecentWills()
+	}
+}
+
+// watchScheduledWill takes a will whose delay has begun outside a storm. The next losses may still reveal one.
+func (s *Server) watchScheduledWill(scheduled scheduledWill) {
+	s.storm.wills.Push(scheduled)
+	s.postponeRecentWills()
+}
+
+// postponeRecentWills only forgets the old wills unless there is a storm.
+func (s *Server) postponeRecentWills() {
+	wills, now := &s.storm.wills, s.clock.Now
+	for wills.Len() > 0 && (s.isInStorm() || now-wills.Get(0).scheduledAt > stormWindow) {
+		next := wills.Pop()
+		// A storm that is detected late has begun up to stormWindow before.
+		isPartOfStorm := s.isInStorm() && next.scheduledAt >= s.storm.endsAt-willPostponement-stormWindow
+		if remaining := next.scheduledAt + next.postponedDelay - now; isPartOfStorm && remaining > 0 {
+			// A conflict means that the will has been cancelled or published.
+			s.proposeRecord(next.shard, wire.RecordCommand{
+				Operation: wire.RecordRenew, Key: formatWillKey(next.token), Expected: next.version,
+				TimeToLiveMillis: uint64(remaining.Milliseconds() + 1),
+			}, func(result) {})
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package wire
+
+import "iter"
+
+// CommandRecordBatch needs Version6. It has any number of RecordSwap commands, which are applied in order. The Value of
+// its Result has a RecordVersion for each: the new one, or zero if the swap has failed for any reason.
+const CommandRecordBatch CommandKind = 35
+
+// RecordBatch is an encoded CommandRecordBatch.
+type RecordBatch []byte
+
+// Add appends an encoded RecordCommand. An empty batch gets its kind first.
+func (b RecordBatch) Add(command []byte) RecordBatch {
+	if len(b) == 0 {
+		b = append(b, byte(CommandRecordBatch))
+	}
+	return AppendBytes32(b, command)
+}
+
+// All iterates over the encoded commands, up to one that is truncated. They alias the batch.
+func (b RecordBatch) All() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for r := NewReader(b[1:]); r.HasMore(); {
+			if command := r.ReadBytes32(); r.failed || !yield(command) {
+				return
+			}
+		}
+	}
+}
