@@ -251,7 +251,7 @@ func TestFilterReportsExpiredMessages(t *testing.T) {
 }
 
 func TestCheckpointLostOnAllShardsIsReportedOnce(t *testing.T) {
-	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1})
+	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, NodeArguments: []string{"--save=off"}})
 	conn := connectTo(t, cluster)
 	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
 	defer cancel()

@@ -151,6 +151,10 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 		item.err = ErrEndOfRetained
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
+		// A restart only moves the cursors, since no message is missing.
+		if item.isSilent = event.Reason == wire.GapRestart; item.isSilent {
+			break
+		}
 		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position, IsBeforeSubscribe: event.IsBeforeSubscribe}
 		var shards []int
 		for span := range wire.Spans(event.Content).All() {

@@ -48,6 +48,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newDrainCommand(),
 		newUndrainCommand(),
 		newRemoveCommand(),
+		newShutdownCommand(),
 		newRecoverCommand(),
 		newUpgradeCommand(),
 	})

@@ -71,7 +71,8 @@ also lists the hosts, and follows the process IDs of their nodes.`,
 	flags.Var(newByteSize(&options.BrokerMemoryBytes), "memory-limit", "message memory of each broker or host (default 60% of the memory, divided among them)")
 	flags.IntVar(&options.BasePort, "base-port", defaultBasePort, "first of five ports per node, and one more per further core; 0 picks free ports")
 	flags.StringVar(&stateFile, "state-file", "", "JSON `file` to write once the cluster accepts publishes")
-	flags.StringVar(&options.Directory, "data-dir", "", "`directory` for the nodes' data and logs (default a temporary one, removed at exit)")
+	flags.StringVar(&options.Directory, "data-dir", "",
+		"`directory` for the nodes' data and logs, from which the next start continues (default a temporary one)")
 	flags.StringVar(&options.Credentials, "credentials", "", "`directory` from 'hivelane credentials'; the nodes then require TLS and tokens")
 	addConfigFlag(flags)
 	addSettings(command, flags)
@@ -125,6 +126,9 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	}
 	isStarted.Store(true)
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	if options.Directory != "" {
+		defer shutDownDevCluster(command, cluster)
+	}
 	state := cluster.GetState(command.Context())
 	if stateFile != "" {
 		if err := state.WriteFile(stateFile); err != nil {
@@ -137,6 +141,16 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	}
 	<-command.Context().Done()
 	return nil
+}
+
+// shutDownDevCluster lets the next start in the same directory continue without a loss.
+func shutDownDevCluster(command *cobra.Command, cluster *devcluster.Cluster) {
+	fmt.Fprintf(command.ErrOrStderr(), "Saving the cluster to %s.\n", cluster.Directory)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), shutdownTimeout)
+	defer cancel()
+	if err := cluster.ShutDown(ctx); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: stopping as in a power cut, since the shutdown has failed: %v\n", err)
+	}
 }
 
 // checkDevDirectory refuses settings that differ from those of the cluster in directory, if there is one.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
@@ -43,7 +44,7 @@ Each flag is also a variable (--data-dir is HIVELANE_DATA_DIR) and a key of the 
 line overrides the environment, which overrides the file.
 
 SIGTERM hands the node's work to the others. The replicas are in memory, so a broker first keeps serving
-until its stop is safe. To stop a whole cluster, which loses its messages, send a second signal.`,
+until its stop is safe. To stop a whole cluster, use 'hivelane shutdown'.`,
 		Example: `  # One of three founding brokers
   hivelane node --name broker-a --roles broker --data-dir /var/lib/hivelane --credentials secrets/node \
     --listen 10.0.0.1 --bootstrap 10.0.0.1,10.0.0.2,10.0.0.3
@@ -129,7 +130,12 @@ func selectExplicitSettings(flags *pflag.FlagSet, settings wire.Cluster) (explic
 func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Name, "name", "", "unique `name` of the node, the same after a restart")
 	flags.Var((*roleSet)(&config.Roles), "roles", "one or more of broker, ingress and egress; a gateway is ingress,egress")
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for a broker's identity and catalog; messages are never on disk")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for a broker's identity, catalog and saved state")
+	saveModes := []string{string(broker.SaveState), string(broker.SaveAll), string(broker.SaveOff)}
+	flags.Var(newChoice((*string)(&config.Broker.Save.Mode), saveModes...), "save",
+		"what a broker keeps on disk for a power cut; with off, 'hivelane shutdown' keeps nothing either")
+	flags.BoolVar(&config.Broker.Save.IsRestored, "restored", false,
+		"the data directory is from a backup, so readers are told of a loss; set it for the first start only")
 	flags.StringSliceVar(&config.Bootstrap, "bootstrap", nil, "peer `addresses` of all founding brokers; creates the cluster if none of them has one")
 	flags.StringSliceVar(&config.Join, "join", nil, "peer `addresses` of some brokers; never creates a cluster")
 	flags.StringVar(&config.Machine, "machine", "", "`name` of the physical machine (default the host name; required for a broker in a container)")

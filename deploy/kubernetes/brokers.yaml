@@ -98,7 +98,8 @@ spec:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        resources: {requests: {storage: 1Gi}}
+        # A shutdown writes all that the brokers hold, so this follows the pod's memory.
+        resources: {requests: {storage: 16Gi}}
 ---
 # An evicted broker is ready again only when its replicas are rebuilt, which holds back the next eviction.
 apiVersion: policy/v1

@@ -82,6 +82,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.node $labels.instance }} cannot use {{ $labels.data_directory }}, so it has no catalog vote"
+      - alert: HivelaneSaveFailed
+        expr: hivelane_broker_saved_age_seconds and hivelane_broker_save_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.node $labels.instance }} last saved its state to {{ $labels.directory }} {{ $value | humanizeDuration }} ago"
       - alert: HivelaneNodeDown
         expr: up{job="hivelane"} == 0 or hivelane_node_serving == 0 or hivelane_host_node_up == 0
         for: 5m

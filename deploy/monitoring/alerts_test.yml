@@ -27,6 +27,8 @@ tests:
       - {series: 'hivelane_cluster_under_replicated_shards{job="hivelane", instance="a"}', values: 3x40}
       - {series: 'hivelane_catalog_available{job="hivelane", instance="a"}', values: 0x40}
       - {series: 'hivelane_catalog_disk_failed{job="hivelane", instance="a", data_directory="/data"}', values: 1x40}
+      - {series: 'hivelane_broker_save_failed{job="hivelane", instance="a", directory="/data/saved"}', values: 1x40}
+      - {series: 'hivelane_broker_saved_age_seconds{job="hivelane", instance="a", directory="/data/saved"}', values: 0+60x40}
       - {series: 'up{job="hivelane", instance="b"}', values: 0x40}
       - {series: 'hivelane_cluster_healthy{job="hivelane", instance="a"}', values: 0x40}
       - {series: 'hivelane_clock_skew_seconds{job="hivelane", instance="g"}', values: -20x40}
@@ -65,7 +67,7 @@ tests:
       - expr: count(count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[2m]) >= 8))
         eval_time: 20m
         exp_samples:
-          - {labels: "{}", value: 31}
+          - {labels: "{}", value: 32}
 
   - name: all hosts vanish from service discovery
     interval: 1m

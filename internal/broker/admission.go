@@ -2,6 +2,7 @@ package broker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/problem"
@@ -184,7 +185,7 @@ func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
 
 // ListProblems describes the broker's memory pressure and the refusals of the last minute.
 func (b *Broker) ListProblems() []problem.Problem {
-	problems := append(b.listAbsentProblems(), b.listShardKeyProblems()...)
+	problems := slices.Concat(b.listAbsentProblems(), b.listShardKeyProblems(), b.listSaveProblems())
 	switch {
 	case b.memory.isExhausted:
 		problems = append(problems, problem.New(problem.BrokerMemoryFull,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -26,6 +27,8 @@ type archive struct {
 	completeness map[wire.NodeID]uint64
 	// firstStoredSlot is the last result of topic.Shard.FindStoredTopic.
 	firstStoredSlot int
+	// file is set while the state is pending (loading.go).
+	file *saved.Header
 }
 
 func (s *shard) buildArchive() *archive {
@@ -43,6 +46,7 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	s.applyMissedPurges()
 	s.state.MergePurges(s.purgeExchange.rules)
 	archived := s.buildArchive()
+	s.archive = archived
 	archived.expiresAt, archived.survivors = b.clock.Now+b.cluster.Retention, next.Survivors
 	if next.Inherits && !isMember {
 		archived.expiresAt = b.clock.Now + b.getMaxArchiveLifetime()
@@ -53,15 +57,23 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	archived.requestSummaries()
 }
 
+// getAge returns the running time since the archiving, in this process and in earlier ones.
+func (a *archive) getAge() time.Duration {
+	if a.file != nil {
+		return a.file.Age
+	}
+	return a.broker.clock.GetRunningTime() - a.archivedAt
+}
+
 // expireMessages continues the log time. The rules also count the outage before the archiving, but no later pause of this
 // process, after which its policy can be outdated.
 func (a *archive) expireMessages() {
 	// The fault that has halted the replica could recur here, and would end the process of every survivor.
-	if a.group.IsHalted() {
+	if a.isHalted() {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
-	a.state.AgeArchive(clock.GetRunningTime()-a.archivedAt, policy)
+	a.state.AgeArchive(a.getAge(), policy)
 	for _, rule := range policy.Rules {
 		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.PausedTime-a.pausedTime))
 	}
@@ -76,6 +88,11 @@ func (a *archive) hasStoredMessages() (found bool) {
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
 func (b *Broker) maintainArchives(id int) {
 	for _, archived := range b.archives[id] {
+		// An archive in a file has not aged while its broker was down and the next generation ran.
+		if s := b.shards[id]; s != nil && archived.group == nil && !s.state.IsInheriting() {
+			missedTime := max(s.group.GetLogTime()-archived.getAge(), 0)
+			archived.archivedAt, archived.expiresAt = archived.archivedAt-missedTime, archived.expiresAt-missedTime
+		}
 		archived.expireMessages()
 		archived.requestErasure()
 		archived.requestSummaries()
@@ -83,7 +100,9 @@ func (b *Broker) maintainArchives(id int) {
 	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
 		return
 	}
-	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now {
+	// A cluster that starts from its files can wait for a broker for longer than any lifetime.
+	isAwaited := func(a *archive) bool { return a.group == nil && !b.memory.absent.records[id].HasInherited }
+	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now && !isAwaited(b.archives[id][0]) {
 		b.archives[id][0].state.Release()
 		b.archives[id] = slices.Delete(b.archives[id], 0, 1)
 	}
@@ -116,6 +135,15 @@ func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.S
 		}
 	}
 	return nil
+}
+
+// hasAllArchives reports whether no other broker can have a message of the shard's earlier generations that this one
+// lacks. A reader then need not wait for the others, which may be unreachable.
+func (b *Broker) hasAllArchives(id wire.ShardID) bool {
+	return b.shards[id] != nil && b.shards[id].state.IsCoveredBy(func(generation wire.Generation) bool {
+		state := b.findState(id, generation)
+		return state != nil && state.IsStopped() && state.CountMissingBytes() == 0 && !state.HasLostMessages()
+	})
 }
 
 // listLaterArchives returns a shard's archives of the generations after generation, oldest first.
@@ -156,10 +184,14 @@ func (b *Broker) DescribeRecreation(id wire.ShardID) (generation wire.Generation
 	return s.generation, holderNames
 }
 
-// listArchiveHolders returns the survivors of earlier generations that have not been restarted or removed.
+// listArchiveHolders returns the current processes that may have messages of earlier generations.
 func (s *shard) listArchiveHolders() (holders []wire.NodeInfo) {
 	brokers := s.broker.links.GetDirectory().Brokers
-	for _, id := range s.group.GetRecord().ListArchiveHolders() {
+	record := s.group.GetRecord()
+	for _, id := range record.ListArchiveHolders() {
+		if slices.Contains(record.StateOnlySurvivors, id) {
+			continue
+		}
 		if index := slices.IndexFunc(brokers, func(broker wire.NodeInfo) bool { return broker.ID == id }); index >= 0 {
 			holders = append(holders, brokers[index])
 		}

@@ -18,7 +18,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	}
 	b.setRetentionPolicy(table.RetentionPolicy)
 	b.distributePurges(table)
-	b.tableVersion = table.Version
+	b.tableVersion, b.isShuttingDown = table.Version, slices.Contains(table.StoppingBrokers, b.self)
 	b.memory.absent.records = table.Shards
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)
@@ -26,6 +26,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		b.applyRecord(wire.ShardID(id), &table.Shards[id])
 	}
 	b.links.SetDownBrokers(table.DownBrokers)
+	b.answerDeferredRequests()
 }
 
 func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
@@ -37,13 +38,17 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	if s != nil && (s.generation != record.Generation || s.member != member.ID) {
 		b.destroyShard(s)
 		// The catalog keeps no purge for a former member, which may have missed its removal.
-		if s.generation != record.Generation && slices.Contains(record.ListArchiveHolders(), b.self) {
+		// A pending state is better than a member that never got one.
+		hasBestState := s.group.HasState() || b.findPending(id, s.generation) == nil
+		if s.generation != record.Generation && slices.Contains(record.ListArchiveHolders(), b.self) && hasBestState {
+			b.discardPending(b.findPending(id, s.generation))
 			b.archiveShard(s, record, member.ID != 0)
 		} else {
 			s.state.Release()
 		}
 		s = nil
 	}
+	b.resolvePending(id, record)
 	if member.ID == 0 {
 		return
 	}
@@ -70,6 +75,7 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 	s.state = *topic.New(topic.Config{
 		Generation: record.Generation, Recreated: record.Recreated, Inherits: record.Inherits,
 		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger, Observer: s,
+		StoppedGeneration: record.StoppedGeneration,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
 	b.shards[id] = s
@@ -143,7 +149,9 @@ func (b *Broker) beginReport() assignment.Report {
 		Replicas:         make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
 		FinalizedVersion: b.links.GetFinalizedVersion(),
 	}
-	report.PurgedVersion = b.tableVersion
+	report.CompleteBytes -= b.countPendingBytes()
+	report.PurgedVersion, report.UnsavedPurgeVersion = b.tableVersion, b.findOldestUnsavedPurge()
+	report.SavedShards = b.listSavedShards()
 	for _, peer := range b.links.GetDirectory().Brokers {
 		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {
 			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)

@@ -16,6 +16,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/replica"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -31,6 +32,7 @@ type Config struct {
 	// RelayFanOut is the number of egress nodes from which a topic is hot, and the number of other hosts
 	// that the broker then feeds itself. The default is 16.
 	RelayFanOut int
+	Save        SaveConfig
 	// OnHeap keeps stored messages on the Go heap, for simulations that never close their brokers.
 	OnHeap bool
 	// IgnoresAbsentBrokers lets no unreachable member limit its groups, so that a simulation can fill them.
@@ -80,6 +82,9 @@ type Broker struct {
 	// changedShards awaits the next Poll, because a group must not be re-entered from its callback.
 	changedShards []*shard
 	tableVersion  uint64
+	// purges and isShuttingDown are from the table.
+	purges         []assignment.Purge
+	isShuttingDown bool
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []link.Session
@@ -96,6 +101,8 @@ type Broker struct {
 	backlog       backlogAccount
 	backfill      backfill
 	inheritances  inheritances
+	saver         saver
+	loading       loading
 	sweep         sweep
 	// contents is scratch space for reads.
 	contents [][]byte
@@ -161,6 +168,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
 	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
 	b.registerPrefetcher()
+	b.loadFiles()
 	return b
 }
 
@@ -203,7 +211,8 @@ func (b *Broker) Poll() time.Duration {
 	b.updateHeapLimit()
 	b.continueSweep()
 	b.continueInheritances()
-	deadline := min(b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
+	fileDeadline := min(b.continueLoading(), b.continueSaving())
+	deadline := min(fileDeadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

@@ -51,9 +51,18 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	id, generation := b.cluster.FindShard(request.Topic), wire.GetGeneration(request.After)
 	s, maxBytes := b.shards[id], min(int(request.MaxBytes), maxFetchBytes)
 	isOfEarlierGeneration := !request.After.IsZero() && (s == nil || generation < s.generation)
+	// After a restart, the current generation knows whether the reader needs an archive.
+	hasMissedNothing := isOfEarlierGeneration && s != nil && !s.state.IsInheriting() &&
+		s.state.ExplainTopicGap(request.Topic, request.After) == wire.GapRestart
+	isOfEarlierGeneration = isOfEarlierGeneration && !hasMissedNothing
+	request.AcceptLoss = request.AcceptLoss || (isOfEarlierGeneration && b.hasAllArchives(id))
+	if isOfEarlierGeneration && b.mayLoadMessages(id, generation) {
+		sendFetchStatus(peer, request, wire.FetchUnavailable)
+		return
+	}
 	if archived := b.findState(id, generation); archived != nil && isOfEarlierGeneration {
 		result := b.readTopic(archived, request.Topic, request.After, maxBytes, request.AcceptLoss)
-		if len(result.Contents) > 0 {
+		if advancesReader(archived, &result) {
 			sendFetchResult(peer, request, &result)
 			return
 		}
@@ -67,7 +76,8 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		}
 	default:
 		for _, archived := range b.listLaterArchives(id, generation) {
-			if result := b.readTopic(&archived.state, request.Topic, request.After, maxBytes, true); len(result.Contents) > 0 {
+			result := b.readTopic(&archived.state, request.Topic, request.After, maxBytes, true)
+			if advancesReader(&archived.state, &result) && (len(result.Contents) > 0 || generation != wire.FirstGeneration) {
 				sendFetchResult(peer, request, &result)
 				return
 			}
@@ -82,7 +92,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}
-	if s.lacksPurgeOf(request.Topic) {
+	if s.lacksPurgeOf(request.Topic) || (isOfEarlierGeneration && s.state.AwaitsRestartHistory()) {
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 		return
 	}
@@ -107,6 +117,13 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	default:
 		s.confirmFetch(peer, request)
 	}
+}
+
+// advancesReader reports whether the result of an archive is worth sending. A stopped one also reports its expired or
+// purged messages, which the gap to the next generation would call lost.
+func advancesReader(archived *topic.Shard, result *topic.ReadResult) bool {
+	isRemoved := result.Gap == wire.GapExpired || result.Gap == wire.GapPurged
+	return len(result.Contents) > 0 || (isRemoved && archived.IsStopped())
 }
 
 // readLatestArchived has no contents if the topic's newest archived message is no longer stored.

@@ -32,6 +32,8 @@ const (
 type inheritance struct {
 	shard *shard
 	term  uint64
+	// survivors are those of the record when the attempt started. A restarted one has a new ID.
+	survivors []wire.NodeID
 	// unasked are the survivors that have yet to answer, which the attempt waits for until timeoutAt.
 	unasked   []wire.NodeID
 	timeoutAt time.Duration
@@ -47,11 +49,18 @@ type inheritance struct {
 	pendingIndex uint64
 }
 
+type deferredRequest struct {
+	wire.InheritanceRequest
+	peer link.Session
+}
+
 type inheritances struct {
 	attempts      []*inheritance
 	lastRequestID uint64
 	// heirs are the inheriting replicas of whose shards this broker has an archive.
 	heirs []*shard
+	// deferred has the requests that await the table which decides on a pending state.
+	deferred []deferredRequest
 }
 
 // startInheritance starts an attempt if this replica leads a shard that needs one.
@@ -65,7 +74,9 @@ func (s *shard) startInheritance() {
 }
 
 func (a *inheritance) restart() {
-	*a = inheritance{shard: a.shard, term: a.term, timeoutAt: a.timeoutAt, unasked: slices.Clone(a.shard.group.GetRecord().Survivors)}
+	survivors := a.shard.group.GetRecord().Survivors
+	*a = inheritance{shard: a.shard, term: a.term, timeoutAt: a.timeoutAt, survivors: survivors}
+	a.unasked = slices.Clone(survivors)
 }
 
 func (a *inheritance) isObsolete() bool {
@@ -111,6 +122,10 @@ func (b *Broker) continueInheritances() {
 // advance takes the next step of an attempt that has no pending part.
 func (a *inheritance) advance() {
 	s, b := a.shard, a.shard.broker
+	if !slices.Equal(a.survivors, s.group.GetRecord().Survivors) {
+		a.timeoutAt = b.clock.Now + survivorTimeout
+		a.restart()
+	}
 	for _, survivor := range a.unasked {
 		if peer := b.links.GetPeer(survivor); peer != nil {
 			a.sendRequest(peer, 0, 0)
@@ -135,11 +150,13 @@ func (a *inheritance) advance() {
 }
 
 // mayWaitFor reports whether one of the unreachable survivors can still return in time. A process that is no longer in
-// the directory has been replaced.
+// the directory has been replaced, and the table of that directory names its successor.
 func (a *inheritance) mayWaitFor(survivors ...wire.NodeID) bool {
 	b := a.shard.broker
-	return b.clock.Now < a.timeoutAt &&
-		slices.ContainsFunc(b.links.GetDirectory().Brokers, func(broker wire.NodeInfo) bool { return slices.Contains(survivors, broker.ID) })
+	directory := b.links.GetDirectory()
+	isSurvivor := func(broker wire.NodeInfo) bool { return slices.Contains(survivors, broker.ID) }
+	awaitsTable := len(survivors) > 0 && directory.Version > b.tableVersion
+	return b.clock.Now < a.timeoutAt && (awaitsTable || slices.ContainsFunc(directory.Brokers, isSurvivor))
 }
 
 func (a *inheritance) sendRequest(peer link.Session, firstEntry, maxBytes uint32) {
@@ -194,6 +211,28 @@ func (b *Broker) handleInheritanceRequest(peer link.Session, body []byte) error 
 	if err := request.Decode(body); err != nil {
 		return err
 	}
+	b.answerInheritanceRequest(peer, request)
+	return nil
+}
+
+func (b *Broker) answerDeferredRequests() {
+	requests := b.inheritances.deferred
+	b.inheritances.deferred = nil
+	for _, request := range requests {
+		b.answerInheritanceRequest(request.peer, request.InheritanceRequest)
+	}
+}
+
+func (b *Broker) answerInheritanceRequest(peer link.Session, request wire.InheritanceRequest) {
+	if peer.IsClosed() {
+		return
+	}
+	// A pending state may lack purges, and "nothing" could be false.
+	isEarlier := func(pending *archive) bool { return pending.generation < request.Generation }
+	if int(request.Shard) < len(b.shards) && slices.ContainsFunc(b.loading.pending[request.Shard], isEarlier) {
+		b.inheritances.deferred = append(b.inheritances.deferred, deferredRequest{request, peer})
+		return
+	}
 	reply := wire.InheritanceReply{ID: request.ID}
 	if source := b.findInheritanceSource(request.Shard, request.Generation); source != nil {
 		// A copy can take longer than the archive's lifetime.
@@ -202,7 +241,6 @@ func (b *Broker) handleInheritanceRequest(peer link.Session, body []byte) error 
 		reply.Generation, reply.CommitIndex, reply.NextEntry, reply.Part = source.generation, source.commitIndex, uint32(nextEntry), part
 	}
 	peer.Send(&reply)
-	return nil
 }
 
 // findInheritanceSource returns the latest complete state from before generation, or nil.

@@ -66,7 +66,7 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	case kind.IsTouch():
 		// The broker that proposes a touch has admitted it.
 		return s.propose(origin, propose.Cookie, propose.Command, true), nil
-	case s.state.IsInheriting():
+	case s.state.IsInheriting() || s.state.IsStopped():
 		return wire.StatusBusy, nil
 	case kind == wire.CommandHolderKeepalive:
 		return s.answerHolderKeepalive(origin)

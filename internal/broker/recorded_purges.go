@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -40,10 +41,19 @@ func (b *Broker) distributePurges(table *assignment.Table) {
 				continue
 			}
 			b.PurgeArchives(entry.Shard, entry.Generation, pattern)
+			for _, pending := range b.loading.pending[entry.Shard] {
+				if entry.Follows(pending.generation, pending.commitIndex) {
+					pending.state.PurgeArchive(pattern)
+				}
+			}
 			if s := b.shards[entry.Shard]; s != nil {
 				s.purges.missed = append(s.listMissedPurges(), missedPurge{purge.Version, pattern, entry})
 			}
 		}
+	}
+	hasNewPurge := len(table.Purges) > 0 && table.Purges[len(table.Purges)-1].Version > b.tableVersion
+	if b.purges = table.Purges; hasNewPurge && b.saver.store != nil {
+		b.saver.store.MarkOutdated(func(state *saved.Header) bool { return b.findUnsavedPurge(state) != 0 })
 	}
 	for id, s := range b.shards {
 		if s != nil && s.purges.isAnyRecorded != isRecorded[id] {

@@ -21,6 +21,17 @@ const (
 func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
+	selector := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}
+	if cursor.Generation != 0 && (s == nil || cursor.Generation < s.generation) {
+		// After a restart, the current generation knows whether the reader needs an archive.
+		if hasState && !s.state.IsInheriting() && s.state.ExplainScanGap(selector, cursor) == wire.GapRestart {
+			return addRestart(s.scanCurrentState(wire.ShardCursor{Generation: s.generation}, request, nil))
+		}
+		if b.mayLoadMessages(request.Shard, cursor.Generation) {
+			return wire.ScanResult{Status: wire.FetchUnavailable}
+		}
+		request.AcceptLoss = request.AcceptLoss || b.hasAllArchives(request.Shard)
+	}
 	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
 		result := b.scanState(archived, cursor, request)
 		if result.Status == wire.FetchServed && (result.Range.EndOffset > cursor.Offset || result.Check.IsPending()) {
@@ -29,9 +40,13 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 	}
 	if cursor.Generation != 0 && request.AcceptLoss {
 		for _, archived := range b.listLaterArchives(request.Shard, cursor.Generation) {
+			gap := archived.state.ExplainScanGap(selector, cursor)
+			if gap == wire.GapRestart {
+				return addRestart(b.scanState(&archived.state, wire.ShardCursor{Generation: archived.generation}, request))
+			}
 			if offset, _ := archived.state.FindEarliestOffset(request.Filter); offset < archived.state.GetEndOffset() {
 				result := b.scanState(&archived.state, wire.ShardCursor{Generation: archived.generation, Offset: offset}, request)
-				result.Gap = wire.GapLost
+				result.Gap = result.Gap.Merge(gap)
 				return result
 			}
 		}
@@ -40,16 +55,25 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 	case !hasState || cursor.Generation > s.generation:
 	case cursor.Generation == s.generation:
 		return s.scanCurrentState(cursor, request, limit)
+	case cursor.Generation != 0 && s.state.AwaitsRestartHistory():
+		return wire.ScanResult{Status: wire.FetchUnavailable}
 	case cursor.Generation == 0 || request.AcceptLoss:
 		offset, minAge := s.state.FindEarliestOffset(request.Filter)
 		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: offset}, request, nil)
 		result.RuleRetention = minAge
 		if cursor.Generation != 0 {
-			result.Gap = wire.GapLost
+			result.Gap = result.Gap.Merge(s.state.ExplainScanGap(selector, cursor))
 		}
 		return result
 	}
 	return wire.ScanResult{Status: wire.FetchNotHere}
+}
+
+// addRestart completes the result of a scan from the start of a generation, for a reader that has read the earlier
+// ones.
+func addRestart(result wire.ScanResult) wire.ScanResult {
+	result.Gap = result.Gap.Merge(wire.GapRestart)
+	return result
 }
 
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/broker/replica"
+	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -61,6 +62,15 @@ type shard struct {
 	proposedStart clockStart
 	// inheritanceTerm is the term in which this replica last started an inheritance.
 	inheritanceTerm uint64
+	// stopTerm is the term in which it last appended a wire.CommandStop.
+	stopTerm uint64
+	// archive is nil for a replica. A state that is from a file has no group.
+	archive *archive
+	saving  shardSaving
+	// loadedKey names the saved messages that may fill the missing ranges, or is zero. hasLoadedMessages is set if the
+	// state's own files have them.
+	loadedKey         saved.Key
+	hasLoadedMessages bool
 	// nextEvictionAt is a log time before which no lease record is abandoned.
 	nextEvictionAt time.Duration
 }
@@ -88,7 +98,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 		s.completePurge(entry, status, position)
 		sendPurges(s.id, &s.state, s.purgeRequesters...)
 	case kind.IsTouch():
-		if entry.Origin == s.broker.self {
+		if entry.Origin == s.broker.self && !s.state.IsStopped() {
 			s.timeBound = logTimeBound{logTime: entry.LogTime, measuredAt: time.Duration(entry.Cookie)}
 			s.completeConfirmations(entry.Cookie)
 		}
@@ -152,9 +162,17 @@ func (r snapshotReader) Install() error {
 	s := r.shard
 	s.closeAllFeeds()
 	r.IsDiverged = s.comparison.isDiverged
+	pending := s.broker.findPending(s.id, s.generation)
+	if pending != nil && pending.hasLoadedMessages && !s.group.HasState() {
+		r.Earlier = &pending.state
+	}
 	if err := r.SnapshotReader.Install(); err != nil {
 		return err
 	}
+	if s.loadedKey = (saved.Key{}); r.Earlier != nil {
+		s.loadedKey = pending.loadedKey
+	}
+	s.broker.discardPending(pending)
 	if r.prefix.history != nil {
 		s.endHistory = *r.prefix.history
 	}
@@ -176,6 +194,8 @@ func (s *shard) HandleGroupChange() {
 func (s *shard) CanLead(node wire.NodeID) bool {
 	return int(s.broker.memory.credits[node].GatewayCount) >= len(s.broker.gateways)
 }
+
+func (s *shard) isHalted() bool { return s.group != nil && s.group.IsHalted() }
 
 // isLive reports whether the replica can expect to see every commit.
 func (s *shard) isLive() bool {
@@ -205,6 +225,7 @@ func (s *shard) reconcile() {
 	s.requestPurges()
 	s.proposeUpgrade()
 	s.startInheritance()
+	s.proposeStop()
 	s.updateTopicQuota()
 	s.updateRoute()
 	s.updateOffer()

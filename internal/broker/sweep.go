@@ -50,6 +50,7 @@ func (b *Broker) continueSweep() {
 		if s := b.shards[w.nextShard]; s != nil {
 			s.maintain()
 		}
+		b.maintainFiles(wire.ShardID(w.nextShard))
 		w.nextShard = (w.nextShard + 1) % len(b.shards)
 	}
 }
@@ -73,6 +74,9 @@ func (s *shard) maintain() {
 		s.updateOffer()
 	}
 	s.failConfirmations(b.clock.Now - confirmationTimeout - 2*b.links.GetRoundTripMargin())
+	if s.proposeStop(); s.state.IsStopped() {
+		return
+	}
 	s.proposeUpgrade()
 	s.calibrateLogTime()
 	s.maintainFeeds()

@@ -45,19 +45,21 @@ const (
 	operationListBans     operation = "list_bans"
 	operationRetention    operation = "retention"
 	operationPurge        operation = "purge"
+	operationShutdown     operation = "shutdown"
 )
 
 // query is an operator's request. Each operation reads only its own fields.
 type query struct {
-	Operation     operation          `json:"operation"`
-	Names         []string           `json:"names,omitempty"`
-	Zone          string             `json:"zone,omitempty"`
-	Topic         string             `json:"topic,omitempty"`
-	Subject       string             `json:"subject,omitempty"`
-	Node          wire.NodeID        `json:"node,omitempty"`
-	DryRun        bool               `json:"dry_run,omitempty"`
-	RetentionRule wire.RetentionRule `json:"retention_rule,omitzero"`
-	Purge         assignment.Purge   `json:"purge,omitzero"`
+	Operation     operation             `json:"operation"`
+	Names         []string              `json:"names,omitempty"`
+	Zone          string                `json:"zone,omitempty"`
+	Topic         string                `json:"topic,omitempty"`
+	Subject       string                `json:"subject,omitempty"`
+	Node          wire.NodeID           `json:"node,omitempty"`
+	DryRun        bool                  `json:"dry_run,omitempty"`
+	RetentionRule wire.RetentionRule    `json:"retention_rule,omitzero"`
+	Purge         assignment.Purge      `json:"purge,omitzero"`
+	ShutdownPhase control.ShutdownPhase `json:"shutdown_phase,omitempty"`
 	// IsLeaderSuspected makes a broker inspect the others at once, instead of waiting for its session's leader first.
 	IsLeaderSuspected bool `json:"leader_suspected,omitempty"`
 }
@@ -258,6 +260,8 @@ func (l *leader) answerQuery(q query) (any, error) {
 		return l.changeRetention(q.RetentionRule)
 	case operationPurge:
 		return l.recordPurge(q.Purge)
+	case operationShutdown:
+		return nil, l.advanceShutdown(q.ShutdownPhase)
 	case operationListBans:
 		return l.node.fsm.getState().Bans, nil
 	case operationCachedStatus:

@@ -149,13 +149,7 @@ func (n *node) drainNode(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, n.config.ShutdownTimeout)
 	defer cancel()
 	var tiers sync.WaitGroup
-	if n.config.servesClients() {
-		tiers.Go(func() {
-			if err := n.drainClients(ctx); err != nil {
-				n.logger.Warn("some clients did not leave in time", "error", err)
-			}
-		})
-	}
+	tiers.Go(func() { n.drainGateway(ctx) })
 	if n.config.isBroker() {
 		tiers.Go(func() {
 			if err := n.transferLeaderships(ctx); err != nil {
@@ -168,12 +162,22 @@ func (n *node) drainNode(ctx context.Context) {
 		n.logger.Warn("the catalog may take this shutdown for a crash", "error", err)
 	}
 	tiers.Wait()
+	n.saveBeforeExit(ctx)
 	n.logger.Info("node stopped", "duration", time.Since(start))
 }
 
 // computeMaxDrainDuration returns the time for which a stopping gateway waits for the calls of group members.
 func (c *Config) computeMaxDrainDuration() time.Duration {
 	return max(c.ShutdownTimeout-groupReleasePeriod, c.ShutdownTimeout/2)
+}
+
+func (n *node) drainGateway(ctx context.Context) {
+	if !n.config.servesClients() {
+		return
+	}
+	if err := n.drainClients(ctx); err != nil {
+		n.logger.Warn("some clients did not leave in time", "error", err)
+	}
 }
 
 func (n *node) drainClients(ctx context.Context) error {

@@ -113,6 +113,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	services := []admin.Service{
 		n.newStorage(topology), n.newClients(topology), n.consumers, n.newTopics(topology),
 		&admin.Settings{Topology: topology, GetOwn: n.getSettings}, &admin.Reports{Topology: topology, SendOwn: n.sendReport},
+		n.newShutdown(ctx, topology),
 	}
 	peerHandler := admin.NewPeerHandler(topology, n.self.Address, n.sampleActivity)
 	for _, service := range services {

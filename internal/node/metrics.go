@@ -33,6 +33,7 @@ type statistics struct {
 	trunks    trunk.Statistics
 	routes    route.Statistics
 	broker    broker.Statistics
+	saves     broker.SaveStatistics
 	ingress   ingress.Statistics
 	egress    egress.Statistics
 	gateway   gateway.Statistics
@@ -49,6 +50,7 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 	s.health, s.clockSkew = e.Health.GetStatus().State, e.Links.MeasureClockSkew()
 	if e.Broker != nil {
 		s.broker, s.isSubstituteObserver = e.Broker.GetStatistics(), isSubstituteObserver(e.Links)
+		s.saves = e.Broker.GetSaveStatistics()
 	}
 	if e.Gateway != nil {
 		s.routes, s.gateway = e.Routes.GetStatistics(), e.Gateway.GetStatistics()
@@ -115,6 +117,7 @@ func (c metricCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if c.config.isBroker() {
 		w.writeBrokerMetrics(&s.broker)
+		w.writeSaveMetrics(&s.saves, c.saveDirectory.String())
 		w.writeGauge("broker_projected_memory_bytes", "Memory that this broker would need after the loss of another machine.",
 			float64(max(c.agent.GetProjectedMemoryBytes(), s.broker.MemoryBytes)))
 		c.writeClusterMetrics(ctx, w, s.isSubstituteObserver)

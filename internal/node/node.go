@@ -25,6 +25,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/node/savedir"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -50,6 +51,9 @@ type node struct {
 	// engine is nil until the node has joined.
 	engine    atomic.Pointer[engine.Engine]
 	rollbacks rollbackObserver
+	// saveDirectory is set before engine, on a broker.
+	saveDirectory *savedir.Directory
+	shutdown      clusterShutdown
 
 	startedAt time.Time
 	// reportMutex orders the reports, and guards gaps and gateways.
@@ -117,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if config.isBroker() {
 		n.goroutines.Go(func() { n.measureConsumerLag(lifetime) })
+		n.goroutines.Go(func() { n.watchShutdown(lifetime) })
 	}
 	if config.Supervision != nil && config.isBroker() {
 		n.goroutines.Go(func() { n.answerStopRequest(lifetime) })
@@ -128,6 +133,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	case err := <-n.rollbacks:
 		return err
+	case <-n.shutdown.exitRequests:
+		n.finishShutdown(lifetime)
+		return nil
 	case <-ctx.Done():
 		if err := n.waitForSafeStop(lifetime); err != nil {
 			return err
@@ -194,6 +202,9 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 	trunkCount := n.config.TrunkCount
 	if n.config.Loop.Rings == nil {
 		trunkCount = 0 // A node reaches the owner of a trunk through a ring.
+	}
+	if n.config.isBroker() {
+		n.startSaveDirectory(ctx)
 	}
 	e := engine.New(engine.Config{
 		Self: n.self, Cluster: cluster, Directory: directory, FinalizedVersion: n.agent.GetFinalizedVersion(),

@@ -55,6 +55,7 @@ const (
 	ClockSkew             Reason = "clock_skew"
 	DiskFailed            Reason = "disk_failed"
 	DiskSlow              Reason = "disk_slow"
+	SaveFailed            Reason = "save_failed"
 	TooFewMachines        Reason = "too_few_machines"
 	NoRoom                Reason = "no_room"
 	MemoryHigh            Reason = "memory_high"
@@ -76,7 +77,7 @@ var severities = map[Reason]Severity{
 
 	MessagesLost: Warning, BrokerDown: Warning, GatewayDown: Warning, AwaitingGateway: Warning, NodeDegraded: Warning,
 	CrashLoop: Warning, BrokerUnreported: Warning, DiskFailed: Warning, TooFewMachines: Warning, NoRoom: Warning,
-	DiskSlow:   Warning,
+	DiskSlow: Warning, SaveFailed: Warning,
 	MemoryHigh: Warning, HotShard: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
 	ConsumerLagging: Warning, GapNotices: Warning, Credentials: Warning, Configuration: Warning,
 }

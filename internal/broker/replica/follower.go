@@ -96,7 +96,7 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 			commitIndex = endIndex
 		}
 	}
-	g.commitThrough(commitIndex)
+	g.learnCommit(commitIndex)
 	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
 	g.reportAppend(frame)
 	return nil

@@ -72,6 +72,9 @@ type Group struct {
 	hasReaders bool
 	// isHalted is set after a panic in Apply, which may have left the state inconsistent.
 	isHalted bool
+	// While isApplyPaused is set, a follower only notes the commits in deferredCommitIndex.
+	isApplyPaused       bool
+	deferredCommitIndex uint64
 
 	following  following
 	leadership *leadership

@@ -214,7 +214,7 @@ func (g *Group) advanceCommit() {
 			commitIndex = index
 		}
 	}
-	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && !g.isHalted {
+	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && !g.isApplyPaused && !g.isHalted {
 		wasReconfiguring := !g.isConfigurationCommitted()
 		g.commitThrough(commitIndex)
 		if g.set.clock.Now < l.urgentUntil {

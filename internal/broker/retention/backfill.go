@@ -124,3 +124,15 @@ func (s *Store) FindHeldRange(offset uint64, length int64) (heldOffset uint64, h
 	}
 	return start, int64(end - start)
 }
+
+// FindNextHeldRange returns the first range from offset on that this replica holds, of at most maxLength. Its length is
+// 0 at the end of the stream and, unless skipsMissing is set, at a range that awaits backfill.
+func (s *Store) FindNextHeldRange(offset uint64, maxLength int64, skipsMissing bool) (heldOffset uint64, length int64) {
+	offset = max(offset, s.messages.start)
+	for _, next := range s.holes {
+		if next.start <= offset && offset < next.end && (next.isAbandoned || skipsMissing) {
+			offset = next.end
+		}
+	}
+	return offset, min(int64(s.countPresentBytes(offset)), maxLength)
+}

@@ -54,3 +54,8 @@ func (s *Shard) HasLostMessages() bool { return s.store.HasAbandonedRange() }
 func (s *Shard) FindHeldRange(offset uint64, length int64) (heldOffset uint64, heldLength int64) {
 	return s.store.FindHeldRange(offset, length)
 }
+
+// FindNextHeldRange is retention.Store.FindNextHeldRange.
+func (s *Shard) FindNextHeldRange(offset uint64, maxLength int64, skipsMissing bool) (heldOffset uint64, length int64) {
+	return s.store.FindNextHeldRange(offset, maxLength, skipsMissing)
+}

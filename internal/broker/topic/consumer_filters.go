@@ -127,7 +127,7 @@ func (s *Shard) findStart(key, pattern []byte) (status wire.Status, position wir
 		start.Offset = offset
 		return wire.StatusAcknowledged, start.ConvertToPosition(), nil
 	}
-	if !s.config.Recreated && start.Offset == 0 {
+	if !s.mayHaveEarlierMessages() && start.Offset == 0 {
 		switch s.checkNoMatchIsRemoved(pattern) {
 		case wire.StatusAcknowledged:
 			return wire.StatusAcknowledged, start.ConvertToPosition(), nil

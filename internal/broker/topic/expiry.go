@@ -64,6 +64,10 @@ func (s *Shard) expireMessages() {
 }
 
 func (s *Shard) updateDeadline() {
+	if s.isStopped {
+		s.deadline = stream.Never
+		return
+	}
 	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.getPinDeadline(), s.getDeadLetterDeadline(),
 		s.getGroupDeadline())
 }
@@ -116,6 +120,7 @@ func (s *Shard) expireTopic(slot int) {
 	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)
+	delete(s.restarts.topicHeads, slot)
 	if tag != 0 && s.config.Observer != nil {
 		s.config.Observer.HandleTopicExpiry(tag)
 	}

@@ -15,7 +15,7 @@ import (
 // The inherited entries are the retained messages, the records, the dead letters, the expiry marks and then the
 // producers. Their times are relative to the state's log time, since each generation's log time starts at 0.
 
-// The first byte of an inherited entry.
+// The first byte of an inherited entry. Files store these values, so a new one goes last.
 const (
 	inheritedRetained = iota
 	inheritedRecord
@@ -30,6 +30,10 @@ const (
 	// inheritedGroupHeader and inheritedGroup need that version too.
 	inheritedGroupHeader
 	inheritedGroup
+	// Only a stopped shard has inheritedRestart, inheritedPin and inheritedTopic (restart.go).
+	inheritedRestart
+	inheritedPin
+	inheritedTopic
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -61,8 +65,15 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 	if s.producers.used.Count() > 0 {
 		entryCount += s.producers.used.Limit()
 	}
+	firstRestartEntry := entryCount
+	entryCount += s.countRestartEntries()
+	if s.isStopped && firstEntry == 0 {
+		part.Entries = s.appendInheritedRestart(nil)
+	}
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
 		switch slot := nextEntry - firstProducerEntry; {
+		case nextEntry >= firstRestartEntry:
+			part.Entries = s.appendRestartEntry(part.Entries, nextEntry-firstRestartEntry)
 		case nextEntry < messageCount:
 			message := s.retained.messages[nextEntry]
 			part.Entries = appendTime(message.Append(append(part.Entries, s.selectInheritedKind(message))), shiftExpiry(message.expiresAt, -s.now))
@@ -113,7 +124,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsFirst {
 		s.clearRecordsAndRetained()
-		s.expiryMarks = nil
+		s.expiryMarks, s.restarts = nil, restartHistory{}
 		s.clearProducers()
 	}
 	status := wire.StatusAcknowledged
@@ -143,6 +154,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	if (kind == inheritedGroupHeader || kind == inheritedGroup) && s.version >= wire.Version6 {
 		return s.inheritGroupEntry(r, kind)
 	}
+	if kind >= inheritedRestart && kind <= inheritedTopic && s.version >= wire.Version6 {
+		return s.inheritRestartEntry(r, kind)
+	}
 	if kind == inheritedMarks {
 		return s.inheritMarks(r)
 	}
@@ -152,8 +166,11 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		record, isValid := readKeyedRecord(r)
 		if isValid {
 			record.shiftTimes(s.now)
+			mayLackWrites := !s.followsRestart() || record.version&wire.InheritedVersionFlag != 0
 			s.records.replace(s.records.byKey[record.key], record)
-			record.version |= wire.InheritedVersionFlag
+			if mayLackWrites {
+				record.version |= wire.InheritedVersionFlag
+			}
 		}
 		return isValid
 	}

@@ -2,6 +2,7 @@ package topic
 
 import (
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 	"time"
@@ -64,12 +65,38 @@ func hashPinKey(key filter.PinKey) uint32 { return uint32(maphash.Comparable(has
 func (t *pinTable) find(key filter.PinKey) *pinRecord { return t.findHashed(key, hashPinKey(key)) }
 
 func (t *pinTable) findHashed(key filter.PinKey, hash uint32) *pinRecord {
-	for slot, position := t.probe(hash, hash); slot != noSlot; slot, position = t.probe(hash, position) {
-		if pin := t.get(slot); pin.key == key {
-			return pin
-		}
+	if slot := t.findHashedSlot(key, hash); slot != noSlot {
+		return t.get(slot)
 	}
 	return nil
+}
+
+// findSlot returns noSlot if there is no pin with key.
+func (t *pinTable) findSlot(key filter.PinKey) int { return t.findHashedSlot(key, hashPinKey(key)) }
+
+func (t *pinTable) findHashedSlot(key filter.PinKey, hash uint32) int {
+	slot, position := t.probe(hash, hash)
+	for slot != noSlot && t.get(slot).key != key {
+		slot, position = t.probe(hash, position)
+	}
+	return slot
+}
+
+// iterateMatches yields the slots of the pins whose filters may match a topic that is no redelivery.
+func (t *pinTable) iterateMatches(name []byte) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if len(t.shapes) == 0 || filter.IsReserved(name) {
+			return
+		}
+		levels := filter.HashLevels(name)
+		for _, counted := range t.shapes {
+			if key, found := levels.FindPinKey(counted.shape); found {
+				if slot := t.findSlot(key); slot != noSlot && !yield(slot) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // countPin follows the addition of a pin if sign is 1, and precedes its removal if sign is -1.
@@ -175,6 +202,7 @@ func (s *Shard) removePin(slot int) {
 	pin := s.pins.get(slot)
 	s.chargeRecord(fairshare.Principal{Key: pin.principal}, -PinBytes)
 	s.pins.countPin(pin, -1)
+	delete(s.restarts.pinEnds, slot)
 	s.pins.remove(s.config.Pool, slot, hashPinKey(pin.key))
 }
 
@@ -203,16 +231,9 @@ func (s *Shard) raisePins(name []byte, endOffset uint64) {
 		s.pins.forgottenRedeliveryOffset = max(s.pins.forgottenRedeliveryOffset, endOffset)
 		return
 	}
-	if len(s.pins.shapes) == 0 || filter.IsReserved(name) {
-		return
-	}
-	levels := filter.HashLevels(name)
-	for _, counted := range s.pins.shapes {
-		if key, found := levels.FindPinKey(counted.shape); found {
-			if pin := s.pins.find(key); pin != nil {
-				pin.forgottenOffset = max(pin.forgottenOffset, endOffset)
-			}
-		}
+	for slot := range s.pins.iterateMatches(name) {
+		pin := s.pins.get(slot)
+		pin.forgottenOffset = max(pin.forgottenOffset, endOffset)
 	}
 }
 

@@ -9,7 +9,7 @@ import "github.com/hivelane/hivelane/internal/wire"
 // markPossiblyStale marks every retained message of an earlier generation. It follows any start from state that may
 // lack acknowledged writes.
 func (s *Shard) markPossiblyStale() {
-	if s.version < wire.Version6 {
+	if s.version < wire.Version6 || s.followsRestart() {
 		return
 	}
 	for _, message := range s.retained.messages {
@@ -20,9 +20,9 @@ func (s *Shard) markPossiblyStale() {
 }
 
 // MayHaveLostKey reports whether command, which was accepted at position, has an idempotency key that an earlier
-// generation may have accepted too. Log time starts after the loss, and a key is repeated within wire.MaxRetryAge.
+// generation may have accepted too. A key is repeated within wire.MaxRetryAge.
 func (s *Shard) MayHaveLostKey(command []byte, position wire.Position) bool {
-	if s.now >= wire.MaxRetryAge || !s.config.Recreated || wire.GetGeneration(position) != s.config.Generation {
+	if s.getTimeSinceLoss() >= wire.MaxRetryAge || wire.GetGeneration(position) != s.config.Generation {
 		return false
 	}
 	var publish wire.PublishCommand

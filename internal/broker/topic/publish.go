@@ -162,7 +162,7 @@ func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Statu
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.
 func (s *Shard) remembersAttempts(retryAge time.Duration) bool {
-	return retryAge <= maxRetryAge && (!s.config.Recreated || s.now >= retryAge)
+	return retryAge <= maxRetryAge && s.getTimeSinceLoss() >= retryAge
 }
 
 func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool {

@@ -51,7 +51,7 @@ func (s *Shard) Read(name []byte, after wire.Position, maxBytes int, acceptLoss 
 	if after.Epoch < result.Head.Epoch {
 		sequence, gap = 0, wire.GapExpired
 		if !after.IsZero() && wire.GetGeneration(after) < s.config.Generation {
-			gap = wire.GapLost
+			gap = s.ExplainTopicGap(name, after)
 		}
 	}
 	removedOffset, removal := s.removals.findRemovedOffset(name)

@@ -20,6 +20,9 @@ type SnapshotReader struct {
 	reader  wire.Reader
 	// IsDiverged tells Install that the shard's messages differ from those of the snapshot's source.
 	IsDiverged bool
+	// Earlier, unless nil, is a state of the same generation whose messages Install takes instead of the shard's. Install
+	// sets it to nil if they do not fit.
+	Earlier *Shard
 }
 
 // NewSnapshotReader starts to read a snapshot of the shard's generation.
@@ -75,7 +78,13 @@ func (sr *SnapshotReader) Install() error {
 		return newSnapshotError("it ends before section %d of %d", sr.nextSection+1, len(sr.restored.getSnapshotSections()))
 	}
 	s := sr.shard
-	if !sr.IsDiverged && !sr.restored.contradicts(s) {
+	if sr.Earlier != nil && (sr.Earlier.CountRemovals() > sr.restored.CountRemovals() ||
+		sr.restored.contradicts(sr.Earlier)) {
+		sr.Earlier = nil
+	}
+	if sr.Earlier != nil {
+		sr.restored.store.TakeMessages(&sr.Earlier.store)
+	} else if !sr.IsDiverged && !sr.restored.contradicts(s) {
 		sr.restored.store.TakeMessages(&s.store)
 	}
 	s.Release()

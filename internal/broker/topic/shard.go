@@ -30,9 +30,11 @@ type Config struct {
 	// Recreated means that an earlier generation may have accepted publishes.
 	Recreated bool
 	// Inherits means that the generation starts with CommandInherit entries.
-	Inherits  bool
-	Retention time.Duration
-	Pool      *retention.Pool
+	Inherits bool
+	// StoppedGeneration is the previous generation if a shutdown has ended it, and otherwise 0.
+	StoppedGeneration wire.Generation
+	Retention         time.Duration
+	Pool              *retention.Pool
 	// Ledger and Observer may be nil.
 	Ledger   *Ledger
 	Observer Observer
@@ -67,6 +69,7 @@ func (m *Message) IsErasedRange() bool { return m.Topic == nil }
 type Shard struct {
 	// isInheriting is read by each proposal, which prefetches only the start of the Shard.
 	isInheriting bool
+	isStopped    bool
 	version      uint16
 	now          time.Duration
 	// deadline is never later than the earliest deadline of the parts below. It is local, since a snapshot makes it
@@ -94,6 +97,7 @@ type Shard struct {
 	filterPins        filterPinSet
 	overflowPin       overflowPin
 	deletions         deletionMarks
+	restarts          restartHistory
 	deadLetters       deadletter.Store
 	groups            coordinator.Store
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
@@ -147,7 +151,7 @@ func (s *Shard) CountMemoryBytes() int64 {
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
-		s.groups.CountBytes()
+		s.restarts.countMemoryBytes() + s.groups.CountBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.
@@ -162,6 +166,9 @@ func (s *Shard) GetQuotaBytes() int64 { return int64(s.store.GetQuotaBytes()) }
 // Apply executes a committed command. position is that of a publish, the head after a touch, or the
 // version of a record.
 func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status, position wire.Position, value []byte) {
+	if s.isStopped {
+		return wire.StatusBusy, position, nil
+	}
 	s.now = max(s.now, logTime)
 	if len(command) > 0 && wire.CommandKind(command[0]) == wire.CommandSetWallClock {
 		status = s.applyWallClock(command)
@@ -205,6 +212,8 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 		status = s.applyExpireOverdue(command)
 	case wire.CommandInherit:
 		status = s.applyInherit(command)
+	case wire.CommandStop:
+		status = s.applyStop()
 	case wire.CommandSetVersion:
 		status = s.applyVersion(command)
 	case wire.CommandSetWallClock: // It has been applied above.

@@ -28,6 +28,8 @@ var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapsho
 	clusterTimeSnapshotSection,
 	pinSnapshotSection,
 	groupSnapshotSection,
+	restartSnapshotSection,
+	topicHeadSnapshotSection,
 })
 
 // version5SnapshotSections is the format of wire.MinPeerProtocolVersion.

@@ -24,7 +24,7 @@ func (s *Shard) NewUnprovenWrites() *UnprovenWrites {
 // ApplyCommand takes the commands in log order.
 func (u *UnprovenWrites) ApplyCommand(encoded []byte) {
 	switch s, kind := u.shard, wire.CommandKind(encoded[0]); {
-	case s.isInheriting || s.version == wire.InitialShardVersion:
+	case s.isInheriting || s.isStopped || s.version == wire.InitialShardVersion:
 	case kind == wire.CommandRecord:
 		s.applyUnprovenRecord(encoded)
 	case kind == wire.CommandRecordBatch && s.version >= wire.Version6:

@@ -30,6 +30,8 @@ type Table struct {
 	// DownBrokers are the brokers in Directory that are excluded from the placement as unreachable or partitioned.
 	DownBrokers     []wire.NodeID        `json:"down_brokers,omitempty"`
 	RetentionPolicy wire.RetentionPolicy `json:"retention_policy,omitzero"`
+	// StoppingBrokers take part in a shutdown of the cluster.
+	StoppingBrokers []wire.NodeID `json:"stopping_brokers,omitempty"`
 	// Purges are those that some broker has yet to apply, the oldest first.
 	Purges []Purge `json:"purges,omitempty"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
@@ -41,6 +43,8 @@ type Shard struct {
 	Generation wire.Generation `json:"generation"`
 	// Recreated is set unless Generation is the shard's first in this cluster.
 	Recreated bool `json:"recreated,omitempty"`
+	// StoppedGeneration is the previous generation if a file proves that a shutdown has ended it, and otherwise 0.
+	StoppedGeneration wire.Generation `json:"stopped_generation,omitempty"`
 	// Founders is the generation's first configuration, in order of leader preference.
 	Founders []wire.Member `json:"founders"`
 	// Members are the members on record. A broker holds a replica for each one that names its NodeID,
@@ -62,8 +66,11 @@ type Shard struct {
 	CommittedTerm  uint64 `json:"committed_term,omitempty"`
 	CommittedIndex uint64 `json:"committed_index,omitempty"`
 	// Survivors are the brokers that were fenced in the previous generation, and that one's survivors if it was still
-	// inheriting. They serve its messages until the retention window has passed.
+	// inheriting. They serve its messages until the retention window has passed. A later process of a member or of a
+	// survivor takes its place, if it has files.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
+	// StateOnlySurvivors are those of Survivors whose files have no messages, so that no reader waits for them.
+	StateOnlySurvivors []wire.NodeID `json:"state_only_survivors,omitempty"`
 	// EarlierSurvivors may still serve messages of the generations before the previous one. Nothing is inherited from
 	// them.
 	EarlierSurvivors []wire.NodeID `json:"earlier_survivors,omitempty"`
@@ -98,6 +105,10 @@ type Report struct {
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// PurgedVersion is the Table version through which all of the broker's replicas and archives have applied each Purge.
 	PurgedVersion uint64 `json:"purged_version,omitempty"`
+	// UnsavedPurgeVersion is the Version of the oldest Purge that one of the broker's files lacks, or 0.
+	UnsavedPurgeVersion uint64 `json:"unsaved_purge_version,omitempty"`
+	// SavedShards is sorted by shard.
+	SavedShards []SavedShard `json:"saved_shards,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// IsNetworkCongested is set while the round trips between most machines are long.
@@ -117,6 +128,15 @@ type Report struct {
 	// Archives is sorted by shard. Every broker sets ListsArchives, so its absence means that there is no report.
 	Archives      []ArchiveReport `json:"archives,omitempty"`
 	ListsArchives bool            `json:"lists_archives,omitempty"`
+}
+
+// SavedShard describes a state from a file of the broker's earlier process, which a later generation may inherit.
+type SavedShard struct {
+	Shard      wire.ShardID    `json:"shard"`
+	Generation wire.Generation `json:"generation"`
+	// IsStopped is set if the state has applied a wire.CommandStop.
+	IsStopped   bool `json:"stopped,omitempty"`
+	HasMessages bool `json:"messages,omitempty"`
 }
 
 // ArchiveReport describes a replica of an ended generation that still stores messages.

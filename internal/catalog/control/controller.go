@@ -55,8 +55,9 @@ type Controller struct {
 	// unixSeconds is the wall clock at the last call of Plan, or at the start.
 	unixSeconds int64
 	// uptime is the time that the controller has been running, without its pauses.
-	uptime, lastCallAt time.Duration
-	observations       map[wire.NodeID]*observation
+	uptime, lastCallAt     time.Duration
+	lastRegistrationUptime time.Duration
+	observations           map[wire.NodeID]*observation
 	// partitionedSince has the uptime from which each broker that lacks links has been a candidate for Down.
 	partitionedSince map[wire.NodeID]time.Duration
 	// brokenSince has the uptime at which both ends reported each link as broken, until neither does.
@@ -151,7 +152,7 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	if report.TableVersion != o.report.TableVersion || report.IsStopping != o.report.IsStopping || !slices.EqualFunc(report.Replicas, o.report.Replicas, AreReplicasEquivalent) {
 		c.hasNewEvidence = true
 	}
-	if report.PurgedVersion != o.report.PurgedVersion {
+	if report.PurgedVersion != o.report.PurgedVersion || report.UnsavedPurgeVersion != o.report.UnsavedPurgeVersion {
 		c.hasNewEvidence = true
 	}
 	if !report.HasFastLinks {
@@ -196,6 +197,9 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 	c.advanceUptime(now)
 	c.unixSeconds = unixSeconds
 	c.observeState(now, state)
+	if c.isShuttingDown(now, state) {
+		return nil
+	}
 	if change := c.planFinalization(state); change != nil {
 		return change
 	}

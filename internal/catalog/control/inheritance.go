@@ -43,7 +43,8 @@ func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []w
 	// The two generations can come from different wall clocks, so a survivor's own report prevails.
 	haveExpired := v.state.haveArchivesExpired(id, int64(next.Generation))
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool {
-		hasNoMessages := v.hasEnded(holder) || (haveExpired && len(v.listArchives(id, holder)) == 0)
+		hasNoMessages := v.hasEnded(holder) || slices.Contains(current.StateOnlySurvivors, holder) ||
+			(haveExpired && len(v.listArchives(id, holder)) == 0)
 		return hasNoMessages || slices.Contains(next.Survivors, holder)
 	})
 }

@@ -94,7 +94,11 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 		}
 		change.Predecessors = append(change.Predecessors, predecessor)
 	}
+	if exists && !previous.Lost && state.GetFinalizedVersion() >= wire.Version6 {
+		state.replaceSurvivor(previous.Info.ID, info.ID, change)
+	}
 	c.recordContact(now, info.ID)
+	c.lastRegistrationUptime = c.uptime
 	return change, nil
 }
 

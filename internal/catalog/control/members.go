@@ -21,7 +21,9 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		switch {
 		case view.IsRolledBack() && (view.isTerminated(id) || view.isQuorumImpossible(id)):
 			// The record can omit the members that the lost changes have added, and those may be running.
-		case view.isTerminated(id) && view.awaitsAbsentBrokers(id):
+		case view.isTerminated(id) && (view.awaitsAbsentBrokers(id) || view.awaitsFiles(id)):
+			c.hasNewEvidence = true
+		case view.isStopped(id) && c.awaitsReturn(view, id):
 			c.hasNewEvidence = true
 		case view.isTerminated(id):
 			if int64(shard.Generation) == unixSeconds {
@@ -62,9 +64,12 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 	return resets
 }
 
-// isTerminated reports whether every member on record is gone or has confirmed the fence. Both facts
-// are permanent, so the age of a report does not matter.
+// isTerminated reports whether every member on record is gone or has confirmed the fence, or the shard is
+// stopped. These facts are permanent, so the age of a report does not matter.
 func (v *View) isTerminated(id wire.ShardID) bool {
+	if v.isStopped(id) {
+		return true
+	}
 	shard := &v.state.Shards[id]
 	for _, member := range shard.Members {
 		if v.nodes[member.Node].isGone {

@@ -12,7 +12,8 @@ import (
 )
 
 // A purge is a log entry per shard, which a replica that is cut off does not get. So the catalog records it until every
-// holder has applied it. A holder is a broker process with a member or an archive of one of the purge's shards.
+// holder has applied and saved it. A holder is a broker process with a member or an archive of one of the purge's
+// shards.
 //
 // Invariant: a purge is recorded only while its generations are neither fenced nor inheriting. So the table that makes
 // a replica a survivor also has its purges, and no inheritance copies a purged retained message.
@@ -89,6 +90,13 @@ func (v *View) lacksPurge(holder wire.NodeID, purge *assignment.Purge) bool {
 	return !v.hasEnded(holder) && v.nodes[holder].report.PurgedVersion < purge.Version
 }
 
+// mayLackSavedPurge is lacksPurge for a holder's files, which its successor reports once it is gone.
+func (v *View) mayLackSavedPurge(holder wire.NodeID, purge *assignment.Purge) bool {
+	holder = cmp.Or(v.findSuccessor(holder), holder)
+	unsavedVersion := v.nodes[holder].report.UnsavedPurgeVersion
+	return v.lacksPurge(holder, purge) || (!v.hasEnded(holder) && unsavedVersion != 0 && unsavedVersion <= purge.Version)
+}
+
 // ListUnpurgedBrokers returns the sorted names of the holders that have not reported purge as applied.
 func (v *View) ListUnpurgedBrokers(purge *assignment.Purge) []string {
 	isUnpurged := make([]bool, len(v.state.Brokers))
@@ -130,7 +138,7 @@ func (v *View) listEndedPurges() (versions []uint64) {
 
 func (v *View) isPurgeNeeded(purge *assignment.Purge) bool {
 	for holder := range v.iteratePurgeHolders(purge) {
-		if v.lacksPurge(holder, purge) {
+		if v.lacksPurge(holder, purge) || v.mayLackSavedPurge(holder, purge) {
 			return true
 		}
 	}

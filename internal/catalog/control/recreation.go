@@ -32,17 +32,26 @@ func (c *Controller) listAwaitedBrokers(view *View) []string {
 // awaitsAbsentBrokers reports whether a terminated shard's re-creation waits for View.awaitedNames. A survivor has
 // confirmed the fence of this catalog, and so knows of no other.
 func (v *View) awaitsAbsentBrokers(id wire.ShardID) bool {
-	return len(v.awaitedNames) > 0 && len(v.listSurvivors(id)) == 0
+	return len(v.awaitedNames) > 0 && len(v.listRunningSurvivors(id)) == 0 && !v.isStopped(id)
+}
+
+// listRunningSurvivors returns the members of a terminated generation that have confirmed its fence.
+func (v *View) listRunningSurvivors(id wire.ShardID) (survivors []wire.NodeID) {
+	for _, member := range v.state.Shards[id].Members {
+		if replica := v.findReplica(id, member); !v.nodes[member.Node].isGone && replica != nil && replica.Fenced {
+			survivors = append(survivors, member.Node)
+		}
+	}
+	return survivors
 }
 
 // listSurvivors returns assignment.Shard.Survivors for the generation after a terminated one.
 func (v *View) listSurvivors(id wire.ShardID) (survivors []wire.NodeID) {
-	for _, member := range v.state.Shards[id].Members {
-		if !v.nodes[member.Node].isGone {
-			survivors = append(survivors, member.Node)
-		}
+	candidates := slices.Concat(v.listRunningSurvivors(id), v.listSavedSurvivors(id))
+	if !v.isStopped(id) {
+		candidates = append(candidates, v.listNeededSurvivors(id)...)
 	}
-	for _, survivor := range v.listNeededSurvivors(id) {
+	for _, survivor := range candidates {
 		if !slices.Contains(survivors, survivor) {
 			survivors = append(survivors, survivor)
 		}

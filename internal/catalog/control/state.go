@@ -78,7 +78,8 @@ type Broker struct {
 	// partitioned from its peers.
 	Down bool
 	// Lost is the operator's declaration that this incarnation will never return. It implies Down.
-	Lost bool
+	Lost     bool
+	Shutdown ShutdownPhase `json:",omitempty"`
 }
 
 // Predecessor is an incarnation whose name a later one has taken.
@@ -250,6 +251,9 @@ func (s *State) BuildTable() *assignment.Table {
 	for _, broker := range s.Brokers {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)
+		}
+		if broker.Shutdown != ShutdownNone {
+			table.StoppingBrokers = append(table.StoppingBrokers, broker.Info.ID)
 		}
 	}
 	return table

@@ -133,7 +133,7 @@ func (v *View) BuildStatus() *Status {
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && memory.isCopyBlocked(id, health))
 		status.MovingShardCount += countIf(health.isMoving)
-		if shard := &state.Shards[id]; shard.Recreated {
+		if shard := &state.Shards[id]; shard.Recreated && shard.StoppedGeneration == 0 {
 			status.recreationTimes = append(status.recreationTimes, int64(shard.Generation))
 		}
 		survivors := append(v.listNeededSurvivors(id), v.listLastArchiveHolders(id, func(broker *Broker) bool { return broker.Draining })...)

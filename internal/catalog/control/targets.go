@@ -295,11 +295,21 @@ func (v *View) planTarget(id wire.ShardID, group []slot, change *Change) {
 
 // planGeneration re-creates a terminated shard, unless too few of its new founders are up to elect a leader.
 func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group []int, change *Change) {
-	if upCount := countMatches(group, func(index int) bool { return !v.state.Brokers[index].Down }); !isMajority(upCount, len(group)) {
+	// A generation that never gets a leader would turn the restart into a loss.
+	isStopped := v.isStopped(id)
+	isUp := func(index int) bool {
+		broker := &v.state.Brokers[index]
+		return !broker.Down && (!isStopped || v.nodes[broker.Info.ID].isLive)
+	}
+	if !isMajority(countMatches(group, isUp), len(group)) {
 		return
 	}
 	shard := buildNewShard(v.state, generation, group, change)
 	shard.Recreated, shard.Survivors = true, v.listSurvivors(id)
+	shard.StateOnlySurvivors = v.listStateOnlySurvivors(id)
+	if isStopped {
+		shard.StoppedGeneration = v.state.Shards[id].Generation
+	}
 	shard.Inherits, shard.EarlierSurvivors = len(shard.Survivors) > 0, v.listEarlierSurvivors(id, &shard)
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 }

@@ -23,7 +23,8 @@ type View struct {
 	misplacedShardCount int
 	unixSeconds         int64
 	// awaitedNames is the result of Controller.listAwaitedBrokers.
-	awaitedNames []string
+	awaitedNames   []string
+	hasSavedShards bool
 	// earlier is set by Include.
 	earlier *View
 	// These results are computed once, because hundreds of starting brokers ask for them.
@@ -66,6 +67,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		node := nodeView{brokerIndex: index, isGone: broker.Lost, isLive: !broker.Lost && c.isLive(now, id) && !slices.Contains(unresponsive, id)}
 		if o := c.observations[id]; o != nil {
 			node.report, node.voterDigest = o.report, o.voterDigest
+			view.hasSavedShards = view.hasSavedShards || len(o.report.SavedShards) > 0
 			node.isStopping = node.isLive && o.report.IsStopping
 			node.hasJustReturned = o.liveSince > 0 && now-o.liveSince < SilenceTimeout
 			if now-o.contactAt > state.Cluster.Retention {

@@ -44,7 +44,7 @@ func (d *Disk) Run(operation func() error) error {
 			turn = nil
 			d.isHung.Store(false)
 			go func() {
-				err := runWithSecondProcessor(func() error { return convertPanic(operation) })
+				err := RunWithSecondProcessor(func() error { return convertPanic(operation) })
 				<-d.turn
 				result <- err
 			}()

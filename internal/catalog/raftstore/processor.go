@@ -11,11 +11,11 @@ var secondProcessor struct {
 	userCount int
 }
 
-// runWithSecondProcessor lets the other goroutines run while operation waits for the disk.
+// RunWithSecondProcessor lets the other goroutines run while operation waits for the disk.
 //
 // A goroutine in a system call keeps its processor (the runtime's P) until the runtime's monitor takes it
 // back, 10 to 20 ms later. With one processor, a broker's event loop would wait for every fdatasync.
-func runWithSecondProcessor(operation func() error) error {
+func RunWithSecondProcessor(operation func() error) error {
 	if acquireSecondProcessor() {
 		defer releaseSecondProcessor()
 	}

@@ -128,7 +128,9 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 	}
 	if s.cursor != p.start {
 		s.cursor = p.start
-		e.statistics.GapCount++
+		if p.gapReason != wire.GapRestart {
+			e.statistics.GapCount++
+		}
 		s.subscriber.Sink.ReportGap(s, p.gapReason)
 	}
 	return true

@@ -154,7 +154,9 @@ func (s *Subscription) deliverNotice(gaps []heldGap) bool {
 	if !s.deliverProgress(notice) {
 		return false
 	}
-	s.feed.tier.statistics.GapCount++
+	if notice.Gap != wire.GapRestart {
+		s.feed.tier.statistics.GapCount++
+	}
 	return true
 }
 

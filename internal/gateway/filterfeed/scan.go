@@ -361,7 +361,9 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		return scanFailed
 	default:
 		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
-		if result.Gap != wire.GapNone && result.Range.GetStart() != sc.requested {
+		// A group needs no notice of a restart, since its members have no cursors.
+		needsNotice := result.Gap != wire.GapNone && (result.Gap != wire.GapRestart || s.groupID == "")
+		if needsNotice && result.Range.GetStart() != sc.requested {
 			s.holdGap(index, result)
 			return scanFoundGap
 		}

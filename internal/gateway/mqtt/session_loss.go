@@ -43,6 +43,8 @@ func (c *connection) reportGap(target *subscription, reason wire.GapReason, posi
 		return false
 	case c.sendsPositions:
 		return c.queueGapNotice(target, reason, position, spans)
+	case reason == wire.GapRestart:
+		return true
 	}
 	c.beginSessionLoss(target, reason.String())
 	return true

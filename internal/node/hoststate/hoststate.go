@@ -77,6 +77,8 @@ type Table struct {
 	IsStopping atomic.Bool
 	// HasStopClaim is the host's claim to stop while the supervisor itself asks the catalog.
 	HasStopClaim atomic.Bool
+	// IsShutDown is set by the nodes, when they exit with their cluster.
+	IsShutDown atomic.Bool
 	// names are padded with zero bytes, and are fixed before the first child starts.
 	names [MaxNodeCount][maxNameBytes]byte
 }

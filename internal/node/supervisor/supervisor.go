@@ -93,7 +93,12 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	s.logger.Info("host started", "version", config.Node.Version, "machine", config.Node.Machine, "node_count", len(s.nodes),
 		"client_address", s.ports.client.address, "admin_address", s.ports.admin.address)
 
-	if err := s.superviseUntil(ctx, revivals, s.hasStartFailed); err == nil {
+	err = s.superviseUntil(ctx, revivals, func() bool { return s.hasStartFailed() || s.table.IsShutDown.Load() })
+	if s.table.IsShutDown.Load() {
+		s.drainNodes()
+		return nil
+	}
+	if err == nil {
 		return errors.New("every node has failed three times before joining a cluster; their errors are in the log above")
 	}
 	s.waitForSafeStop()
@@ -141,7 +146,7 @@ func (s *supervisor) startDueChildren() {
 		s.startChild(&s.admin)
 	}
 	for _, n := range s.nodes {
-		if !n.isDue() || n.isDown() || s.table.IsStopping.Load() {
+		if !n.isDue() || n.isDown() || s.table.IsStopping.Load() || s.table.IsShutDown.Load() {
 			continue
 		}
 		if s.startChild(&n.child) {
@@ -230,7 +235,10 @@ func (s *supervisor) drainNodes() {
 	s.table.IsStopping.Store(true)
 	s.ports.closeClientPorts()
 	for _, n := range s.nodes {
-		n.sendSignal(syscall.SIGTERM)
+		// The nodes of a cluster that shuts down exit by themselves, and one of them may still answer the operator.
+		if !s.table.IsShutDown.Load() {
+			n.sendSignal(syscall.SIGTERM)
+		}
 		// A hung node has already lost its clients and leaderships, and would only use up --shutdown-timeout.
 		if n.progress.stalledTickCount >= gatewayKillTickCount {
 			n.sendSignal(syscall.SIGKILL)

@@ -291,7 +291,11 @@ func (n *Node) CheckReadiness(ctx context.Context) error {
 func (n *Node) FetchAdminPath(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.GetAdminURL()+path, nil)
+	return n.callAdmin(ctx, http.MethodGet, path, nil)
+}
+
+func (n *Node) callAdmin(ctx context.Context, method, path string, requestBody io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, n.GetAdminURL()+path, requestBody)
 	if err != nil {
 		return nil, err
 	}

@@ -132,6 +132,11 @@ func (c *Checker) checkGap(s *subscription, cursor wire.Position, reason wire.Ga
 	switch {
 	case !s.cursor.Before(cursor):
 		c.addViolation(CheckSequence, "topic %q: a gap moved subscription %d from %s back to %s", topic.name, s.id, s.cursor, cursor)
+	case reason == wire.GapRestart:
+		if skipped, found := topic.findMessage(s.cursor, cursor); found {
+			c.addViolation(CheckLoss, "topic %q: a restart moved subscription %d from %s over the message at %s",
+				topic.name, s.id, s.cursor, skipped)
+		}
 	case reason != wire.GapExpired:
 		c.checkLoss(s, reason)
 	default:

@@ -78,6 +78,19 @@ func (t *topic) getEpoch(id uint64) *epoch {
 	return t.epochs[index]
 }
 
+// findMessage returns the first position in (after, through] that has an observed message and is not pruned.
+func (t *topic) findMessage(after, through wire.Position) (wire.Position, bool) {
+	for _, epoch := range t.epochs {
+		for index := range epoch.slots {
+			position := wire.Position{Epoch: epoch.id, Sequence: epoch.firstSequence + uint64(index)}
+			if epoch.slots[index].message != (MessageID{}) && after.Before(position) && !through.Before(position) {
+				return position, true
+			}
+		}
+	}
+	return wire.Position{}, false
+}
+
 // getSlot returns nil if position is impossible or already pruned. The slot is valid until the next call.
 func (c *Checker) getSlot(topic *topic, position wire.Position) *slot {
 	if position.Epoch == 0 || position.Sequence > topic.publishedCount {

@@ -27,7 +27,7 @@ var layers = []struct {
 }{
 	{"foundation", true, []string{"base", "catalog/assignment", "driver/scheduler", "driver/stream", "wire"}},
 	{"core", true, []string{
-		"broker/coordinator", "broker/deadletter", "broker/replica", "broker/retention", "broker/topic",
+		"broker/coordinator", "broker/deadletter", "broker/replica", "broker/retention", "broker/saved", "broker/topic",
 		"catalog/control", "catalog/placement", "sdk",
 	}},
 	{"SDK", false, []string{"client", "sdk/hostaddress", "sdk/streamwrapper", "driver/tcpack"}},

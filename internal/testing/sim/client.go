@@ -48,6 +48,8 @@ type subscription struct {
 	state                 *clientcore.Subscription
 	cursor                wire.Position
 	gapCount              int
+	gapReasons            []wire.GapReason
+	messageCount          int
 	isConfirmed, isClosed bool
 }
 
@@ -193,6 +195,7 @@ func (sub *subscription) handleEvent(event *clientcore.Event) {
 	case clientcore.EventMessage:
 		var content wire.Content
 		recorded.Kind = history.Delivered
+		sub.messageCount++
 		if content.Decode(event.Content) == nil {
 			recorded.Message = history.ParsePayload(content.Payload)
 			s.workload.deliveredBytes += len(event.Content)
@@ -200,6 +203,7 @@ func (sub *subscription) handleEvent(event *clientcore.Event) {
 	case clientcore.EventGap:
 		recorded.Kind = history.Gap
 		sub.gapCount++
+		sub.gapReasons = append(sub.gapReasons, event.Reason)
 	default:
 		recorded.Kind, recorded.Detail, sub.isClosed = history.Failed, event.Err.Error(), true
 		if !sub.isConfirmed && isOutage(event.Err) && s.config.MaxPause == 0 {

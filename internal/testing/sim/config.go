@@ -64,6 +64,10 @@ type Config struct {
 	IsUpgrading bool
 	// RunawayKind selects the behavior of FaultRunaway. If it is set, no other client may be refused for memory.
 	RunawayKind RunawayKind
+	// DiskFaultInterval, if not 0, is the mean time between two faults of the disks, which need Broker.Save.Mode.
+	DiskFaultInterval time.Duration
+	// ShutdownCount shutdowns of the cluster precede the faults.
+	ShutdownCount int
 	// PermitLoss lets more than f replicas of a group crash.
 	PermitLoss bool
 	// MaxPause, if not 0, is enforced. Each fault then waits for the repair of the one before.

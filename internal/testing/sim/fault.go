@@ -272,7 +272,7 @@ func (s *Simulation) crashNode(n *node, isSilent bool) (restart func()) {
 			return nil
 		}
 	case 1:
-		n.directoryID, n.startCount = s.random.Uint64(), 0
+		n.directoryID, n.startCount, n.disk = s.random.Uint64(), 0, s.newDisk()
 	}
 	return n.start
 }

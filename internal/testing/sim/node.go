@@ -17,8 +17,9 @@ import (
 type node struct {
 	sim  *Simulation
 	info wire.NodeInfo
-	// directoryID and startCount are all that the data directory holds.
+	// directoryID and startCount are all that the data directory holds besides the saved state on disk.
 	directoryID, startCount uint64
+	disk                    *disk
 	process                 *simnet.Process
 	// engine is nil while the node is dead.
 	engine  *engine.Engine
@@ -33,6 +34,7 @@ type node struct {
 func (s *Simulation) addNode(prefix string, roles wire.Roles) *node {
 	name := fmt.Sprintf("%s-%d", prefix, len(s.nodes))
 	n := &node{sim: s, info: wire.NodeInfo{Name: name, Address: name, Machine: name, Roles: roles}, directoryID: s.random.Uint64()}
+	n.disk = s.newDisk()
 	s.assignHost(n)
 	s.nodes = append(s.nodes, n)
 	return n
@@ -73,10 +75,15 @@ func (n *node) start() {
 			seeds = append(seeds, broker.info.Address)
 		}
 	}
+	brokerConfig := s.config.Broker
+	if brokerConfig.Save.Mode != "" {
+		brokerConfig.Save.Disk, n.disk.process = n.disk, n.process
+	}
 	n.engine = engine.New(engine.Config{
 		Self: n.info, Cluster: s.catalog.state.Cluster, Directory: s.catalog.state.BuildDirectory(), Seeds: seeds,
 		Clock: &n.process.Clock, Network: n.process, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
-		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: s.config.Broker, FinalizedVersion: s.catalog.state.GetFinalizedVersion(),
+		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: brokerConfig,
+		FinalizedVersion: s.catalog.state.GetFinalizedVersion(),
 	})
 	n.process.Machine, n.process.AcceptPeer = n, n.engine.AcceptPeer
 	if n.engine.Gateway != nil {

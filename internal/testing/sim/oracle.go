@@ -21,6 +21,8 @@ type oracle struct {
 	memberNodes    map[wire.MemberID]wire.NodeID
 	// isDivergencePermitted is set by a scenario that changes a replica's state itself.
 	isDivergencePermitted bool
+	// isStopPlanned is set while the processes end after a shutdown.
+	isStopPlanned bool
 }
 
 type shardFailures struct {
@@ -126,7 +128,7 @@ func hasMemberOn(members []wire.Member, broker wire.NodeID) bool {
 
 func (o *oracle) recordCrash(broker wire.NodeID) {
 	for id, shard := range o.sim.catalog.state.Shards {
-		if hasMemberOn(shard.Members, broker) {
+		if hasMemberOn(shard.Members, broker) && !o.isStopPlanned {
 			o.shards[id].crashCount++
 			o.reportFailures(wire.ShardID(id), &shard)
 		}
@@ -166,7 +168,9 @@ func (o *oracle) checkChange(state *control.State, change *control.Change) {
 			o.memberNodes[member.ID] = member.Node
 		}
 		isFirst := len(state.Shards) == 0
-		if !isFirst && (shard.Fenced || shard.Generation != state.Shards[id].Generation) && o.shards[id].crashCount <= o.sim.config.ReplicaCount/2 {
+		isLoss := !isFirst && (shard.Fenced || (shard.Generation != state.Shards[id].Generation &&
+			shard.StoppedGeneration == 0))
+		if isLoss && o.shards[id].crashCount <= o.sim.config.ReplicaCount/2 {
 			o.sim.failf("invariant: the catalog fenced or re-created shard %d after at most f crashes", id)
 		}
 		if isFirst || shard.Generation != state.Shards[id].Generation {

@@ -74,6 +74,12 @@ func Run(config Config, logOutput io.Writer) (Result, error) {
 			s.startMQTTClients()
 		}
 		s.startWorkload()
+		for range config.ShutdownCount {
+			s.restartCluster()
+		}
+		if config.DiskFaultInterval > 0 {
+			s.scheduleDiskFaults()
+		}
 		s.runFaults()
 		s.checkLiveness()
 		if s.mqtt != nil {

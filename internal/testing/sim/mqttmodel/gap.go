@@ -53,6 +53,9 @@ func (s *session) handleNotice(d *delivery) {
 	switch d.Notice.Reason {
 	case "lost":
 		excusedUntil = d.Time
+	case "restart":
+		// It excuses no missing message.
+		excusedUntil, isJustified = -1, s.HasShutdown
 	case "too_large":
 		excusedUntil = -1
 	}

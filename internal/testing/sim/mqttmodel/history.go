@@ -26,6 +26,8 @@ const Never time.Duration = math.MaxInt64 / 4
 
 // History is the input of Check.
 type History struct {
+	// HasShutdown is set once the whole cluster has been shut down.
+	HasShutdown bool
 	// Retention is the cluster's window, and MaxDelay bounds a packet's time in the network outside of faults.
 	Retention, MaxDelay time.Duration
 	Clients             []*Client

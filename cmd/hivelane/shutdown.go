@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/node/admin"
+)
+
+// shutdownTimeout limits the command. The node gives up earlier if the saves make no progress.
+const shutdownTimeout = 2 * time.Hour
+
+func newShutdownCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "shutdown",
+		Short: "Save everything and stop the whole cluster",
+		Long: `Stop every node so that the next start loses nothing. The command checks the brokers' disks, disconnects the
+clients, saves all messages and state, and then makes each node exit with 0.
+
+It cannot be cancelled once the clients are disconnected. If it fails or is interrupted, repeat it.`,
+		Example: "  hivelane shutdown --dry-run\n  hivelane shutdown --yes",
+		Args:    cobra.NoArgs,
+	}
+	flags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "only check that the cluster can be saved")
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var report admin.ShutdownReport
+		send := func(dryRun bool) error {
+			ctx, cancel := context.WithTimeout(command.Context(), shutdownTimeout)
+			defer cancel()
+			report = admin.ShutdownReport{}
+			return flags.call(ctx, http.MethodPost, admin.ShutdownPath, admin.ShutdownRequest{DryRun: dryRun}, &report)
+		}
+		if err := send(true); err != nil {
+			return err
+		}
+		printShutdownPlan(command.ErrOrStderr(), &report)
+		outcome := "Nothing was changed."
+		if !*isDryRun {
+			if !*isConfirmed {
+				if err := askConfirmation(command); err != nil {
+					return err
+				}
+			}
+			if err := send(false); err != nil {
+				return err
+			}
+			printShutdownWarnings(command.ErrOrStderr(), &report)
+			outcome = "The cluster is shut down. To resume, start its nodes as usual."
+		}
+		if *asJSON {
+			return printJSON(command.OutOrStdout(), report)
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), outcome)
+		return err
+	}
+	return command
+}
+
+func printShutdownPlan(output io.Writer, report *admin.ShutdownReport) {
+	fmt.Fprintf(output, "This disconnects every client, writes about %s and stops %d nodes.\n",
+		humanize.IBytes(uint64(report.NeededBytes)), report.NodeCount)
+	if names := report.SaveOffBrokers; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: nothing is saved on %s (--save off), so every message and all state that no other "+
+			"broker has are lost.\n", problem.FormatNames(names))
+	}
+}
+
+func printShutdownWarnings(output io.Writer, report *admin.ShutdownReport) {
+	if names := report.UnsavedBrokers; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: the save is incomplete on %s, so their shards have fewer copies.\n",
+			problem.FormatNames(names))
+	}
+	if names := report.UnreachableNodes; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: no answer from %s. Stop them if they still run.\n", problem.FormatNames(names))
+	}
+}

@@ -1,0 +1,208 @@
+package broker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker/saved"
+	"github.com/hivelane/hivelane/internal/broker/topic"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A state from an earlier process's files is pending: it does not age, and no client or peer can read it. The shard's
+// record decides what becomes of it:
+//
+//	The record has                                   The pending state
+//	a later generation that names this survivor      becomes an archive
+//	its generation and its member                    waits, and gives its messages to the broker's next replica
+//	anything else                                    is discarded
+//
+// So it reaches clients only under a later generation, or as bytes that a live member's snapshot covers.
+
+// loadStepBytes take about 0.3 ms to store.
+const loadStepBytes = 512 << 10
+
+type loading struct {
+	// pending is indexed by shard ID.
+	pending     [][]*archive
+	startedAt   time.Duration
+	loadedBytes uint64
+}
+
+// loadFiles blocks until it has read the states. Their messages follow while the broker runs.
+func (b *Broker) loadFiles() {
+	b.loading = loading{pending: make([][]*archive, len(b.shards)), startedAt: b.clock.Now}
+	config := &b.config.Save
+	config.Interval = cmp.Or(config.Interval, DefaultSaveInterval)
+	if config.Disk == nil {
+		return
+	}
+	b.saver.store = saved.Open(saved.Config{
+		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
+	}, b.restoreState)
+	if err := b.saver.store.GetLoadError(); err != nil {
+		b.logger.Warn("a part of the saved state is unusable", "directory", config.Disk.String(), "error", err)
+	}
+}
+
+func (b *Broker) restoreState(state *saved.State) error {
+	if b.config.Save.Mode == SaveOff {
+		return nil
+	}
+	s := &shard{broker: b, id: state.Shard, generation: state.Generation, member: state.Member}
+	s.state = *topic.New(topic.Config{
+		Generation: state.Generation, Recreated: state.IsRecreated, Inherits: state.Kind == saved.KindInheritance,
+		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger,
+	})
+	if err := decodeSavedState(&s.state, state); err != nil {
+		s.state.Release()
+		return err
+	}
+	if b.config.Save.IsRestored {
+		s.state.ForgetStop()
+	}
+	s.archive = &archive{shard: s, commitIndex: state.CommitIndex, file: new(state.Header)}
+	if s.hasLoadedMessages = state.Kind == saved.KindSnapshot; s.hasLoadedMessages {
+		s.loadedKey = state.Key
+	}
+	b.loading.pending[s.id] = append(b.loading.pending[s.id], s.archive)
+	return nil
+}
+
+// decodeSavedState turns a panic into an error, since that would recur at each start.
+func decodeSavedState(empty *topic.Shard, state *saved.State) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the state causes a panic: %v", cause)
+		}
+	}()
+	if state.Kind == saved.KindSnapshot {
+		reader := empty.NewSnapshotReader()
+		if err := reader.ReadPart(state.Data); err != nil {
+			reader.Discard()
+			return err
+		}
+		return reader.Install()
+	}
+	empty.Apply(0, wire.AppendVersionCommand(nil, state.Version))
+	inheritance := wire.InheritCommand{IsFirst: true, IsLast: true, Entries: state.Data}
+	if status, _, _ := empty.Apply(0, inheritance.Append(nil)); status != wire.StatusAcknowledged {
+		return errors.New("an entry is invalid")
+	}
+	return nil
+}
+
+// isLoading reports whether the files may still fill a missing range of this state.
+func (s *shard) isLoading() bool {
+	return s.loadedKey.Member != 0 && s.broker.saver.store.IsLoading() && s.state.CountMissingBytes() > 0
+}
+
+// mayLoadMessages reports whether a reader of earlier generations must wait for this broker's files.
+func (b *Broker) mayLoadMessages(id wire.ShardID, generation wire.Generation) bool {
+	isPending := func(a *archive) bool { return b.shards[id] == nil && a.hasLoadedMessages && a.generation >= generation }
+	isLoading := func(a *archive) bool { return a.generation >= generation && a.isLoading() }
+	return slices.ContainsFunc(b.loading.pending[id], isPending) || slices.ContainsFunc(b.archives[id], isLoading)
+}
+
+// continueLoading returns the next deadline. The end of a read runs Poll too.
+func (b *Broker) continueLoading() time.Duration {
+	store := b.saver.store
+	if store == nil || !store.IsLoading() {
+		return stream.Never
+	}
+	for budgetBytes := loadStepBytes; budgetBytes > 0; {
+		messages := store.TakeMessages()
+		if messages == nil {
+			return stream.Never
+		}
+		budgetBytes -= max(len(messages.Data), minSaveCostBytes)
+		for _, s := range b.listHolders(messages.Shard) {
+			// The bytes must lack nothing but what the state has removed too.
+			if s.loadedKey == messages.Key && messages.PurgeCount <= s.state.CountRemovals() && b.hasBackfillMemory(0) {
+				s.state.WriteRaw(messages.Offset, messages.Data, messages.ZeroBytesBefore, messages.ZeroBytesAfter)
+				b.loading.loadedBytes += uint64(len(messages.Data))
+			}
+		}
+	}
+	return b.clock.Now
+}
+
+// findPending returns nil if no state of the generation is pending.
+func (b *Broker) findPending(id wire.ShardID, generation wire.Generation) *archive {
+	for _, pending := range b.loading.pending[id] {
+		if pending.generation == generation {
+			return pending
+		}
+	}
+	return nil
+}
+
+// resolvePending applies the table at the top of this file.
+func (b *Broker) resolvePending(id wire.ShardID, record *assignment.Shard) {
+	b.loading.pending[id] = slices.DeleteFunc(b.loading.pending[id], func(pending *archive) bool {
+		isSurvivor := pending.generation < record.Generation && slices.Contains(record.ListArchiveHolders(), b.self)
+		isOnRecord := slices.ContainsFunc(record.Members, func(m wire.Member) bool { return m.ID == pending.member })
+		// A catalog that was rolled back, or rebuilt from a summary, does not know the members.
+		isRecordOutdated := b.tableVersion < pending.file.TableVersion || len(record.Members) == 0
+		switch {
+		case isSurvivor:
+			b.adoptPending(pending, record)
+		case isOnRecord || isRecordOutdated:
+			return false
+		default:
+			pending.state.Release()
+		}
+		return true
+	})
+}
+
+func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {
+	age := a.file.Age
+	a.archivedAt, a.pausedTime, a.survivors = b.clock.GetRunningTime()-age, b.clock.PausedTime, record.Survivors
+	// The margin covers the later start of the next generation's log time, by which that calls the messages expired.
+	a.expiresAt = b.clock.Now + b.cluster.Retention - age + minUnreplicatedArchiveLifetime
+	a.completeness, a.file = map[wire.NodeID]uint64{b.self: a.state.GetEndOffset()}, nil
+	b.archives[a.id] = append(b.archives[a.id], a)
+	slices.SortFunc(b.archives[a.id], func(x, y *archive) int { return cmp.Compare(x.generation, y.generation) })
+	a.expireMessages()
+	a.requestSummaries()
+}
+
+// discardPending releases a pending state, which may be nil.
+func (b *Broker) discardPending(pending *archive) {
+	if pending != nil {
+		pending.state.Release()
+		b.loading.pending[pending.id] = slices.DeleteFunc(b.loading.pending[pending.id], func(other *archive) bool {
+			return other == pending
+		})
+	}
+}
+
+// countPendingBytes returns the memory of the pending states, which the broker's next replicas replace.
+func (b *Broker) countPendingBytes() (byteCount int64) {
+	for _, states := range b.loading.pending {
+		for _, pending := range states {
+			byteCount += pending.state.CountMemoryBytes() + pending.state.CountStreamBytes() - pending.state.CountMissingBytes()
+		}
+	}
+	return byteCount
+}
+
+// listSavedShards returns assignment.Report.SavedShards.
+func (b *Broker) listSavedShards() (shards []assignment.SavedShard) {
+	for id, pending := range b.loading.pending {
+		for _, a := range slices.Concat(pending, b.archives[id]) {
+			if a.group == nil && (a.commitIndex > 0 || a.file != nil) {
+				shards = append(shards, assignment.SavedShard{
+					Shard: a.id, Generation: a.generation, IsStopped: a.state.IsStopped(), HasMessages: a.state.CountStreamBytes() > 0,
+				})
+			}
+		}
+	}
+	return shards
+}

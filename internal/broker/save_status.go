@@ -1,0 +1,93 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/broker/saved"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// A broker reports its disk once a change has stayed unsaved for maxSavedAgeIntervalCount intervals.
+	maxSavedAgeIntervalCount = 3
+	// loadErrorDuration is how long after its start a broker reports files that it could not use.
+	loadErrorDuration = 10 * time.Minute
+)
+
+// SaveStatistics describe a broker's files.
+type SaveStatistics struct {
+	// Age is the time since the disk last had all that the broker holds. A power cut would lose that much.
+	Age                       time.Duration
+	IsFailing                 bool
+	WrittenBytes, LoadedBytes uint64
+}
+
+// findOldestSave returns the local time as of which the disk has every replica and archive.
+func (b *Broker) findOldestSave() time.Duration {
+	oldest := b.clock.Now
+	for id := range b.shards {
+		for _, s := range b.listHolders(wire.ShardID(id)) {
+			if s.saving.upToDateAt > 0 {
+				oldest = min(oldest, s.saving.upToDateAt)
+			}
+		}
+	}
+	return oldest
+}
+
+// GetSaveStatistics returns the zero value for a broker that saves nothing.
+func (b *Broker) GetSaveStatistics() SaveStatistics {
+	if !b.isSaving() {
+		return SaveStatistics{}
+	}
+	store, age := b.saver.store, b.clock.Now-b.findOldestSave()
+	return SaveStatistics{
+		Age: age, IsFailing: store.GetError() != nil || age > maxSavedAgeIntervalCount*b.config.Save.Interval,
+		WrittenBytes: store.CountWrittenBytes(), LoadedBytes: b.loading.loadedBytes,
+	}
+}
+
+func (b *Broker) listSaveProblems() (problems []problem.Problem) {
+	store, disk := b.saver.store, b.config.Save.Disk
+	if statistics := b.GetSaveStatistics(); statistics.IsFailing {
+		cause := "the disk is too slow"
+		if err := store.GetError(); err != nil {
+			cause = err.Error()
+		}
+		// The catalog stores each change of a problem's text.
+		age := statistics.Age.Truncate(10 * time.Second)
+		problems = append(problems, problem.New(problem.SaveFailed,
+			"the last complete save to %s is over %s old, so a power cut can lose more than usual: %s", disk, age, cause))
+	}
+	if store != nil && store.GetLoadError() != nil && b.clock.Now-b.loading.startedAt < loadErrorDuration {
+		problems = append(problems, problem.New(problem.SaveFailed,
+			"a part of the files in %s was unusable at the start: %s", disk, store.GetLoadError()))
+	}
+	return problems
+}
+
+// findUnsavedPurge returns the version of the oldest recorded purge that a saved state lacks, or 0.
+func (b *Broker) findUnsavedPurge(state *saved.Header) uint64 {
+	for index := range b.purges {
+		if purge := &b.purges[index]; purge.Version > state.PurgedVersion {
+			if entry, found := purge.FindEntry(state.Shard); found && entry.Follows(state.Generation, state.CommitIndex) {
+				return purge.Version
+			}
+		}
+	}
+	return 0
+}
+
+// findOldestUnsavedPurge returns assignment.Report.UnsavedPurgeVersion.
+func (b *Broker) findOldestUnsavedPurge() (oldest uint64) {
+	if b.saver.store == nil || len(b.purges) == 0 {
+		return 0
+	}
+	for state := range b.saver.store.IterateStates() {
+		if version := b.findUnsavedPurge(state); version != 0 && (oldest == 0 || version < oldest) {
+			oldest = version
+		}
+	}
+	return oldest
+}

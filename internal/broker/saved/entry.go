@@ -1,0 +1,100 @@
+package saved
+
+import (
+	"slices"
+	"time"
+)
+
+// Summary is what a Store remembers of a state record.
+type Summary struct {
+	Header
+	// Revision identifies the state for the caller, and IsFinal is the caller's too. No file has them.
+	Revision  uint64
+	IsFinal   bool
+	EncodedAt time.Duration
+
+	entry *Entry
+	file  *file
+}
+
+// Entry is what a Store has of one replica.
+type Entry struct {
+	Key
+	// Saved is the latest durable state, and Queued a later one that is not durable yet. Either may be nil.
+	Saved, Queued *Summary
+	// MessageEnd is the offset from which the caller appends messages. A failed write moves it back.
+	MessageEnd uint64
+	// appendedEnd is the end of the last appended range, savedEnd that of the last durable one, and removedEnd that of
+	// the last one that a full disk has given up.
+	appendedEnd, savedEnd, removedEnd uint64
+	isDropped                         bool
+}
+
+// NeedsRewrite reports whether the saved state keeps a file with superseded records on the disk. isUrgent is set if
+// one of that file's records is outdated (Store.MarkOutdated).
+func (e *Entry) NeedsRewrite() (isNeeded, isUrgent bool) {
+	if e.Saved == nil {
+		return false, false
+	}
+	f := e.Saved.file
+	return f.hasOutdatedState || f.currentCount < len(f.states), f.hasOutdatedState
+}
+
+// setSaved supersedes the saved state by next, which is in f or is nil.
+func (e *Entry) setSaved(next *Summary, f *file) {
+	if e.Saved != nil {
+		e.Saved.file.currentCount--
+	}
+	if e.Saved = next; next != nil {
+		next.file = f
+		f.currentCount++
+	}
+}
+
+// HasLostMessages reports whether a full disk has given up messages from startOffset on.
+func (e *Entry) HasLostMessages(startOffset uint64) bool { return e.removedEnd > startOffset }
+
+// HasAllMessages reports whether the appended messages from startOffset on are durable.
+func (e *Entry) HasAllMessages(startOffset uint64) bool {
+	return e.savedEnd == e.appendedEnd && !e.HasLostMessages(startOffset)
+}
+
+// RewindMessages makes the caller append its messages again, if some from startOffset on were given up.
+func (e *Entry) RewindMessages(startOffset uint64) {
+	if e.savedEnd == e.appendedEnd && e.HasLostMessages(startOffset) {
+		e.MessageEnd, e.appendedEnd, e.savedEnd, e.removedEnd = 0, 0, 0, 0
+	}
+}
+
+// messageRange stands for the consecutive records of one entry in a file.
+type messageRange struct {
+	entry     *Entry
+	endOffset uint64
+}
+
+func (r messageRange) isNeeded() bool {
+	return !r.entry.isDropped && (r.entry.Saved == nil || r.endOffset > r.entry.Saved.StartOffset)
+}
+
+// file has either states or ranges.
+type file struct {
+	name   string
+	states []*Summary
+	ranges []messageRange
+	// currentCount counts the states that are not superseded.
+	currentCount int
+	// isUnread is set for a message file of an earlier process, until its ranges are known.
+	isUnread         bool
+	hasOutdatedState bool
+}
+
+func (f *file) isNeeded() bool {
+	return f.isUnread || f.currentCount > 0 || slices.ContainsFunc(f.ranges, messageRange.isNeeded)
+}
+
+func (f *file) addRange(entry *Entry, endOffset uint64) {
+	if last := len(f.ranges) - 1; last >= 0 && f.ranges[last].entry == entry {
+		f.ranges = f.ranges[:last]
+	}
+	f.ranges = append(f.ranges, messageRange{entry, endOffset})
+}

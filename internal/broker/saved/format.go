@@ -1,0 +1,184 @@
+package saved
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A file is a sequence of records, each of which is:
+//
+//	marker (4 bytes) | checksum (4) | format version (1) | kind (1) | body length (4) | body
+//
+// The checksum is the CRC-32C of the cluster ID, the record's offset in the file, and the bytes after the checksum. So
+// neither another cluster's record nor a payload that imitates one is valid.
+const (
+	recordMarker  = "HLsv"
+	formatVersion = 1
+
+	checksumOffset = len(recordMarker)
+	versionOffset  = checksumOffset + 4
+	prefixBytes    = versionOffset + 6
+)
+
+// Kind is the content of a record.
+type Kind uint8
+
+const (
+	// KindInheritance has the entries of a wire.InheritCommand: a shard's state without its topics and messages.
+	KindInheritance Kind = 1 + iota
+	// KindSnapshot has a snapshot, whose stream is in records of Messages.
+	KindSnapshot
+	kindMessages
+)
+
+// Key names the replica that a record is from.
+type Key struct {
+	Shard      wire.ShardID
+	Generation wire.Generation
+	Member     wire.MemberID
+}
+
+// Header describes a saved state.
+type Header struct {
+	Key
+	Kind Kind
+	// Version is the shard's.
+	Version     int
+	IsRecreated bool
+	// CommitIndex is 0 in an archive from which nothing can be inherited.
+	CommitIndex uint64
+	// TableVersion is that of the broker's table. The state has every purge through PurgedVersion.
+	TableVersion, PurgedVersion uint64
+	// StartOffset is that of the oldest stored message.
+	StartOffset uint64
+	// Age is the time for which the state has been an archive.
+	Age time.Duration
+}
+
+// State is a record of KindInheritance or KindSnapshot.
+type State struct {
+	Header
+	Data []byte
+}
+
+// Messages is a range of a shard's stream, with the fields of a wire.BackfillReply.
+type Messages struct {
+	Key
+	Offset, ZeroBytesBefore, ZeroBytesAfter uint64
+	PurgeCount                              uint32
+	Data                                    []byte
+}
+
+// record has the body of a record as fields, followed by data.
+type record struct {
+	kind   Kind
+	fields []byte
+	data   [][]byte
+}
+
+func (k Key) append(buffer []byte) []byte {
+	buffer = wire.AppendUint32(wire.AppendUint16(buffer, uint16(k.Shard)), uint32(k.Generation))
+	return wire.AppendUint64(buffer, uint64(k.Member))
+}
+
+func readKey(r *wire.Reader) Key {
+	return Key{wire.ShardID(r.ReadUint16()), wire.Generation(r.ReadUint32()), wire.MemberID(r.ReadUint64())}
+}
+
+func (h *Header) buildRecord(data [][]byte) record {
+	fields := wire.AppendBool(wire.AppendUint16(h.append(nil), uint16(h.Version)), h.IsRecreated)
+	for _, field := range [...]uint64{h.CommitIndex, h.TableVersion, h.PurgedVersion, h.StartOffset, uint64(h.Age)} {
+		fields = wire.AppendUint64(fields, field)
+	}
+	return record{h.Kind, fields, data}
+}
+
+func (m *Messages) buildRecord() record {
+	fields := wire.AppendUint32(m.append(nil), m.PurgeCount)
+	for _, field := range [...]uint64{m.Offset, m.ZeroBytesBefore, m.ZeroBytesAfter} {
+		fields = wire.AppendUint64(fields, field)
+	}
+	return record{kindMessages, fields, [][]byte{m.Data}}
+}
+
+func computeChecksum(clusterID uint64, offset int, parts ...[]byte) uint32 {
+	table := crc32.MakeTable(crc32.Castagnoli)
+	checksum := crc32.Checksum(wire.AppendUint64(wire.AppendUint64(nil, clusterID), uint64(offset)), table)
+	for _, part := range parts {
+		checksum = crc32.Update(checksum, table, part)
+	}
+	return checksum
+}
+
+// encodeFile returns the content of a file in parts, which alias the records' data.
+func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
+	offset := 0
+	for _, next := range records {
+		bodyBytes := len(next.fields)
+		for _, part := range next.data {
+			bodyBytes += len(part)
+		}
+		start := append(wire.AppendUint32([]byte(recordMarker), 0), formatVersion, byte(next.kind))
+		start = append(wire.AppendUint32(start, uint32(bodyBytes)), next.fields...)
+		checksum := computeChecksum(clusterID, offset, append([][]byte{start[versionOffset:]}, next.data...)...)
+		binary.LittleEndian.PutUint32(start[checksumOffset:], checksum)
+		parts = append(append(parts, start), next.data...)
+		offset += prefixBytes + bodyBytes
+	}
+	return parts
+}
+
+// content is a decoded file. The records alias its bytes.
+type content struct {
+	states       []State
+	messages     []Messages
+	damagedBytes int
+}
+
+// decodeFile continues at the next marker after a damaged record. It fails only for the format of a later release.
+func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
+	for offset := 0; offset < len(data); {
+		r := wire.NewReader(data[offset:])
+		marker, checksum := r.ReadBytes(len(recordMarker)), r.ReadUint32()
+		version, kind, body := r.ReadUint8(), Kind(r.ReadUint8()), r.ReadBytes32()
+		endOffset := offset + prefixBytes + len(body)
+		if r.Finish("record") == nil && string(marker) == recordMarker &&
+			checksum == computeChecksum(clusterID, offset, data[offset+versionOffset:endOffset]) {
+			if version != formatVersion {
+				return content{}, fmt.Errorf("the format version is %d, expected %d", version, formatVersion)
+			}
+			decoded.addRecord(kind, body)
+			offset = endOffset
+			continue
+		}
+		skippedBytes := len(data) - offset
+		if index := bytes.Index(data[offset+1:], []byte(recordMarker)); index >= 0 {
+			skippedBytes = 1 + index
+		}
+		offset, decoded.damagedBytes = offset+skippedBytes, decoded.damagedBytes+skippedBytes
+	}
+	return decoded, nil
+}
+
+func (c *content) addRecord(kind Kind, body []byte) {
+	r := wire.NewReader(body)
+	key := readKey(&r)
+	if kind == kindMessages {
+		c.messages = append(c.messages, Messages{
+			Key: key, PurgeCount: r.ReadUint32(), Offset: r.ReadUint64(), ZeroBytesBefore: r.ReadUint64(),
+			ZeroBytesAfter: r.ReadUint64(), Data: r.ReadRest(),
+		})
+		return
+	}
+	header := Header{
+		Key: key, Kind: kind, Version: int(r.ReadUint16()), IsRecreated: r.ReadBool(), CommitIndex: r.ReadUint64(),
+		TableVersion: r.ReadUint64(), PurgedVersion: r.ReadUint64(), StartOffset: r.ReadUint64(),
+		Age: time.Duration(r.ReadUint64()),
+	}
+	c.states = append(c.states, State{header, r.ReadRest()})
+}

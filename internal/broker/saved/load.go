@@ -1,0 +1,120 @@
+package saved
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// loader reads the message files of earlier processes, one at a time.
+type loader struct {
+	// unread is oldest first. Its first file is being read while isReading is set.
+	unread    []*file
+	isReading bool
+	// messages are those of the last file that the caller has yet to take.
+	messages []Messages
+	err      error
+}
+
+// Open reads the states on the disk, and passes the latest one of each generation of a shard to restore. If that fails,
+// it tries an earlier one. The state's Data is valid only during the call. The messages follow with TakeMessages.
+func Open(config Config, restore func(state *State) error) *Store {
+	s := &Store{config: config, entries: make([][]*Entry, config.Cluster.ShardCount)}
+	names, err := config.Disk.ListFiles()
+	s.loader.err = err
+	var messageFiles []*file
+	hasSnapshot := false
+	for _, name := range slices.Backward(names) {
+		number, suffix := parseFileName(name)
+		s.lastNumber = max(s.lastNumber, number)
+		switch f := (&file{name: name}); suffix {
+		case messageSuffix:
+			s.files, messageFiles = append(s.files, f), append(messageFiles, f)
+		case stateSuffix:
+			if decoded, err := s.readFile(name); s.noteDamage(name, &decoded, err) {
+				s.files = append(s.files, f)
+				hasSnapshot = s.restoreStates(f, decoded.states, restore) || hasSnapshot
+			}
+		}
+	}
+	slices.Reverse(s.files)
+	if hasSnapshot {
+		for _, f := range slices.Backward(messageFiles) {
+			f.isUnread, s.loader.unread = true, append(s.loader.unread, f)
+		}
+	}
+	return s
+}
+
+func (s *Store) readFile(name string) (content, error) {
+	data, err := s.config.Disk.ReadFile(name)
+	if err != nil {
+		return content{}, err
+	}
+	return decodeFile(s.config.Cluster.ID, data)
+}
+
+// noteDamage takes the results of readFile. The store never removes a file that is not readable, since the cause can be
+// as harmless as its owner.
+func (s *Store) noteDamage(name string, decoded *content, err error) (isReadable bool) {
+	switch {
+	case err != nil:
+		s.loader.err = fmt.Errorf("read %s: %w", name, err)
+	case decoded.damagedBytes > 0:
+		s.loader.err = fmt.Errorf("%d bytes of %s are damaged, or of another cluster", decoded.damagedBytes, name)
+	}
+	return err == nil
+}
+
+func (s *Store) restoreStates(f *file, states []State, restore func(state *State) error) (hasSnapshot bool) {
+	for _, state := range slices.Backward(states) {
+		summary := &Summary{Header: state.Header}
+		f.states = append(f.states, summary)
+		isLater := func(other *Entry) bool { return other.Generation == state.Generation }
+		if slices.ContainsFunc(s.entries[state.Shard], isLater) {
+			continue
+		}
+		if err := restore(&state); err != nil {
+			s.loader.err = fmt.Errorf("shard %d in %s: %w", state.Shard, f.name, err)
+			continue
+		}
+		// All messages of a restored state are from the disk.
+		entry := s.EnsureEntry(state.Key)
+		entry.MessageEnd = math.MaxUint64
+		entry.setSaved(summary, f)
+		hasSnapshot = hasSnapshot || state.Kind == KindSnapshot
+	}
+	return hasSnapshot
+}
+
+// GetLoadError returns the last reason why a part of an earlier process's files was not used, or nil.
+func (s *Store) GetLoadError() error { return s.loader.err }
+
+// IsLoading reports whether TakeMessages has more to return.
+func (s *Store) IsLoading() bool { return len(s.loader.unread)+len(s.loader.messages) > 0 }
+
+// TakeMessages returns the next record of an earlier process, or nil while it is being read.
+func (s *Store) TakeMessages() *Messages {
+	l := &s.loader
+	if len(l.messages) > 0 {
+		taken := l.messages[0]
+		l.messages[0], l.messages = Messages{}, l.messages[1:]
+		return &taken
+	}
+	if !l.isReading && len(l.unread) > 0 {
+		l.isReading = true
+		f := l.unread[0]
+		var decoded content
+		var err error
+		s.config.Disk.Run(func() { decoded, err = s.readFile(f.name) }, func() {
+			l.isReading, l.unread, l.messages = false, l.unread[1:], decoded.messages
+			f.isUnread = !s.noteDamage(f.name, &decoded, err)
+			for _, messages := range decoded.messages {
+				if entry := s.FindEntry(messages.Key); entry != nil {
+					f.addRange(entry, messages.Offset+uint64(len(messages.Data)))
+				}
+			}
+		})
+	}
+	return nil
+}

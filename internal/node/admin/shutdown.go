@@ -1,0 +1,247 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/hivelane/hivelane/internal/base/wakeup"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	// ShutdownPath answers a ShutdownRequest with a ShutdownReport once every node has been told to exit.
+	ShutdownPath = "/v1/shutdown"
+
+	shutdownCallTimeout  = 3 * time.Second
+	shutdownPollInterval = 200 * time.Millisecond
+	// saveStallTimeout is the time without progress after which the shutdown waits for no further copy.
+	saveStallTimeout = 30 * time.Second
+)
+
+// ShutdownStep is what a node does for a shutdown. Each can be repeated.
+type ShutdownStep string
+
+// The steps, in order. The catalog starts the brokers' saves after ShutdownDrain.
+const (
+	// ShutdownCheck measures the node's disk, and changes nothing.
+	ShutdownCheck ShutdownStep = "check"
+	// ShutdownDrain disconnects the node's clients, unless it has done so.
+	ShutdownDrain ShutdownStep = "drain"
+	ShutdownExit  ShutdownStep = "exit"
+)
+
+// ShutdownRequest is an operator's request.
+type ShutdownRequest struct {
+	// DryRun only checks the cluster.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Validate accepts every request.
+func (ShutdownRequest) Validate() error { return nil }
+
+// ShutdownStepRequest is that of one node to another.
+type ShutdownStepRequest struct {
+	Step ShutdownStep `json:"step"`
+}
+
+// Validate checks the step.
+func (r ShutdownStepRequest) Validate() error {
+	if !slices.Contains([]ShutdownStep{ShutdownCheck, ShutdownDrain, ShutdownExit}, r.Step) {
+		return fmt.Errorf("step is %q, expected %s, %s or %s", r.Step, ShutdownCheck, ShutdownDrain, ShutdownExit)
+	}
+	return nil
+}
+
+// NodeShutdown is one node's progress.
+type NodeShutdown struct {
+	Name      string `json:"name"`
+	IsDrained bool   `json:"drained"`
+	// The other fields are a broker's. Most are those of broker.ShutdownProgress.
+	IsBroker     bool           `json:"broker,omitempty"`
+	IsSaveOff    bool           `json:"save_off,omitempty"`
+	HasStarted   bool           `json:"started,omitempty"`
+	SavedShards  []wire.ShardID `json:"saved_shards,omitempty"`
+	PendingCount int            `json:"pending_count,omitempty"`
+	WrittenBytes uint64         `json:"written_bytes,omitempty"`
+	SaveError    string         `json:"save_error,omitempty"`
+	// ShutdownCheck sets these. Brokers with the same FileSystem share its FreeBytes.
+	FileSystem  string `json:"file_system,omitempty"`
+	FreeBytes   int64  `json:"free_bytes,omitempty"`
+	NeededBytes int64  `json:"needed_bytes,omitempty"`
+}
+
+func (n *NodeShutdown) isSaved() bool { return !n.IsBroker || (n.HasStarted && n.PendingCount == 0) }
+
+// ShutdownReport describes a shutdown, or what one would do.
+type ShutdownReport struct {
+	NodeCount int `json:"node_count"`
+	// NeededBytes is an estimate of what all brokers write.
+	NeededBytes int64 `json:"needed_bytes"`
+	// SaveOffBrokers run with --save off. UnsavedBrokers have not finished their saves, so other brokers have the only
+	// copies.
+	SaveOffBrokers []string `json:"save_off_brokers,omitempty"`
+	UnsavedBrokers []string `json:"unsaved_brokers,omitempty"`
+	// UnreachableNodes have not been told to exit.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
+}
+
+// Shutdown stops the whole cluster, so that its next start loses nothing.
+type Shutdown struct {
+	Topology *Topology
+	// RunStep acts on this node.
+	RunStep func(ctx context.Context, request ShutdownStepRequest) (*NodeShutdown, error)
+	// Advance is catalog.Agent.AdvanceShutdown.
+	Advance func(ctx context.Context, phase control.ShutdownPhase) error
+}
+
+// AddPeerRoutes serves the other nodes.
+func (s *Shutdown) AddPeerRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ShutdownPath, newRequestHandler(s.RunStep))
+}
+
+func (s *Shutdown) addAdminRoutes(mux *http.ServeMux) {
+	mux.Handle("POST "+ShutdownPath, newRequestHandler(s.shutDownCluster))
+}
+
+// clusterShutdown is the progress of one command.
+type clusterShutdown struct {
+	topology *Topology
+	status   *control.Status
+	report   ShutdownReport
+	// nodes are the answers to the last call.
+	nodes []NodeShutdown
+}
+
+// runStep omits the nodes that report lists as unreachable, and returns those that have not answered.
+func (c *clusterShutdown) runStep(ctx context.Context, step ShutdownStep) (unansweredNames []string) {
+	isSelected := func(node control.NodeStatus) bool { return !slices.Contains(c.report.UnreachableNodes, node.Name) }
+	call := newNodeCall(ShutdownPath, ShutdownStepRequest{step}, shutdownCallTimeout)
+	c.nodes, unansweredNames = collectAnswers[NodeShutdown](ctx, c.topology, c.status, isSelected, call)
+	return unansweredNames
+}
+
+func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest) (*ShutdownReport, error) {
+	status, err := s.Topology.getStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &clusterShutdown{topology: s.Topology, status: status}
+	if err := c.checkCluster(ctx); err != nil {
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
+	if request.DryRun {
+		return &c.report, nil
+	}
+	if err = c.waitForDrain(ctx); err == nil {
+		err = s.Advance(ctx, control.ShutdownSaving)
+	}
+	if err == nil {
+		err = c.waitForSaves(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the cluster serves no client, and its nodes still hold everything; "+
+			"remove the cause and repeat the command: %w", err)
+	}
+	// A command that ended here could not be repeated. Only a broker that misses the call needs the catalog's record.
+	ctx = context.WithoutCancel(ctx)
+	_ = s.Advance(ctx, control.ShutdownExiting)
+	unansweredNames := c.runStep(ctx, ShutdownExit)
+	c.report.UnreachableNodes = append(c.report.UnreachableNodes, unansweredNames...)
+	return &c.report, nil
+}
+
+func (c *clusterShutdown) checkCluster(ctx context.Context) error {
+	unansweredNames := c.runStep(ctx, ShutdownCheck)
+	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), unansweredNames
+	var refusals []string
+	neededBytes, isRepeated := map[string]int64{}, false
+	for _, node := range c.nodes {
+		neededBytes[node.FileSystem] += node.NeededBytes
+		c.report.NeededBytes, isRepeated = c.report.NeededBytes+node.NeededBytes, isRepeated || node.HasStarted
+		if node.IsSaveOff {
+			c.report.SaveOffBrokers = append(c.report.SaveOffBrokers, node.Name)
+		}
+	}
+	for _, node := range c.nodes {
+		if needed := neededBytes[node.FileSystem]; node.SaveError != "" {
+			refusals = append(refusals, fmt.Sprintf("%s cannot save (%s)", node.Name, node.SaveError))
+		} else if node.NeededBytes > 0 && needed > node.FreeBytes {
+			refusals = append(refusals, fmt.Sprintf("the disk of %s needs about %s, and has %s", node.Name,
+				humanize.IBytes(uint64(needed)), humanize.IBytes(uint64(max(node.FreeBytes, 0)))))
+		}
+	}
+	isRunning := func(node control.NodeStatus) bool {
+		return node.Reachable && slices.Contains(unansweredNames, node.Name)
+	}
+	switch index := slices.IndexFunc(c.status.Nodes, isRunning); {
+	case isRepeated:
+	case c.status.FinalizedVersion < wire.Version6:
+		return errors.New("the cluster saves nothing before `hivelane upgrade finalize`")
+	case !c.status.Catalog.Available || c.status.UnavailableShardCount > 0:
+		return errors.New("the catalog and every shard must be available; see `hivelane status`")
+	case index >= 0:
+		return fmt.Errorf("node %s runs, but does not answer", c.status.Nodes[index].Name)
+	case len(refusals) > 0:
+		return fmt.Errorf("%s; free or repair the disk, or stop that broker first", strings.Join(refusals, "; "))
+	}
+	return nil
+}
+
+// waitForDrain needs no timeout besides each node's --shutdown-timeout.
+func (c *clusterShutdown) waitForDrain(ctx context.Context) error {
+	for {
+		c.runStep(ctx, ShutdownDrain)
+		if !slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return !node.IsDrained }) {
+			return ctx.Err()
+		}
+		if !wakeup.Wait(ctx, shutdownPollInterval, nil) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// waitForSaves waits for every broker that makes progress. It fails unless each shard is then on some disk.
+func (c *clusterShutdown) waitForSaves(ctx context.Context) error {
+	var lastProgress [2]uint64
+	for progressAt := time.Now(); ; {
+		unansweredNames := c.runStep(ctx, ShutdownDrain)
+		var progress [2]uint64
+		var failures []string
+		isSaved, isWaiting := make([]bool, c.status.ShardCount), len(unansweredNames) > 0
+		c.report.UnsavedBrokers = nil
+		for _, node := range c.nodes {
+			for _, id := range node.SavedShards {
+				isSaved[id] = true
+			}
+			if node.isSaved() {
+				continue
+			}
+			progress[0], progress[1] = progress[0]+uint64(node.PendingCount), progress[1]+node.WrittenBytes
+			c.report.UnsavedBrokers, isWaiting = append(c.report.UnsavedBrokers, node.Name), isWaiting || node.SaveError == ""
+			if node.SaveError != "" {
+				failures = append(failures, fmt.Sprintf("; %s cannot save (%s)", node.Name, node.SaveError))
+			}
+		}
+		if progress != lastProgress {
+			lastProgress, progressAt = progress, time.Now()
+		}
+		unsavedCount := len(slices.DeleteFunc(isSaved, func(isSaved bool) bool { return isSaved }))
+		switch isStalled := time.Since(progressAt) > saveStallTimeout; {
+		case unsavedCount == 0 && (isStalled || !isWaiting):
+			return nil
+		case isStalled:
+			return fmt.Errorf("%d shards are on no disk after %s without progress%s",
+				unsavedCount, saveStallTimeout, strings.Join(failures, ""))
+		case !wakeup.Wait(ctx, shutdownPollInterval, nil):
+			return context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/wakeup"
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/node/engine"
+)
+
+const (
+	// exitLinger lets the node answer the call that ends it, and the operator's command if it runs that.
+	exitLinger = 500 * time.Millisecond
+	// missedExitDelay is how long a broker whose record says control.ShutdownExiting waits for that call.
+	missedExitDelay = 5 * time.Second
+)
+
+// clusterShutdown is a node's part in `hivelane shutdown`.
+type clusterShutdown struct {
+	// startDrain and requestExit act once. The latter closes exitRequests.
+	startDrain, requestExit func()
+	exitRequests            chan struct{}
+	isDrained               atomic.Bool
+}
+
+func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *admin.Shutdown {
+	s := &n.shutdown
+	s.exitRequests = make(chan struct{})
+	s.requestExit = sync.OnceFunc(func() { close(s.exitRequests) })
+	s.startDrain = sync.OnceFunc(func() {
+		n.logger.Info("cluster shutting down")
+		n.isStopping.Store(true)
+		// A handler may call this after Run has begun to wait for n.goroutines. The drain ends with lifetime.
+		go func() {
+			defer s.isDrained.Store(true)
+			ctx, cancel := context.WithTimeout(lifetime, n.config.ShutdownTimeout)
+			defer cancel()
+			n.drainGateway(ctx)
+		}()
+	})
+	return &admin.Shutdown{Topology: topology, RunStep: n.runShutdownStep, Advance: n.agent.AdvanceShutdown}
+}
+
+func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRequest) (*admin.NodeShutdown, error) {
+	if n.engine.Load() == nil {
+		return nil, errNotJoined
+	}
+	switch request.Step {
+	case admin.ShutdownDrain:
+		n.shutdown.startDrain()
+	case admin.ShutdownExit:
+		n.shutdown.requestExit()
+	default:
+	}
+	result := &admin.NodeShutdown{Name: n.self.Name, IsDrained: n.shutdown.isDrained.Load(), IsBroker: n.config.isBroker()}
+	if !result.IsBroker {
+		return result, nil
+	}
+	var progress broker.ShutdownProgress
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		progress, result.WrittenBytes = e.Broker.GetShutdownProgress(), e.Broker.GetSaveStatistics().WrittenBytes
+		result.NeededBytes = e.Broker.EstimateShutdownBytes()
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.HasStarted, result.SavedShards, result.PendingCount = progress.HasStarted, progress.SavedShards,
+		progress.PendingCount
+	result.IsSaveOff = n.config.Broker.Save.Mode == broker.SaveOff
+	// The measurement would block on a disk that is known to be frozen.
+	if request.Step == admin.ShutdownCheck && progress.SaveError == nil && !result.IsSaveOff {
+		var device string
+		result.FreeBytes, device, progress.SaveError = n.saveDirectory.MeasureSpace()
+		result.FileSystem = n.self.Machine + " " + device
+	}
+	if progress.SaveError != nil {
+		result.SaveError = progress.SaveError.Error()
+	}
+	return result, nil
+}
+
+// watchShutdown ends a broker that has missed the end of a shutdown. The catalog plans nothing while that one runs.
+func (n *node) watchShutdown(ctx context.Context) {
+	for wakeup.Wait(ctx, time.Second, nil) {
+		if n.agent.GetShutdownPhase() == control.ShutdownExiting && wakeup.Wait(ctx, missedExitDelay, nil) {
+			n.shutdown.requestExit()
+		}
+	}
+}
+
+func (n *node) finishShutdown(ctx context.Context) {
+	n.sendStopNotices(ctx)
+	if n.config.Supervision != nil {
+		n.config.Supervision.Table.IsShutDown.Store(true)
+	}
+	time.Sleep(exitLinger)
+	n.logger.Info("node stopped with its cluster")
+}

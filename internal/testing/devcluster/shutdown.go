@@ -1,0 +1,44 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// ExpectExits keeps Options.OnUnexpectedExit from being called for the running processes.
+func (c *Cluster) ExpectExits() {
+	for _, n := range c.Nodes {
+		if n.IsRunning() {
+			n.process.Load().isExitExpected.Store(true)
+		}
+	}
+}
+
+// ShutDown does what `hivelane shutdown` does, and waits until every running node has exited with 0.
+func (c *Cluster) ShutDown(ctx context.Context) error {
+	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.IsRunning() })
+	if len(running) == 0 {
+		return nil
+	}
+	c.ExpectExits()
+	if _, err := running[0].callAdmin(ctx, http.MethodPost, "/v1/shutdown", strings.NewReader("{}")); err != nil {
+		return err
+	}
+	var errs []error
+	for _, n := range running {
+		p := n.process.Load()
+		select {
+		case <-p.exited:
+			if p.exitError != nil {
+				errs = append(errs, fmt.Errorf("node %s: %w", n.Name, p.exitError))
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("node %s has not exited: %w", n.Name, ctx.Err())
+		}
+	}
+	return errors.Join(errs...)
+}

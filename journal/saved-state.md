@@ -1,0 +1,50 @@
+# Files that outlast a shutdown and a power cut
+
+## Problem
+
+All state was in process memory. A planned stop of all hosts erased every message, retained message, session, checkpoint and group position, and
+`ReadRetained` then succeeded with nothing. In a trial as a new user, that was the first reason against adoption.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Replicas in shared memory | Survives neither a reboot nor a replaced pod. The reset after SIGKILL took 241 to 299 ms, against 218 to 335 ms |
+| Load a file and continue its generation | In a prototype, one position named two messages, and a resume after it got neither a message nor a notice |
+| A file that votes | Every acknowledgment would have to wait for an fsync |
+| Two files per shard | With only their I/O added, the p99 at 60,000 publishes/s was 7.5, 4.4, 2.6, 3.0 and 2.2 ms, against 4.7, 5.3, 2.5, 1.8 and 1.4 |
+| Batches per node | In the last four of those rounds, 4.6, 2.6, 2.4 and 1.7 ms. **Chosen** |
+| A shutdown that needs every member's final file | One absent host of four would block 768 shards, and then end their sessions |
+
+So a file is one more survivor of a [re-creation](inheritance.md), or one more source of a backfill, and replication is unchanged.
+
+## Decisions
+
+- **`state` saves the inheritance, not the snapshot.** A snapshot has the topics and the message index, which are most of its size and useless without the messages.
+- **A file is immutable.** An unchanged state is written again only when it keeps a superseded record on the disk. So there is no compaction, and an idle cluster writes nothing.
+- **A state above 128 KiB is encoded in steps,** while its replica stores entries and applies none. That pause never includes the disk.
+- **A `Stop` entry ends the generation.** One file that has applied it proves that nothing later was acknowledged. The catalog names that generation in the next one's
+  record, so a file of an earlier stop proves nothing.
+- **The next generation inherits each topic's head, and each pin's last match.** Without them, only an archive could tell that a reader has missed nothing, and every session
+  that stayed offline for a window would end.
+- **No lower limit on the inherited generation.** A first design refused a file of generation G once G+1 had started. A power cut just after a start would then lose everything.
+  Instead, a broker keeps G's file until it has saved G+1, and the result is marked as possibly stale.
+- **`purge` does not wait for saves.** The catalog keeps the purge until no file of a member, or of its successor, lacks it.
+- **The network does not wait for the files** when a broker restarts. It copies the newest messages and the disk the oldest, so a slow disk prolongs no repair.
+
+## What failed
+
+- The first messages of a shutdown were deleted as expired: the last saved state, which had no messages, named the stream's end as its start. A seed with a shutdown found it.
+- After one failed write, a broker never wrote again, since each idle flush restarted the retry delay.
+- A reader of a stopped generation waited a minute for any unreachable survivor, and then got `lost`. A broker with every complete archive now answers alone.
+- Every restarted member counted as a survivor, so readers waited for a paused one that had no message. Brokers now report what their files have.
+- Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
+
+## Checks
+
+The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 300 with shutdowns and MQTT clients pass.
+
+## Not measured
+
+The cost at capacity, with `state` or `all`; [benchmark.md](../docs/benchmark.md) has the tool. `all` stays off by default until its p99 there is within 10% of `off`.
+No real machine's power was cut: the tests kill processes, which keeps the page cache, and the simulator's disk drops unfinished writes.
