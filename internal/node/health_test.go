@@ -38,6 +38,16 @@ func waitForHealth(t *testing.T, node *devcluster.Node, health string, reasons .
 	return status
 }
 
+// waitForNodeReports precedes the kill of a gateway, which the catalog forgets if it exits before its first report.
+func waitForNodeReports(t *testing.T, nodes []*devcluster.Node) {
+	t.Helper()
+	waitUntil(t, "every node has reported to the catalog", func() bool {
+		listed := waitForHealth(t, nodes[0], "healthy").Nodes
+		lacksReport := func(node control.NodeStatus) bool { return node.StartedAt.IsZero() }
+		return len(listed) == len(nodes) && !slices.ContainsFunc(listed, lacksReport)
+	})
+}
+
 func waitForOutput(t *testing.T, pattern string, readOutput func() string) {
 	t.Helper()
 	waitUntil(t, "the output matches "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(readOutput()) })
@@ -47,6 +57,7 @@ func TestHealthFollowsGatewaysAndLosses(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Shards: 16})
 	brokers, gateways := cluster.FindNodes(devcluster.RoleBroker), cluster.FindNodes(devcluster.RoleEgress)
+	waitForNodeReports(t, cluster.Nodes)
 	requireSuccess(t, gateways[0].Terminate(newTestContext(t)))
 	requireSuccess(t, gateways[1].Kill())
 	status := waitForHealth(t, brokers[0], "critical", problem.NoGateway, problem.GatewayDown)
@@ -83,6 +94,7 @@ func TestNewCatalogLeaderDoesNotTakeDeadGatewaysForRunningOnes(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Shards: 16})
 	brokers, gateways := cluster.FindNodes(devcluster.RoleBroker), cluster.FindNodes(devcluster.RoleEgress)
+	waitForNodeReports(t, cluster.Nodes)
 	// The event shows that the leader has begun to share its history, which lists both gateways.
 	requireSuccess(t, gateways[1].Kill())
 	waitForOutput(t, "gateway-1 is down", func() string {
@@ -111,6 +123,7 @@ func TestGatewayThatStopsWithoutACatalogLeaderIsNotListedAsDown(t *testing.T) {
 	t.Parallel()
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 3, Shards: 16})
 	gateways := cluster.FindNodes(devcluster.RoleEgress)
+	waitForNodeReports(t, cluster.Nodes)
 	// The event shows that the leader has begun to share its history, which lists all three gateways.
 	requireSuccess(t, gateways[2].Kill())
 	waitForOutput(t, "gateway-2 is down", func() string {
