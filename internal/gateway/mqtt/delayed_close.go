@@ -117,14 +117,18 @@ func (c *connection) refuseAtQoS0(refusal *packet.Error) *packet.Error {
 }
 
 // refuseFaultyPublish handles a PUBLISH that is a protocol error. It returns that error unless it delays the close.
-func (c *connection) refuseFaultyPublish(request *packet.Publish, fault *packet.Error) *packet.Error {
+// Unless digest is 0, another gateway may accept the packet, so the session keeps its refusal.
+func (c *connection) refuseFaultyPublish(request *packet.Publish, fault *packet.Error, digest uint64) *packet.Error {
 	if request.PacketID == 0 {
 		return fault
 	}
 	// A PUBACK cannot have the reason code of a protocol error.
 	ack := c.server.takeAck(request)
 	refusal := &packet.Error{Reason: packet.ReasonImplementationError, Detail: fault.Detail}
-	c.refusePublish(request, ack, c.qualifyRefusal(ack, refusal), 0)
+	c.refuseWithoutLookup(request, ack, c.qualifyRefusal(ack, refusal))
+	if digest != 0 {
+		c.saveRefusal(ack, request.Topic, digest, false)
+	}
 	if c.version == packet.Version5 {
 		c.scheduleClose(fault)
 	}
@@ -136,7 +140,7 @@ func (c *connection) refuseFaultyPublish(request *packet.Publish, fault *packet.
 // refuseOversizedPublish is handleNextPacket for a PUBLISH above the packet size limit, which is never buffered.
 func (c *connection) refuseOversizedPublish(data []byte, fault *packet.Error) (consumedBytes int, err *packet.Error) {
 	var request packet.Publish
-	packetBytes := request.DecodePrefix(data)
+	packetBytes, bodyBytes := request.DecodePrefix(data)
 	if packetBytes == 0 {
 		return 0, nil
 	}
@@ -144,11 +148,17 @@ func (c *connection) refuseOversizedPublish(data []byte, fault *packet.Error) (c
 		c.PauseProposals()
 		return 0, nil
 	}
-	if request.PacketID != 0 && !c.answersRefusals() {
+	switch known := c.findRepeatedRefusal(&request); {
+	case known != nil:
+		// A new refusal would replace the saved one, whose successor may be stored already.
+		c.answerFromReceipt(known, request.QoS)
+	case request.PacketID != 0 && !c.answersRefusals():
 		c.withholdPublish(request.Topic, packetBytes-maxPublishOverheadBytes, c.inbox.lastCounter, fault)
 		c.reportReconnectLoop(&request)
-	} else if err := c.refuseFaultyPublish(&request, fault); err != nil {
-		return 0, err
+	default:
+		if err := c.refuseFaultyPublish(&request, fault, computeSizeDigest(bodyBytes)); err != nil {
+			return 0, err
+		}
 	}
 	c.inbox.oversizedBytes = int32(packetBytes)
 	return c.inbox.discardOversizedBytes(data), nil

@@ -66,8 +66,8 @@ func (s *lookupSink) HandleResult(tag ingress.Tag, status wire.Status, position 
 	}
 }
 
-// refusePublish answers a publish that the gateway itself refuses. digest applies at QoS 2.
-func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, refusal *packet.Error, digest uint64) {
+// refuseWithoutLookup answers or withholds a publish that the gateway itself refuses, and saves nothing.
+func (c *connection) refuseWithoutLookup(request *packet.Publish, ack *pendingAck, refusal *packet.Error) {
 	if !c.answersRefusals() {
 		ack.isDue, ack.isWithheld = true, true
 		c.withholdPublish(request.Topic, len(request.Payload), c.inbox.lastCounter, refusal)
@@ -75,13 +75,21 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 		return
 	}
 	// A failure code frees the packet identifier, also that of a repeated QoS 2 publish.
-	known := c.findReceipt(request.PacketID)
-	if refusal.Reason != packet.ReasonNotAuthorized {
-		c.removeReceipt(known)
-		ack.isDue, ack.refusal = true, refusal
+	c.removeReceipt(c.findReceipt(request.PacketID))
+	ack.isDue, ack.refusal = true, refusal
+}
+
+// refusePublish takes a refusal of preparePublish. digest applies at QoS 2.
+func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, refusal *packet.Error, digest uint64) {
+	isForbidden := refusal.Reason == packet.ReasonNotAuthorized
+	isTooLarge := refusal.Reason == packet.ReasonImplementationError &&
+		len(request.Payload) > c.server.gateway.GetConfig().MaxPayloadBytes
+	if !c.answersRefusals() || (!isForbidden && !isTooLarge) {
+		c.refuseWithoutLookup(request, ack, refusal)
 		return
 	}
-	// An earlier token may have permitted a copy, and a later one may permit a repetition.
+	// An earlier token or gateway may have accepted a copy, and a later one may accept a repetition.
+	known := c.findReceipt(request.PacketID)
 	if request.QoS == 1 {
 		digest = computeQoS1Digest(request.Topic, request.Payload)
 	}
@@ -90,7 +98,7 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 	refuse := func() {
 		c.removeReceipt(known)
 		ack.isDue, ack.refusal = true, c.qualifyRefusal(ack, refusal)
-		c.saveRefusal(ack, topic, digest, true)
+		c.saveRefusal(ack, topic, digest, isForbidden)
 	}
 	lookup := c.buildLookupOfRequest(request, known)
 	if lookup == nil {

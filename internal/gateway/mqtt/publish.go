@@ -106,7 +106,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	}
 	switch {
 	case err != nil:
-		return true, c.refuseFaultyPublish(&request, err)
+		return true, c.refuseFaultyPublish(&request, err, 0)
 	case string(request.Topic) == retryTopic:
 		return true, c.answerInvalidRetryRequest(&request, c.handleRetryRequest(&request))
 	case string(request.Topic) == tokenTopic:
@@ -119,6 +119,10 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		return true, nil
 	case c.throttlePublishes(len(raw.Body)):
 		return false, nil
+	}
+	if known := c.findRepeatedRefusal(&request); known != nil && known.digest == computeSizeDigest(len(raw.Body)) {
+		c.answerFromReceipt(known, request.QoS)
+		return true, nil
 	}
 	if request.QoS == 1 && len(c.inbox.receipts) > 0 && c.repeatQoS1Refusal(&request) {
 		return true, nil

@@ -22,6 +22,10 @@ func computeQoS1Digest(topic, payload []byte) uint64 {
 	return computeDigest(&packet.Publish{Topic: topic, Payload: payload})
 }
 
+// computeSizeDigest stands for the content of a packet that was too large to buffer. It is even, unlike any result of
+// computeDigest.
+func computeSizeDigest(bodyBytes int) uint64 { return uint64(bodyBytes) << 1 }
+
 // computeOutcomeDigest returns the digest of a publish that a producer had.
 func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
 	if ack.receipt != nil {
@@ -74,6 +78,18 @@ func (c *connection) saveLocalRefusals() {
 	if needsSave {
 		c.holdAttemptsUntilSaved()
 	}
+}
+
+// findRepeatedRefusal returns the refusal that has the packet identifier and the topic of a repetition, or nil.
+func (c *connection) findRepeatedRefusal(request *packet.Publish) *receipt {
+	if !request.Duplicate || !c.answersRefusals() {
+		return nil
+	}
+	known := c.findReceipt(request.PacketID)
+	if known == nil || !known.isRefused() || known.topicHash != xxhash.Sum64(request.Topic) {
+		return nil
+	}
+	return known
 }
 
 // repeatQoS1Refusal reports whether request repeats a refused publish, and then answers it.

@@ -33,15 +33,16 @@ func (p *Publish) Decode(request Packet, version Version) *Error {
 }
 
 // DecodePrefix parses the fields up to PacketID of the PUBLISH at the start of data, which Split has refused for its
-// size. It returns that size, or 0 while data lacks those fields. PacketID is 0 unless it and the flags are valid.
-func (p *Publish) DecodePrefix(data []byte) (packetBytes int) {
-	bodyBytes, lengthBytes := binary.Uvarint(data[1:])
+// size. It returns that size and the body's, or 0 while data lacks those fields. PacketID is 0 unless it and the flags
+// are valid.
+func (p *Publish) DecodePrefix(data []byte) (packetBytes, bodyBytes int) {
+	length, lengthBytes := binary.Uvarint(data[1:])
 	r, flags := reader{data: data[1+lengthBytes:]}, data[0]&0x0f
 	if flags&publishQoS != 0 && (len(r.data) < 2 || len(r.data) < 4+int(binary.BigEndian.Uint16(r.data))) {
-		return 0
+		return 0, 0
 	}
 	p.readPrefix(&r, flags)
-	return 1 + lengthBytes + int(bodyBytes)
+	return 1 + lengthBytes + int(length), int(length)
 }
 
 func (p *Publish) readPrefix(r *reader, flags uint8) {
