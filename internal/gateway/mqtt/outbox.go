@@ -137,7 +137,7 @@ func (o *outbox) countFreeSlots() int {
 }
 
 func (o *outbox) isWindowFull() bool {
-	return o.countFreeSlots() <= 0 || o.exactlyOnce.isFull(o.getExactlyOnceWindow())
+	return o.countFreeSlots() <= 0 || o.exactlyOnce.isFull(o.getExactlyOnceWindow()-o.exactlyOnce.countDelayedPubrels())
 }
 
 // listUnacknowledged is an iterator over the deliveries in flight, in transit, in the backlog and in expired runs,

@@ -45,6 +45,8 @@ type exactlyOnceQueue struct {
 	// pubrels lists the released deliveries that are saved and have yet to get their last PUBREL, in order.
 	// The first one awaits the PUBCOMP of an earlier PUBREL.
 	pubrels fifo.Queue[queuedPubrel]
+	// savingPubrelCount counts the released deliveries that will wait in pubrels after their save.
+	savingPubrelCount int
 	// reservations are in the order of their deliveries. Some may have been repeated since.
 	reservations []reservation
 }
@@ -83,6 +85,15 @@ func (c *connection) freeHeldBytes(queue *exactlyOnceQueue, byteCount int) {
 // isFull accepts a nil receiver.
 func (q *exactlyOnceQueue) isFull(maxCount int) bool {
 	return q != nil && q.heldCount+q.unreleased.Len() >= maxCount
+}
+
+// countDelayedPubrels returns the released deliveries whose last PUBREL a new PUBLISH would overtake. It accepts a nil
+// receiver.
+func (q *exactlyOnceQueue) countDelayedPubrels() int {
+	if q == nil {
+		return 0
+	}
+	return q.savingPubrelCount + q.pubrels.Len()
 }
 
 type unreleasedDelivery struct {
@@ -199,7 +210,17 @@ func (c *connection) releaseDelivery(packetID uint16) {
 	c.completeDelivery(&sent.origin)
 	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	c.outbox.inFlight[packetID] = sent
-	c.requireSavedSession(func() { c.queuePubrel(queuedPubrel{packetID, sent.order}) })
+	queue := c.outbox.ensureExactlyOnceQueue()
+	isDelayed := sent.repetitionCount > 0 || queue.countDelayedPubrels() > 0
+	if isDelayed {
+		queue.savingPubrelCount++
+	}
+	c.requireSavedSession(func() {
+		if isDelayed {
+			queue.savingPubrelCount--
+		}
+		c.queuePubrel(queuedPubrel{packetID, sent.order})
+	})
 }
 
 // repeatReleases follows the CONNACK of a resumed session.

@@ -1,12 +1,16 @@
 package mqtt_test
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func (c *client) publishAtQoS2(topic, payload string) {
@@ -219,4 +223,71 @@ func TestEachFurtherPubrelFollowsAPubcompAndPrecedesLaterReleases(t *testing.T) 
 		expectPubrels()
 		c.resume(1, "rider", withSession(300)).expectPayloads()
 	})
+}
+
+// interruptQoS2Backlog leaves a session with messageCount QoS 2 messages, after connectionCount connections that have
+// answered none. stored has the copies that libmosquitto holds by then.
+func (c *cluster) interruptQoS2Backlog(
+	messageCount, connectionCount int, options ...connectOption,
+) (stored map[uint16][]string) {
+	rider, driver := c.connect(0, "rider", options...), c.connect(1, "driver")
+	rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
+	rider.closeSocket()
+	for index := range messageCount {
+		driver.publishAtQoS2("trip", fmt.Sprint(index))
+	}
+	stored = map[uint16][]string{}
+	for range connectionCount {
+		rider = c.resume(0, "rider", options...)
+		c.run(time.Second)
+		for len(rider.received) > 0 {
+			message := expect[*packets.Publish](rider)
+			stored[message.PacketID] = append(stored[message.PacketID], string(message.Payload))
+		}
+		rider.closeSocket()
+	}
+	return stored
+}
+
+// answerInRoundTrips is libmosquitto on a link with a round trip of 100 ms. It returns the payloads that its program
+// gets, and the largest number of copies in stored.
+func (c *client) answerInRoundTrips(stored map[uint16][]string) (delivered []string, peakCount, roundTripCount int) {
+	const roundTrip = 100 * time.Millisecond
+	for c.run(roundTrip); len(c.received) > 0; c.run(roundTrip) {
+		roundTripCount++
+		received := c.received
+		c.received = nil
+		for _, next := range received {
+			switch next := next.(type) {
+			case *packets.Publish:
+				stored[next.PacketID] = append(stored[next.PacketID], string(next.Payload))
+				peakCount = max(peakCount, len(slices.Concat(slices.Collect(maps.Values(stored))...)))
+				_, _ = c.Write(encodePackets(&packets.Pubrec{PacketID: next.PacketID}))
+			case *packets.Pubrel:
+				delivered, stored[next.PacketID] = append(delivered, stored[next.PacketID][0]), stored[next.PacketID][1:]
+				_, _ = c.Write(encodePackets(&packets.Pubcomp{PacketID: next.PacketID}))
+			}
+		}
+	}
+	return delivered, peakCount, roundTripCount
+}
+
+// libmosquitto counts each copy against its Receive Maximum, and exits if that is exceeded.
+func TestDeliveriesThatAwaitFurtherPubrelsKeepTheirWindow(t *testing.T) {
+	const messageCount, receiveMaximum = 50, 20
+	c := newCluster(t, 1, gateway.Config{})
+	options := []connectOption{withSession(300), withReceiveMaximum(receiveMaximum)}
+	stored := c.interruptQoS2Backlog(messageCount, 3, options...)
+	delivered, peakCount, _ := c.resume(1, "rider", options...).answerInRoundTrips(stored)
+	checkEqual(t, "most copies at once", peakCount, receiveMaximum)
+	checkEqual(t, "distinct deliveries", len(slices.Compact(delivered)), messageCount)
+}
+
+func TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips(t *testing.T) {
+	const messageCount = 100
+	c := newCluster(t, 1, gateway.Config{})
+	stored := c.interruptQoS2Backlog(messageCount, 1, withSession(300))
+	delivered, _, roundTripCount := c.resume(1, "rider", withSession(300)).answerInRoundTrips(stored)
+	checkEqual(t, "distinct deliveries", len(slices.Compact(delivered)), messageCount)
+	knownbug.Expect(t, "FLD-9b", roundTripCount > messageCount, "the releases take %d round trips", roundTripCount)
 }
