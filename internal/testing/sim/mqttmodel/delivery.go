@@ -108,6 +108,7 @@ func (s *session) handleDelivery(transfer Transfer) {
 	if flow != nil {
 		flow.arrivals[sent] = d.Direction
 	}
+	s.payloadsByID[d.ID] = d.Payload
 }
 
 // recognizeRepetition reports whether the client keeps a QoS 2 delivery from its program (MQTT-4.3.3-10).
@@ -205,6 +206,7 @@ func (s *session) checkRepetition(previous, d *delivery, isRecognized bool) {
 	case d.QoS > 0 && !d.Duplicate:
 		s.report(RuleRepetition, s.current, d.Time, "%v repeats the delivery at %s without DUP", d.Packet, previous.Time)
 	case d.Retain != previous.Retain: // The live copy has expired, and the retained one is another delivery.
+	case s.payloadsByID[d.ID] == d.Payload: // Repeated SUBSCRIBE packets can put several copies in flight.
 	case d.ID != previous.ID && previous.answeredAt == Never && isFaultFree:
 		s.report(RuleRepetition, s.current, d.Time, "%v had the identifier %d", d.Packet, previous.ID)
 	}

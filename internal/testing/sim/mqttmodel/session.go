@@ -31,6 +31,8 @@ type session struct {
 	requests map[uint16]Transfer
 	// unreleased has the client's QoS 2 deliveries from their PUBLISH to their PUBREL, by identifier.
 	unreleased map[uint16]*Packet
+	// payloadsByID has the latest message that each identifier has delivered.
+	payloadsByID map[uint16]string
 	// unanswered has the current connection's deliveries that the client has yet to acknowledge, in order.
 	unanswered []*delivery
 	// untoldGap describes a message that the session has skipped without a gap notice, or is nil.
@@ -39,7 +41,7 @@ type session struct {
 
 // checkSession takes the connections of one client.
 func (k *checker) checkSession(connections []*connection) {
-	s := &session{checker: k, unreleased: map[uint16]*Packet{}}
+	s := &session{checker: k, unreleased: map[uint16]*Packet{}, payloadsByID: map[uint16]string{}}
 	for _, c := range connections {
 		s.beginConnection(c)
 		for _, transfer := range c.Transfers {
