@@ -29,6 +29,7 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
   that stayed offline for a window would end.
 - **No lower limit on the inherited generation.** A first design refused a file of generation G once G+1 had started. A power cut just after a start would then lose everything.
   Instead, a broker keeps G's file until it has saved G+1, and the result is marked as possibly stale.
+- **Messages are compressed, and erased again as they load.** Under a retention rule, a stream is mostly zeros, or in older files mostly expired messages, and can be many times the memory.
 - **`purge` does not wait for saves.** The catalog keeps the purge until no file of a member, or of its successor, lacks it.
 - **The network does not wait for the files** when a broker restarts. It copies the newest messages and the disk the oldest, so a slow disk prolongs no repair.
 
@@ -38,10 +39,12 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - After one failed write, a broker never wrote again, since each idle flush restarted the retry delay.
 - A reader of a stopped generation waited a minute for any unreachable survivor, and then got `lost`. A broker with every complete archive now answers alone.
 - Every restarted member counted as a survivor, so readers waited for a paused one that had no message. Brokers now report what their files have.
+- Shards restart in different seconds, and so with different generations. A wildcard that guessed a shard's from the others got `lost`, which ended its session.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks
 
+`experiments/saved_state_mutations.py` applies 11 naive variants, and a test fails for each. No test covers a record that splits a message during its erasure.
 The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 300 with shutdowns and MQTT clients pass.
 
 ## Not measured

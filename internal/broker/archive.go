@@ -29,6 +29,8 @@ type archive struct {
 	firstStoredSlot int
 	// file is set while the state is pending (loading.go).
 	file *saved.Header
+	// erasedLoadOffset is the last result of topic.Shard.EraseLoaded.
+	erasedLoadOffset uint64
 }
 
 func (s *shard) buildArchive() *archive {

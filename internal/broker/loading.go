@@ -122,14 +122,24 @@ func (b *Broker) continueLoading() time.Duration {
 		}
 		budgetBytes -= max(len(messages.Data), minSaveCostBytes)
 		for _, s := range b.listHolders(messages.Shard) {
-			// The bytes must lack nothing but what the state has removed too.
-			if s.loadedKey == messages.Key && messages.PurgeCount <= s.state.CountRemovals() && b.hasBackfillMemory(0) {
-				s.state.WriteRaw(messages.Offset, messages.Data, messages.ZeroBytesBefore, messages.ZeroBytesAfter)
-				b.loading.loadedBytes += uint64(len(messages.Data))
+			if s.loadedKey == messages.Key {
+				s.storeLoaded(messages)
 			}
 		}
 	}
 	return b.clock.Now
+}
+
+func (s *shard) storeLoaded(messages *saved.Messages) {
+	// The bytes must lack nothing but what the state has removed too.
+	if messages.PurgeCount > s.state.CountRemovals() || !s.broker.hasBackfillMemory(0) {
+		return
+	}
+	s.state.WriteRaw(messages.Offset, messages.Data, messages.ZeroBytesBefore, messages.ZeroBytesAfter)
+	s.broker.loading.loadedBytes += uint64(len(messages.Data))
+	if a := s.archive; a != nil {
+		a.erasedLoadOffset = s.state.EraseLoaded(a.erasedLoadOffset, messages.Offset+uint64(len(messages.Data)))
+	}
 }
 
 // findPending returns nil if no state of the generation is pending.

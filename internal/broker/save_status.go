@@ -60,6 +60,10 @@ func (b *Broker) listSaveProblems() (problems []problem.Problem) {
 		problems = append(problems, problem.New(problem.SaveFailed,
 			"the last complete save to %s is over %s old, so a power cut can lose more than usual: %s", disk, age, cause))
 	}
+	if b.isShuttingDown {
+		problems = append(problems, problem.New(problem.ShardsUnavailable,
+			"the cluster is shutting down, and accepts nothing; if `hivelane shutdown` has ended, repeat it"))
+	}
 	if store != nil && store.GetLoadError() != nil && b.clock.Now-b.loading.startedAt < loadErrorDuration {
 		problems = append(problems, problem.New(problem.SaveFailed,
 			"a part of the files in %s was unusable at the start: %s", disk, store.GetLoadError()))

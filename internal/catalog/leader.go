@@ -226,9 +226,11 @@ func (l *leader) reportChange(previous *control.State, change *control.Change) {
 	for _, name := range change.RemovedBrokers {
 		logger.Info("broker removed", "broker", name)
 	}
-	var retargetedCount, fencedCount, recreatedCount int
+	var retargetedCount, fencedCount, recreatedCount, restartedCount int
 	for _, changed := range change.Shards {
 		switch {
+		case len(previous.Shards) > 0 && changed.Shard.StoppedGeneration == previous.Shards[changed.ID].Generation:
+			restartedCount++
 		case len(previous.Shards) > 0 && changed.Shard.Generation != previous.Shards[changed.ID].Generation:
 			recreatedCount++
 		case len(previous.Shards) == 0 || changed.Shard.TargetVersion == change.Version:
@@ -242,6 +244,9 @@ func (l *leader) reportChange(previous *control.State, change *control.Change) {
 	}
 	if fencedCount > 0 {
 		logger.Warn("fencing shards that have lost their quorum", "shard_count", fencedCount)
+	}
+	if restartedCount > 0 {
+		logger.Info("restarted shards after a shutdown", "shard_count", restartedCount)
 	}
 	if recreatedCount > 0 {
 		logger.Warn("re-created shards under a new generation", "shard_count", recreatedCount)

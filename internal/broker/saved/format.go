@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -15,7 +17,8 @@ import (
 //	marker (4 bytes) | checksum (4) | format version (1) | kind (1) | body length (4) | body
 //
 // The checksum is the CRC-32C of the cluster ID, the record's offset in the file, and the bytes after the checksum. So
-// neither another cluster's record nor a payload that imitates one is valid.
+// neither another cluster's record nor a payload that imitates one is valid. The data of Messages is an S2 block, since
+// erased messages are zeros, which can be many times the size of a broker's memory.
 const (
 	recordMarker  = "HLsv"
 	formatVersion = 1
@@ -119,6 +122,9 @@ func computeChecksum(clusterID uint64, offset int, parts ...[]byte) uint32 {
 func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 	offset := 0
 	for _, next := range records {
+		if next.kind == kindMessages {
+			next.data = [][]byte{s2.Encode(nil, next.data[0])}
+		}
 		bodyBytes := len(next.fields)
 		for _, part := range next.data {
 			bodyBytes += len(part)
@@ -133,7 +139,7 @@ func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 	return parts
 }
 
-// content is a decoded file. The records alias its bytes.
+// content is a decoded file. The states alias its bytes.
 type content struct {
 	states       []State
 	messages     []Messages
@@ -152,7 +158,9 @@ func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
 			if version != formatVersion {
 				return content{}, fmt.Errorf("the format version is %d, expected %d", version, formatVersion)
 			}
-			decoded.addRecord(kind, body)
+			if decoded.addRecord(kind, body) != nil {
+				decoded.damagedBytes += endOffset - offset
+			}
 			offset = endOffset
 			continue
 		}
@@ -165,15 +173,18 @@ func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
 	return decoded, nil
 }
 
-func (c *content) addRecord(kind Kind, body []byte) {
+func (c *content) addRecord(kind Kind, body []byte) (err error) {
 	r := wire.NewReader(body)
 	key := readKey(&r)
 	if kind == kindMessages {
-		c.messages = append(c.messages, Messages{
+		messages := Messages{
 			Key: key, PurgeCount: r.ReadUint32(), Offset: r.ReadUint64(), ZeroBytesBefore: r.ReadUint64(),
-			ZeroBytesAfter: r.ReadUint64(), Data: r.ReadRest(),
-		})
-		return
+			ZeroBytesAfter: r.ReadUint64(),
+		}
+		if messages.Data, err = s2.Decode(nil, r.ReadRest()); err == nil {
+			c.messages = append(c.messages, messages)
+		}
+		return err
 	}
 	header := Header{
 		Key: key, Kind: kind, Version: int(r.ReadUint16()), IsRecreated: r.ReadBool(), CommitIndex: r.ReadUint64(),
@@ -181,4 +192,5 @@ func (c *content) addRecord(kind Kind, body []byte) {
 		Age: time.Duration(r.ReadUint64()),
 	}
 	c.states = append(c.states, State{header, r.ReadRest()})
+	return nil
 }

@@ -204,7 +204,12 @@ func (s *Store) startWrite(removed []*file) {
 		if len(b.records) == 0 {
 			return nil
 		}
-		return disk.WriteFile(b.name, encodeFile(clusterID, b.records))
+		parts := encodeFile(clusterID, b.records)
+		b.byteCount = 0
+		for _, part := range parts {
+			b.byteCount += len(part)
+		}
+		return disk.WriteFile(b.name, parts)
 	}
 	var removalError, stateError, messageError error
 	disk.Run(func() {

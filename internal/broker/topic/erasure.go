@@ -100,3 +100,18 @@ func (s *Shard) eraseMessage(offset uint64) (nextOffset uint64, costBytes int) {
 	}
 	return message.EndOffset, int(message.EndOffset - offset)
 }
+
+// EraseLoaded erases the removed messages of a state whose stream is being filled in order, and has reached endOffset.
+// offset is 0 or the last result. A file can have many times more of them than the memory holds.
+func (s *Shard) EraseLoaded(offset, endOffset uint64) (nextOffset uint64) {
+	startOffset := max(offset, s.GetStartOffset())
+	for offset = startOffset; offset < min(endOffset, s.removals.endOffset); offset, _ = s.eraseMessage(offset) {
+		// The rest of a message is yet to come, unless a later one has started.
+		_, isComplete := s.store.ReadMessage(offset)
+		if !isComplete && s.skipErased(offset) == offset && s.store.FindNextBoundary(offset) >= endOffset {
+			break
+		}
+	}
+	s.store.PackRange(startOffset, offset)
+	return offset
+}

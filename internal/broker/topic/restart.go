@@ -143,6 +143,14 @@ func (s *Shard) ExplainTopicGap(name []byte, after wire.Position) wire.GapReason
 
 // ExplainScanGap is ExplainTopicGap for a scan.
 func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.GapReason {
+	// A gateway without a route starts at a generation that it has guessed from other shards, and this one may never have
+	// had. The start of any generation is the end of the one before it.
+	for _, ended := range slices.Backward(s.restarts.generations) {
+		if cursor.Offset == 0 && ended.end.Generation < cursor.Generation {
+			cursor = ended.end
+			break
+		}
+	}
 	end := s.findMatchEnd(s.pins.findSlot(filter.ComputePinKey(selector.Filter)))
 	if len(selector.GroupID) > 0 {
 		end = selectLater(end, s.restarts.redeliveryEnd)

@@ -10,6 +10,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// archivingMargin covers a survivor that got the table late.
+const archivingMargin = time.Minute
+
 // listArchives returns the archives of a shard that a broker process has last reported, unless it has ended.
 func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.ArchiveReport {
 	if v.hasEnded(holder) {
@@ -23,8 +26,7 @@ func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.Ar
 
 // haveArchivesExpired reports whether the messages from before the shard's current generation have expired at unixSeconds.
 func (s *State) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
-	// archivingMargin covers a survivor that got the table late. A generation is the Unix time of its start.
-	const archivingMargin = time.Minute
+	// A generation is the Unix time of its start.
 	return time.Duration(unixSeconds-int64(s.Shards[id].Generation))*time.Second > s.Cluster.Retention+archivingMargin
 }
 

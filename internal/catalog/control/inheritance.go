@@ -43,8 +43,10 @@ func (v *View) listEarlierSurvivors(id wire.ShardID, next *assignment.Shard) []w
 	// The two generations can come from different wall clocks, so a survivor's own report prevails.
 	haveExpired := v.state.haveArchivesExpired(id, int64(next.Generation))
 	return slices.DeleteFunc(current.ListArchiveHolders(), func(holder wire.NodeID) bool {
+		// Without one, only this controller's own uptime proves that a window has passed.
+		isKnown := v.nodes[holder].report.ListsArchives || v.uptime > v.state.Cluster.Retention+archivingMargin
 		hasNoMessages := v.hasEnded(holder) || slices.Contains(current.StateOnlySurvivors, holder) ||
-			(haveExpired && len(v.listArchives(id, holder)) == 0)
+			(haveExpired && isKnown && len(v.listArchives(id, holder)) == 0)
 		return hasNoMessages || slices.Contains(next.Survivors, holder)
 	})
 }

@@ -108,6 +108,18 @@ func TestRecreationKeepsASurvivorThatReportsAnArchiveWhateverTheWallClock(t *tes
 	checkEqual(t, "broker 0 is among EarlierSurvivors", isKept, true)
 }
 
+func TestRecreationKeepsASilentSurvivorWhateverTheWallClock(t *testing.T) {
+	c := newInheritingCluster(t)
+	c.editReport = nil
+	c.settle()
+	c.kill(c.brokers[0])
+	c.run(2 * time.Minute)
+	c.replaceController()
+	c.restartTogether(c.brokers[1:3]...)
+	isKept := slices.Contains(c.state.Shards[0].EarlierSurvivors, c.brokers[0].Info.ID)
+	checkEqual(t, "broker 0 is among EarlierSurvivors", isKept, true)
+}
+
 func TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished(t *testing.T) {
 	for _, test := range []struct {
 		name                          string

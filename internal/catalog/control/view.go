@@ -22,6 +22,7 @@ type View struct {
 	noRoomShards        map[wire.ShardID]bool
 	misplacedShardCount int
 	unixSeconds         int64
+	uptime              time.Duration
 	// awaitedNames is the result of Controller.listAwaitedBrokers.
 	awaitedNames   []string
 	hasSavedShards bool
@@ -60,6 +61,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		noRoomShards:        c.noRoomShards,
 		misplacedShardCount: c.misplacedShardCount,
 		unixSeconds:         c.unixSeconds,
+		uptime:              c.uptime,
 	}
 	view.isInconclusive, view.checkClusterReady = sync.OnceValue(view.findInconclusiveShard), sync.OnceValue(view.checkFailureTolerance)
 	for index, broker := range state.Brokers {

@@ -174,6 +174,14 @@ func TestRestoreOfCopiedDirectoriesIsALoss(t *testing.T) {
 	c.checkGapCount(topicCount)
 }
 
+// waitForSaveProblem publishes until the status has expectedText.
+func (c *processCluster) waitForSaveProblem(expectedText string) {
+	for stdout := ""; !strings.Contains(stdout, expectedText); time.Sleep(100 * time.Millisecond) {
+		c.publishToAll()
+		stdout, _ = runCommand(c.t, 0, c.addAdminFlag([]string{"status"})...)
+	}
+}
+
 func TestShutdownRefusesAFailingDiskThatStatusNames(t *testing.T) {
 	c := startProcesses(t, devcluster.Options{Brokers: 3})
 	c.waitForSavedFiles("", func(count int) bool { return count >= len(c.brokers) })
@@ -183,10 +191,7 @@ func TestShutdownRefusesAFailingDiskThatStatusNames(t *testing.T) {
 	for os.MkdirAll(obstacle, 0o700) != nil {
 		c.check(c.ctx.Err())
 	}
-	for stdout := ""; !strings.Contains(stdout, directory); stdout,
-		_ = runCommand(t, 0, c.addAdminFlag([]string{"status"})...) {
-		c.publishToAll()
-	}
+	c.waitForSaveProblem(directory)
 	c.run(1, "nothing was changed: broker-1 cannot save", "shutdown", "--yes")
 	c.checkGapCount(0)
 }

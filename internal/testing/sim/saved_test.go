@@ -287,6 +287,32 @@ func TestFilesShrinkWithTheWindowAndAnIdleClusterWritesNothing(t *testing.T) {
 	})
 }
 
+func TestMessagesThatARuleHasExpiredTakeNoMemoryAfterARestart(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveAll)(config)
+		config.Broker.MemoryLimitBytes, config.Broker.TopicQuotaBytes, config.Broker.Save.Interval = 16<<20, 16<<20,
+			time.Second
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		change, _ := s.catalog.state.SetRetention(wire.RetentionRule{Filter: "location", Retention: wire.MinRuleRetention}, 0)
+		s.catalog.commit(change)
+		first := s.publishSeveral(1, 100)
+		const roundCount = 12
+		for range roundCount {
+			for range 60 {
+				if _, err := s.clients[0].publishAndWait("location", 30_000); err != nil {
+					s.abortf("publish a location: %v", err)
+				}
+			}
+			s.publishSeveral(1, 100)
+			s.runFor(wire.MinRuleRetention)
+		}
+		s.shutDown()
+		s.startAndWait()
+		s.expectResume(first, roundCount, wire.GapRestart)
+	})
+}
+
 func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
@@ -385,6 +411,12 @@ func TestPinnedReadersHaveMissedNothingLongAfterARestart(t *testing.T) {
 				for index, pattern := range []string{"city/#", "#"} {
 					reasons[index] = state.ExplainScanGap(topic.Selector{Filter: []byte(pattern)}, cursor.GetEnd())
 				}
+			}
+		})
+		s.findLeader(0).engine.Broker.InspectReplica(0, func(_ uint64, state *topic.Shard) {
+			guessed := wire.ShardCursor{Generation: state.GetGeneration() - 1}
+			if reason := state.ExplainScanGap(topic.Selector{Filter: []byte("#")}, guessed); reason != wire.GapRestart {
+				s.failf("the start of a generation that the shard never had has the gap %s, expected a restart", reason)
 			}
 		})
 		if expected := [2]wire.GapReason{wire.GapRestart, wire.GapExpired}; reasons != expected {
