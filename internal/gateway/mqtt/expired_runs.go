@@ -12,7 +12,8 @@ import (
 // client that is behind would never catch up. So a subscription's consecutive expired messages form a run, which has
 // one notice. That precedes the subscription's next delivery, or follows the run's start by expiredRunDelay.
 //
-// The saved cursors precede a run until the client has its notice, so that the next connection repeats it.
+// The saved cursors precede a run until the client has its notice, so that the next connection repeats it. A group
+// instead finishes an expired message at once, since one that awaited the notice would hold up its topic.
 
 // expiredRunDelay outlasts the reads with which a subscription catches up.
 const expiredRunDelay = 100 * time.Millisecond
@@ -61,9 +62,12 @@ func (r *expiredRuns) listOrigins(yield func(*origin) bool) {
 	}
 }
 
-// extendExpiredRun drops a live message.
+// extendExpiredRun drops a live message, or one of a group.
 func (c *connection) extendExpiredRun(expired *delivery) {
 	o, source := &c.outbox, expired.subscription
+	if expired.kind == kindShared {
+		expired.cursorBefore = sessionCursor{} // Without a sequence, the notice's PUBACK acknowledges nothing in the group.
+	}
 	if o.expiredRuns == nil {
 		o.expiredRuns = &expiredRuns{open: map[*subscription]*expiredRun{}, announced: map[origin]*expiredRun{}}
 	}

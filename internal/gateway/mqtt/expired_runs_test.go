@@ -52,6 +52,30 @@ func TestRunOfExpiredMessagesHasOneNotice(t *testing.T) {
 	}
 }
 
+func TestRunOfExpiredMessagesOfAGroupHasOneNotice(t *testing.T) {
+	for qos := range byte(2) {
+		c := newCluster(t, 1, gateway.Config{})
+		worker, driver := c.connect(0, "worker"), c.connect(1, "driver", withPositions)
+		worker.subscribe("$share/g/cars/+")
+		worker.closeSocket()
+		var notice string
+		for range 1000 {
+			notice = formatExpiryNotice("cars/1", driver.publishExpiring("cars/1"))
+		}
+		// At QoS 0 no PUBACK follows the event, although one follows its notice.
+		driver.send(&packets.Publish{Topic: "cars/1", Payload: []byte("event"), QoS: qos, PacketID: 1})
+		c.run(2 * time.Second)
+		worker = c.connect(0, "worker", withPositions)
+		worker.subscribe("$share/g/cars/+")
+		worker.expectPayloads(notice, "event")
+		worker.closeSocket()
+		next := c.connect(1, "next", withPositions)
+		next.subscribe("$share/g/cars/+")
+		c.run(5 * time.Second)
+		next.expectPayloads()
+	}
+}
+
 func TestUnacknowledgedExpiryNoticeIsRepeatedForEachShard(t *testing.T) {
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {

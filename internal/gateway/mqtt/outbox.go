@@ -289,6 +289,9 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		return c.replaceDelivery(next, reasonTooLarge)
 	case message.QoS > 0:
 		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
+		if next.kind == kindShared {
+			next.subscription.member.sentSequence = next.cursorBefore.Sequence
+		}
 		c.updateCrashReset()
 		message.Duplicate = message.Duplicate || c.mayHaveBeenSent(next, content.UnixMicro)
 		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
@@ -403,7 +406,7 @@ func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
 		return true
 	case !c.sendsPositions, dropped.kind == kindRetained && reason != reasonTooLarge:
 		return true
-	case dropped.kind == kindLive && reason != reasonTooLarge:
+	case reason != reasonTooLarge:
 		c.extendExpiredRun(dropped)
 		return true
 	case dropped.kind == kindRetained:

@@ -61,6 +61,8 @@ type sharedMember struct {
 	isOversize bool
 	// hasExpired is set if its Message Expiry Interval has passed.
 	hasExpired bool
+	// sentSequence equals that of message once it awaits a PUBACK.
+	sentSequence uint64
 	// turn is that of the member's last delivery, and isWaiting is set while memberTurns.waiting lists it.
 	turn      uint64
 	isWaiting bool
@@ -119,8 +121,8 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 		}
 		return group.Completed
 	}
-	lastOrder := c.outbox.lastOrder
 	m.message = message
+	m.sentSequence = 0
 	m.isOversize, m.hasExpired = false, false
 	isSent := c.sendDelivery(&next)
 	m.message = nil
@@ -132,8 +134,8 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 		return m.block()
 	case m.isOversize:
 		return group.TooLarge
-	case c.outbox.lastOrder == lastOrder:
-		// The message went out at QoS 0, or has expired and the client takes no notices.
+	case m.sentSequence != message.Sequence:
+		// The message went out at QoS 0, or has expired.
 		return group.Completed
 	}
 	return group.Sent
