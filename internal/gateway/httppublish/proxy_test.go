@@ -55,10 +55,11 @@ listen gateways
 	http-reuse always
 	server gateway GATEWAY
 `
+	// The interval is also the timeout of a check. The first one starts at once.
 	haproxyCheckConfig = haproxyDefaults + `	mode http
 	option httpchk GET /readyz
 	stats uri /statistics
-	server gateway GATEWAY ssl verify none send-proxy-v2 check check-ssl check-send-proxy port ADMIN_PORT inter 100ms
+	server gateway GATEWAY ssl verify none send-proxy-v2 check check-ssl check-send-proxy port ADMIN_PORT inter 10s
 `
 )
 
