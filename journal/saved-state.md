@@ -44,10 +44,22 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 
 ## Checks
 
-`experiments/saved_state_mutations.py` applies 11 naive variants, and a test fails for each. No test covers a record that splits a message during its erasure.
-The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 300 with shutdowns and MQTT clients pass.
+`experiments/saved_state_mutations.py` applies 11 naive variants, and a test fails for each. A record that splits a message during its erasure has no test: files have the encoding of a backfill, and erasure only advances.
+The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 500 with shutdowns and MQTT clients pass.
+
+| Real processes on three cores of a busy machine, one run each | Shutdown | From the start to service |
+|---|---|---|
+| Three hosts under load, 32 shards | 1.7 s | 1.3 s; 6.4 s with one host absent |
+| `hivelane dev` with three brokers of 576 MB each, 1,024 shards | 2.4 s | 1.8 s, and 3.5 s more for a reader of all 60,000 messages, from the page cache |
 
 ## Not measured
 
-The cost at capacity, with `state` or `all`; [benchmark.md](../docs/benchmark.md) has the tool. `all` stays off by default until its p99 there is within 10% of `off`.
+The cost at capacity. `all` stays off by default until its p99 there is within 10% of `off`. On a quiet machine, with `TMPDIR` on a real disk and the scale of the capacity:
+
+```sh
+for round in 1 2 3; do for mode in off state all; do
+  bin/hivelane-bench run bench/workloads/backend.toml --scale "$SCALE" --duration-s 60 --node-arg=--save=$mode
+done; done
+```
+
 No real machine's power was cut: the tests kill processes, which keeps the page cache, and the simulator's disk drops unfinished writes.

@@ -37,6 +37,8 @@ const (
 	// saveStepBytes take about 0.2 ms to encode, and saveStepInterval leaves most of the loop to the messages.
 	saveStepBytes    = 128 << 10
 	saveStepInterval = time.Millisecond
+	// After saveSliceDuration, a shard with further messages lets the others go first.
+	saveSliceDuration = 100 * time.Millisecond
 	// minSaveCostBytes is what a step counts for an empty state.
 	minSaveCostBytes = 2 << 10
 )
@@ -71,6 +73,7 @@ type shardSaving struct {
 	// upToDateAt is the last time at which the state had nothing that the disk lacks now.
 	upToDateAt time.Duration
 	isQueued   bool
+	queuedAt   time.Duration
 }
 
 // stateEncoder encodes a state in parts, between which that must not change.
@@ -129,7 +132,7 @@ func (s *shard) savesMessages() bool {
 
 func (s *shard) buildSaveSummary() *saved.Summary {
 	b := s.broker
-	summary := &saved.Summary{EncodedAt: b.clock.Now, Header: saved.Header{
+	summary := &saved.Summary{CompleteAt: b.clock.Now, Header: saved.Header{
 		Key: s.getSaveKey(), Kind: saved.KindInheritance, Version: s.state.GetVersion(), IsRecreated: s.state.IsRecreated(),
 		TableVersion: b.tableVersion, PurgedVersion: s.limitPurgedVersion(b.tableVersion),
 		StartOffset: s.state.GetStartOffset(),
@@ -170,7 +173,7 @@ func (b *Broker) maintainFiles(id wire.ShardID) {
 		if !b.isSaving() || !s.canSave() {
 			s.saving.upToDateAt = b.clock.Now
 		} else if s.checkSaveDue(store.EnsureEntry(s.getSaveKey())) && !s.saving.isQueued {
-			s.saving.isQueued, s.saving.nextTurnAt = true, s.computeNextTurn()
+			s.saving.isQueued, s.saving.queuedAt, s.saving.nextTurnAt = true, b.clock.Now, s.computeNextTurn()
 			b.saver.queue.Push(s)
 		}
 	}
@@ -187,7 +190,7 @@ func (s *shard) checkSaveDue(entry *saved.Entry) bool {
 	if s.saving.upToDateAt == 0 || !isChanged {
 		s.saving.upToDateAt = b.clock.Now
 	} else if last != nil {
-		s.saving.upToDateAt = max(s.saving.upToDateAt, last.EncodedAt)
+		s.saving.upToDateAt = max(s.saving.upToDateAt, last.CompleteAt)
 	}
 	needsRewrite, isRewriteUrgent := entry.NeedsRewrite()
 	switch {
@@ -259,13 +262,19 @@ func (b *Broker) runSaveStep() (byteCount int) {
 	}
 	entry, summary := v.store.EnsureEntry(s.getSaveKey()), s.buildSaveSummary()
 	if v.encoder == nil || v.encoder.summary.Revision != summary.Revision {
-		// The messages precede the state, which must have every removal that they reflect. On a disk that is too slow
-		// for them, each shard gets its share of the interval.
-		share := b.config.Save.Interval / time.Duration(v.queue.Len()+1)
+		// The messages precede the state, which must have every removal that they reflect.
 		if v.encoder == nil && s.savesMessages() {
 			byteCount = s.saveMessages(entry)
-			if entry.MessageEnd < s.state.GetEndOffset() && byteCount > 0 &&
-				(b.isShuttingDown || b.clock.Now-v.startedAt < share) {
+			switch isOverdue := b.clock.Now-s.saving.queuedAt >= b.config.Save.Interval/2 && !b.isShuttingDown; {
+			case byteCount == 0 || entry.MessageEnd >= s.state.GetEndOffset():
+			case isOverdue:
+				// On a disk that is too slow for the messages, the state goes first, and the save counts as incomplete.
+				summary.CompleteAt = s.saving.upToDateAt
+			case b.clock.Now-v.startedAt >= saveSliceDuration:
+				v.queue.Push(s)
+				v.current = nil
+				return byteCount
+			default:
 				return byteCount
 			}
 		}

@@ -40,7 +40,8 @@ func (b *Broker) GetShutdownProgress() ShutdownProgress {
 				progress.PendingCount++
 			case b.isSaving() && !s.isFinallySaved():
 				progress.PendingCount++
-			case isReplica:
+			// A broker that has restarted during the shutdown has its stopped replica as a pending state.
+			case isReplica || (s.archive.file != nil && s.state.IsStopped()):
 				progress.SavedShards = append(progress.SavedShards, s.id)
 			}
 		}

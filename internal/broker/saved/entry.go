@@ -8,10 +8,11 @@ import (
 // Summary is what a Store remembers of a state record.
 type Summary struct {
 	Header
-	// Revision identifies the state for the caller, and IsFinal is the caller's too. No file has them.
-	Revision  uint64
-	IsFinal   bool
-	EncodedAt time.Duration
+	// These fields are the caller's, and no file has them. Revision identifies the state. IsFinal is set if it has ended
+	// and is saved with its messages. The records have all that the replica had at CompleteAt.
+	Revision   uint64
+	IsFinal    bool
+	CompleteAt time.Duration
 
 	entry *Entry
 	file  *file

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -127,6 +128,28 @@ func TestPowerCutKeepsTheMessagesWithSaveAll(t *testing.T) {
 		s.stopAllNodes(false)
 		s.startAndWait()
 		s.expectResume(first, 20, wire.GapLost)
+	})
+}
+
+func TestBusyShardCatchesUpAfterAStallOfTheDisks(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveAll)(config)
+		config.ShardCount, config.Broker.Save.Interval = 16, time.Second
+	}
+	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		stallEnd := s.world.Now() + 5*time.Second
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.disk.busyUntil = stallEnd
+		}
+		s.publishSeveral(300, 100_000)
+		for index := 0; s.world.Now() < stallEnd+2*time.Second; index++ {
+			s.mustPublish(s.clients[0], fmt.Sprint("other/", index%64))
+			s.runFor(10 * time.Millisecond)
+		}
+		s.stopAllNodes(false)
+		s.startAndWait()
+		s.expectResume(first, 300, wire.GapLost)
 	})
 }
 
