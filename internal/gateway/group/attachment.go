@@ -136,6 +136,10 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 		if !o.isReleased {
 			o.applyGrant(grant)
 		}
+		// A task for each shard would take a gateway with hundreds of joins thousands of iterations.
+		if !o.hasOpened && !o.isRepositionScheduled {
+			o.reposition()
+		}
 	}
 	a.sendAssignmentChange()
 	if update.HasMore {

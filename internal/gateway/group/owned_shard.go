@@ -83,7 +83,10 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	if o.isGapPending {
 		o.addGap(wire.GapNoCheckpoint, o.front, o.gapReceipt)
 	}
-	o.scheduleReposition()
+	if len(o.strands) > 0 {
+		// The feed starts once they have, at the first message that one of them needs.
+		o.scheduleReposition()
+	}
 	return o
 }
 

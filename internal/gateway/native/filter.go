@@ -31,8 +31,9 @@ type filterSet struct {
 	// cursorCount is the sum over byID.
 	cursorCount int
 	// memberBytes is what the members of consumer groups buffer.
-	memberBytes  int
-	runningCalls group.RunningCallBudget
+	memberBytes       int
+	runningCalls      group.RunningCallBudget
+	groupRequestCount uint8
 }
 
 func (c *connection) getFilters() *filterSet {

@@ -13,6 +13,20 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// groupRequestsPerYield lets a connection with hundreds of members join again in few iterations of a busy loop. A
+// request takes up to about 50 µs, and its further work is paced by package group.
+const groupRequestsPerYield = 16
+
+// maxLightMemberBytes is the memory of a member up to which a pass over its deliveries is such a request.
+const maxLightMemberBytes = 64 << 10
+
+func (c *connection) countGroupRequest() {
+	filters := c.getFilters()
+	if filters.groupRequestCount++; filters.groupRequestCount%groupRequestsPerYield == 0 {
+		c.Yield()
+	}
+}
+
 // memberSink writes the frames of one member of a consumer group. It is in filterSet.byID as its filterSink.
 type memberSink struct {
 	filterSink
@@ -28,11 +42,10 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
-	if len(request.RunningCalls) > wire.MaxGroupCallCount {
-		return fmt.Errorf("a join has %d running calls, expected at most %d",
-			len(request.RunningCalls), wire.MaxGroupCallCount)
+	if err := checkCallCount(request.RunningCalls); err != nil {
+		return err
 	}
-	c.Yield()
+	c.countGroupRequest()
 	filters, shardCount := c.getFilters(), c.gateway.Cluster.ShardCount
 	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil {
 		return fmt.Errorf("subscription ID %d is in use", request.ID)
@@ -62,6 +75,13 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	}
 	sink.group, filters.byID[request.ID] = sink, &sink.filterSink
 	sink.addUsage(1)
+	return nil
+}
+
+func checkCallCount(calls []wire.GroupCall) error {
+	if len(calls) > wire.MaxGroupCallCount {
+		return fmt.Errorf("a frame lists %d calls, expected at most %d", len(calls), wire.MaxGroupCallCount)
+	}
 	return nil
 }
 
@@ -117,7 +137,7 @@ func (c *connection) handleGroupLateAcknowledgment(body []byte) error {
 		return err
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
-		c.Yield()
+		c.countGroupRequest()
 		sink.member.HandleLateAcknowledgment(&frame)
 	}
 	return nil
@@ -140,8 +160,11 @@ func (c *connection) handleGroupCallEnd(body []byte) error {
 	if err := frame.Decode(body); err != nil {
 		return err
 	}
+	if err := checkCallCount(frame.Calls); err != nil {
+		return err
+	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
-		c.Yield()
+		c.countGroupRequest()
 		sink.member.EndCalls(frame.Calls)
 	}
 	return nil
@@ -153,7 +176,7 @@ func (c *connection) handleGroupKeepAlive(body []byte) error {
 		return err
 	}
 	if c.gateway.Groups != nil && c.CheckGroup(frame.Filter, frame.Name, 0, 0) == nil {
-		c.Yield()
+		c.countGroupRequest()
 		budget := &c.getFilters().runningCalls
 		c.gateway.Groups.KeepMemberAlive(budget, frame.Filter, frame.Name, c.computeWorkerID(frame.Slot))
 	}
@@ -167,7 +190,11 @@ func (c *connection) handleGroupCredit(body []byte) error {
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
 		// The request costs work for every delivery in flight.
-		c.Yield()
+		if sink.member.CountBufferedBytes() > maxLightMemberBytes {
+			c.Yield()
+		} else {
+			c.countGroupRequest()
+		}
 		sink.member.GrantCredit(int(frame.BatchSize), int(frame.Concurrency))
 	}
 	return nil

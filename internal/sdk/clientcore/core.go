@@ -137,8 +137,7 @@ type Core struct {
 	// checkpointSaves are the unanswered requests on the egress connection.
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32
-	// members are the subscriptions of consumer groups, and may include ended ones.
-	members      []*Subscription
+	memberSet
 	standby      standbyState
 	runningCalls []runningCalls
 

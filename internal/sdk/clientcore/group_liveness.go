@@ -35,21 +35,33 @@ type standbyState struct {
 	allConnections []*Connection
 }
 
+// memberSet has the subscriptions of consumer groups. A Poll visits them only from memberCheckAt on, since a connection can
+// have a thousand.
+type memberSet struct {
+	// members may include ended ones.
+	members       []*Subscription
+	memberCheckAt time.Duration
+	// hasCoordinator is that of any member.
+	hasCoordinator bool
+}
+
 // pollMembers returns the next deadline.
 func (c *Core) pollMembers(now time.Duration) time.Duration {
-	c.members = slices.DeleteFunc(c.members, func(s *Subscription) bool { return s.id == 0 })
-	deadline, hasCoordinator := stream.Never, false
-	for _, s := range c.members {
-		deadline = min(deadline, c.timeOutCalls(now, s))
-		hasCoordinator = hasCoordinator || s.group.hasCoordinator
-	}
-	if !hasCoordinator {
-		if c.standby.connection != nil {
-			c.standby.connection.release()
+	if now >= c.memberCheckAt {
+		c.members = slices.DeleteFunc(c.members, func(s *Subscription) bool { return s.id == 0 })
+		c.memberCheckAt, c.hasCoordinator = stream.Never, false
+		for _, s := range c.members {
+			c.memberCheckAt = min(c.memberCheckAt, c.timeOutCalls(now, s))
+			c.hasCoordinator = c.hasCoordinator || s.group.hasCoordinator
 		}
-		return deadline
 	}
-	return min(deadline, c.sendHeartbeat(now), c.pollStandby(now))
+	if c.hasCoordinator {
+		return min(c.memberCheckAt, c.sendHeartbeat(now), c.pollStandby(now))
+	}
+	if c.standby.connection != nil {
+		c.standby.connection.release()
+	}
+	return c.memberCheckAt
 }
 
 // timeOutCalls ends the join as failed if a call has exceeded the member's timeout. A gateway does not know when a
@@ -93,10 +105,6 @@ func (c *Core) pollStandby(now time.Duration) (deadline time.Duration) {
 	if b.connection != nil {
 		b.connection.pollKeepalive(now)
 	}
-	// After a failover, the standby may be on the new gateway's host.
-	if e := c.egress; b.connection != nil && e != nil && b.connection.machine == e.machine && c.areMembersJoined() {
-		b.connection.closeStandby(now)
-	}
 	if b.connection == nil {
 		return c.dialStandby(now)
 	}
@@ -105,6 +113,11 @@ func (c *Core) pollStandby(now time.Duration) (deadline time.Duration) {
 	}
 	if now >= b.keepAliveAt {
 		c.sendKeepAlives(now)
+		// After a failover, the standby may be on the new gateway's host.
+		if c.egress != nil && b.connection.machine == c.egress.machine && c.areMembersJoined() {
+			b.connection.closeStandby(now)
+			return b.dialAt
+		}
 	}
 	return min(b.keepAliveAt, b.connection.getKeepaliveDeadline())
 }

@@ -63,7 +63,7 @@ func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, er
 	}
 	group := &groupState{request: request, join: newGroupJoin()}
 	member := c.addSubscription(&Subscription{context: context, topic: request.Filter, group: group})
-	c.members = append(c.members, member)
+	c.members, c.memberCheckAt = append(c.members, member), 0
 	return member, nil
 }
 
@@ -169,6 +169,7 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 	j.acceptsResults, j.acceptsDrain = frame.AcceptsResults, frame.AcceptsDrain
 	j.isConfirmed, j.isCoordinated, j.acceptsLateReports = true, frame.IsCoordinated, frame.AcceptsLateAcknowledgments
 	g.hasCoordinator, g.answeredAt = frame.IsCoordinated, c.now
+	c.hasCoordinator = c.hasCoordinator || g.hasCoordinator
 	if g.assignment != nil {
 		g.assignment.joinTenures = make(map[wire.ShardID]wire.Position)
 	}

@@ -151,6 +151,9 @@ func (c *Core) resubscribe(now time.Duration, s *Subscription) {
 
 func (c *Core) endSubscription(s *Subscription, cause error) {
 	c.Unsubscribe(s)
+	if s.group != nil {
+		c.memberCheckAt = 0
+	}
 	c.config.HandleEvent(Event{Kind: EventSubscriptionEnded, Context: s.context, Err: cause})
 }
 
