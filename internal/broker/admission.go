@@ -76,7 +76,9 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 	// In a broker that stays full, a command that adds no message, such as a deletion or a session, must not wait.
 	addsMessage := isPublish && demand.ByteCount > 0 && !demand.IsConnectionState
 	mustWait := addsMessage && b.isReserveExhausted()
-	if isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes); !isLight {
+	// A group's member would be replaced while its heartbeats wait. Their size is bounded by wire.GroupPageBytes.
+	isHeartbeat := kind == wire.CommandGroup && demand.ByteCount == 0
+	if isLight := commandBytes <= maxLightCommandBytes && !pool.IsHeavy(heldBytes); !isLight && !isHeartbeat {
 		pool.Used += unseenBytes
 		mustWait = !pending.Admits(s.pendingBytes, commandBytes) || addsMessage && (isReserveLow || !pool.Admits(heldBytes, demand.ByteCount))
 	}

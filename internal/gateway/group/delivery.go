@@ -16,6 +16,8 @@ const (
 	// maxSentCount bounds the records behind one slow call of a concurrent handler. Further deliveries wait for it.
 	maxSentCount  = 2 * maxGrantedCredit
 	deliveryBytes = int(unsafe.Sizeof(delivery{}))
+	// strandBytes includes the entries that find a strand.
+	strandBytes = int(unsafe.Sizeof(strand{})) + 64
 	// maxInterruptionDelay limits the wait for a call whose result can no longer arrive. A member's timeout can
 	// exceed the retention window.
 	maxInterruptionDelay = wire.DefaultGroupTimeout
@@ -98,7 +100,8 @@ type deliveries struct {
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
 func (m *Member) CountBufferedBytes() int {
-	return m.queuedBytes + m.spareQueues.byteCount + m.sent.Len()*deliveryBytes
+	return m.queuedBytes + m.spareQueues.byteCount + m.sent.Len()*deliveryBytes +
+		(m.topicStrandCount+len(m.spareStrands))*strandBytes
 }
 
 func (m *Member) getLastSequence() uint64 { return m.retiredCount + uint64(m.sent.Len()) }

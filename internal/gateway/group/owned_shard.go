@@ -173,6 +173,7 @@ func (o *ownedShard) addStrand(key wire.TopicKey, cursor wire.ShardCursor) *stra
 	s := o.newStrand(key, cursor)
 	s.index, o.strands = int32(len(o.strands)), append(o.strands, s)
 	o.attachment.strands[s.getCall()] = s
+	s.member.topicStrandCount++
 	return s
 }
 
@@ -185,6 +186,7 @@ func (o *ownedShard) removeStrand(s *strand) {
 	o.strands[len(o.strands)-1] = nil
 	o.strands = o.strands[:len(o.strands)-1]
 	delete(o.attachment.strands, s.getCall())
+	s.member.topicStrandCount--
 	o.handleQueueChange(s)
 	if m := s.member; len(m.spareStrands) < maxSpareStrandCount {
 		m.spareStrands = append(m.spareStrands, s)
@@ -271,6 +273,7 @@ func (o *ownedShard) release(borrowerRank int) {
 	if o.notice != nil {
 		o.notice.revoke()
 	}
+	a.member.topicStrandCount -= len(o.strands)
 	o.strands, o.notice, o.late, o.heldKeys = nil, nil, nil, nil
 	a.ownedCount--
 	a.recordAssignmentChange(o.id, wire.Position{})

@@ -35,8 +35,8 @@ type standbyState struct {
 	allConnections []*Connection
 }
 
-// memberSet has the subscriptions of consumer groups. A Poll visits them only from memberCheckAt on, since a connection can
-// have a thousand.
+// memberSet has the subscriptions of consumer groups. A Poll visits them only from memberCheckAt on, since a
+// connection can have a thousand.
 type memberSet struct {
 	// members may include ended ones.
 	members       []*Subscription

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -158,5 +159,44 @@ func TestWorkerKeepsItsCallThroughASlowReconnect(t *testing.T) {
 		slow.sockets.delayOpen = func(open func()) { g.sim.world.Schedule(2*wire.GroupWorkerLiveness, open) }
 		gateway.crash(false)
 		g.expect(12*time.Second, 0)
+	})
+}
+
+// Slow calls, retries and handovers keep moving the feeds of two shards back and forth among their 40 topics.
+func TestGroupHandlesEachMessageOnceWhileItsTopicsBlockEachOther(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
+		g := newGroupService(s)
+		g.timeout = wire.DefaultGroupTimeout
+		g.maxHandlingTime = time.Duration(chooseOne(s.random, 1, 40, 200)) * time.Millisecond
+		g.handler = groupHandler{
+			batchSize: chooseOne(s.random, 1, 5), concurrency: chooseOne(s.random, 2, 8, 64),
+			requestsRetry: true, failureProbability: 0.03, tracksAssignment: true,
+		}
+		g.startConfirmedWorker()
+		g.startConfirmedWorker()
+		g.startPublishing(func() time.Duration { return time.Millisecond })
+		for range 3 {
+			g.replaceWorkers(500 * time.Millisecond)
+		}
+		g.maxHandlingTime = time.Millisecond
+		if g.finish(); g.repeatedSuccessCount > 0 {
+			s.abortf("%d messages have succeeded again, expected none", g.repeatedSuccessCount)
+		}
+	})
+}
+
+func TestGroupReplacesAPausedWorker(t *testing.T) {
+	testGroup(t, nil, func(s *Simulation, g *groupService) {
+		g.permitsOverlaps = true
+		paused := g.workers[0]
+		paused.process.Pause()
+		s.runFor(5 * time.Second)
+		paused.process.Resume()
+		s.runFor(time.Second)
+		handledCount := paused.handledCount
+		if s.runFor(time.Second); paused.handledCount == handledCount {
+			s.abortf("the worker handles nothing 1 s after its pause")
+		}
+		g.expect(failover.MaxPause, 100)
 	})
 }

@@ -34,9 +34,11 @@ type groupService struct {
 	// startedAt has each message's first delivery to a handler, and finishedAt the first return.
 	startedAt, finishedAt map[topicPosition]time.Duration
 	repetitionCount       int
-	tokenHolders          map[shardToken]*groupWorker
-	gapCounts             map[wire.ShardID]int
-	poisonAttempts        []uint16
+	// repeatedSuccessCount leaves out the repetitions of failed calls.
+	repeatedSuccessCount int
+	tokenHolders         map[shardToken]*groupWorker
+	gapCounts            map[wire.ShardID]int
+	poisonAttempts       []uint16
 	groupModel
 }
 
@@ -90,7 +92,11 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 }
 
 func (g *groupService) recordEnd(message *wire.GroupMessage, hasFailed bool) {
-	if _, found := g.finishedAt[getMessageKey(message)]; !found && !hasFailed {
+	switch _, found := g.finishedAt[getMessageKey(message)]; {
+	case hasFailed:
+	case found:
+		g.repeatedSuccessCount++
+	default:
 		g.finishedAt[getMessageKey(message)] = g.sim.world.Now()
 	}
 }
