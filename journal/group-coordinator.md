@@ -26,6 +26,32 @@ One shard, the group's home, applies its joins, heartbeats and leaves, and store
 
 A group is created, or converted from its leases, by reading all shards and then storing one command. The reads change nothing, so a fault at any step only repeats them.
 
+## Measurements
+
+Three `serve` hosts with one node each and 1,024 shards shared three CPUs with their clients, on a busy machine. Up to four of the light runs shared them too. Each number is one run. *Before* is d4d5e483 with its own SDK.
+
+| Case | Before | Now |
+|---|---|---|
+| Longest pause after a node's kill: 200 groups of three members, 8,000 deliveries/s | 11.8 s, in the earlier stress test | 0.16, 0.17 and 0.27 s |
+| The same with 1,000 groups | Not run | 1.3 and 1.4 s |
+| 1,000 groups and 40,000 deliveries/s, which saturate the CPUs | Not run | 2.2, 3.5 and 3.7 s |
+| A worker dies with its gateway | 3.0, 3.4 and 3.8 s | 1.6, 1.7 and 1.7 s |
+| 200 trips/s with calls of 5 s: the wait before a call, p99 | 13.7 s, and 11% had not started at the end | 8 ms; also 8 ms with a worker replaced every 3 s, and with a host killed |
+| Every trip asks for a retry after 15 s: the same wait | 14.9 s, and 53% had not started | 8 ms |
+| An MQTT member with calls of 5 s and `group_concurrency` of 100 | 26 requests in 19 s, in the earlier trial | 100 at once |
+| Log entries/s besides the publishes: 120 groups, 30,000 deliveries/s | 27,051 | 1,890, of which 1,440 are heartbeats |
+| One member, an empty handler, a concurrency of 64, a backlog on 100,000 topics; one host; alternating | 106,000, 101,000 and 103,000/s | 866,000, 767,000 and 589,000/s |
+
+The rate also gains from the SDK, which no longer sets a timer for each call, or searches its waiting deliveries for a free shard. Those parts were not measured apart.
+
+In four rolling upgrades under 300 messages/s, two with each SDK, no message was skipped or overlapped, and no token fell. The conversion paused the group for 35 and 152 ms.
+With a host killed 150 ms after the start of `finalize`, it paused for 0.13 and 2.9 s; the latter is a lease's 3 s.
+
+With 1,000 groups on saturated CPUs, the first version paused for 2.5 and 3.2 s. A task for each granted shard, a yield for each request and the SDK's pass over all members in each poll were removed in turn.
+The last cut the clients' CPU time from 89% to 65% of a core. The pause stayed within the noise, from 1.7 to 5.5 s: it follows how many members the surviving gateways get. Each member still has a feed of its own on every broker.
+
+The simulator's model (`group_model_test.go`) fails four scenarios if owners ignore the listed calls, and one without the standby connection.
+
 ## Wrong guesses
 
 - **One token across a worker's joins.** It seemed right that a gateway's death changes nothing. But `verify` accepts a repeated message only under a new token, and so may a user's check. Each attachment now gets new tokens, and a separate tenure tells the assignment handler that the shard has stayed.
