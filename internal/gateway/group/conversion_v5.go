@@ -23,6 +23,8 @@ func (c *groupCreation) convertLease(start *wire.ShardReport, stored result, don
 	}
 	record := decodeLease(stored.value)
 	start.Cursor, start.GapReceipt, start.IsGapPending = record.cursor, record.gapReceipt, record.isGapPending
+	// Without a membership record, the lease may be left from an earlier conversion, and far behind.
+	start.IsGapPending = start.IsGapPending || (c.hasLostProgress && c.vacantVersion.IsZero())
 	c.command.Flags |= wire.GroupHasDeadLetters
 	done()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -123,4 +124,15 @@ func TestCreationsOfOnePrincipalDelayNoOther(t *testing.T) {
 	}
 	h.runFor(2 * time.Second)
 	h.checkEqual("groups", h.countCoordinatedGroups(), groupCount+1)
+}
+
+func TestEvictedGroupGetsANoticeAlthoughItsLeasesRemain(t *testing.T) {
+	h := newHarness(t, 0, wire.MinPeerProtocolVersion)
+	h.startWorker().closeMember(group.Left)
+	h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
+	h.startWorker().closeMember(group.Left)
+	eviction := wire.GroupCommand{Operation: wire.GroupEvict, GroupID: workGroupID}
+	homeShard := wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount)
+	h.runOnGateway(func() { h.gateway.Ingress.Propose(h, ingress.Tag{}, homeShard, eviction.Append(nil)) })
+	h.startWorker().expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")
 }
