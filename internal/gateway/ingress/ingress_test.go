@@ -116,6 +116,22 @@ func TestProposeReturnsTheValue(t *testing.T) {
 	f.expectResults(result{9, wire.StatusConflict, "record"})
 }
 
+func TestKeepalivesTakeNoSpaceInAWindow(t *testing.T) {
+	f := newFixture(t)
+	name := []byte("trip/1")
+	window := f.ingress.FindWindow(name)
+	expected := f.ingress.GetFreeCost(window)
+	f.RunOn(f.node.Process, func() {
+		for range 100 {
+			f.ingress.Propose(f, Tag{}, f.ingress.FindShard(name), []byte{byte(wire.CommandHolderKeepalive)})
+		}
+	})
+	if freeCost := f.ingress.GetFreeCost(window); freeCost != expected || f.ingress.GetStatistics().PendingCount != 100 {
+		t.Fatalf("free cost = %d with %d pending proposals, expected %d with 100",
+			freeCost, f.ingress.GetStatistics().PendingCount, expected)
+	}
+}
+
 func TestBadPublishIsNotForwarded(t *testing.T) {
 	for _, test := range []struct {
 		name           string

@@ -135,7 +135,7 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 			i.statistics.AcknowledgmentLatency.Observe(i.clock.Now - entry.forwardedAt)
 		}
 	}
-	if state.window != nil && !result.Status.IsTransient() && result.Status != wire.StatusUnlogged {
+	if state.window != nil && !result.Status.IsTransient() && entry.cost > 0 {
 		i.windows.recordResult(i.clock.Now, state.window, int64(entry.cost))
 	}
 	sink, tag := i.removePending(state, entry)

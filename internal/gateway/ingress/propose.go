@@ -87,7 +87,8 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		})
 		return true
 	}
-	buffer, start := i.beginProposal(leader, publish.countVariableBytes(), shard, sink, tag)
+	byteCount := publish.countVariableBytes()
+	buffer, start := i.beginProposal(leader, byteCount, ComputeCost(byteCount), shard, sink, tag)
 	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro, headers), start), stream.Immediate)
 	return true
 }
@@ -112,14 +113,19 @@ func (i *Ingress) Propose(sink Sink, tag Tag, shard wire.ShardID, command []byte
 }
 
 func (i *Ingress) forwardCommand(leader link.Session, shard wire.ShardID, sink Sink, tag Tag, command []byte) {
-	buffer, start := i.beginProposal(leader, len(command), shard, sink, tag)
+	cost := ComputeCost(len(command))
+	if wire.CommandKind(command[0]) == wire.CommandHolderKeepalive {
+		cost = 0 // It enters no log, so it is no part of the demand that the windows limit.
+	}
+	buffer, start := i.beginProposal(leader, len(command), cost, shard, sink, tag)
 	leader.Commit(wire.EndFrame(append(buffer, command...), start), stream.Immediate)
 }
 
-func (i *Ingress) beginProposal(leader link.Session, sizeHint int, shard wire.ShardID, sink Sink, tag Tag) (buffer []byte, start int) {
+func (i *Ingress) beginProposal(
+	leader link.Session, sizeHint, cost int, shard wire.ShardID, sink Sink, tag Tag,
+) (buffer []byte, start int) {
 	state := &i.shards[shard]
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
-	cost := ComputeCost(sizeHint)
 	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, cost, i.clock.Now)
 	i.windows.addPendingCost(state, int64(cost))
 	if i.routes.IsAnsweredLocally(shard) {

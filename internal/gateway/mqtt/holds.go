@@ -66,7 +66,12 @@ type holdTable struct {
 	// sets is indexed by shard. It is nil until the first hold, which starts the keepalives.
 	sets       []holdSet
 	lastSerial uint64
+	// nextStep is the first shard of the next keepalives.
+	nextStep int
 }
+
+// keepaliveStepCount steps cover all shards. The keepalives of one step share packets, and delay no delivery for long.
+const keepaliveStepCount = 8
 
 var keepaliveCommand = []byte{byte(wire.CommandHolderKeepalive)}
 
@@ -81,7 +86,7 @@ func (c *connection) requestHold(shard wire.ShardID) *hold {
 	}
 	if table.sets == nil {
 		table.sets = make([]holdSet, s.gateway.Cluster.ShardCount)
-		s.schedule(wire.HolderKeepaliveInterval, s.sendKeepalives)
+		s.scheduleKeepalives()
 	}
 	set := &table.sets[shard]
 	if set.bySerial == nil {
@@ -135,12 +140,15 @@ func (h *hold) release() {
 	}
 }
 
-// sendKeepalives addresses all shards at once, so that those of one broker share a packet.
-func (s *Server) sendKeepalives() {
-	for shard := range s.holds.sets {
-		s.holds.sets[shard].sendKeepalive()
-	}
-	s.schedule(wire.HolderKeepaliveInterval, s.sendKeepalives)
+func (s *Server) scheduleKeepalives() {
+	s.schedule(wire.HolderKeepaliveInterval/keepaliveStepCount, func() {
+		table := &s.holds
+		for shard := table.nextStep; shard < len(table.sets); shard += keepaliveStepCount {
+			table.sets[shard].sendKeepalive()
+		}
+		table.nextStep = (table.nextStep + 1) % keepaliveStepCount
+		s.scheduleKeepalives()
+	})
 }
 
 // sendKeepalive repeats no failed keepalive, since several more fit wire.HolderTimeout.
