@@ -32,7 +32,7 @@ func (s *shard) answerHolderKeepalive(gateway wire.NodeID) (wire.Status, []byte)
 
 // endLostHolds proposes to end the holds of the gateways that have been silent for wire.HolderTimeout.
 func (s *shard) endLostHolds() {
-	if !s.group.IsLeader() || s.state.IsInheriting() {
+	if !s.group.IsLeader() || s.state.IsInheriting() || s.state.IsStopped() {
 		s.holders = holderWatch{}
 		return
 	}

@@ -216,3 +216,39 @@ func TestStormPostponesDelayedWills(t *testing.T) {
 		})
 	}
 }
+
+func TestInheritedHoldsOfADeadGatewayEnd(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	const phoneCount = 8
+	c.connectPhones(phoneCount, 0)
+	c.run(time.Second) // The survivor gets the entries.
+	c.gateways[0].Kill()
+	c.recreateShards(0, 1, 2, 3)
+	dispatch := c.subscribeToWills()
+	c.run(wire.HolderTimeout + 2*time.Second)
+	checkEqual(t, "wills", len(dispatch.received), phoneCount)
+}
+
+func TestNoPublishFollowsAWillWhoseFenceIsForgotten(t *testing.T) {
+	t.Parallel()
+	// The gateway still reaches a replica of the will's shard, which has no leader, so it keeps its clients.
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+	dispatch, topic := c.subscribeToWills(), findTopic("status/", 3)
+	driver := c.connect(0, findClientID(0, ""), withWill(topic, 0))
+	setLinks := func(set func(from, to string)) {
+		for _, near := range []*node{c.gateways[0], c.brokers[3]} {
+			for _, far := range c.brokers[4:6] {
+				set(near.Address, far.Address)
+				set(far.Address, near.Address)
+			}
+		}
+	}
+	setLinks(c.world.Block)
+	c.run(5 * time.Minute)
+	checkEqual(t, "whether the connection is closed", driver.isClosed, false)
+	setLinks(c.world.Unblock)
+	c.waitUntil("a leader", func() bool { return c.gateways[0].engine.Gateway.Routes.GetLeader(3) != nil })
+	driver.send(&packets.Publish{Topic: topic, Payload: []byte("online"), Properties: &packets.Properties{}})
+	c.run(10 * time.Second)
+	dispatch.expectPayloads("offline")
+}
