@@ -264,7 +264,7 @@ func (c *connection) HandleClose(error) {
 		if c.session.wasPersistent {
 			statistics.PersistentSessionCount--
 		}
-		if !c.hasDisconnectedNormally {
+		if !c.hasDisconnectedNormally && c.getAge() >= stormWindow {
 			c.server.countConnectionLoss()
 		}
 	}

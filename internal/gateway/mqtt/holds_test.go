@@ -191,18 +191,21 @@ func TestStormPostponesDelayedWills(t *testing.T) {
 	const phoneCount, willDelay = 150, 5 * time.Second
 	for _, test := range []struct {
 		name          string
+		connectionAge time.Duration
 		lossCount     int
 		lossInterval  time.Duration
 		expectedDelay time.Duration
 	}{
-		{"storm", 120, 5 * time.Millisecond, willDelay + willPostponement},
-		{"few losses", 20, 5 * time.Millisecond, willDelay},
-		{"slow losses", 120, 15 * time.Millisecond, willDelay},
+		{"storm", time.Second, 120, 5 * time.Millisecond, willDelay + willPostponement},
+		{"few losses", time.Second, 20, 5 * time.Millisecond, willDelay},
+		{"slow losses", time.Second, 120, 15 * time.Millisecond, willDelay},
+		{"short connections", 0, 120, 0, willDelay},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
 			dispatch, phones := c.subscribeToWills(), c.connectPhones(phoneCount, uint32(willDelay/time.Second))
 			immediate := c.connect(0, "immediate", withWill("status/immediate", 0))
+			c.run(test.connectionAge)
 			start := c.world.Now()
 			for _, phone := range append(phones[:test.lossCount:test.lossCount], immediate) {
 				phone.process.Call(phone.conn.Close)

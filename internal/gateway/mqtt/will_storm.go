@@ -24,7 +24,8 @@ const (
 
 // stormDetector has the events of the last stormWindow.
 type stormDetector struct {
-	// lossTimes are the ends of accepted connections without a normal DISCONNECT.
+	// lossTimes are the ends of accepted connections without a normal DISCONNECT. Those that were younger than
+	// stormWindow do not count, or a few clients that reconnect in a loop would postpone everybody's wills.
 	lossTimes fifo.Queue[time.Duration]
 	wills     fifo.Queue[scheduledWill]
 	// endsAt is the end of the latest storm.
