@@ -40,11 +40,13 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - A reader of a stopped generation waited a minute for any unreachable survivor, and then got `lost`. A broker with every complete archive now answers alone.
 - Every restarted member counted as a survivor, so readers waited for a paused one that had no message. Brokers now report what their files have.
 - Shards restart in different seconds, and so with different generations. A wildcard that guessed a shard's from the others got `lost`, which ended its session.
+- An independent test rolled one disk back to before a purge that had ended, and got 66 of 200 purged messages. The catalog now keeps each shard's last purged entry for good.
+- It also restarted restored hosts without `--restored` before their recovery, and the loss was silent. An empty file now marks the earlier ones as restored.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks
 
-`experiments/saved_state_mutations.py` applies 11 naive variants, and a test fails for each. A record that splits a message during its erasure has no test: files have the encoding of a backfill, and erasure only advances.
+`experiments/saved_state_mutations.py` applies 12 naive variants, and a test fails for each. A record that splits a message during its erasure has no test: files have the encoding of a backfill, and erasure only advances.
 The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 500 with shutdowns and MQTT clients pass.
 
 | Real processes on three cores of a busy machine, one run each | Shutdown | From the start to service |

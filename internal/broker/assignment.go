@@ -17,6 +17,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 		return
 	}
 	b.setRetentionPolicy(table.RetentionPolicy)
+	b.discardUnpurged(table)
 	b.distributePurges(table)
 	b.tableVersion, b.isShuttingDown = table.Version, slices.Contains(table.StoppingBrokers, b.self)
 	b.memory.absent.records = table.Shards

@@ -44,6 +44,7 @@ func (b *Broker) loadFiles() {
 	}
 	b.saver.store = saved.Open(saved.Config{
 		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
+		IsRestored: config.IsRestored,
 	}, b.restoreState)
 	if err := b.saver.store.GetLoadError(); err != nil {
 		b.logger.Warn("a part of the saved state is unusable", "directory", config.Disk.String(), "error", err)
@@ -63,7 +64,7 @@ func (b *Broker) restoreState(state *saved.State) error {
 		s.state.Release()
 		return err
 	}
-	if b.config.Save.IsRestored {
+	if state.IsRestored {
 		s.state.ForgetStop()
 	}
 	s.archive = &archive{shard: s, commitIndex: state.CommitIndex, file: new(state.Header)}
@@ -150,6 +151,25 @@ func (b *Broker) findPending(id wire.ShardID, generation wire.Generation) *archi
 		}
 	}
 	return nil
+}
+
+// discardUnpurged precedes the adoption of table. The catalog has ended each of its purges only once no file lacked it,
+// so a state that does is from a disk that was rolled back. Its filter is no longer known.
+func (b *Broker) discardUnpurged(table *assignment.Table) {
+	for _, ended := range table.EndedPurges {
+		for _, pending := range slices.Clone(b.loading.pending[ended.Shard]) {
+			if pending.file.PurgedVersion < ended.Version && ended.Follows(pending.generation, pending.commitIndex) {
+				b.saver.store.RejectState(errors.New("it precedes a purge, so the disk was rolled back"))
+				b.discardPending(pending)
+			}
+		}
+	}
+	// distributePurges applies the others.
+	for _, states := range b.loading.pending {
+		for _, pending := range states {
+			pending.file.PurgedVersion = max(pending.file.PurgedVersion, table.Version)
+		}
+	}
 }
 
 // resolvePending applies the table at the top of this file.

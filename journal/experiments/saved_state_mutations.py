@@ -33,6 +33,9 @@ MUTATIONS = [
     Mutation("purge only what is in use", [
         ("broker/recorded_purges.go", "pending.state.PurgeArchive(pattern)", "_ = pattern"),
     ], "TestConfirmedPurge"),
+    Mutation("use a file from before an ended purge", [
+        ("broker/assignment.go", "b.discardUnpurged(table)", ""),
+    ], "TestDiskThatIsRolledBack"),
     Mutation("inherit from a former member's file", [
         ("catalog/control/saved.go", "len(members) == 0 && ", ""),
         ("broker/loading.go", "case isOnRecord || ", "case true || isOnRecord || "),

@@ -27,10 +27,12 @@ type Disk interface {
 // MaxOperationCount is one write and one read.
 const MaxOperationCount = 2
 
-// The suffixes of the two kinds of file. Each name starts with a number that is higher than all earlier ones.
+// The suffixes of the kinds of file. Each name starts with a number that is higher than all earlier ones.
 const (
 	stateSuffix   = ".state"
 	messageSuffix = ".messages"
+	// A file with restoreSuffix is empty, and says that the earlier ones are from a backup.
+	restoreSuffix = ".restored"
 )
 
 func formatFileName(number uint64, suffix string) string {
@@ -40,7 +42,8 @@ func formatFileName(number uint64, suffix string) string {
 // parseFileName returns an empty suffix for a file that is not a Store's.
 func parseFileName(name string) (number uint64, suffix string) {
 	_, err := fmt.Sscanf(name, "%16x%s", &number, &suffix)
-	if err != nil || (suffix != stateSuffix && suffix != messageSuffix) || name != formatFileName(number, suffix) {
+	isKnown := suffix == stateSuffix || suffix == messageSuffix || suffix == restoreSuffix
+	if err != nil || !isKnown || name != formatFileName(number, suffix) {
 		return 0, ""
 	}
 	return number, suffix

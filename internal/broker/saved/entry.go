@@ -77,7 +77,7 @@ func (r messageRange) isNeeded() bool {
 	return !r.entry.isDropped && (r.entry.Saved == nil || r.endOffset > r.entry.Saved.StartOffset)
 }
 
-// file has either states or ranges.
+// file has either states or ranges, unless it has restoreSuffix.
 type file struct {
 	name   string
 	states []*Summary
@@ -86,6 +86,7 @@ type file struct {
 	currentCount int
 	// isUnread is set for a message file of an earlier process, until its ranges are known.
 	isUnread         bool
+	isRestoreMark    bool
 	hasOutdatedState bool
 }
 

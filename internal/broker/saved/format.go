@@ -67,6 +67,8 @@ type Header struct {
 type State struct {
 	Header
 	Data []byte
+	// IsRestored is set by Open if the file is from a backup.
+	IsRestored bool
 }
 
 // Messages is a range of a shard's stream, with the fields of a wire.BackfillReply.
@@ -191,6 +193,6 @@ func (c *content) addRecord(kind Kind, body []byte) (err error) {
 		TableVersion: r.ReadUint64(), PurgedVersion: r.ReadUint64(), StartOffset: r.ReadUint64(),
 		Age: time.Duration(r.ReadUint64()),
 	}
-	c.states = append(c.states, State{header, r.ReadRest()})
+	c.states = append(c.states, State{Header: header, Data: r.ReadRest()})
 	return nil
 }

@@ -23,27 +23,44 @@ func Open(config Config, restore func(state *State) error) *Store {
 	names, err := config.Disk.ListFiles()
 	s.loader.err = err
 	var messageFiles []*file
-	hasSnapshot := false
+	hasSnapshot, isRestored := false, config.IsRestored
 	for _, name := range slices.Backward(names) {
 		number, suffix := parseFileName(name)
 		s.lastNumber = max(s.lastNumber, number)
 		switch f := (&file{name: name}); suffix {
 		case messageSuffix:
 			s.files, messageFiles = append(s.files, f), append(messageFiles, f)
+		case restoreSuffix:
+			s.files, f.isRestoreMark, isRestored = append(s.files, f), true, true
 		case stateSuffix:
 			if decoded, err := s.readFile(name); s.noteDamage(name, &decoded, err) {
+				for index := range decoded.states {
+					decoded.states[index].IsRestored = isRestored
+				}
 				s.files = append(s.files, f)
 				hasSnapshot = s.restoreStates(f, decoded.states, restore) || hasSnapshot
 			}
 		}
 	}
 	slices.Reverse(s.files)
+	if config.IsRestored && s.lastNumber > 0 {
+		s.markRestored()
+	}
 	if hasSnapshot {
 		for _, f := range slices.Backward(messageFiles) {
 			f.isUnread, s.loader.unread = true, append(s.loader.unread, f)
 		}
 	}
 	return s
+}
+
+func (s *Store) markRestored() {
+	s.lastNumber++
+	mark := &file{name: formatFileName(s.lastNumber, restoreSuffix), isRestoreMark: true}
+	if err := s.config.Disk.WriteFile(mark.name, nil); err != nil {
+		s.loader.err = fmt.Errorf("the restore is not recorded, so the next start needs --restored too: %w", err)
+	}
+	s.files = append(s.files, mark)
 }
 
 func (s *Store) readFile(name string) (content, error) {
@@ -86,6 +103,9 @@ func (s *Store) restoreStates(f *file, states []State, restore func(state *State
 	}
 	return hasSnapshot
 }
+
+// RejectState makes GetLoadError report a state that the caller could restore, but must not use.
+func (s *Store) RejectState(reason error) { s.loader.err = reason }
 
 // GetLoadError returns the last reason why a part of an earlier process's files was not used, or nil.
 func (s *Store) GetLoadError() error { return s.loader.err }

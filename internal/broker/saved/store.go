@@ -29,6 +29,8 @@ type Config struct {
 	Clock         *stream.Clock
 	Cluster       wire.Cluster
 	FlushInterval time.Duration
+	// IsRestored means that the present files are from a backup. Open records that for later processes.
+	IsRestored bool
 }
 
 // batch is the content of a file that is not durable yet.
@@ -177,8 +179,11 @@ func (s *Store) listRemovedFiles() (removed []*file) {
 	if s.needsSpace && !s.IsFinishing {
 		givenUpCount, s.needsSpace = 1+len(s.files)/removedShareDivisor, false
 	}
+	followsState := false
 	for _, f := range s.files {
+		followsState = followsState || len(f.states) > 0
 		switch {
+		case f.isRestoreMark && followsState:
 		case !f.isNeeded():
 			removed = append(removed, f)
 		case givenUpCount > 0 && len(f.ranges) > 0:

@@ -34,6 +34,8 @@ type Table struct {
 	StoppingBrokers []wire.NodeID `json:"stopping_brokers,omitempty"`
 	// Purges are those that some broker has yet to apply, the oldest first.
 	Purges []Purge `json:"purges,omitempty"`
+	// EndedPurges is sorted by shard.
+	EndedPurges []EndedPurge `json:"ended_purges,omitempty"`
 	// Shards is indexed by shard ID. It is empty until enough machines have joined.
 	Shards []Shard `json:"shards"`
 }

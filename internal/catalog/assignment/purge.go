@@ -40,3 +40,9 @@ func (p *Purge) FindEntry(id wire.ShardID) (entry PurgeEntry, found bool) {
 func (e PurgeEntry) Follows(generation wire.Generation, appliedIndex uint64) bool {
 	return cmp.Or(cmp.Compare(e.Generation, generation), cmp.Compare(e.Index, appliedIndex)) > 0
 }
+
+// EndedPurge has the latest entry and the highest Version of a shard's purges that the catalog no longer records.
+type EndedPurge struct {
+	PurgeEntry
+	Version uint64 `json:"version"`
+}

@@ -76,11 +76,33 @@ func (s *State) applyPurges(change *Change) {
 	if change.Purge == nil && len(change.EndedPurges) == 0 {
 		return
 	}
+	for index := range s.Purges {
+		// A purge that a new one covers has not been applied everywhere.
+		if change.Purge == nil && slices.Contains(change.EndedPurges, s.Purges[index].Version) {
+			s.recordEndedPurge(&s.Purges[index])
+		}
+	}
 	s.Purges = slices.DeleteFunc(slices.Clone(s.Purges), func(purge assignment.Purge) bool {
 		return slices.Contains(change.EndedPurges, purge.Version)
 	})
 	if change.Purge != nil {
 		s.Purges = append(s.Purges, *change.Purge)
+	}
+}
+
+// recordEndedPurge keeps what a broker needs to recognize a file from before purge.
+func (s *State) recordEndedPurge(purge *assignment.Purge) {
+	s.EndedPurges = slices.Clone(s.EndedPurges)
+	compareShard := func(ended assignment.EndedPurge, id wire.ShardID) int { return cmp.Compare(ended.Shard, id) }
+	for _, entry := range purge.Entries {
+		index, found := slices.BinarySearchFunc(s.EndedPurges, entry.Shard, compareShard)
+		if !found {
+			s.EndedPurges = slices.Insert(s.EndedPurges, index, assignment.EndedPurge{})
+		}
+		ended := &s.EndedPurges[index]
+		if ended.Version = max(ended.Version, purge.Version); !found || entry.Follows(ended.Generation, ended.Index) {
+			ended.PurgeEntry = entry
+		}
 	}
 }
 

@@ -51,6 +51,8 @@ type State struct {
 	// Purges and Timelines are oldest first.
 	Purges    []assignment.Purge `json:",omitempty"`
 	Timelines []Timeline         `json:",omitempty"`
+	// EndedPurges is sorted by shard.
+	EndedPurges []assignment.EndedPurge `json:",omitempty"`
 	// RollbackWitness is the first broker that has proved a rollback of the catalog. Only a rebuild clears it.
 	RollbackWitness string `json:",omitempty"`
 }
@@ -247,7 +249,7 @@ func (s *State) BuildDirectory() wire.Directory {
 // BuildTable returns the state as brokers need it. The table shares the state's immutable shards.
 func (s *State) BuildTable() *assignment.Table {
 	table := &assignment.Table{Version: s.Version, Directory: s.BuildDirectory(), FinalizedVersion: s.GetFinalizedVersion(), Shards: s.Shards, RetentionPolicy: s.RetentionPolicy}
-	table.Purges = s.Purges
+	table.Purges, table.EndedPurges = s.Purges, s.EndedPurges
 	for _, broker := range s.Brokers {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)

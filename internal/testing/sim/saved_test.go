@@ -180,6 +180,45 @@ func TestNewestDiskPrevailsOverRolledBackOnes(t *testing.T) {
 	})
 }
 
+func (s *Simulation) purgeCities() {
+	leader := s.findLeader(0)
+	leader.process.Call(func() {
+		command := &wire.PurgeCommand{Filter: []byte("city/#")}
+		leader.engine.Broker.ProposePurge(0, command, func(_ wire.Status, result wire.PurgeResult) {
+			entry := assignment.PurgeEntry{Generation: result.Generation, Index: result.Index}
+			change, _ := s.catalog.state.RecordPurge("city/#", []assignment.PurgeEntry{entry})
+			s.catalog.commit(change)
+		})
+	})
+}
+
+func TestDiskThatIsRolledBackToBeforeAPurgeServesNothingPurged(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(3, 100)
+		s.shutDown()
+		s.startAndWait()
+		s.runFor(oneDiskLoss)
+		n := s.listMembers()[s.config.Seed%3]
+		backup := maps.Clone(n.disk.files)
+		s.purgeCities()
+		s.runFor(oneDiskLoss)
+		if len(s.catalog.state.Purges) > 0 {
+			s.abortf("the catalog still records the purge, expected its end")
+		}
+		n.crash(false)
+		n.disk.files = backup
+		n.start()
+		s.runFor(time.Second)
+		s.waitUntilRepaired()
+		archived, _ := n.engine.Broker.FindArchive(0, wire.GetGeneration(first))
+		if archived != nil || !s.hasSaveProblem(n) {
+			s.abortf("%s has the archive from before the purge, or reports no problem", n.info.Name)
+		}
+		s.idleTopics = nil // The checker knows no purges, and would take this one for an early expiry.
+	})
+}
+
 func TestConfirmedPurgeOutlastsAPowerCutBeforeTheNextSave(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveAll), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
@@ -190,15 +229,7 @@ func TestConfirmedPurgeOutlastsAPowerCutBeforeTheNextSave(t *testing.T) {
 		for _, n := range s.selectNodes(wire.RoleBroker) {
 			n.disk.isFailing = true
 		}
-		leader := s.findLeader(0)
-		leader.process.Call(func() {
-			command := &wire.PurgeCommand{Filter: []byte("city/#")}
-			leader.engine.Broker.ProposePurge(0, command, func(_ wire.Status, result wire.PurgeResult) {
-				entry := assignment.PurgeEntry{Generation: result.Generation, Index: result.Index}
-				change, _ := s.catalog.state.RecordPurge("city/#", []assignment.PurgeEntry{entry})
-				s.catalog.commit(change)
-			})
-		})
+		s.purgeCities()
 		s.runFor(time.Minute)
 		s.stopAllNodes(false)
 		for _, n := range s.selectNodes(wire.RoleBroker) {
@@ -362,10 +393,20 @@ func TestRestoredBackupIsALoss(t *testing.T) {
 		s.setRetained("config", "backup")
 		s.saveCluster(true)
 		s.stopAllNodes(false)
+		// The first processes end before the catalog has done anything, and their successors lack the flag.
 		s.config.Broker.Save.IsRestored = true
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.start()
+			n.crash(true)
+		}
+		s.config.Broker.Save.IsRestored = false
 		s.startAndWait()
 		s.expectRetained("config", "backup", true)
 		s.expectResume(first, 2, wire.GapLost)
+		s.setRetained("config", "current")
+		s.shutDown()
+		s.startAndWait()
+		s.expectRetained("config", "current", false)
 	})
 }
 
