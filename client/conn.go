@@ -197,6 +197,8 @@ func (c *Conn) handleEvent(event clientcore.Event) {
 			c.tokens.stop()
 			c.finalFlush = c.addFlush()
 		}
+	case clientcore.EventRetainedRead:
+		event.Context.(readWaiter).deliverEvent(event)
 	case clientcore.EventCheckpointSaved:
 		event.Context.(chan error) <- event.Err
 	default:

@@ -8,6 +8,13 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// WithExpiry gives the message an expiry interval, rounded up to seconds, which starts when a gateway accepts it. MQTT
+// subscribers do not get the message afterwards, and a retained message is removed. See GetRemainingLifetime.
+func WithExpiry(lifetime time.Duration) PublishOption {
+	value, err := wire.FormatMessageExpiry(lifetime)
+	return PublishOption{isHeader: true, name: wire.MessageExpiryHeader, value: value, err: err}
+}
+
 // GetRemainingLifetime returns how much of message's expiry interval is left, or false if it has none. The result is
 // at most 0 once the message has expired. The SDK delivers expired messages too, so a handler that must not act late
 // calls this first. It uses the cluster's own clock, so the wall clock of this machine does not matter.

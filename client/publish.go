@@ -18,6 +18,8 @@ type PublishOption struct {
 	isHeader    bool
 	name, value string
 	flags       wire.PublishFlags
+	// err is the fault of an invalid argument.
+	err error
 }
 
 // WithHeader adds a header. A name may repeat. All headers together may have 32 KiB.
@@ -83,6 +85,15 @@ func buildRequest(topic string, payload []byte, options []PublishOption) (produc
 	// The core only reads the topic; a conversion would allocate for a name above 32 bytes.
 	request := producer.Request{Topic: unsafe.Slice(unsafe.StringData(topic), len(topic)), Payload: payload}
 	for _, option := range options {
+		if option.flags&wire.PublishConditional != 0 {
+			if request.Flags&wire.PublishConditional != 0 {
+				option.err = errors.New("the options have two conditions, expected at most one")
+			}
+			request.Headers = append(wire.Headers(nil).Add(wire.ConditionHeader, option.value), request.Headers...)
+		}
+		if option.err != nil {
+			return request, &PublishError{Topic: topic, Cause: option.err}
+		}
 		request.Flags |= option.flags
 		if !option.isHeader {
 			continue

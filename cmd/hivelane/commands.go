@@ -28,6 +28,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 	addCommandGroup(root, "Publish and subscribe:", []*cobra.Command{
 		newPubCommand(),
 		newSubCommand(),
+		newGetCommand(),
 		newRetainedCommand(),
 		newCheckpointCommand(),
 	})

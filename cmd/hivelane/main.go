@@ -1,7 +1,7 @@
 // Command hivelane runs, uses and operates a Hivelane cluster.
 //
-// Results go to stdout and diagnostics to stderr. The exit code is 0 for success, 1 for a failure and
-// 2 for a usage error.
+// Results go to stdout and diagnostics to stderr. The exit code is 0 for success, 1 for a failure,
+// 2 for a usage error, and 3 if a topic's retained message is absent or not the expected one.
 package main
 
 import (
@@ -13,12 +13,16 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hivelane/hivelane/client"
 )
 
 const (
 	exitSuccess = 0
 	exitFailure = 1
 	exitUsage   = 2
+	// exitConflict follows a client.ConflictError or client.ErrNotFound.
+	exitConflict = 3
 )
 
 func main() {
@@ -48,6 +52,9 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 		return exitSuccess
 	}
 	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
+	if errors.As(err, new(*client.ConflictError)) || errors.Is(err, client.ErrNotFound) {
+		return exitConflict
+	}
 	if started && !errors.As(err, new(usageError)) {
 		return exitFailure
 	}

@@ -19,12 +19,14 @@ import (
 const maxReportedFailureCount = 20
 
 type pubOptions struct {
-	server  *serverFlags
-	json    *bool
-	timeout time.Duration
-	headers []string
-	retain  bool
-	quiet   bool
+	server    *serverFlags
+	json      *bool
+	timeout   time.Duration
+	headers   []string
+	retain    bool
+	quiet     bool
+	expiry    time.Duration
+	condition string
 }
 
 func newPubCommand() *cobra.Command {
@@ -36,8 +38,9 @@ func newPubCommand() *cobra.Command {
 
 A line ends with LF or CRLF, which is not part of the message; an empty line is an empty message.
 The exit code is 0 only if every message was acknowledged. A message that was not is either refused
-(it will never be delivered) or unknown (it may be).`,
+(it will never be delivered) or unknown (it may be). With --if-retained, a conflict has the exit code 3.`,
 		Example: `  hivelane pub trip/42 '{"status": "arriving"}'
+  hivelane pub trip/42/driver ann --retain --if-retained none
   seq 1000 | hivelane pub numbers --json`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: options.run,
@@ -46,12 +49,16 @@ The exit code is 0 only if every message was acknowledged. A message that was no
 	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "how long to wait for a connection, and for each acknowledgment (at most 2m)")
 	flags.StringArrayVarP(&options.headers, "header", "H", nil, "add the header `NAME=VALUE` to each message; can be repeated")
 	flags.BoolVar(&options.retain, "retain", false, "keep the last message beyond the retention window, as an MQTT retained message")
+	flags.StringVar(&options.condition, "if-retained", "",
+		"publish MESSAGE only if the retained message is at `POSITION`, or with 'none' if there is none; needs --retain")
+	flags.DurationVar(&options.expiry, "expiry", 0, "let each message expire after this time, rounded up to seconds")
 	flags.BoolVarP(&options.quiet, "quiet", "q", false, "print nothing for an acknowledged message")
 	options.json, options.server = addJSONFlag(command), addServerFlags(command)
 	return command
 }
 
-func (o *pubOptions) buildPublishOptions() (options []client.PublishOption, err error) {
+func (o *pubOptions) buildPublishOptions(command *cobra.Command, hasMessage bool) ([]client.PublishOption, error) {
+	var options []client.PublishOption
 	for _, header := range o.headers {
 		name, value, found := strings.Cut(header, "=")
 		if !found {
@@ -62,6 +69,23 @@ func (o *pubOptions) buildPublishOptions() (options []client.PublishOption, err 
 	if o.retain {
 		options = append(options, client.WithRetain())
 	}
+	if command.Flags().Changed("expiry") {
+		if _, err := wire.FormatMessageExpiry(o.expiry); err != nil {
+			return nil, newUsageError("--expiry: %w", err)
+		}
+		options = append(options, client.WithExpiry(o.expiry))
+	}
+	// An empty value, as from a script's unset variable, must not make the publish unconditional.
+	if command.Flags().Changed("if-retained") {
+		expected, err := wire.ParseCondition(o.condition)
+		if err != nil {
+			return nil, newUsageError("--if-retained: %w", err)
+		}
+		if !o.retain || !hasMessage {
+			return nil, newUsageError("--if-retained needs --retain and the argument MESSAGE")
+		}
+		options = append(options, client.WithExpectedRetained(expected))
+	}
 	return options, nil
 }
 
@@ -70,7 +94,7 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 	if err := wire.ValidateTopic([]byte(topic)); err != nil {
 		return newUsageError("%w", err)
 	}
-	publishOptions, err := o.buildPublishOptions()
+	publishOptions, err := o.buildPublishOptions(command, len(arguments) == 2)
 	if err != nil {
 		return err
 	}
@@ -103,7 +127,9 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 type failureRecord struct {
 	Outcome string `json:"outcome"`
 	Topic   string `json:"topic"`
-	Error   string `json:"error"`
+	// Position is that of the retained message, after a conflict.
+	Position string `json:"position,omitempty"`
+	Error    string `json:"error"`
 }
 
 type outcomePrinter struct {
@@ -129,6 +155,9 @@ func (p *outcomePrinter) print(position client.Position, err error) {
 	case p.options.quiet:
 	case *p.options.json:
 		line := appendJSONLocation(append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...), p.topic, position)
+		if p.options.condition != "" {
+			line = appendJSONString(append(line, `,"expected_retained":`...), p.options.condition)
+		}
 		_, _ = p.output.Write(append(line, "}\n"...))
 	default:
 		_, _ = p.output.Write(append(wire.AppendPositionText(p.output.AvailableBuffer(), position), '\n'))
@@ -144,7 +173,11 @@ func (p *outcomePrinter) printFailure(err error) {
 		p.refusedCount++
 	}
 	if *p.options.json {
-		_ = printJSON(p.output, &failureRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()})
+		record := &failureRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()}
+		if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && !conflict.Current.IsZero() {
+			record.Position = conflict.Current.String()
+		}
+		_ = printJSON(p.output, record)
 	} else if p.refusedCount+p.unknownCount <= maxReportedFailureCount {
 		fmt.Fprintf(p.diagnostics, "line %d: %v\n", p.messageCount, err)
 	}

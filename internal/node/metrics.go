@@ -239,6 +239,7 @@ var statusLabels = map[wire.Status]string{
 	wire.StatusUnavailable: "unavailable", wire.StatusMemoryLimit: "memory_limit", wire.StatusTopicQuota: "topic_quota",
 	wire.StatusInvalid: "invalid", wire.StatusForbidden: "forbidden", wire.StatusRateLimit: "rate_limit",
 	wire.StatusWrongRole: "wrong_role", wire.StatusConflict: "conflict", wire.StatusSubjectQuota: "subject_quota",
+	wire.StatusConditionFailed: "condition_failed",
 }
 
 func (w metricWriter) writeIngressMetrics(s *ingress.Statistics, clients *gateway.Statistics) {
@@ -255,6 +256,8 @@ func (w metricWriter) writeIngressMetrics(s *ingress.Statistics, clients *gatewa
 func (w metricWriter) writeSubscriberMetrics(s *statistics, lag *subscriberLag) {
 	w.writeCounter("deliveries_total", "Messages written to subscribers.", float64(s.gateway.DeliveryCount))
 	w.writeCounter("delivered_bytes_total", "Bytes of those messages.", float64(s.gateway.DeliveredBytes))
+	w.writeCounter("retained_reads_total", "Requests for the retained message of one topic.",
+		float64(s.gateway.RetainedReadCount))
 	w.writeGauge("subscriptions", "Open subscriptions of clients.", float64(s.gateway.SubscriptionCount))
 	w.writeGauge("lagging_subscriptions", "Subscriptions that are at least a second behind.", float64(lag.subscriptionCount))
 	w.writeGauge("subscriber_lag_seconds", "Age of the oldest message that a connected subscriber has not handled.", lag.getMaximum().Seconds())

@@ -92,6 +92,8 @@ type Welcome struct {
 	ClusterTime clustertime.Time
 	// Machine is an odd hash of the node's --machine label, or 0 from a gateway of the previous release.
 	Machine uint64
+	// AcceptsRetainedReads permits ReadRetained.
+	AcceptsRetainedReads bool
 }
 
 // Append appends the frame.
@@ -101,7 +103,8 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBytes16(AppendUint32(buffer, f.ShardCount), f.NodeName)
 	buffer = AppendBool(AppendBool(buffer, f.IsIsolated), f.AcceptsRunningCalls)
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
-	return EndFrame(AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine), start)
+	buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine)
+	return EndFrame(AppendBool(buffer, f.AcceptsRetainedReads), start)
 }
 
 // Decode parses the frame's body.
@@ -118,6 +121,7 @@ func (f *Welcome) Decode(body []byte) error {
 	if f.Machine = 0; r.HasMore() {
 		f.Machine = r.ReadUint64()
 	}
+	f.AcceptsRetainedReads = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 

@@ -35,7 +35,7 @@ type PublishResult struct {
 	Counter uint64
 	Attempt uint16
 	Status  Status
-	// Position is set with StatusAcknowledged.
+	// Position is set with StatusAcknowledged and StatusConditionFailed.
 	Position Position
 	// Detail may explain a refusal.
 	Detail []byte

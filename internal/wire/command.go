@@ -72,9 +72,11 @@ const (
 	// PublishFingerprint marks the only publish of its producer on the topic, whose Counter is a hash of the
 	// message. If the shard has accepted another hash, it answers StatusConflict. The flag is not part of a Content.
 	PublishFingerprint
+	// PublishConditional marks a publish with a condition (condition.go). The flag ends at ingress.
+	PublishConditional
 
 	// PublishFlagsMask has all defined flags.
-	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint
+	PublishFlagsMask = PublishRetain | PublishAtMostOnce | PublishAtLeastOnce | PublishFingerprint | PublishConditional
 )
 
 const (
@@ -122,6 +124,8 @@ type PublishCommand struct {
 	PublishHeader
 	Topic []byte
 	PublishExtension
+	// ExpectedRetained is zero without a condition, and otherwise a position or AbsentRetained.
+	ExpectedRetained Position
 	// Content is an encoded Content. It is last, so an encoder may leave it empty and append it.
 	Content []byte
 }
@@ -129,7 +133,9 @@ type PublishCommand struct {
 // Append appends the command with its kind.
 func (c *PublishCommand) Append(buffer []byte) []byte {
 	buffer = c.append(AppendUint64(append(buffer, byte(CommandPublish)), c.Producer))
-	if c.PublishExtension != (PublishExtension{}) {
+	if c.IsConditional() {
+		buffer = c.appendExtensionFields(AppendPosition(AppendUint16(buffer, conditionEscape), c.ExpectedRetained))
+	} else if c.PublishExtension != (PublishExtension{}) {
 		buffer = c.appendExtension(buffer)
 	}
 	return append(AppendBytes16(buffer, c.Topic), c.Content...)
@@ -141,10 +147,11 @@ func (c *PublishCommand) Decode(command []byte) error {
 	const topicOffset = 1 + 8 + publishHeaderBytes + 2
 	if len(command) >= topicOffset {
 		c.Producer, c.PublishExtension = binary.LittleEndian.Uint64(command[1:]), PublishExtension{}
+		c.ExpectedRetained = Position{}
 		c.load((*[publishHeaderBytes]byte)(command[9:]))
 		topicBytes := int(binary.LittleEndian.Uint16(command[topicOffset-2:]))
-		if topicBytes == publishExtensionEscape {
-			return c.decodeExtended(command[topicOffset:])
+		if topicBytes >= conditionEscape {
+			return c.decodeExtended(topicBytes, command[topicOffset:])
 		}
 		if contentOffset := topicOffset + topicBytes; contentOffset <= len(command) {
 			c.Topic, c.Content = command[topicOffset:contentOffset:contentOffset], command[contentOffset:len(command):len(command)]

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"encoding/hex"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -41,6 +43,14 @@ func (h Headers) GetMessageLifetime() (lifetime time.Duration, found bool) {
 	}
 	seconds, err := strconv.ParseUint(string(value), 10, 32)
 	return time.Duration(max(seconds, 1)) * time.Second, err == nil
+}
+
+// FormatMessageExpiry returns the value of a MessageExpiryHeader for lifetime, rounded up to seconds.
+func FormatMessageExpiry(lifetime time.Duration) (string, error) {
+	if lifetime <= 0 || lifetime > math.MaxUint32*time.Second {
+		return "", fmt.Errorf("expiry is %s, expected more than 0 and at most %d seconds", lifetime, uint32(math.MaxUint32))
+	}
+	return strconv.FormatInt(int64((lifetime+time.Second-1)/time.Second), 10), nil
 }
 
 // findValue returns the first value of name, which aliases h, or nil.

@@ -5,6 +5,10 @@ import "fmt"
 // publishExtensionEscape is no valid size of a topic. In its place, a PublishExtension and then the topic follow.
 const publishExtensionEscape = 1<<16 - 1
 
+// conditionEscape is like publishExtensionEscape, with PublishCommand.ExpectedRetained first. The previous release
+// takes it for an invalid topic.
+const conditionEscape = publishExtensionEscape - 1
+
 // PublishExtension has the fields of a PublishCommand that only a gateway sets.
 type PublishExtension struct {
 	// RememberedSeconds makes the shard keep the publish's position for that long, for a lookup after MaxRetryAge.
@@ -22,16 +26,25 @@ type ConnectionFence struct {
 }
 
 func (e *PublishExtension) appendExtension(buffer []byte) []byte {
-	buffer = AppendUint32(AppendUint16(buffer, publishExtensionEscape), e.RememberedSeconds)
+	return e.appendExtensionFields(AppendUint16(buffer, publishExtensionEscape))
+}
+
+func (e *PublishExtension) appendExtensionFields(buffer []byte) []byte {
+	buffer = AppendUint32(buffer, e.RememberedSeconds)
 	return AppendUint64(AppendUint64(AppendUint64(buffer, e.Fence.Producer), e.Fence.FirstCounter), e.Fence.LastCounter)
 }
 
-// decodeExtended parses what follows publishExtensionEscape.
-func (c *PublishCommand) decodeExtended(rest []byte) error {
+// decodeExtended parses what follows escape, which is publishExtensionEscape or conditionEscape.
+func (c *PublishCommand) decodeExtended(escape int, rest []byte) error {
 	r := NewReader(rest)
+	if escape == conditionEscape {
+		if c.ExpectedRetained = r.ReadPosition(); !c.IsConditional() {
+			return fmt.Errorf("%w publish command: its condition is zero or truncated", ErrMalformed)
+		}
+	}
 	c.RememberedSeconds, c.Fence = r.ReadUint32(), ConnectionFence{Producer: r.ReadUint64(), FirstCounter: r.ReadUint64(), LastCounter: r.ReadUint64()}
 	c.Topic, c.Content = r.ReadBytes16(), r.ReadRest()
-	if c.PublishExtension == (PublishExtension{}) {
+	if c.PublishExtension == (PublishExtension{}) && !c.IsConditional() {
 		return fmt.Errorf("%w publish command: its extension is zero or truncated", ErrMalformed)
 	}
 	return r.Finish("publish command")

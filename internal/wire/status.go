@@ -42,6 +42,9 @@ const (
 	StatusConflict
 	// StatusSubjectQuota refuses a principal that has its share of a limit, while others are served.
 	StatusSubjectQuota
+	// StatusConditionFailed refuses a conditional publish, with the position of the retained message. The shard
+	// records it, so no other attempt of that publish has an effect either.
+	StatusConditionFailed
 )
 
 // IsTransient reports whether the attempt had no effect and should be repeated.
@@ -68,6 +71,7 @@ var statusDescriptions = map[Status]string{
 	StatusWrongRole:          "the node lacks the role for the request",
 	StatusConflict:           "the record was changed by another writer",
 	StatusSubjectQuota:       "the token's subject, or the connection, is at its share of a limit",
+	StatusConditionFailed:    "the topic's retained message is not the expected one",
 }
 
 func (s Status) String() string {

@@ -153,6 +153,12 @@ func (g *commandGenerator) drawPublish() []byte {
 		header.Flags = wire.PublishRetain
 	}
 	command := wire.PublishCommand{Producer: g.random.Uint64N(3), PublishHeader: header, Topic: g.drawText(determinismTopics), Content: g.drawContent()}
+	if header.Flags == wire.PublishRetain && g.counter%3 == 0 {
+		command.ExpectedRetained = wire.AbsentRetained
+		if g.counter%2 == 0 {
+			command.ExpectedRetained = g.reference.findLiveRetained(command.Topic).Position
+		}
+	}
 	if g.counter%4 == 0 {
 		command.RememberedSeconds = uint32(g.counter % 400)
 		command.Fence = wire.ConnectionFence{Producer: g.counter % 5, FirstCounter: header.LowestCounter, LastCounter: g.counter}

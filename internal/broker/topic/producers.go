@@ -42,7 +42,8 @@ func (k producerKey) hash() uint32 {
 	return uint32(high ^ low)
 }
 
-// run is a series of accepted publishes whose counters and sequences are both consecutive.
+// run is a series of accepted publishes whose counters and sequences are both consecutive, or one publish
+// whose condition has failed (condition.go).
 type run struct {
 	lastCounter, lastSequence uint64
 	// expiresAt follows the last publish by producerLifetime or more.

@@ -10,7 +10,7 @@ import (
 
 func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	var publish wire.PublishCommand
-	if publish.Decode(command) != nil || !isValidPublish(&publish) {
+	if publish.Decode(command) != nil || !s.isValidPublish(&publish) {
 		return wire.StatusInvalid, wire.Position{}
 	}
 	if key, isRaised := findShardFence(&publish); isRaised {
@@ -30,10 +30,10 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 	}
 	switch {
 	case publish.Flags&wire.PublishFingerprint != 0 && producer != nil:
-		return s.compareFingerprint(producer.latest, publish.Counter)
+		return s.compareFingerprint(producer.latest, &publish)
 	case publish.Counter <= lastCounter:
 		if creation, sequence, found := s.producers.findAccepted(producer, publish.Counter); found {
-			return wire.StatusAcknowledged, s.makeAcceptedPosition(creation, sequence)
+			return s.repeatOutcome(publish.Topic, creation, sequence)
 		}
 		return wire.StatusUnknown, wire.Position{}
 	case isFenced(publish.Fence, fenceKey, s.getLastCounter):
@@ -43,19 +43,26 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return status, wire.Position{}
 	}
 
-	if record == nil {
+	hasConflict := publish.IsConditional() && !s.meetsCondition(&publish)
+	if record == nil && !hasConflict {
 		slot, record = s.findOrCreateTopic(publish.Topic, decodePublishPrincipal(&publish))
 	}
-	if record == nil || producer == nil && s.producers.isFull() {
+	if (record == nil && !hasConflict) || (producer == nil && s.producers.isFull()) {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
 		producer = s.addProducer(target.key, &publish)
 	}
-	accepted := run{publish.Counter, record.chain.Sequence + 1, s.computeRunExpiry(producer, publish.RememberedSeconds), record.creation, 1}
-	s.recordRun(producer, accepted, min(publish.LowestCounter, publish.Counter))
+	outcome := run{publish.Counter, 0, s.computeRunExpiry(producer, publish.RememberedSeconds), conflictCreation, 1}
+	if !hasConflict {
+		outcome.lastSequence, outcome.creation = record.chain.Sequence+1, record.creation
+	}
+	s.recordRun(producer, outcome, min(publish.LowestCounter, publish.Counter))
 	if publish.Fence.FirstCounter != 0 {
 		s.raiseFence(fenceKey, &publish)
+	}
+	if hasConflict {
+		return s.repeatOutcome(publish.Topic, conflictCreation, 0)
 	}
 	return wire.StatusAcknowledged, s.appendMessage(slot, record, &publish)
 }
@@ -70,7 +77,10 @@ func isFenced(fence wire.ConnectionFence, topicKey producerKey, getLastCounter f
 	return fence.LastCounter != 0 && max(getLastCounter(topicKey), getLastCounter(producerKey{producer: fence.Producer})) >= fence.LastCounter
 }
 
-func isValidPublish(publish *wire.PublishCommand) bool {
+func (s *Shard) isValidPublish(publish *wire.PublishCommand) bool {
+	if publish.IsConditional() && s.version < wire.Version6 {
+		return false
+	}
 	return isValidName(publish.Topic) && len(publish.Content) <= wire.MaxClientBodyBytes && publish.PreviousCounter < publish.Counter
 }
 
@@ -150,14 +160,14 @@ func (s *Shard) settlePublishes(command wire.SettlePublishesCommand) {
 }
 
 // compareFingerprint answers a publish with wire.PublishFingerprint whose producer has an accepted one.
-func (s *Shard) compareFingerprint(accepted run, fingerprint uint64) (wire.Status, wire.Position) {
-	if accepted.lastCounter != fingerprint && accepted.lastCounter != wire.UnknownFingerprint {
+func (s *Shard) compareFingerprint(accepted run, publish *wire.PublishCommand) (wire.Status, wire.Position) {
+	if accepted.lastCounter != publish.Counter && accepted.lastCounter != wire.UnknownFingerprint {
 		return wire.StatusConflict, wire.Position{}
 	}
 	if accepted.length == 0 {
 		return wire.StatusUnknown, wire.Position{}
 	}
-	return wire.StatusAcknowledged, s.makeAcceptedPosition(accepted.creation, accepted.lastSequence)
+	return s.repeatOutcome(publish.Topic, accepted.creation, accepted.lastSequence)
 }
 
 // remembersAttempts reports whether an accepted first attempt of that age would still be on record.

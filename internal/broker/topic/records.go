@@ -152,6 +152,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 			status = readStatus
 		}
 		return status, head, value
+	case wire.RecordReadRetained:
+		return s.applyRetainedRead(command.Key)
 	case wire.RecordListRetained:
 		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value))
 	case wire.RecordListRetainedBefore, wire.RecordListRetainedByHash:

@@ -45,7 +45,7 @@ func (u *UnprovenWrites) getLastCounter(key producerKey) uint64 {
 // applyPublish has the two effects that need no position: the removal of a retained message, and the use of an idempotency key.
 func (u *UnprovenWrites) applyPublish(encoded []byte) {
 	var publish wire.PublishCommand
-	if publish.Decode(encoded) != nil || !isValidPublish(&publish) {
+	if publish.Decode(encoded) != nil || !u.shard.isValidPublish(&publish) {
 		return
 	}
 	if key, isRaised := findShardFence(&publish); isRaised {
@@ -62,7 +62,8 @@ func (u *UnprovenWrites) applyPublish(encoded []byte) {
 	}
 	u.lastCounters[target.key] = publish.Counter
 	u.lastCounters[fenceKey] = max(u.lastCounters[fenceKey], publish.Fence.FirstCounter)
-	if publish.Flags&wire.PublishRetain != 0 && !hasPayload(publish.Content) {
+	// A condition cannot be checked, since the retained messages of the earlier unproven publishes are not stored.
+	if publish.Flags&wire.PublishRetain != 0 && !publish.IsConditional() && !hasPayload(publish.Content) {
 		s.retained.put(s.makeRetainedEntry(&publish, wire.Position{}))
 	}
 	if hasKey && !s.producers.isFull() {

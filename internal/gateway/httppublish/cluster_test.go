@@ -159,7 +159,8 @@ func TestPublishOverHTTP(t *testing.T) {
 	}
 	const date = "Sat, 29 Oct 1994 19:43:31 GMT"
 	for _, condition := range []string{
-		`If-Match: "1:1"`, "if-none-match: *", "If-Match:", "If-Unmodified-Since: " + date,
+		`If-Match: W/"1:1"`, `If-Match: "1:1", "1:2"`, "If-Match: 1:1", "If-Match: *", `if-none-match: "1:1"`,
+		"If-Match:", "If-Unmodified-Since: " + date,
 		"If-Modified-Since: " + date, `If-Range: "1:1"`, `If: (["1:1"])`,
 	} {
 		dialGateway(t, first, nil).expectResponse(formatRequest("a/é?retain=true", "x", condition), 400, 0)
@@ -204,6 +205,7 @@ func TestTokensApplyToEachRequest(t *testing.T) {
 	config.RootCAs.AppendCertsFromPEM(authority)
 	signField := func(subject string, limits auth.Limits) string {
 		permissions := auth.Permissions{Publish: []string{"user/{sub}", "shared"}, Limits: limits}
+		permissions.Subscribe = []string{"user/{sub}"}
 		token, err := auth.SignToken(filepath.Join(directory, auth.SigningKeyPath), auth.TokenRequest{Subject: subject, ExpiresAt: time.Now().Add(time.Hour), Permissions: permissions})
 		if err != nil {
 			t.Fatal(err)
@@ -219,11 +221,17 @@ func TestTokensApplyToEachRequest(t *testing.T) {
 	c.expectResponse(formatRequest("shared", "x", ann, "Idempotency-Key: 1"), 200, 1)
 	c.expectResponse(formatRequest("shared", "x", bob, "Idempotency-Key: 1"), 200, 2)
 	c.expectResponse(formatRequest("shared", "x", ann, "Idempotency-Key: 1"), 200, 1)
+	c.expectResponse(formatRequest("user/ann?retain=true", "x", ann, "If-None-Match: *"), 200, 2)
+	c.expectResponse(formatRequest("user/ann?retain=true", "x", bob, "If-None-Match: *"), 403, 0)
+	c.expectStatus(formatRead("user/ann", ann), 200)
+	c.expectResponse(formatRead("user/ann", bob), 403, 0)
 	c.expectResponse(formatRequest("user/ann", "x"), 401, 0)
+	dialGateway(t, gateway, config).expectResponse(formatRead("user/ann"), 401, 0)
 
 	c = dialGateway(t, gateway, config)
 	limited := formatRequest("user/eve", strings.Repeat("x", 100_000), signField("eve", auth.Limits{BytesPerSecond: 10}))
 	c.expectResponse(limited, 200, 1)
+	c.expectResponse(formatRead("user/eve", signField("eve", auth.Limits{BytesPerSecond: 10})), 429, 0)
 	c.expectResponse(limited, 429, 0)
 	dialGateway(t, gateway, config).expectResponse(formatRequest("shared", strings.Repeat("x", wire.MaxPayloadBytes)), 401, 0)
 

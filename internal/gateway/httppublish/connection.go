@@ -1,5 +1,5 @@
-// Package httppublish serves POST /publish/TOPIC. Each connection is a gateway.Client, so that tokens, bans,
-// limits and fair shares apply as in the other protocols.
+// Package httppublish serves POST /publish/TOPIC and GET /retained/TOPIC. Each connection is a gateway.Client, so
+// that tokens, bans, limits and fair shares apply as in the other protocols.
 //
 // It runs on the event loop, without a goroutine per connection. A request stays in the driver's buffer, which
 // the gateway's memory limit covers, until it is complete and admitted. A connection has one request in progress.
@@ -97,12 +97,16 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 		c.failRequest(failure)
 		return 0
 	}
-	if requestBytes == 0 || !c.AdmitPublish([]byte(c.request.topic), len(payload)) {
+	if requestBytes == 0 || (!c.request.isRead && !c.AdmitPublish([]byte(c.request.topic), len(payload))) {
 		return 0
 	}
 	c.socket.unreadBytes = 0
 	// The driver offers the next request once sendResponse has resumed the reads.
 	c.PauseProposals()
+	if c.request.isRead {
+		c.startRead()
+		return requestBytes
+	}
 	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(c.request.buildMessageHeaders())); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
 	} else {
@@ -155,7 +159,7 @@ func (s *Server) checkRequest(r *request) *failure {
 		}
 		r.allowedOrigin = origins[0]
 	}
-	return r.parsePublish(s.Gateway.GetConfig().MaxPayloadBytes)
+	return r.parseOperation(s.Gateway.GetConfig().MaxPayloadBytes)
 }
 
 func (c *connection) authenticateRequest() {

@@ -31,7 +31,7 @@ func (c *connection) identifyMessage(message *producer.Request) (producerID uint
 		message.Counter = c.lastCounter
 		return c.BindProducer(c.producer)
 	}
-	message.Counter = computeFingerprint(message)
+	message.Counter = computeFingerprint(message, c.request.expectedRetained)
 	message.Flags |= wire.PublishFingerprint
 	digest := sha256.Sum256([]byte(key))
 	return c.BindProducer(binary.LittleEndian.Uint64(digest[:]))
@@ -39,8 +39,11 @@ func (c *connection) identifyMessage(message *producer.Request) (producerID uint
 
 // computeFingerprint omits the headers, because each attempt may have its own traceparent. The hash need not
 // resist collisions, since only the key's own subject could cause one.
-func computeFingerprint(message *producer.Request) uint64 {
+func computeFingerprint(message *producer.Request, expectedRetained wire.Position) uint64 {
 	digest := xxhash.NewWithSeed(uint64(message.Flags))
+	if message.Flags&wire.PublishConditional != 0 {
+		_, _ = digest.Write(wire.AppendPosition(nil, expectedRetained))
+	}
 	_, _ = digest.Write(message.Payload) // A hash never fails.
 	return digest.Sum64()>>1 + wire.UnknownFingerprint + 1
 }

@@ -96,18 +96,29 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 	c := p.connection
 	p.timer.Stop()
 	c.publish = nil
+	mayBeDuplicate := string(outcome.Detail) == wire.IncompleteDeduplication
 	if outcome.Kind == producer.Acknowledged {
-		position := string(wire.AppendPositionText(nil, outcome.Position))
-		c.sendResponse(http.StatusOK, &outcomeLine{
-			Outcome: "acknowledged", Topic: c.request.topic, Position: position, Sequence: outcome.Position.Sequence,
-			mayBeDuplicate: string(outcome.Detail) == wire.IncompleteDeduplication,
-		})
+		line := &outcomeLine{
+			Outcome: "acknowledged", Topic: c.request.topic, Position: outcome.Position.String(),
+			Sequence: outcome.Position.Sequence, mayBeDuplicate: mayBeDuplicate,
+		}
+		if c.request.isConditional() {
+			line.ExpectedRetained = wire.FormatCondition(c.request.expectedRetained)
+		}
+		if c.request.flags&wire.PublishRetain != 0 && len(outcome.Request.Payload) > 0 {
+			line.entityTag = formatEntityTag(outcome.Position)
+		}
+		c.sendResponse(http.StatusOK, line)
+		return
+	}
+	if outcome.Status == wire.StatusConditionFailed {
+		c.sendConflict(outcome.Position, mayBeDuplicate)
 		return
 	}
 	// The shard has another message for the key, so it has accepted no earlier attempt either.
 	if outcome.Status == wire.StatusConflict {
 		c.sendFailure(newFailure(http.StatusUnprocessableEntity,
-			"Idempotency-Key %q was used for another body or retain option", c.request.idempotencyKey))
+			"Idempotency-Key %q was used for another body, retain option or condition", c.request.idempotencyKey))
 		return
 	}
 	failure := convertRefusal(outcome.Status, cmp.Or(string(outcome.Detail), outcome.Status.String()))

@@ -5,14 +5,16 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	pathPrefix  = "/publish/"
-	maxKeyBytes = 256
+	pathPrefix        = "/publish/"
+	maxKeyBytes       = 256
+	contentTypeHeader = "$content_type"
 	// fieldOverheadBytes estimates the heap cost of a parsed header field besides its text.
 	fieldOverheadBytes = 128
 )
@@ -20,20 +22,14 @@ const (
 // forwardedFields lists the fields that become headers of the message. MQTT 5 subscribers get the first
 // as the Content Type property.
 var forwardedFields = [...]struct{ fieldName, headerName string }{
-	{"Content-Type", "$content_type"}, {"Traceparent", "traceparent"}, {"Tracestate", "tracestate"},
-}
-
-// preconditionFields are those of RFC 9110 section 13.1, and of WebDAV. A client that sends one takes a 200 as proof
-// that its condition held, so none may be ignored.
-var preconditionFields = [...]string{
-	"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "If",
+	{"Content-Type", contentTypeHeader}, {"Traceparent", "traceparent"}, {"Tracestate", "tracestate"},
 }
 
 // request is a parsed header.
 type request struct {
-	method string
-	url    *url.URL
-	header http.Header
+	method, host string
+	url          *url.URL
+	header       http.Header
 	// bodyBytes is -1 for a chunked body, whose first unvisited line is at nextLineOffset. The chunks before
 	// that line hold chunkedPayloadBytes.
 	bodyBytes                   int64
@@ -45,6 +41,11 @@ type request struct {
 
 	topic, token, idempotencyKey string
 	flags                        wire.PublishFlags
+	expectedRetained             wire.Position
+	// expirySeconds is the value of wire.MessageExpiryHeader, or empty.
+	expirySeconds string
+	// isRead means that the path names a retained message.
+	isRead bool
 	// allowedOrigin is set if a page may read the response.
 	allowedOrigin string
 }
@@ -61,7 +62,7 @@ func parseHeader(data []byte, scannedBytes int) (*request, *failure) {
 	}
 	isHTTP11 := parsed.ProtoAtLeast(1, 1)
 	return &request{
-		method: parsed.Method, url: parsed.URL, header: parsed.Header, bodyBytes: parsed.ContentLength,
+		method: parsed.Method, host: parsed.Host, url: parsed.URL, header: parsed.Header, bodyBytes: parsed.ContentLength,
 		headerBytes: headerBytes, nextLineOffset: headerBytes, isLast: parsed.Close || !isHTTP11,
 		expectsContinue: isHTTP11 && strings.EqualFold(parsed.Header.Get("Expect"), "100-continue"),
 	}, nil
@@ -78,6 +79,12 @@ func (r *request) getLength() int64 {
 func (r *request) estimateMemoryBytes() int { return r.headerBytes + len(r.header)*fieldOverheadBytes }
 
 func (r *request) buildMessageHeaders() (headers wire.Headers) {
+	if r.isConditional() {
+		headers = headers.AddCondition(r.expectedRetained)
+	}
+	if r.expirySeconds != "" {
+		headers = headers.Add(wire.MessageExpiryHeader, r.expirySeconds)
+	}
 	for _, field := range forwardedFields {
 		for _, value := range r.header.Values(field.fieldName) {
 			headers = headers.Add(field.headerName, value)
@@ -86,16 +93,54 @@ func (r *request) buildMessageHeaders() (headers wire.Headers) {
 	return headers
 }
 
+// parseOperation sets the fields that describe the publish or the read.
+func (r *request) parseOperation(maxPayloadBytes int) *failure {
+	if scheme, token, _ := strings.Cut(r.header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		r.token = strings.TrimSpace(token)
+	}
+	if topic, isRead := strings.CutPrefix(r.url.Path, retainedPathPrefix); isRead {
+		return r.parseRead(topic)
+	}
+	return r.parsePublish(maxPayloadBytes)
+}
+
+// parseQuery refuses an unknown parameter, since it may be the rest of a topic with an unescaped question mark.
+func (r *request) parseQuery() *failure {
+	query, err := url.ParseQuery(r.url.RawQuery)
+	isValid := err == nil
+	for name, values := range query {
+		isValid = isValid && len(values) == 1 &&
+			(name == "expiry" || (name == "retain" && (values[0] == "true" || values[0] == "false")))
+	}
+	if !isValid {
+		return newFailure(http.StatusBadRequest,
+			"query is %.100q, expected only retain=true or retain=false, and expiry=DURATION", r.url.RawQuery)
+	}
+	if query.Get("retain") == "true" {
+		r.flags = wire.PublishRetain
+	}
+	if query.Has("expiry") {
+		lifetime, err := time.ParseDuration(query.Get("expiry"))
+		if err != nil {
+			return newFailure(http.StatusBadRequest, "expiry is %.100q, expected a duration such as 15s", query.Get("expiry"))
+		}
+		if r.expirySeconds, err = wire.FormatMessageExpiry(lifetime); err != nil {
+			return newFailure(http.StatusBadRequest, "%v", err)
+		}
+	}
+	return nil
+}
+
 // parsePublish sets the fields that describe the publish.
 func (r *request) parsePublish(maxPayloadBytes int) *failure {
-	const retainQuery = "retain=true"
 	topic, hasPrefix := strings.CutPrefix(r.url.Path, pathPrefix)
 	if !hasPrefix {
-		return newFailure(http.StatusNotFound, "path is %.100q, expected %sTOPIC, or %s for a WebSocket",
-			r.url.Path, pathPrefix, eventloop.WebSocketPath)
+		return newFailure(http.StatusNotFound, "path is %.100q, expected %sTOPIC, %sTOPIC, or %s for a WebSocket",
+			r.url.Path, pathPrefix, retainedPathPrefix, eventloop.WebSocketPath)
 	}
+	queryFailure := r.parseQuery()
 	// The length of a chunked body is still unknown; ingress repeats the check with it.
-	mayBeRemoval := r.url.RawQuery == retainQuery && r.bodyBytes <= 0
+	mayBeRemoval := r.flags == wire.PublishRetain && r.bodyBytes <= 0
 	if err := wire.ValidatePublishedTopic([]byte(topic), mayBeRemoval); err != nil {
 		return newFailure(http.StatusBadRequest, "%v", err)
 	}
@@ -103,13 +148,8 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 	if r.method != http.MethodPost && r.method != http.MethodOptions {
 		return newFailure(http.StatusMethodNotAllowed, "method is %.20q, expected POST", r.method)
 	}
-	// An unknown query is refused, since it may be the rest of a topic with an unescaped question mark.
-	switch r.url.RawQuery {
-	case "", "retain=false":
-	case retainQuery:
-		r.flags = wire.PublishRetain
-	default:
-		return newFailure(http.StatusBadRequest, "query is %.100q, expected none, retain=true or retain=false", r.url.RawQuery)
+	if queryFailure != nil {
+		return queryFailure
 	}
 	for _, encoding := range r.header.Values("Content-Encoding") {
 		if encoding != "" && !strings.EqualFold(encoding, "identity") {
@@ -117,20 +157,14 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 				"Content-Encoding is %.20q, expected none: subscribers get the body unchanged", encoding)
 		}
 	}
-	for _, name := range preconditionFields {
-		// 412 would tell the client that another publish has won.
-		if len(r.header.Values(name)) > 0 {
-			return newFailure(http.StatusBadRequest, "%s is a condition that this gateway cannot check", name)
-		}
+	if failure := r.parseCondition(); failure != nil {
+		return failure
 	}
 	keys := r.header.Values("Idempotency-Key")
 	if len(keys) > 1 || len(keys) == 1 && (keys[0] == "" || len(keys[0]) > maxKeyBytes) {
 		return newFailure(http.StatusBadRequest, "Idempotency-Key must occur once, with 1 to %d bytes", maxKeyBytes)
 	}
 	r.idempotencyKey = r.header.Get("Idempotency-Key")
-	if scheme, token, _ := strings.Cut(r.header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		r.token = strings.TrimSpace(token)
-	}
 	if r.bodyBytes > int64(maxPayloadBytes) {
 		return newSizeFailure(maxPayloadBytes)
 	}

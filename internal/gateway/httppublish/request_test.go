@@ -33,7 +33,7 @@ func parseInSteps(data []byte, stepBytes int) parseResult {
 		offered := data[:min(offset+stepBytes, len(data))]
 		if r == nil {
 			if r, failure = parseHeader(offered, offset); r != nil {
-				failure = r.parsePublish(testPayloadLimit)
+				failure = r.parseOperation(testPayloadLimit)
 			}
 		}
 		if r != nil && failure == nil {

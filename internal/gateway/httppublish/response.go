@@ -20,6 +20,10 @@ type outcomeLine struct {
 	Position string `json:"position,omitempty"`
 	Sequence uint64 `json:"sequence,omitempty"`
 	Error    string `json:"error,omitempty"`
+	// ExpectedRetained echoes the condition of an acknowledged publish. A gateway of the previous release ignores one.
+	ExpectedRetained string `json:"expected_retained,omitempty"`
+	// entityTag, unless empty, is the response's ETag.
+	entityTag string
 	// mayBeDuplicate adds deduplicationHeader to the response.
 	mayBeDuplicate bool
 }
@@ -53,19 +57,27 @@ func (c *connection) sendFailure(failure *failure) {
 // sendResponse ends the request in progress. line is nil for a CORS preflight request.
 func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
 	var body bytes.Buffer
+	header := c.request.buildResponseHeader(statusCode)
 	if line != nil {
 		_ = json.NewEncoder(&body).Encode(line) // Strings and integers always encode.
+		if line.mayBeDuplicate {
+			header.Set(deduplicationHeader, wire.IncompleteDeduplication)
+		}
+		if line.entityTag != "" {
+			header.Set("ETag", line.entityTag)
+		}
 	}
+	c.writeResponse(statusCode, header, body.Bytes())
+}
+
+// writeResponse ends the request in progress. It does not retain body.
+func (c *connection) writeResponse(statusCode int, header http.Header, body []byte) {
 	response := http.Response{
-		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Header: buildHeader(statusCode, c.request.allowedOrigin),
-		Body: io.NopCloser(&body), ContentLength: int64(body.Len()), Close: c.isClosing,
+		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Header: header,
+		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)), Close: c.isClosing,
 		Request: &http.Request{Method: c.request.method},
 	}
-	if line != nil && line.mayBeDuplicate {
-		response.Header.Set(deduplicationHeader, wire.IncompleteDeduplication)
-		response.Header.Set("Access-Control-Expose-Headers", deduplicationHeader)
-	}
-	output := bytes.NewBuffer(c.Conn.Buffer(body.Len() + len(c.request.allowedOrigin)))
+	output := bytes.NewBuffer(c.Conn.Buffer(len(body) + len(c.request.allowedOrigin)))
 	_ = response.Write(output) // A write to memory cannot fail.
 	c.Conn.Commit(output.Bytes(), stream.Normal)
 	c.endRequest()
@@ -76,20 +88,27 @@ func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
 	}
 }
 
-func buildHeader(statusCode int, allowedOrigin string) http.Header {
+func (r *request) buildResponseHeader(statusCode int) http.Header {
 	header := http.Header{"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
 	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
-	if allowedOrigin != "" {
-		header.Set("Access-Control-Allow-Origin", allowedOrigin)
+	if r.allowedOrigin != "" {
+		header.Set("Access-Control-Allow-Origin", r.allowedOrigin)
+		header.Set("Access-Control-Expose-Headers", "ETag, "+deduplicationHeader+", "+possiblyStaleHeader)
+	}
+	allowedMethods := "POST, OPTIONS"
+	if r.isRead {
+		allowedMethods = "GET, OPTIONS"
+		header.Set("Cache-Control", "no-store")
 	}
 	switch statusCode {
 	case http.StatusNoContent:
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key, Traceparent, Tracestate")
+		header.Set("Access-Control-Allow-Headers",
+			"Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Traceparent, Tracestate")
 		header.Set("Access-Control-Max-Age", "600")
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")
 	case http.StatusMethodNotAllowed:
-		header.Set("Allow", "POST, OPTIONS")
+		header.Set("Allow", allowedMethods)
 	case http.StatusUnsupportedMediaType:
 		header.Set("Accept-Encoding", "identity")
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

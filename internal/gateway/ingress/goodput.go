@@ -2,9 +2,9 @@ package ingress
 
 import "github.com/hivelane/hivelane/internal/wire"
 
-// CountAcknowledgments returns the number of acknowledged proposals, without the cost of GetStatistics.
+// CountAcknowledgments returns the number of acknowledged proposals and conflicts, without the cost of GetStatistics.
 func (i *Ingress) CountAcknowledgments() uint64 {
-	return i.statistics.ResultCounts[wire.StatusAcknowledged]
+	return i.statistics.ResultCounts[wire.StatusAcknowledged] + i.statistics.ResultCounts[wire.StatusConditionFailed]
 }
 
 // CountExcesses returns a number that grows while the cluster has a queue and the demand is above the usual rate. That

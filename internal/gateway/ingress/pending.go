@@ -123,7 +123,8 @@ func (i *Ingress) handleResult(_ link.Session, body []byte) error {
 		return nil
 	}
 	state := &i.shards[entry.shard]
-	if result.Status == wire.StatusAcknowledged {
+	// A conflict is committed too, so its latency is that of an acknowledgment.
+	if result.Status == wire.StatusAcknowledged || result.Status == wire.StatusConditionFailed {
 		state.acknowledgedCookie, state.acknowledgedAt = result.Cookie, i.clock.Now
 		if i.clock.Now-entry.forwardedAt < failover.ResultTimeout/2 {
 			state.timeoutCount = 0

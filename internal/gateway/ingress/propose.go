@@ -46,13 +46,14 @@ func (p *Publish) countVariableBytes() int {
 	return len(p.Topic) + len(p.Publisher) + len(p.Headers) + len(p.Payload)
 }
 
-func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Headers) []byte {
+func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Headers, expected wire.Position) []byte {
 	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, PublishExtension: p.PublishExtension}
+	command.ExpectedRetained, command.Flags = expected, p.Flags&^wire.PublishConditional
 	command.AddRetryAge(p.TransitAge)
 	content := &wire.Content{
 		UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: headers, Payload: p.Payload,
 	}
-	content.Flags &^= wire.PublishFingerprint
+	content.Flags &^= wire.PublishFingerprint | wire.PublishConditional
 	return content.Append(command.Append(buffer))
 }
 
@@ -61,6 +62,10 @@ func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Hea
 func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool) {
 	sink = i.addWatches(sink, publish.Topic)
 	hasExpiry, err := publish.validate()
+	expected, headers := wire.Position{}, publish.Headers
+	if err == nil && publish.Flags&wire.PublishConditional != 0 {
+		expected, headers, err = i.cutCondition(publish)
+	}
 	if err != nil {
 		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))
 		return true
@@ -75,13 +80,13 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		return false
 	}
 	i.statistics.PublishCount++
-	headers := publish.Headers
 	if hasExpiry && i.routes.GetFinalizedVersion() >= wire.Version6 {
 		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime())
 		headers = i.stampedHeaders
 	}
 	if leader == nil {
-		command := publish.appendCommand(make([]byte, 0, publish.countVariableBytes()+64), i.clock.UnixMicro, headers)
+		command := make([]byte, 0, publish.countVariableBytes()+64)
+		command = publish.appendCommand(command, i.clock.UnixMicro, headers, expected)
 		i.holdProposal(shard, heldProposal{
 			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge, hasExpiry: hasExpiry,
 		})
@@ -89,7 +94,8 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 	}
 	byteCount := publish.countVariableBytes()
 	buffer, start := i.beginProposal(leader, byteCount, ComputeCost(byteCount), shard, sink, tag)
-	leader.Commit(wire.EndFrame(publish.appendCommand(buffer, i.clock.UnixMicro, headers), start), stream.Immediate)
+	buffer = publish.appendCommand(buffer, i.clock.UnixMicro, headers, expected)
+	leader.Commit(wire.EndFrame(buffer, start), stream.Immediate)
 	return true
 }
 

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
-
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
@@ -29,22 +27,6 @@ func TestFallbackToMQTT31GetsTheSameAnswer(t *testing.T) {
 			checkEqual(t, fmt.Sprint("CONNACK at level ", level), hex.EncodeToString(phone.rawReceived), expected)
 		}
 	}
-}
-
-func TestConditionThatCannotBeCheckedIsRefused(t *testing.T) {
-	c := newCluster(t, 1, gateway.Config{})
-	rider, dispatcher := c.connect(0, "rider"), c.connect(1, "dispatcher")
-	rider.subscribe("trip")
-	request := packets.Publish{Topic: "trip", Retain: true, Properties: makeUser("expected_retained", "none")}
-	checkEqual(t, "PUBACK reason", dispatcher.tryPublish(request).ReasonCode, packets.PubackImplementationSpecificError)
-	request.QoS = 0
-	dispatcher.send(&request)
-	dispatcher.expectDisconnect(packets.DisconnectImplementationSpecificError)
-	_, answer := c.tryConnect(0, "driver", withWill("trip", 0), func(connect *packets.Connect) {
-		connect.WillProperties = request.Properties
-	})
-	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackImplementationSpecificError)
-	rider.expectPayloads()
 }
 
 // encodeLegacyPacket encodes a packet of MQTT 3.1 or 3.1.1, which Paho's codec cannot. A string gets its length.

@@ -151,7 +151,7 @@ func (c *connection) refuseOversizedPublish(data []byte, fault *packet.Error) (c
 	switch known := c.findRepeatedRefusal(&request); {
 	case known != nil:
 		// A new refusal would replace the saved one, whose successor may be stored already.
-		c.answerFromReceipt(known, request.QoS)
+		c.answerFromReceipt(known, &request)
 	case request.PacketID != 0 && !c.answersRefusals():
 		c.withholdPublish(request.Topic, packetBytes-maxPublishOverheadBytes, c.inbox.lastCounter, fault)
 		c.reportReconnectLoop(&request)

@@ -57,7 +57,7 @@ type lookupSink struct {
 // HandleResult implements ingress.Sink. After a failed lookup, the producer repeats the attempt.
 func (s *lookupSink) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, _ []byte) {
 	switch status {
-	case wire.StatusAcknowledged:
+	case wire.StatusAcknowledged, wire.StatusConditionFailed:
 		s.applyResult(tag, status, position, nil)
 	case wire.StatusUnknown:
 		s.applyResult(tag, s.refusal, wire.Position{}, s.detail)

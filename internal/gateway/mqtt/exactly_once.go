@@ -139,17 +139,18 @@ func (c *connection) getLowestReceiptCounter() uint64 {
 }
 
 // answerRepetition reports whether a QoS 2 publish is known to be published or refused, or is being published.
-func (c *connection) answerRepetition(packetID uint16) bool {
-	known := c.findReceipt(packetID)
+func (c *connection) answerRepetition(request *packet.Publish) bool {
+	known := c.findReceipt(request.PacketID)
 	if known == nil || !known.isPublished && !known.isRefused() {
 		return known != nil && known.isUnresolved
 	}
-	c.answerFromReceipt(known, 2)
+	c.answerFromReceipt(known, request)
 	return true
 }
 
-func (c *connection) answerFromReceipt(known *receipt, qos uint8) {
-	ack := &pendingAck{packetID: known.packetID, qos: qos, isDue: true, position: known.position}
+func (c *connection) answerFromReceipt(known *receipt, request *packet.Publish) {
+	ack := &pendingAck{packetID: known.packetID, qos: request.QoS, isDue: true, position: known.position}
+	ack.condition = findCondition(request)
 	if known.isRefused() {
 		ack.refusal = packet.NewError(known.refusal, "the publish with packet identifier %d was refused on an earlier connection", known.packetID)
 	}

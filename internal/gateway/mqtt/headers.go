@@ -20,7 +20,7 @@ const (
 	propertyAfter      = "after"
 	propertyProducerID = "producer_id"
 	propertyCounter    = "counter"
-	// propertyExpectedRetained is reserved for a conditional publish.
+	// propertyExpectedRetained has the condition of a publish (condition.go).
 	propertyExpectedRetained = "expected_retained"
 
 	gapTopic   = "$hivelane/gap"
@@ -111,8 +111,7 @@ func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Hea
 	for property := range properties.All() {
 		if property.ID == packet.UserProperty {
 			if string(property.Name) == propertyExpectedRetained {
-				return nil, packet.NewError(packet.ReasonImplementationError,
-					"the user property %s is a condition that this gateway cannot check", propertyExpectedRetained)
+				continue
 			}
 			if needsEscape(property.Name) || !wire.IsServerHeader(property.Name) {
 				headers = wire.AppendBytes16(appendUserHeaderName(headers, property.Name), property.Value)

@@ -84,6 +84,9 @@ type pendingAck struct {
 	isDuplicate  bool
 	// isWithheld means that the publish gets no answer (delayed_close.go).
 	isWithheld bool
+	// condition is nil for an unconditional publish. With isConflict, position is that of the retained message.
+	isConflict bool
+	condition  *wire.Position
 	position   wire.Position
 	refusal    *packet.Error
 	receipt    *receipt
@@ -121,7 +124,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		return false, nil
 	}
 	if known := c.findRepeatedRefusal(&request); known != nil && known.digest == computeSizeDigest(len(raw.Body)) {
-		c.answerFromReceipt(known, request.QoS)
+		c.answerFromReceipt(known, &request)
 		return true, nil
 	}
 	if request.QoS == 1 && len(c.inbox.receipts) > 0 && c.repeatQoS1Refusal(&request) {
@@ -133,7 +136,7 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 		switch {
 		case !c.matchReceipt(&request, digest):
 			return false, nil
-		case c.answerRepetition(request.PacketID):
+		case c.answerRepetition(&request):
 			return true, nil
 		case c.lacksReceiptMemory():
 			return true, packet.NewError(packet.ReasonServerUnavailable, "the gateway has no memory for more QoS 2 publishes that await their PUBREL")
@@ -172,7 +175,11 @@ func (c *connection) preparePublish(request *packet.Publish, message *producer.R
 	if refusal != nil {
 		return nil, refusal
 	}
-	if message.Headers, refusal = appendHeaders(c.server.headers[:0], request.Properties); refusal != nil {
+	message.Headers = c.server.headers[:0]
+	if refusal = addCondition(request, message); refusal != nil {
+		return nil, refusal
+	}
+	if message.Headers, refusal = appendHeaders(message.Headers, request.Properties); refusal != nil {
 		return nil, refusal
 	}
 	// A client with positions can later subscribe from before this message.
@@ -274,6 +281,7 @@ func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
 		ack = new(pendingAck)
 	}
 	*ack = pendingAck{packetID: request.PacketID, qos: request.QoS, isDuplicate: request.Duplicate}
+	ack.condition = findCondition(request)
 	return ack
 }
 
@@ -304,6 +312,10 @@ func (c *connection) handleOutcome(outcome producer.Outcome) {
 	}
 	if outcome.Kind == producer.Acknowledged {
 		ack.isDue, ack.position = true, outcome.Position
+		return
+	}
+	if outcome.Status == wire.StatusConditionFailed {
+		c.answerConflict(ack, &outcome)
 		return
 	}
 	if errors.Is(outcome.Err, errWithheld) {
@@ -385,6 +397,9 @@ func (c *connection) sendAck(ack *pendingAck) {
 	case c.sendsPositions && !ack.position.IsZero():
 		s.properties = s.appendPosition(s.properties[:0], ack.position)
 		answer.Properties = s.properties
+	}
+	if ack.condition != nil {
+		answer.Properties = s.buildConditionProperties(ack)
 	}
 	c.sendAnswer(&answer, detail, stream.Deferred)
 }

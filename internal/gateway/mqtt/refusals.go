@@ -98,7 +98,7 @@ func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
 	switch {
 	case known == nil || !known.isRefused():
 	case request.Duplicate && c.answersRefusals() && known.digest == computeQoS1Digest(request.Topic, request.Payload):
-		c.answerFromReceipt(known, 1)
+		c.answerFromReceipt(known, request)
 		return true
 	default:
 		c.removeReceipt(known)

@@ -56,6 +56,9 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	if err := validateTopic(request); err != nil {
 		return nil, err
 	}
+	if _, hasCondition := request.Properties.FindUser(propertyExpectedRetained); hasCondition {
+		return nil, packet.NewError(packet.ReasonImplementationError, "a will cannot have %s", propertyExpectedRetained)
+	}
 	headers, err := appendHeaders(nil, request.Properties)
 	if err != nil {
 		return nil, err

@@ -45,6 +45,8 @@ type connection struct {
 	acceptsMergedGaps, usesSaveFlags bool
 	// writeIntervalMillis is that field of the last wire.Pong.
 	writeIntervalMillis uint16
+	// retainedReadCount counts the unanswered reads.
+	retainedReadCount uint16
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
@@ -143,6 +145,8 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleLeaveGroup(body)
 	case wire.TypeSaveCheckpoint:
 		return c.handleSaveCheckpoint(body)
+	case wire.TypeReadRetained:
+		return c.handleReadRetained(body)
 	case wire.TypeRefreshToken:
 		return c.handleRefreshToken(body)
 	}
@@ -186,7 +190,7 @@ func (c *connection) sendWelcome() {
 		ClusterID: g.Cluster.ID, ShardCount: uint32(g.Cluster.ShardCount), NodeName: g.Self.Name,
 		ShardKeys:  g.Cluster.ShardKeys,
 		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil, ClusterTime: g.Clock.GetClusterTime(),
-		Machine: xxhash.Sum64String(cmp.Or(g.Self.Machine, g.Self.Name)) | 1,
+		Machine: xxhash.Sum64String(cmp.Or(g.Self.Machine, g.Self.Name)) | 1, AcceptsRetainedReads: true,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()

@@ -62,9 +62,10 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
-	// machine and acceptsRunningCalls are those fields of the welcome.
-	machine             uint64
-	acceptsRunningCalls bool
+	// machine, acceptsRunningCalls and acceptsRetainedReads are those fields of the welcome.
+	machine              uint64
+	acceptsRunningCalls  bool
+	acceptsRetainedReads bool
 	// isStandby marks standbyState.connection.
 	isStandby bool
 	// isHelloTokenReplaced means that a refusal of the handshake does not apply to the current token.
@@ -211,6 +212,8 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		return &StatusError{Status: failure.Status, Detail: failure.Detail}
 	case wire.TypeCheckpointResult:
 		return c.core.handleCheckpointResult(body)
+	case wire.TypeReadRetainedResult:
+		return c.core.handleReadResult(body)
 	case wire.TypeGoAway:
 		c.recordGoAway()
 		return errGoAway
@@ -232,6 +235,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
 	c.machine, c.acceptsRunningCalls = welcome.Machine, welcome.AcceptsRunningCalls
+	c.acceptsRetainedReads = welcome.AcceptsRetainedReads
 	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now
@@ -343,7 +347,7 @@ func (c *Connection) pollKeepalive(now time.Duration) {
 func (c *Connection) HasOutput() bool {
 	core := c.core
 	return core.ingress == c && core.producer.HasAttempt() || core.egress == c && len(core.unsentIDs) > 0 ||
-		c.isPingDue || len(c.control) > 0
+		c.isPingDue || len(c.control) > 0 || c.hasUnsentReads()
 }
 
 // estimateServerClock returns a value that the server's clock had reached at localTime.
@@ -362,7 +366,7 @@ func (c *Connection) AppendOutput(now time.Duration, buffer []byte) []byte {
 		buffer = c.appendPing(buffer)
 	}
 	if core.egress == c {
-		buffer = core.appendSubscribes(buffer, limit)
+		buffer = c.appendReads(core.appendSubscribes(buffer, limit), limit)
 	}
 	if core.ingress == c {
 		frame := wire.Publish{SentAtMillis: c.estimateServerClock(now)}

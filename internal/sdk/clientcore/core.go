@@ -87,6 +87,8 @@ const (
 	EventCheckpointSaved
 	// EventRetainedEnd is the end marker of wire.StartRetained.
 	EventRetainedEnd
+	// EventRetainedRead answers ReadRetained with Err, with Position and Content, or with neither if there is no message.
+	EventRetainedRead
 	// EventGroupMessage means that TakeBatch may have a batch for a member.
 	EventGroupMessage
 )
@@ -137,6 +139,8 @@ type Core struct {
 	// checkpointSaves are the unanswered requests on the egress connection.
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32
+	// reads is nil before the first ReadRetained.
+	reads *retainedReads
 	memberSet
 	standby      standbyState
 	runningCalls []runningCalls
@@ -234,8 +238,10 @@ func (c *Core) AbandonPublish(now time.Duration, counter uint64, cause error) {
 }
 
 func (c *Core) handleOutcome(outcome producer.Outcome) {
-	event := Event{Kind: EventPublished, Context: outcome.Request.Context, Position: outcome.Position}
-	if outcome.Kind != producer.Acknowledged {
+	event := Event{Kind: EventPublished, Context: outcome.Request.Context}
+	if outcome.Kind == producer.Acknowledged {
+		event.Position = outcome.Position
+	} else {
 		event.Err = c.RejectPublish(c.now, &outcome.Request, c.describeFailure(outcome))
 	}
 	c.config.HandleEvent(event)
@@ -272,6 +278,7 @@ func (c *Core) Close(now time.Duration, cause error) {
 	}
 	c.producer.AbandonAll(now, cause)
 	c.endAllSubscriptions(cause)
+	c.failAllReads(cause)
 	c.config.HandleEvent(Event{Kind: EventClosed, Err: cause})
 }
 

@@ -35,6 +35,14 @@ func (e *StatusError) Is(target error) bool {
 	return isStatus && other.Status == e.Status
 }
 
+// ConflictError is the cause of a publish that was refused with wire.StatusConditionFailed.
+type ConflictError struct {
+	// Current is the position of the topic's retained message, or zero if there is none.
+	Current wire.Position
+}
+
+func (e *ConflictError) Error() string { return wire.DescribeConflict(e.Current) }
+
 // PublishError is the outcome of a publish that was not acknowledged.
 type PublishError struct {
 	Topic string
@@ -91,6 +99,8 @@ func (c *Core) BuildRetry(now time.Duration, failure error) (producer.Request, e
 func (c *Core) describeFailure(outcome producer.Outcome) error {
 	statusErr := &StatusError{Status: outcome.Status, Detail: string(outcome.Detail)}
 	switch {
+	case outcome.Status == wire.StatusConditionFailed:
+		return &ConflictError{Current: outcome.Position}
 	case outcome.Err == nil:
 		return statusErr
 	case c.closeErr == nil && c.ingress == nil && c.selector.lastErr != nil:

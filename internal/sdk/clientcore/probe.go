@@ -75,7 +75,7 @@ func (p *probe) getDeadline() (deadline time.Duration, found bool) {
 func (c *Connection) hasUnansweredRequest() bool {
 	core := c.core
 	return core.ingress == c && core.producer.IsAwaitingAnswer() ||
-		core.egress == c && core.unansweredSubscribeCount+len(core.checkpointSaves) > 0
+		(core.egress == c && core.unansweredSubscribeCount+len(core.checkpointSaves)+core.reads.countUnanswered() > 0)
 }
 
 // pollProbe starts a probe or advances it.

@@ -143,6 +143,7 @@ func (c *Core) failUnavailableRoles(now time.Duration) {
 	if isAbsent(wire.RoleEgress) {
 		c.neededRoles &^= wire.RoleEgress
 		c.endAllSubscriptions(errNoEgressRole)
+		c.failAllReads(errNoEgressRole)
 	}
 }
 

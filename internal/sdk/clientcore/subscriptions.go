@@ -97,6 +97,7 @@ func (c *Core) resetSubscriptions() {
 		c.resetMember(s)
 	}
 	c.failCheckpointSaves()
+	c.reads.requeueAll()
 }
 
 func (c *Core) markSent(s *Subscription) {

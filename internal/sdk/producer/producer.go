@@ -212,13 +212,15 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	entry.isAmbiguous = entry.isAmbiguous || !hadNoEffect
 	// While another attempt is unanswered, it can still be acknowledged. So can a retry that has had none of its own.
 	isFinal := entry.unansweredCount == 0 && entry.windowOffset != 0 && (result.Status.IsRefusal() || result.Status == wire.StatusUnknown)
+	// The shard has recorded these two outcomes, and repeats them to every other attempt.
+	isRecorded := result.Status == wire.StatusAcknowledged || result.Status == wire.StatusConditionFailed
 	topic := entry.topic
-	if result.Status == wire.StatusAcknowledged {
+	if isRecorded {
 		p.window.recordAcknowledgment(now, entry)
 		p.measureBacklog(now, entry)
 	}
 	switch {
-	case result.Status == wire.StatusAcknowledged || isFinal:
+	case isRecorded || isFinal:
 		if topic.hadNoLeader {
 			topic.window = max(topic.window, failoverWindow)
 		}
@@ -412,9 +414,12 @@ func (p *Producer) resolve(now time.Duration, entry *publish, position wire.Posi
 	request := &outcome.Request
 	request.Topic, request.Headers, request.Payload = entry.splitData()
 	request.Flags, request.Context, request.Counter = entry.flags, entry.context, entry.getCounter()
-	if err == nil && entry.status == wire.StatusAcknowledged {
+	switch {
+	case err == nil && entry.status == wire.StatusAcknowledged:
 		outcome.Kind, outcome.Position = Acknowledged, position
-	} else if entry.mayHaveEffect() {
+	case entry.status == wire.StatusConditionFailed:
+		outcome.Position = position
+	case entry.mayHaveEffect():
 		outcome.Kind, request.RetryAge = Unknown, max(now-entry.firstSentAt, 1)
 		p.recordAbandoned(entry)
 	}

@@ -39,8 +39,9 @@ const (
 // Outcome resolves a publish. Its byte slices are valid only during the HandleOutcome call.
 type Outcome struct {
 	// Request has Counter and RetryAge set, so that Add repeats an Unknown publish without duplicating it.
-	Request  Request
-	Kind     OutcomeKind
+	Request Request
+	Kind    OutcomeKind
+	// Position is that of the retained message if Status is wire.StatusConditionFailed.
 	Position wire.Position
 	// Status is the last answer to an attempt, or StatusAcknowledged if no attempt failed.
 	Status wire.Status

@@ -1,0 +1,96 @@
+package mqtt_test
+
+import (
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func makeConditional(payload, condition string, otherProperties ...string) packets.Publish {
+	properties := makeUser(append(otherProperties, "expected_retained", condition)...)
+	return packets.Publish{Topic: "trip", Payload: []byte(payload), Retain: true, Properties: properties}
+}
+
+func TestConditionalPublishIsAnsweredWithAPosition(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, ann, bob := c.connect(0, "rider"), c.connect(0, "ann"), c.connect(1, "bob")
+	rider.subscribe("trip")
+	success := ann.tryPublish(makeConditional("ann", "none"))
+	position := getUser(success.Properties, "position")
+	checkEqual(t, "reason of the success", success.ReasonCode, 0)
+	checkEqual(t, "echoed condition", getUser(success.Properties, "expected_retained"), "none")
+
+	request := makeConditional("bob", "none")
+	conflict := bob.tryPublish(request)
+	checkEqual(t, "reason of the conflict", conflict.ReasonCode, packets.PubackImplementationSpecificError)
+	checkEqual(t, "position in the conflict", getUser(conflict.Properties, "position"), position)
+	request.QoS, request.PacketID = 2, bob.takePacketID()
+	bob.send(&request)
+	refusal := expect[*packets.Pubrec](bob)
+	checkEqual(t, "reason of the conflict at QoS 2", refusal.ReasonCode, packets.PubrecImplementationSpecificError)
+	checkEqual(t, "position in the conflict at QoS 2", getUser(refusal.Properties, "position"), position)
+
+	checkEqual(t, "reason of the successor", bob.tryPublish(makeConditional("arrived", position)).ReasonCode, 0)
+	for _, message := range rider.expectPayloads("ann", "arrived") {
+		checkEqual(t, "number of delivered user properties", len(message.Properties.User), 0)
+	}
+}
+
+func TestRepeatedWinnerGetsNoConflict(t *testing.T) {
+	for expectedReason, properties := range map[byte][]string{
+		packets.PubackUnspecifiedError: nil,
+		packets.PubackSuccess:          {"producer_id", "ann", "counter", "1"},
+	} {
+		c, request := newCluster(t, 1, gateway.Config{}), makeConditional("ann", "none", properties...)
+		checkEqual(t, "reason of the first copy", c.connect(0, "ann", withSession(60)).tryPublish(request).ReasonCode, 0)
+		request.Duplicate = true
+		answer := c.resume(1, "ann", withSession(60)).tryPublish(request)
+		checkEqual(t, "reason of the repetition", answer.ReasonCode, expectedReason)
+	}
+
+	c, request := newCluster(t, 1, gateway.Config{}), makeConditional("ann", "none")
+	request.QoS, request.PacketID = 2, 1
+	for index, connect := range []func(int, string, ...connectOption) *client{c.connect, c.resume} {
+		ann := connect(index, "ann", withSession(60))
+		request.Duplicate = index > 0
+		ann.send(&request)
+		answer := expect[*packets.Pubrec](ann)
+		checkEqual(t, "reason at QoS 2", answer.ReasonCode, 0)
+		checkEqual(t, "echoed condition at QoS 2", getUser(answer.Properties, "expected_retained"), "none")
+	}
+}
+
+func TestConditionThatCannotBeCheckedIsRefused(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, dispatcher := c.connect(0, "rider"), c.connect(1, "dispatcher")
+	rider.subscribe("trip")
+	request, unretained := makeConditional("x", "none"), makeConditional("x", "none")
+	unretained.Retain = false
+	for _, invalid := range []packets.Publish{
+		unretained, makeConditional("x", ""), makeConditional("x", "0:0"),
+		makeConditional("x", "none", "expected_retained", "none"),
+	} {
+		checkEqual(t, "PUBACK reason", dispatcher.tryPublish(invalid).ReasonCode, packets.PubackImplementationSpecificError)
+	}
+	dispatcher.send(&request) // It has QoS 0.
+	dispatcher.expectDisconnect(packets.DisconnectImplementationSpecificError)
+	_, answer := c.tryConnect(0, "driver", withWill("trip", 0), func(connect *packets.Connect) {
+		connect.WillProperties = request.Properties
+	})
+	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackImplementationSpecificError)
+	rider.expectPayloads()
+}
+
+func TestConditionIsRefusedBeforeFinalization(t *testing.T) {
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, wire.MaxRetryAge, func(c *cluster) {
+		c.finalizedVersion = wire.MinPeerProtocolVersion
+	})
+	rider := c.connect(0, "rider")
+	rider.subscribe("trip")
+	answer := c.connect(1, "ann").tryPublish(makeConditional("x", "none"))
+	checkEqual(t, "PUBACK reason", answer.ReasonCode, packets.PubackImplementationSpecificError)
+	rider.expectPayloads()
+}
