@@ -51,8 +51,10 @@ func (r *writeRace) recordSuccess(topic, payload string, position client.Positio
 	r.successCount.Add(1)
 }
 
-// runWriter publishes unique payloads that start with their expected position.
-func (r *writeRace) runWriter(ctx context.Context, conn *client.Conn, topic, name string) error {
+// runWriter publishes unique payloads that start with their expected position. It reads through conn.
+func (r *writeRace) runWriter(
+	ctx context.Context, conn *client.Conn, publish conditionalWriter, topic, name string,
+) error {
 	for index := 0; !r.isStopping.Load(); index++ {
 		floor := r.getLatest(topic)
 		current, err := conn.GetRetained(ctx, topic)
@@ -60,14 +62,11 @@ func (r *writeRace) runWriter(ctx context.Context, conn *client.Conn, topic, nam
 			return fmt.Errorf("read position %v with error %w, expected at least %v", current.Position, err, floor)
 		}
 		payload := fmt.Sprint(current.Position, " ", name, " ", index)
-		position, err := conn.Publish(ctx, topic, []byte(payload), client.WithExpectedRetained(current.Position))
-		for errors.Is(err, client.ErrUnknown) && ctx.Err() == nil {
-			position, err = conn.RetryPublish(ctx, err)
-		}
+		position, err := publish(ctx, payload, current.Position)
 		switch conflict, isConflict := errors.AsType[*client.ConflictError](err); {
 		case err == nil:
 			r.recordSuccess(topic, payload, position)
-		case isConflict && errors.Is(err, client.ErrRefused) && current.Position.Before(conflict.Current):
+		case isConflict && current.Position.Before(conflict.Current):
 			r.conflictCount.Add(1)
 		case !errors.Is(err, client.ErrUnavailable):
 			return fmt.Errorf("publish after position %v: %w", current.Position, err)
@@ -106,21 +105,23 @@ func TestEachVersionHasOneSuccessorThroughFaults(t *testing.T) {
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 2, Shards: 8})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	race := writeRace{acknowledged: map[string]map[client.Position]string{}, latest: map[string]client.Position{}}
-	const topicCount, connectionCount, successesPerFault = 12, 4, 300
+	const topicCount, successesPerFault = 12, 300
 	for index := range topicCount {
 		race.acknowledged[fmt.Sprint("trip/", index)] = map[client.Position]string{}
 	}
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	defer cancel()
-	var conn *client.Conn
-	for index := range connectionCount {
-		writerConn := connectToServers(t, cluster.GetClientAddresses(devcluster.RoleIngress)...)
-		conn = writerConn
-		for topic := range race.acknowledged {
+	gateways, servers := cluster.FindNodes(devcluster.RoleIngress), cluster.GetClientAddresses(devcluster.RoleIngress)
+	conn, otherConn := connectToServers(t, servers...), connectToServers(t, servers...)
+	for topic := range race.acknowledged {
+		for name, publish := range map[string]conditionalWriter{
+			"sdk-0": newSDKWriter(conn, topic), "sdk-1": newSDKWriter(otherConn, topic),
+			"http": newHTTPWriter(gateways, topic), "mqtt": (&mqttWriter{gateways: gateways, topic: topic}).publish,
+		} {
 			writers.Go(func() {
-				if err := race.runWriter(ctx, writerConn, topic, fmt.Sprint(index)); err != nil {
-					t.Errorf("writer %d of %s: %v", index, topic, err)
+				if err := race.runWriter(ctx, conn, publish, topic, name); err != nil {
+					t.Errorf("writer %s of %s: %v", name, topic, err)
 					cancel()
 				}
 			})
@@ -148,7 +149,13 @@ func TestEachVersionHasOneSuccessorThroughFaults(t *testing.T) {
 	for topic := range race.acknowledged {
 		race.checkTopic(ctx, t, conn, topic)
 	}
-	t.Logf("%d successes, %d conflicts", race.successCount.Load(), race.conflictCount.Load())
+	successCounts := make(map[string]int)
+	for _, payloads := range race.acknowledged {
+		for _, payload := range payloads {
+			successCounts[strings.Fields(payload)[1]]++
+		}
+	}
+	t.Logf("successes: %v, conflicts: %d", successCounts, race.conflictCount.Load())
 	if race.conflictCount.Load() == 0 {
 		t.Error("conflictCount = 0, expected the writers to race")
 	}

@@ -18,8 +18,8 @@ meant different things to the two, and the test that compares their digests fail
 
 **Almost missed.** The HTTP port had relied on browsers sending `Origin`, which they omit in a same-origin `GET`. Without credentials, a read now checks `Host`.
 
-**Checks.** `TestEachVersionHasOneSuccessorThroughFaults` races 48 SDK writers on 12 topics while both gateways and a broker are killed and another is paused. One run had
-2,684 successes and 4,293 conflicts. It failed when the condition was deliberately checked before the search for a duplicate.
+**Checks.** `TestEachVersionHasOneSuccessorThroughFaults` races two SDK writers, one over HTTP and one over MQTT on each of 12 topics, while both gateways and a broker are killed and another is paused. Nine runs
+each had about 2,000 successes and 4,000 conflicts. It failed when the condition was deliberately checked before the search for a duplicate.
 
 **Cost.** An ordinary publish gains a few branches and no allocation. On a machine with a load average near 60, alternating runs took, in ns per publish:
 
@@ -30,5 +30,5 @@ meant different things to the two, and the test that compares their digests fail
 
 That noise would hide a cost of several percent.
 
-**Not done.** The throughput of conditional publishes and reads is not measured. The simulator and `verify` do not check them for linearizability, and the race has no MQTT or HTTP writer.
+**Not done.** The throughput of conditional publishes and reads is not measured. The simulator and `verify` do not check them for linearizability. The race uses no credentials and no QoS 2.
 History, latest-only subscriptions, Server-Sent Events, request and reply, and `pub --from-json` are not built.
