@@ -66,7 +66,7 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 	answer.NodeReport = a.nodeReport.Load()
 	if currentLeader != nil {
 		view := currentLeader.buildView(nil)
-		answer.HasLeader, answer.IsRolledBack = view.HasCatalogQuorum() || view.IsRolledBack(), view.IsRolledBack()
+		answer.HasLeader, answer.IsRolledBack = view.HasLeader(), view.IsRolledBack()
 	}
 	revision := state.GetRevision()
 	if len(report.Replicas) > 0 {

@@ -169,7 +169,7 @@ func (l *leader) runMonitor() {
 			l.mutex.Unlock()
 		}
 		view := l.getRecentView()
-		if !view.HasCatalogQuorum() {
+		if !view.HasLeader() {
 			continue
 		}
 		if !view.IsInconclusive() {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +66,22 @@ func TestRolledBackCatalogRepairsButRecreatesNothing(t *testing.T) {
 	checkEqual(t, "fenced or re-created shards", c.countRecreatedShards(), 0)
 	checkEqual(t, "unavailable shards", status.UnavailableShardCount, expectedCount)
 	checkEqual(t, "under-replicated shards", status.UnderReplicatedShardCount, expectedCount)
+}
+
+// A refused broker sends no report, like a killed one, but it runs and votes.
+func TestRolledBackCatalogAdvisesOnlyItsRebuild(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	voters := []uint64{c.brokers[0].DirectoryID, c.brokers[1].DirectoryID, c.brokers[2].DirectoryID}
+	c.controller.SetVoters(voters[0], voters)
+	c.commit(c.state.RecordRollback(c.brokers[1].Info.Name), nil)
+	c.kill(c.brokers[1:]...)
+	c.run(time.Minute)
+	status := c.getStatus()
+	checkEqual(t, "catalog leader", status.Catalog.Leader, c.brokers[0].Info.Name)
+	checkEqual(t, "unavailable shards", status.UnavailableShardCount, status.ShardCount)
+	text := strings.Join(status.Problems, "\n")
+	checkEqual(t, "advice to rebuild in "+text, strings.Contains(text, "`hivelane recover --catalog`"), true)
+	for _, wrongText := range []string{"recover broker", "restart", "no reachable leader"} {
+		checkEqual(t, wrongText+" in "+text, strings.Contains(text, wrongText), false)
+	}
 }

@@ -177,7 +177,7 @@ func (v *View) BuildStatus() *Status {
 	status.Add(problem.NewList(problem.DiskFailed, v.describeFailedDisks())...)
 	status.Add(problem.NewList(problem.DiskSlow, v.describeSlowDisks())...)
 	status.Add(problem.NewList(problem.Configuration, state.listZoneProblems())...)
-	if !v.HasCatalogQuorum() {
+	if !v.HasLeader() {
 		// Only a leader knows voters. It still leads, so most of them have answered it within Raft's lease.
 		status.MarkCatalogUnavailable(len(v.voters) > 0)
 	}
@@ -275,7 +275,11 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 			len(state.Brokers), state.FounderCount)
 		return
 	}
-	if len(blockingNames) > 0 {
+	if v.IsRolledBack() && status.UnavailableShardCount > 0 {
+		// The brokers in blockingNames may be running witnesses, with the last copies of acknowledged messages.
+		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
+			"%d shards are unavailable or have no report until the catalog is rebuilt", status.UnavailableShardCount)
+	} else if len(blockingNames) > 0 {
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
 			"%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
 				"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))

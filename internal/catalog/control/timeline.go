@@ -87,11 +87,13 @@ func (s *State) RecordRollback(witnessName string) *Change {
 	return change
 }
 
-// DescribeRollback returns the problem of a state with a RollbackWitness.
+// DescribeRollback returns the problem of a state with a RollbackWitness. That is a restored broker if the restored
+// voters have committed changes and then elected a survivor, so the text does not say which side was restored.
 func DescribeRollback(witnessName string) problem.Problem {
-	return problem.New(problem.CatalogRolledBack, "the catalog lacks changes that %s has seen, because its voters "+
-		"run on restored volumes; it re-creates no shard and admits no broker with such changes, until "+
-		"`hivelane recover --catalog` rebuilds it from their state", witnessName)
+	return problem.New(problem.CatalogRolledBack, "the catalog's history has split, because most voters have started "+
+		"from restored volumes, and its leader lacks changes that %s has seen; brokers with such changes count as "+
+		"down although they may be running, and no shard is re-created, until `hivelane recover --catalog` rebuilds "+
+		"the catalog", witnessName)
 }
 
 func (v *View) describeRollback(status *Status) {
@@ -103,6 +105,9 @@ func (v *View) describeRollback(status *Status) {
 
 // IsRolledBack reports whether the view's state has a RollbackWitness.
 func (v *View) IsRolledBack() bool { return v.state.RollbackWitness != "" }
+
+// HasLeader is HasCatalogQuorum, except after a rollback: refused brokers then vote without sending reports.
+func (v *View) HasLeader() bool { return v.HasCatalogQuorum() || v.IsRolledBack() }
 
 // HasMemberOn reports whether the process node has a member on record.
 func (s *State) HasMemberOn(node wire.NodeID) bool { return s.collectMemberNodes()[node] }
