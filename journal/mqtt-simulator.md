@@ -102,7 +102,7 @@ Each of those five seeds passes with its fix. A seed takes about 0.17 s of CPU t
 |---|---|---|
 | A gateway whose wall clock was ahead took a QoS 2 repetition for an old one, and stored it again | 1 in 2,000 seeds | Fixed by the [cluster's time](cluster-time.md) |
 | A PUBCOMP followed the server's DISCONNECT | 1 in 2,000 | Fixed |
-| A repetition lacks the DUP flag under clock skew | 1 in 1,500 | Open: [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) |
+| A repetition lacks the DUP flag under clock skew | 1 in 1,500 | Fixed: [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) |
 | A DISCONNECT's expiry of 0 was saved only after a publish that waited for its shard, so a takeover resumed the session | 1 in 20,000 | Fixed |
 | Each handshake waited 3 s anew for a dead broker's clock, so a client with a timeout of 1 s could not connect | 1 in 20,000 | Fixed |
 

@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -129,16 +128,37 @@ func TestNativePublishGetsItsExpiryFromTheGateway(t *testing.T) {
 }
 
 func TestRepetitionHasTheDUPFlagWithAPublishersClockAhead(t *testing.T) {
+	for _, filter := range []string{"trip/42", "trip/+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		c.gateways[1].StepWallClock(20 * time.Second)
+		rider := c.connect(0, "rider", withSession(60))
+		rider.subscribe(filter)
+		c.connect(1, "driver").publish("trip/42", "unsaved")
+		checkEqual(t, "DUP of the first attempt", expect[*packets.Publish](rider).Duplicate, false)
+		c.gateways[0].Kill()
+		c.gateways[1].StepWallClock(-20 * time.Second)
+		repeated := c.resume(1, "rider", withSession(60)).expectPayloads("unsaved")[0]
+		checkEqual(t, "DUP of the repetition", repeated.Duplicate, true)
+	}
+}
+
+func TestRepetitionHasTheDUPFlagAfterASecondResumeWithTheGatewaysClockBehind(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
-	c.gateways[1].StepWallClock(20 * time.Second)
+	c.gateways[1].StepWallClock(-time.Hour)
 	rider := c.connect(0, "rider", withSession(60))
 	rider.subscribe("trip/42")
-	c.connect(1, "driver").publish("trip/42", "unsaved")
-	rider.expectPayloads("unsaved")
+	c.connect(0, "driver").publish("trip/42", "first")
+	c.connect(0, "driver").publish("trip/42", "second")
+	rider.expectPayloads("first", "second")
 	c.gateways[0].Kill()
-	c.gateways[1].StepWallClock(-20 * time.Second)
-	repeated := c.resume(1, "rider", withSession(60)).expectPayloads("unsaved")[0]
-	knownbug.Expect(t, "SIM-3", !repeated.Duplicate, "the repetition has DUP=%t", repeated.Duplicate)
+	// The second connection repeats only one of the two.
+	rider = c.resume(1, "rider", withSession(60), withReceiveMaximum(1))
+	checkEqual(t, "DUP of the second attempt", expect[*packets.Publish](rider).Duplicate, true)
+	rider.closeSocket()
+	c.run(2 * time.Second)
+	for _, repeated := range c.resume(1, "rider", withSession(60)).expectPayloads("first", "second") {
+		checkEqual(t, "DUP of "+string(repeated.Payload), repeated.Duplicate, true)
+	}
 }
 
 func TestOnlyTheNodeWithTheWrongClockMeasuresASkew(t *testing.T) {

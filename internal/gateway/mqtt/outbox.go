@@ -104,10 +104,14 @@ type outbox struct {
 	isBlocked bool
 	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
 	lacksFinalSave bool
+	// isSavingLead is set until the record has timestampLeadMicro.
+	isSavingLead bool
 	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
 	countedCopyBytes int32
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
 	sentUntilUnixMicro int64
+	// timestampLeadMicro bounds how far those of this connection are ahead of the cluster time (duplicate_flag.go).
+	timestampLeadMicro int64
 }
 
 func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
@@ -264,7 +268,8 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	if c.isStoppingDeliveries(message.QoS) || !c.releasePassedReservations(next) {
 		return false
 	}
-	if message.QoS == 2 && !c.hasDeliverySlot(next) {
+	if (message.QoS == 2 && !c.hasDeliverySlot(next)) ||
+		(message.QoS == 1 && c.awaitsTimestampLead(next, content.UnixMicro)) {
 		return false
 	}
 	verdict := c.addProperties(&message, next, &content)
@@ -321,21 +326,6 @@ func (c *connection) sendDelivery(next *delivery) bool {
 		c.UpdateUsage()
 	}
 	return true
-}
-
-// mayHaveBeenSent reports whether a delivery without a reserved packet identifier needs the DUP flag.
-func (c *connection) mayHaveBeenSent(next *delivery, unixMicro int64) bool {
-	source := next.subscription
-	switch next.kind {
-	case kindLive:
-		return unixMicro <= source.sentUntilUnixMicro
-	case kindRetained:
-		return unixMicro <= source.sentUntilUnixMicro && !source.hasRetainedRequest
-	case kindGapNotice:
-		return c.outbox.lacksFinalSave && source.sentUntilUnixMicro != 0 && c.getAge() < reservationLifetime
-	default:
-		return false
-	}
 }
 
 // isOwnMessage also compares the subject, because another subject can find a client ID with the same origin.

@@ -45,6 +45,8 @@ type sessionRecord struct {
 	// clockReadings has lower bounds at the write.
 	writtenAtUnixMicro int64
 	clockReadings      []clockReading
+	// timestampLeadMicro (version 6) is the outbox's value. It refers to the cluster time of clusterEpoch (version 6).
+	timestampLeadMicro, clusterEpoch int64
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
 	earlierWills []willReference
 	// willToken is 0 if no will is pending.
@@ -101,6 +103,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		record.expiry = c.session.expiry
 	}
 	record.earlierWills, record.writtenAtUnixMicro = c.will.earlier, c.server.clock.UnixMicro
+	record.timestampLeadMicro, record.clusterEpoch = c.outbox.timestampLeadMicro, c.server.clock.GetClusterTime().Epoch
 	if c.will.isPending {
 		record.willToken, record.willShard = c.session.token, c.will.shard
 		if !c.will.isDiscarded && !c.isWillRefused() {
@@ -133,6 +136,7 @@ func (r *sessionRecord) encode() []byte {
 	if r.isVersion6 {
 		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
 		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(r.timestampLeadMicro)), uint64(r.clusterEpoch))
 	} else {
 		buffer = append(buffer, extendedSessionFormat)
 	}
@@ -250,6 +254,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	case version6SessionFormat:
 		r.ReadBytes32() // The padding.
 		record.isVersion6, record.pendingEntries = true, readPendingEntries(&r)
+		record.timestampLeadMicro, record.clusterEpoch = int64(r.ReadUint64()), int64(r.ReadUint64())
 		fallthrough
 	case extendedSessionFormat:
 		record.readExtension(&r)

@@ -181,6 +181,7 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 
 	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
 	h.outbox.pool = continuePool(stored, h.session.token)
+	h.outbox.timestampLeadMicro = h.server.measureTimestampLead(h.server.clock.UnixMicro)
 	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
 	hasEnded := h.hasExpiryMark
 	if stored != nil {
@@ -202,12 +203,8 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	}
 	if h.isSessionPresent {
 		state.entries = stored.pendingEntries
-		h.outbox.sentUntilUnixMicro, h.savedAtUnixMicro = stored.sentUntilUnixMicro, stored.writtenAtUnixMicro
-		if stored.owner != 0 {
-			// The previous connection made no final save, so it may have sent anything until now.
-			h.outbox.lacksFinalSave = true
-			h.outbox.sentUntilUnixMicro = max(stored.sentUntilUnixMicro, h.server.clock.UnixMicro+maxClockOffset.Microseconds())
-		}
+		h.outbox.sentUntilUnixMicro, h.outbox.lacksFinalSave = h.server.computeSentUntil(stored), stored.owner != 0
+		h.savedAtUnixMicro = stored.writtenAtUnixMicro
 		for _, resumed := range stored.subscriptions {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
 			resumed.firstShard, _ = h.server.findFirstShard(resumed.filter)

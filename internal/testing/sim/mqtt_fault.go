@@ -31,7 +31,7 @@ func (s *Simulation) recordMQTTFault(kind FaultKind, n *node) {
 	case FaultSplit, FaultCutLink, FaultCongestion, FaultDelay, FaultCap:
 		s.addMQTTFault(mqttmodel.ScopeGateway, "")
 	default:
-		s.addMQTTFault(mqttmodel.ScopeBrokers, "").StepsClock = kind == FaultClockStep
+		s.addMQTTFault(mqttmodel.ScopeBrokers, "")
 		for _, other := range n.listHostNodes() {
 			if other.info.Roles.Has(wire.RoleIngress) {
 				s.addMQTTFault(mqttmodel.ScopeGateway, other.info.Address)

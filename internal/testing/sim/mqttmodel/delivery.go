@@ -202,7 +202,6 @@ func (s *session) checkRepetition(previous, d *delivery, isRecognized bool) {
 	case previous.connection == d.connection || s.hasLoss(s.startedAt, d.Time):
 	case (d.QoS == 2 && !isRecognized) || s.isSettled(previous, d.Time):
 		s.report(RuleDeliveredOnce, s.current, d.Time, "%v repeats the delivery at %s", d.Packet, previous.Time)
-	case d.QoS == 1 && !d.Duplicate && !isFaultFree && s.hasWrongClock(d.Time): // Known issue SIM-3.
 	case d.QoS > 0 && !d.Duplicate:
 		s.report(RuleRepetition, s.current, d.Time, "%v repeats the delivery at %s without DUP", d.Packet, previous.Time)
 	case d.Retain != previous.Retain: // The live copy has expired, and the retained one is another delivery.

@@ -15,7 +15,6 @@ package mqttmodel
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -116,8 +115,6 @@ type Fault struct {
 	// Gateway limits ScopeGateway to one gateway, unless it is empty.
 	Gateway            string
 	StartedAt, EndedAt time.Duration
-	// StepsClock means that a wall clock stays wrong from then on.
-	StepsClock bool
 }
 
 // findFault returns the first time from start to end with a fault of at least scope for gateway, or Never.
@@ -140,10 +137,6 @@ func (h *History) isFaultFree(start, end time.Duration) bool {
 // mustServe reports whether the server has no reason of its own to stop reading a connection from start to end.
 func (h *History) mustServe(start, end time.Duration) bool {
 	return h.findFault(ScopeDrain, "", start, end) == Never
-}
-
-func (h *History) hasWrongClock(at time.Duration) bool {
-	return slices.ContainsFunc(h.Faults, func(fault *Fault) bool { return fault.StepsClock && fault.StartedAt <= at })
 }
 
 func (h *History) hasLoss(start, end time.Duration) bool {
