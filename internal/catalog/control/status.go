@@ -275,15 +275,17 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 			len(state.Brokers), state.FounderCount)
 		return
 	}
-	if v.IsRolledBack() && status.UnavailableShardCount > 0 {
+	switch {
+	case status.UnavailableShardCount == 0:
+	case v.IsRolledBack():
 		// The brokers in blockingNames may be running witnesses, with the last copies of acknowledged messages.
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
 			"%d shards are unavailable or have no report until the catalog is rebuilt", status.UnavailableShardCount)
-	} else if len(blockingNames) > 0 {
+	case len(blockingNames) > 0:
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
 			"%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
 				"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
-	} else if status.UnavailableShardCount > 0 {
+	default:
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
 			"%d shards are unavailable until they elect a leader, or are re-created and have copied their survivors' state", status.UnavailableShardCount)
 	}
