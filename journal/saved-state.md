@@ -42,6 +42,7 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - Shards restart in different seconds, and so with different generations. A wildcard that guessed a shard's from the others got `lost`, which ended its session.
 - An independent test rolled one disk back to before a purge that had ended, and got 66 of 200 purged messages. The catalog now keeps each shard's last purged entry for good.
 - It also restarted restored hosts without `--restored` before their recovery, and the loss was silent. An empty file now marks the earlier ones as restored.
+- It started two of five hosts 10 s late. A shard resumed with one copy, the late ones were discarded, and one crash lost 24 of 200 messages. A shard now waits for most copies, and keeps late ones.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks

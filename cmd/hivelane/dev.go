@@ -149,7 +149,7 @@ func shutDownDevCluster(command *cobra.Command, cluster *devcluster.Cluster) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), shutdownTimeout)
 	defer cancel()
 	if err := cluster.ShutDown(ctx); err != nil {
-		fmt.Fprintf(command.ErrOrStderr(), "Warning: stopping as in a power cut, since the shutdown has failed: %v\n", err)
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: killing the nodes, since the shutdown is incomplete: %v\n", err)
 	}
 }
 

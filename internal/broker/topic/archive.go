@@ -15,7 +15,7 @@ import (
 // age must not decrease between calls.
 func (s *Shard) AgeArchive(age time.Duration, policy *wire.RetentionPolicy) {
 	lastLogTime := s.now
-	s.now += age
+	s.now, s.archiveAge = s.now+age, age
 	s.expireMessages()
 	if policy.Version > s.GetRetentionVersion() {
 		s.applySetRetention(policy.Append(nil))

@@ -19,6 +19,8 @@ import (
 const (
 	// maxRestartCount limits the ended generations that a shard remembers. A cursor of an earlier one counts as lost.
 	maxRestartCount = 255
+	// expiryMargin covers the difference between the log time and the ages of the archives on other brokers.
+	expiryMargin = 30 * time.Second
 	// restartMarkBytes estimates an element of restartHistory's maps.
 	restartMarkBytes = 48
 )
@@ -100,7 +102,8 @@ func (s *Shard) mayAllArchivesBeComplete() bool {
 // has ended all of those.
 func (s *Shard) IsCoveredBy(hasArchive func(generation wire.Generation) bool) bool {
 	isLacking := func(ended endedGeneration) bool {
-		return ended.end.Offset > 0 && ended.age+s.now < s.config.Retention && !hasArchive(ended.end.Generation)
+		return ended.end.Offset > 0 && ended.age+s.now < s.config.Retention+expiryMargin &&
+			!hasArchive(ended.end.Generation)
 	}
 	return !s.isInheriting && s.mayAllArchivesBeComplete() && !slices.ContainsFunc(s.restarts.generations, isLacking)
 }
@@ -119,7 +122,7 @@ func (s *Shard) explainGap(generation, missedGeneration wire.Generation) wire.Ga
 		return wire.GapLost
 	case missedGeneration == 0:
 		return wire.GapRestart
-	case generations[max(findIndex(missedGeneration), 0)].age+s.now >= s.config.Retention:
+	case generations[max(findIndex(missedGeneration), 0)].age+s.now+s.archiveAge >= s.config.Retention:
 		return wire.GapExpired
 	}
 	return wire.GapLost // An archive should have the rest.

@@ -100,6 +100,8 @@ type Shard struct {
 	restarts          restartHistory
 	deadLetters       deadletter.Store
 	groups            coordinator.Store
+	// archiveAge is the last argument of AgeArchive.
+	archiveAge time.Duration
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 	// startClusterTime is the same for the cluster time.

@@ -76,6 +76,9 @@ type Shard struct {
 	// EarlierSurvivors may still serve messages of the generations before the previous one. Nothing is inherited from
 	// them.
 	EarlierSurvivors []wire.NodeID `json:"earlier_survivors,omitempty"`
+	// AbsentMembers had not returned from a shutdown when a later generation started. Their successors join
+	// EarlierSurvivors, since their files are further copies of the messages.
+	AbsentMembers []wire.NodeID `json:"absent_members,omitempty"`
 	// Inherits means that the generation starts with the retained messages and the records of its most
 	// advanced survivor. Only a finalized cluster sets it.
 	Inherits bool `json:"inherits,omitempty"`

@@ -95,7 +95,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 		change.Predecessors = append(change.Predecessors, predecessor)
 	}
 	if exists && !previous.Lost && state.GetFinalizedVersion() >= wire.Version6 {
-		state.replaceSurvivor(previous.Info.ID, info.ID, change)
+		state.replaceSurvivor(previous.Info.ID, info.ID, c.unixSeconds, change)
 	}
 	c.recordContact(now, info.ID)
 	c.lastRegistrationUptime = c.uptime

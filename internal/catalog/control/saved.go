@@ -28,7 +28,7 @@ func (v *View) findSuccessor(node wire.NodeID) wire.NodeID {
 }
 
 // replaceSurvivor adds the shards to change whose survivor previous is, with next in its place.
-func (s *State) replaceSurvivor(previous, next wire.NodeID, change *Change) {
+func (s *State) replaceSurvivor(previous, next wire.NodeID, unixSeconds int64, change *Change) {
 	replace := func(survivors []wire.NodeID) (replaced []wire.NodeID) {
 		for _, survivor := range survivors {
 			if survivor == previous {
@@ -39,12 +39,33 @@ func (s *State) replaceSurvivor(previous, next wire.NodeID, change *Change) {
 		return replaced
 	}
 	for id, shard := range s.Shards {
-		if slices.Contains(shard.Survivors, previous) || slices.Contains(shard.EarlierSurvivors, previous) {
-			shard.Survivors, shard.EarlierSurvivors = replace(shard.Survivors), replace(shard.EarlierSurvivors)
-			shard.StateOnlySurvivors = replace(shard.StateOnlySurvivors)
-			change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: shard})
+		isSurvivor := slices.Contains(shard.Survivors, previous) || slices.Contains(shard.EarlierSurvivors, previous)
+		absentIndex := slices.Index(shard.AbsentMembers, previous)
+		if !isSurvivor && absentIndex < 0 {
+			continue
+		}
+		shard.Survivors, shard.EarlierSurvivors = replace(shard.Survivors), replace(shard.EarlierSurvivors)
+		shard.StateOnlySurvivors = replace(shard.StateOnlySurvivors)
+		if absentIndex >= 0 {
+			shard.AbsentMembers = slices.Delete(slices.Clone(shard.AbsentMembers), absentIndex, absentIndex+1)
+		}
+		if !isSurvivor && !s.haveArchivesExpired(wire.ShardID(id), unixSeconds) {
+			shard.EarlierSurvivors = append(shard.EarlierSurvivors, next)
+		}
+		change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: shard})
+	}
+}
+
+// listAbsentMembers returns assignment.Shard.AbsentMembers for the generation after a stopped one.
+func (v *View) listAbsentMembers(id wire.ShardID) []wire.NodeID {
+	shard := &v.state.Shards[id]
+	absent := slices.Clone(shard.AbsentMembers)
+	for _, member := range shard.Members {
+		if !slices.Contains(absent, member.Node) {
+			absent = append(absent, member.Node)
 		}
 	}
+	return slices.DeleteFunc(absent, v.hasEnded)
 }
 
 // listSuccessors returns the later processes of the brokers that had a member of the shard.
@@ -109,9 +130,11 @@ func (v *View) listStateOnlySurvivors(id wire.ShardID) []wire.NodeID {
 	})
 }
 
-// awaitsReturn reports whether a stopped shard waits for more of its members' brokers, whose files are further copies.
+// awaitsReturn reports whether a stopped shard waits for more of its members' brokers. With only a minority of the
+// copies, one further failure could lose its messages.
 func (c *Controller) awaitsReturn(view *View, id wire.ShardID) bool {
-	isAbsent := func(member wire.Member) bool { return !view.nodes[member.Node].isGone }
-	return c.uptime < c.lastRegistrationUptime+returnTimeout &&
-		slices.ContainsFunc(view.state.Shards[id].Members, isAbsent)
+	members := view.state.Shards[id].Members
+	goneCount := countMatches(members, func(member wire.Member) bool { return view.nodes[member.Node].isGone })
+	return goneCount < len(members) &&
+		(!isMajority(goneCount, len(members)) || c.uptime < c.lastRegistrationUptime+returnTimeout)
 }

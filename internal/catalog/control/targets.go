@@ -308,7 +308,7 @@ func (v *View) planGeneration(id wire.ShardID, generation wire.Generation, group
 	shard.Recreated, shard.Survivors = true, v.listSurvivors(id)
 	shard.StateOnlySurvivors = v.listStateOnlySurvivors(id)
 	if isStopped {
-		shard.StoppedGeneration = v.state.Shards[id].Generation
+		shard.StoppedGeneration, shard.AbsentMembers = v.state.Shards[id].Generation, v.listAbsentMembers(id)
 	}
 	shard.Inherits, shard.EarlierSurvivors = len(shard.Survivors) > 0, v.listEarlierSurvivors(id, &shard)
 	change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})

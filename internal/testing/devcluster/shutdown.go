@@ -7,7 +7,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
+
+// exitTimeout follows a successful shutdown.
+const exitTimeout = 10 * time.Second
 
 // ExpectExits keeps Options.OnUnexpectedExit from being called for the running processes.
 func (c *Cluster) ExpectExits() {
@@ -21,13 +25,20 @@ func (c *Cluster) ExpectExits() {
 // ShutDown does what `hivelane shutdown` does, and waits until every running node has exited with 0.
 func (c *Cluster) ShutDown(ctx context.Context) error {
 	running := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !n.IsRunning() })
-	if len(running) == 0 {
-		return nil
+	// A paused node neither answers nor exits.
+	index := slices.IndexFunc(running, func(n *Node) bool {
+		_, err := n.FetchAdminPath(ctx, "/healthz")
+		return err == nil
+	})
+	if index < 0 {
+		return errors.New("no node answers")
 	}
 	c.ExpectExits()
-	if _, err := running[0].callAdmin(ctx, http.MethodPost, "/v1/shutdown", strings.NewReader("{}")); err != nil {
+	if _, err := running[index].callAdmin(ctx, http.MethodPost, "/v1/shutdown", strings.NewReader("{}")); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
 	var errs []error
 	for _, n := range running {
 		p := n.process.Load()

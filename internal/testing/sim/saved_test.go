@@ -386,6 +386,34 @@ func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
 	})
 }
 
+func TestShardWaitsForMostCopiesAndKeepsThatOfALateBroker(t *testing.T) {
+	configure := func(config *Config) { config.Broker.Save.Mode, config.BrokerCount = broker.SaveState, 5 }
+	testScenario(t, configure, func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(5, 100)
+		members, stopped := s.listMembers(), s.catalog.state.Shards[0].Generation
+		s.shutDown()
+		s.startAllNodes(time.Second, members[1:]...)
+		if s.runFor(20 * time.Second); s.catalog.state.Shards[0].Generation != stopped {
+			s.abortf("the shard has resumed with one of its three copies")
+		}
+		members[1].start()
+		s.publishUntilAcknowledged(s.clients[0], "probe")
+		members[2].start()
+		s.waitUntilRepaired()
+		// The first two brokers lose their disks, one after the other.
+		for _, n := range members[:2] {
+			s.catalog.oracle.isCrashTolerated(n.info.ID)
+			n.crash(false)
+			clear(n.disk.files)
+			n.start()
+			s.runFor(time.Second)
+			s.waitUntilRepaired()
+		}
+		s.expectResume(first, 5, wire.GapRestart)
+	})
+}
+
 func TestRestoredBackupIsALoss(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
