@@ -55,3 +55,29 @@ func TestStartOfANewCursorWaitsForAMissingRange(t *testing.T) {
 	copyRange(f.Shard, replica.Shard, 0, f.CountStreamBytes())
 	replica.operate(read, wire.StatusAcknowledged)
 }
+
+// The key of a deep filter is that of its first levels, so other filters use the pin that stands in for it.
+func TestDeepConsumerFilterHidesNoGapAfterARestart(t *testing.T) {
+	const wideFilter, siblingFilter = "a/b/c/d/e/f/#", "a/b/c/d/e/f/+/y"
+	source := newFixture(t, topic.Config{})
+	checkpoint := wire.RecordCommand{Operation: wire.RecordPut, Filter: []byte("a/b/c/d/e/f/+/x")}
+	source.operate(checkpoint, wire.StatusAcknowledged)
+	source.publish("a/b/c/d/e/f/1/y", encodeContent("missed"))
+	missedEndOffset := source.GetEndOffset()
+	source.advance(time.Hour)
+	source.publish("other", encodeContent("x"))
+	source.Apply(source.now, []byte{byte(wire.CommandStop)})
+
+	f := newFixture(t, topic.Config{
+		Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
+	})
+	inheritance, _ := source.BuildInheritance(0, 1<<20)
+	f.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+	f.Apply(2*testRetention, tickCommand)
+	for _, pattern := range []string{wideFilter, siblingFilter} {
+		selector, cursor := topic.Selector{Filter: []byte(pattern)}, wire.ShardCursor{Generation: testGeneration}
+		checkEqual(t, "gap of "+pattern+" before the message", f.ExplainScanGap(selector, cursor), wire.GapExpired)
+		cursor.Offset = missedEndOffset
+		checkEqual(t, "gap of "+pattern+" after the message", f.ExplainScanGap(selector, cursor), wire.GapRestart)
+	}
+}

@@ -246,10 +246,13 @@ func (s *Shard) appendRestartEntry(buffer []byte, index int) []byte {
 		return s.appendInheritedPin(buffer, *s.pins.get(index))
 	case filterIndex >= 0 && slot < 0:
 		// An inherited record has no filter until its next write, so a pin stands in for it.
-		f := filters[filterIndex]
+		pattern, offset := []byte(filters[filterIndex].getText()), filters[filterIndex].forgottenOffset
+		if !filter.HasExactPinKey(pattern) {
+			// Other filters have this key too, and offset does not cover their topics.
+			offset = s.records.filters.forgottenOffset
+		}
 		return s.appendInheritedPin(buffer, pinRecord{
-			key: filter.ComputePinKey([]byte(f.getText())), forgottenOffset: f.forgottenOffset,
-			expiresAt: s.now + wire.GroupRecordLifetime,
+			key: filter.ComputePinKey(pattern), forgottenOffset: offset, expiresAt: s.now + wire.GroupRecordLifetime,
 		})
 	case slot >= 0 && s.topics.used.Contains(slot):
 		return s.appendInheritedTopic(buffer, slot)
