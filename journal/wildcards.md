@@ -109,3 +109,24 @@ No seed lost, repeated or reordered a message.
 
 - A full broker refused a resume as a new feed, in 2 of 2,000 seeds of the older test. A resume now counts as a failover.
 - A gateway without any route confirms a subscription after 2 s with a guessed generation, and later reports a loss that did not happen, in 1 of 2,000 seeds. That is older than this work and errs on the safe side, so the test accepts it.
+
+## An independent record
+
+A model that wrote none of this code recorded real processes with a checker of its own. Three or four nodes with 2 to 1,024 shards had a window of 8 to 20 s, and one fault about every 5 s.
+Each run had 260 to 1,060 subscribers of ten kinds: SDK filters that stay, or resume from cursors, checkpoints or three partitions, or start with the retained messages; groups with retries; and four kinds of MQTT 5 sessions.
+They joined at random times, and left for up to 2.8 windows. Names had empty levels, up to 14 levels, a key's own prefix, and 600 topics under one prefix.
+
+A message had to arrive once and in order, apart from repeats at QoS 1 and in groups. It could be missing only after a notice, and only if the window, a purge or a rule could have removed it. A notice needed such a message.
+
+| Runs | Keys | Faults | Acknowledged publishes | Deliveries |
+|---|---|---|---|---|
+| 11 | None, `phone/+`, `phone/+/a`, `phone`, `+/+` | 61 kills, 14 stops, 35 pauses, 30 partitions, 32 shutdowns, 162 purges | 568,000 | 9.4 million |
+
+One run used the SDK of d4d5e483 with a key, and one upgraded from that release. None lost, repeated or reordered a message. One QoS 2 session on `#` was still reading its backlog when its run ended.
+The checker's own stalls stayed below 80 ms; it did not check pauses. As a control, a build whose quiet offset was one byte too low lost 153 messages in 50 s.
+
+- A new checkpoint or group can get `expired` or `purged` notices right after its `no_checkpoint`, mostly within a window after a shutdown. They are on the safe side, and remain. So are five notices for messages that a group or a session had received, probably without a saved acknowledgment; they were not traced to the end.
+- With 10,176 wide subscriptions on three nodes, 534 further ones were refused with the key's name. After a kill, all 170 sessions of that node resumed above the limit, and every subscription got its message. So did 60 wills on confined filters.
+
+Reading the code found what the record did not. Across a shutdown, a pin stands in for the filter of a checkpoint or a group. For a filter that is cut at the pin's limits, it had the key of `a/b/c/d/e/f/#` and the offset of
+`a/b/c/d/e/f/+/x`. A session with the wider filter then got `restart` instead of `expired` for a message that it had missed, in 2 of 2 runs. Such a pin now takes the offset of all forgotten topics, which can only add a notice.
