@@ -138,7 +138,8 @@ func (s *shard) buildSaveSummary() *saved.Summary {
 		StartOffset: s.state.GetStartOffset(),
 	}}
 	if s.savesMessages() {
-		summary.Kind, summary.IsFinal = saved.KindSnapshot, s.archive != nil || s.state.IsStopped()
+		// A shutdown saves each archive again, or the messages that have expired since its last save would return.
+		summary.Kind, summary.IsFinal = saved.KindSnapshot, b.isShuttingDown && (s.archive != nil || s.state.IsStopped())
 	}
 	if s.archive != nil {
 		summary.CommitIndex, summary.Age = s.archive.commitIndex, s.archive.getAge()

@@ -8,8 +8,8 @@ import (
 // Summary is what a Store remembers of a state record.
 type Summary struct {
 	Header
-	// These fields are the caller's, and no file has them. Revision identifies the state. IsFinal is set if it has ended
-	// and is saved with its messages. The records have all that the replica had at CompleteAt.
+	// These fields are the caller's, and no file has them. Revision identifies the state. IsFinal is set if a shutdown
+	// has saved it. The records have all that the replica had at CompleteAt.
 	Revision   uint64
 	IsFinal    bool
 	CompleteAt time.Duration

@@ -367,6 +367,23 @@ func TestMessagesThatARuleHasExpiredTakeNoMemoryAfterARestart(t *testing.T) {
 	})
 }
 
+func TestExpiredArchivedMessageStaysExpiredAfterAShutdown(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.Retention, config.Broker.Save.Interval = 20*time.Second, 2*time.Minute
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(3, 100)
+		s.shutDown()
+		s.startAndWait()
+		s.runFor(25 * time.Second)
+		s.shutDown()
+		s.startAndWait()
+		s.expectResume(first, 0, wire.GapExpired, wire.GapRestart)
+	})
+}
+
 func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
