@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -225,8 +226,13 @@ func (o *ownedShard) buildReport() wire.ShardReport {
 	o.settledEnd = selectLater(o.settledEnd, o.findOldestCursor())
 	for _, s := range o.strands {
 		if s.failure != nil {
-			o.settledEnd = selectLater(o.settledEnd, s.failure.retryEnd)
+			// The next attachment passes an interrupted call without a read, so its front must follow the call's end.
+			o.settledEnd = selectLater(o.settledEnd, selectLater(s.failure.retryEnd, s.failure.interrupted.end))
 		}
+	}
+	if o.settledEnd.Compare(o.front) > 0 {
+		invariant.Panicf("shard %d: settledEnd %v follows front %v, so the report would skip unread messages",
+			o.id, o.settledEnd, o.front)
 	}
 	report := wire.ShardReport{Shard: o.id, Token: o.token.Sequence, ResultRevision: o.resultRevision}
 	report.Cursor, report.GapReceipt, report.IsGapPending = o.settledEnd, o.gapReceipt, o.isGapPending
