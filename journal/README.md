@@ -68,12 +68,13 @@ Each entry records one decision: the problem, the options with their measurement
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
 | [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |
 | [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
-| [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers |
+| [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers; mqtt-holds: renewals |
 | [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |
 | [mqtt-redelivery](mqtt-redelivery.md) | What a session repeats at each QoS | |
 | [cluster-time](cluster-time.md) | A shared monotonic clock, so that no expiry depends on wall clocks | |
 | [mqtt-session-present](mqtt-session-present.md) | When a session is present, and how an incomplete one ends | |
 | [mqtt-session-capacity](mqtt-session-capacity.md) | A session reserves the space of its deliveries | |
+| [mqtt-holds](mqtt-holds.md) | A gateway holds its sessions and wills instead of renewing them; batched saves; wills in a storm | |
 | [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
 | [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |
 | [credentials](credentials.md) | Token keys that are unavailable, and `sub --exec` | |
