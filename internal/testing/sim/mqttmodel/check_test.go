@@ -63,6 +63,11 @@ func (s *script) publish(isRetained bool, payloads ...string) {
 	}
 }
 
+// missEntries replaces the observer's first entryCount entries by a gap.
+func (s *script) missEntries(entryCount int) {
+	s.Logs[0].Entries, s.Logs[0].HasGap = s.Logs[0].Entries[entryCount:], true
+}
+
 func (s *script) addFault(scope Scope) {
 	s.Faults = append(s.Faults, &Fault{Scope: scope, StartedAt: s.now, EndedAt: s.now + time.Second})
 }
@@ -265,6 +270,28 @@ var deliveryCases = []ruleCase{
 		rider.openAndSubscribe(0)
 		s.publish(false, "a", "b")
 		rider.receiveAtQoS0(choose(isWrong, []string{"a", "b"}, []string{"a", "b", "a"})...)
+	}},
+	{"an unobserved copy is one too many", RuleStoredOnce, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.connect.HasPositions = true
+		rider.openAndSubscribe(0)
+		s.driver.sendPublish(Packet{ID: 1, QoS: 1, Payload: "a"})
+		if !isWrong {
+			s.driver.reopen(time.Second, false)
+			s.driver.sendPublish(Packet{ID: 1, QoS: 1, Payload: "a", Duplicate: true})
+		}
+		for range 2 {
+			s.store("a")
+			rider.receiveAtQoS0("a")
+		}
+		s.driver.add(Received, Packet{Type: Puback, ID: 1})
+		s.missEntries(1)
+	}},
+	{"an unobserved message is repeated", RuleDeliveryOrder, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.connect.HasPositions = true
+		rider.openAndSubscribe(0)
+		s.publish(false, "a", "b")
+		rider.receiveAtQoS0(choose(isWrong, []string{"a", "b"}, []string{"a", "b", "a"})...)
+		s.missEntries(1)
 	}},
 	{"a delivery has another QoS", RuleDeliveryFields, func(s *script, rider *scriptedClient, isWrong bool) {
 		rider.openAndSubscribe(choose[uint8](isWrong, 0, 1))

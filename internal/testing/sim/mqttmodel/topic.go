@@ -2,6 +2,7 @@ package mqttmodel
 
 import (
 	"slices"
+	"sort"
 	"strings"
 	"time"
 )
@@ -93,7 +94,7 @@ func (k *checker) findMessage(publish *Packet) *message {
 // indexTopics connects each entry with the packet that published it.
 func (k *checker) indexTopics(connections []*connection) {
 	for _, log := range k.Logs {
-		k.topics = append(k.topics, &topic{Log: log, messages: map[string]*message{}})
+		k.topics = append(k.topics, &topic{Log: completeLog(log, connections), messages: map[string]*message{}})
 	}
 	for _, c := range connections {
 		for _, transfer := range c.Transfers {
@@ -123,6 +124,36 @@ func (k *checker) indexTopics(connections []*connection) {
 			}
 		}
 	}
+}
+
+// completeLog adds the entries that the observer has missed in a gap, as far as a delivery or an acknowledgment names
+// their positions. Otherwise the delivery of a missed copy would count as one of an observed copy of its message.
+func completeLog(log *Log, connections []*connection) *Log {
+	if !log.HasGap {
+		return log
+	}
+	entries := slices.Clone(log.Entries)
+	addEntry := func(publish *Packet, evidence Transfer) {
+		position := evidence.GetPosition(0)
+		if publish.Topic != log.Topic || position.IsZero() {
+			return
+		}
+		index := sort.Search(len(entries), func(index int) bool { return !entries[index].Position.Before(position) })
+		if index == len(entries) || entries[index].Position != position {
+			missed := Entry{Position: position, Payload: publish.Payload, ObservedAt: Never}
+			entries = slices.Insert(entries, index, missed)
+		}
+		entries[index].ObservedAt = min(entries[index].ObservedAt, evidence.Time)
+	}
+	for _, c := range connections {
+		for _, transfer := range c.Transfers {
+			if transfer.Type == Publish && transfer.Direction != Sent {
+				addEntry(transfer.Packet, transfer)
+			}
+		}
+		visitAcknowledgments(c, addEntry)
+	}
+	return &Log{Topic: log.Topic, Entries: entries, HasGap: true}
 }
 
 // visitAcknowledgments calls visit for each publish of c that got a successful PUBACK or PUBREC.
