@@ -63,6 +63,29 @@ func TestRepeatedWinnerGetsNoConflict(t *testing.T) {
 	}
 }
 
+// A client may reuse a packet identifier once it has read the answer, and a retry often has the same payload.
+func TestSavedConflictAnswersOnlyItsOwnCondition(t *testing.T) {
+	for _, hasNewCondition := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		winner := c.connect(0, "bob").tryPublish(makeConditional("bob", "none"))
+		ann, request := c.connect(0, "ann", withSession(60)), makeConditional("ann", "none")
+		request.QoS, request.PacketID = 1, ann.takePacketID()
+		ann.send(&request)
+		expectedReason := byte(packets.PubackImplementationSpecificError)
+		checkEqual(t, "reason of the conflict", expect[*packets.Puback](ann).ReasonCode, expectedReason)
+		ann.tryPublish(packets.Publish{Topic: "trip", Payload: []byte("a successor saves the refusal")})
+
+		if hasNewCondition {
+			request.Properties = makeUser("expected_retained", getUser(winner.Properties, "position"))
+			expectedReason = packets.PubackSuccess
+		}
+		request.Duplicate = true
+		ann = c.resume(1, "ann", withSession(60))
+		ann.send(&request)
+		checkEqual(t, "reason with the DUP flag", expect[*packets.Puback](ann).ReasonCode, expectedReason)
+	}
+}
+
 func TestConditionThatCannotBeCheckedIsRefused(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	rider, dispatcher := c.connect(0, "rider"), c.connect(1, "dispatcher")

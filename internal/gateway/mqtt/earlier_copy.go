@@ -91,7 +91,7 @@ func (c *connection) refusePublish(request *packet.Publish, ack *pendingAck, ref
 	// An earlier token or gateway may have accepted a copy, and a later one may accept a repetition.
 	known := c.findReceipt(request.PacketID)
 	if request.QoS == 1 {
-		digest = computeQoS1Digest(request.Topic, request.Payload)
+		digest = computeQoS1Digest(request.Topic, request.Payload, ack.condition)
 	}
 	ack.isNamed = c.isNamedPublish(request)
 	topic := bytes.Clone(request.Topic)

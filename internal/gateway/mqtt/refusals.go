@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A client that does not read a refusal repeats that publish and the later ones. If one of those is stored already, the
@@ -17,9 +18,15 @@ import (
 // refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
 const refusalLifetime = producer.DefaultTimeout
 
-// computeQoS1Digest needs only what an outcome has, so that no accepted QoS 1 publish is hashed.
-func computeQoS1Digest(topic, payload []byte) uint64 {
-	return computeDigest(&packet.Publish{Topic: topic, Payload: payload})
+// computeQoS1Digest needs only what an outcome has, so that no accepted QoS 1 publish is hashed. condition is nil
+// for an unconditional publish.
+func computeQoS1Digest(topic, payload []byte, condition *wire.Position) uint64 {
+	request := packet.Publish{Topic: topic, Payload: payload}
+	if condition != nil {
+		value := wire.FormatCondition(*condition)
+		request.Properties = request.Properties.AddUser([]byte(propertyExpectedRetained), []byte(value))
+	}
+	return computeDigest(&request)
 }
 
 // computeSizeDigest stands for the content of a packet that was too large to buffer. It is even, unlike any result of
@@ -31,7 +38,7 @@ func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
 	if ack.receipt != nil {
 		return ack.receipt.digest
 	}
-	return computeQoS1Digest(request.Topic, request.Payload)
+	return computeQoS1Digest(request.Topic, request.Payload, ack.condition)
 }
 
 // saveRefusal precedes the later attempts. The topic of a forbidden publish has no successor before a token refresh, which saves it.
@@ -97,7 +104,8 @@ func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
 	known, needsSave := c.findReceipt(request.PacketID), false
 	switch {
 	case known == nil || !known.isRefused():
-	case request.Duplicate && c.answersRefusals() && known.digest == computeQoS1Digest(request.Topic, request.Payload):
+	case request.Duplicate && c.answersRefusals() &&
+		known.digest == computeQoS1Digest(request.Topic, request.Payload, findCondition(request)):
 		c.answerFromReceipt(known, request)
 		return true
 	default:
