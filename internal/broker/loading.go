@@ -153,13 +153,20 @@ func (b *Broker) findPending(id wire.ShardID, generation wire.Generation) *archi
 	return nil
 }
 
-// discardUnpurged precedes the adoption of table. The catalog has ended each of its purges only once no file lacked it,
-// so a state that does is from a disk that was rolled back. Its filter is no longer known.
+func (a *archive) isMemberOf(record *assignment.Shard) bool {
+	return slices.ContainsFunc(record.Members, func(member wire.Member) bool { return member.ID == a.member })
+}
+
+// discardUnpurged precedes the adoption of table. It discards the states that lack an ended purge, whose filter is no
+// longer known. A purge waits for the files of members and survivors, so theirs lack one only after a rollback.
 func (b *Broker) discardUnpurged(table *assignment.Table) {
 	for _, ended := range table.EndedPurges {
 		for _, pending := range slices.Clone(b.loading.pending[ended.Shard]) {
 			if pending.file.PurgedVersion < ended.Version && ended.Follows(pending.generation, pending.commitIndex) {
-				b.saver.store.RejectState(errors.New("it precedes a purge, so the disk was rolled back"))
+				record := &table.Shards[ended.Shard]
+				if slices.Contains(record.Survivors, b.self) || pending.isMemberOf(record) {
+					b.saver.store.RejectState(errors.New("it precedes a purge, so the disk was rolled back"))
+				}
 				b.discardPending(pending)
 			}
 		}
@@ -176,7 +183,7 @@ func (b *Broker) discardUnpurged(table *assignment.Table) {
 func (b *Broker) resolvePending(id wire.ShardID, record *assignment.Shard) {
 	b.loading.pending[id] = slices.DeleteFunc(b.loading.pending[id], func(pending *archive) bool {
 		isSurvivor := pending.generation < record.Generation && slices.Contains(record.ListArchiveHolders(), b.self)
-		isOnRecord := slices.ContainsFunc(record.Members, func(m wire.Member) bool { return m.ID == pending.member })
+		isOnRecord := pending.isMemberOf(record)
 		// A catalog that was rolled back, or rebuilt from a summary, does not know the members.
 		isRecordOutdated := b.tableVersion < pending.file.TableVersion || len(record.Members) == 0
 		switch {
