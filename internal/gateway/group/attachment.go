@@ -127,6 +127,7 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 		return
 	}
 	a.knownRevision, a.hasMoreGrants = update.Revision, update.HasMore
+	m.tier.appliedGrantCount += len(update.Grants)
 	for index := range update.Grants {
 		grant := &update.Grants[index]
 		o, token := a.shards[grant.Shard], wire.MakeFencingToken(generation, grant.Token)

@@ -33,7 +33,9 @@ import (
 
 const (
 	// tasksPerPoll keeps the handover of many shards from delaying deliveries.
-	tasksPerPoll  = 64
+	tasksPerPoll = 64
+	// grantsPerPoll ends a Poll earlier, since one task can open all the shards of a member.
+	grantsPerPoll = 4096
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond
 )
@@ -74,6 +76,8 @@ type Groups struct {
 	timers     timer.Queue[func()]
 	pacer      pacer
 	statistics Statistics
+	// appliedGrantCount counts those of the current Poll.
+	appliedGrantCount int
 	// stalledBytes is the sum over the members.
 	stalledBytes, stalledLimitBytes int64
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
@@ -101,7 +105,8 @@ func (t *Groups) Poll() time.Duration {
 		t.endLeaseMembers()
 	}
 	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()))
-	for range tasksPerPoll {
+	t.appliedGrantCount = 0
+	for count := 0; count < tasksPerPoll && t.appliedGrantCount < grantsPerPoll; count++ {
 		task, isDue := t.timers.TakeExpired(t.getTime())
 		if !isDue {
 			break

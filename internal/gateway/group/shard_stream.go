@@ -211,7 +211,9 @@ func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 		// The feed continues, since reading the messages after a gap later would give another gap.
 		o.notice.followsMessage = true
 	case s.failure != nil:
-		if s.isQueueFull() {
+		// A reread stops the shard's other topics, so each attempt reads only the messages that it repeats.
+		hasReadRetry := end.Compare(s.failure.retryEnd) >= 0 && end.Compare(s.lastEnd) < 0
+		if hasReadRetry || s.isQueueFull() {
 			s.closeFeed()
 		}
 	case int(o.queuedCount) >= 2*m.credit.computeLimit(m.tier.getTime()) || s.exceedsByteShare():
