@@ -328,6 +328,22 @@ var retainedCases = []ruleCase{
 		s.publish(isWrong, "a")
 		rider.openAndSubscribe(0)
 	}},
+	{"a lost SUBACK hides a retained message", RuleRetainedSent, func(s *script, rider *scriptedClient, isWrong bool) {
+		request := Packet{Type: Subscribe, ID: 9, Filters: []Filter{{Text: "ride/+", RetainHandling: RetainedIfNew}}}
+		rider.connect.HasPositions = true
+		rider.open(false)
+		rider.add(Sent, request)
+		rider.close()
+		s.publish(true, "a")
+		s.wait(2 * testRetention)
+		rider.open(true)
+		if !isWrong {
+			rider.receiveNotice()
+		}
+		rider.reopen(time.Second, true)
+		rider.add(Sent, request)
+		rider.add(Received, Packet{Type: Suback, ID: 9})
+	}},
 	{"the retained message is stale", RuleRetainedCurrent, func(s *script, rider *scriptedClient, isWrong bool) {
 		s.publish(true, "a")
 		s.publish(isWrong, "b")

@@ -38,15 +38,16 @@ type stream struct {
 	// arrivals has the latest direction of each message that counts as received. That includes a QoS 0 message that
 	// reached the client's host and not its program.
 	arrivals map[*message]Direction
-	// A gap notice has covered the entries that were sent up to excusedUntil.
-	excusedUntil time.Duration
-	retained     retainedState
+	// A gap notice has covered the entries that were sent up to excusedUntil. noticedUntil is the same, but like
+	// arrivals it outlasts resetStreams.
+	excusedUntil, noticedUntil time.Duration
+	retained                   retainedState
 }
 
 func newStream(sub *subscription, t *topic) *stream {
 	return &stream{
-		topic: t, subscription: sub, nextIndex: noIndex, excusedUntil: -1, retained: retainedState{seenIndex: noIndex},
-		deliveries: map[int]*delivery{}, arrivals: map[*message]Direction{},
+		topic: t, subscription: sub, nextIndex: noIndex, excusedUntil: -1, noticedUntil: -1,
+		retained: retainedState{seenIndex: noIndex}, deliveries: map[int]*delivery{}, arrivals: map[*message]Direction{},
 	}
 }
 

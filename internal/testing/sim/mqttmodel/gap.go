@@ -63,6 +63,7 @@ func (s *session) handleNotice(d *delivery) {
 		for _, flow := range sub.streams {
 			if d.Notice.Topic == sub.Text || d.Notice.Topic == flow.Topic {
 				flow.excusedUntil = max(flow.excusedUntil, excusedUntil)
+				flow.noticedUntil = max(flow.noticedUntil, excusedUntil)
 				isJustified = s.excuseDroppedMessage(flow, d) || isJustified
 			}
 		}

@@ -91,9 +91,11 @@ func (s *session) checkOwedRetained(flow *stream, endIndex int, at time.Duration
 	// A SUBSCRIBE whose SUBACK was lost may have brought it, and its repetition is then no longer new.
 	arrival := flow.arrivals[flow.stored[current]]
 	hasArrived := arrival == Discarded || (arrival == Received && flow.subscription.RetainHandling == RetainedIfNew)
-	// For the same reason, a message that follows such a SUBSCRIBE may be owed only live.
+	// For the same reason, a message that follows such a SUBSCRIBE may be owed only live, and a notice can cover it.
 	sub := flow.subscription
-	if sub.RetainHandling == RetainedIfNew && sub.retainedRequestCount > 1 && flow.getSentAt(current) > sub.requestedAt {
+	mayBeLive := sub.RetainHandling == RetainedIfNew && sub.retainedRequestCount > 1 &&
+		flow.getStoredAt(current) > sub.requestedAt
+	if mayBeLive && flow.getSentAt(current) <= flow.noticedUntil {
 		return
 	}
 	if !hasArrived && !flow.stored[current].mayBeDropped(s.current, at) && s.untoldGap == nil && !s.mayEndByGap(at) {

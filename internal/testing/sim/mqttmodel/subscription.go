@@ -41,10 +41,10 @@ type subscription struct {
 // resetStreams takes a subscription that may start anew.
 func (sub *subscription) resetStreams() {
 	for _, flow := range sub.streams {
-		arrivals := flow.arrivals
+		arrivals, noticedUntil := flow.arrivals, flow.noticedUntil
 		*flow = *newStream(sub, flow.topic)
 		if sub.state != stateAbsent {
-			flow.arrivals = arrivals
+			flow.arrivals, flow.noticedUntil = arrivals, noticedUntil
 		}
 	}
 }
