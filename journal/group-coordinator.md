@@ -64,8 +64,8 @@ The simulator's model (`group_model_test.go`) fails four scenarios if owners ign
 
 - A home that is lost without a survivor takes the progress of all shards with it, so its groups repeat the retention window after a notice. Before, a lost shard repeated only itself. Running members could restore their own shards.
 - Joins are paced only by `grantsPerPoll`. While one subject joins 896 groups, other clients of its gateway wait up to 322 ms, where the released binary has 77 ms (`group_joins_delay_other_clients.py`, limit 500 ms). Without that bound it was 403 ms, and once 1,009 ms on shared CPUs.
-- A reread stops the shard's other topics. A retry therefore reads little more than the messages that it repeats: with one failing topic beside 2 MB/s, their p99 stayed under 50 ms for 40 s, where it had grown to 230 to 336 ms. The scan after the retry's success is not bounded.
-- A topic that is read again gives a gap notice for removed messages of other topics, since a gap does not name its topics.
+- A reread stops the shard's other topics. A retry therefore reads little more than the messages that it repeats: with one failing topic beside 2 MB/s, their p99 stayed under 50 ms for 40 s, where it had grown to 230 to 336 ms. The scan after the retry's success is not bounded ([RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md)).
+- A topic that is read again gives a gap notice for removed messages of other topics, since a gap does not name its topics ([RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md)).
 - An idle member costs four log entries per second, where an idle group cost almost none.
 - A group is evicted only once its messages have expired. Before, a shard kept the cursor of an evicted lease in 20 bytes.
 - Checkpoints still have a record on each shard. They have no members, so a failover costs them no lease.
