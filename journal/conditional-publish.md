@@ -11,7 +11,7 @@
 | What a conflict stores | A run with creation 0 in the producer's record, so snapshots and inheritance carry it without a new format | Nothing: a delayed copy of a refused "if absent" succeeds once the message is removed |
 | How a read is served | A new record operation | The leader's state, which lags an acknowledgment by up to 20 ms; `RecordGetRetained`, which creates a topic for each miss |
 | How a producer holds the condition | As its first header, with a flag that the previous release's gateway refuses | A field, which would enlarge every unresolved publish |
-| An MQTT conflict with DUP and no receipt | 0x80 | 0x83: a winner whose PUBACK was lost would be told that it had lost. With a `counter` the shard may have forgotten the first copy, so that gets 0x80 too |
+| An MQTT conflict with DUP | 0x80 | 0x83: a winner whose PUBACK was lost would be told that it had lost. With a `counter` the shard may have forgotten the first copy, so that gets 0x80 too. At first a QoS 2 receipt was trusted, but a tester's client that repeated twice after its PUBREL got 0x83 for its own win, in 56 of 60 cases |
 
 **What failed.** The first encoding marked the log entry by a bit of its publish flags. The previous release ignores unknown bits there, so the same bytes
 meant different things to the two, and the test that compares their digests failed. The entry now has an escape in place of the topic's size, which that release rejects.

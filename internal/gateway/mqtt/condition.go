@@ -47,7 +47,7 @@ func findCondition(request *packet.Publish) *wire.Position {
 func (c *connection) answerConflict(ack *pendingAck, outcome *producer.Outcome) {
 	ack.isDue = true
 	ack.refusal = &packet.Error{Reason: packet.ReasonImplementationError, Detail: wire.DescribeConflict(outcome.Position)}
-	if ack.isRepetition || !ack.isDuplicate {
+	if !ack.isDuplicate {
 		ack.isConflict, ack.position = true, outcome.Position
 	} else {
 		// The publish may conflict with its own first copy, which had another counter or is no longer on record.

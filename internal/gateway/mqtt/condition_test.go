@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 
@@ -60,6 +61,27 @@ func TestRepeatedWinnerGetsNoConflict(t *testing.T) {
 		answer := expect[*packets.Pubrec](ann)
 		checkEqual(t, "reason at QoS 2", answer.ReasonCode, 0)
 		checkEqual(t, "echoed condition at QoS 2", getUser(answer.Properties, "expected_retained"), "none")
+	}
+}
+
+// Paho repeats a PUBLISH after its PUBREL, against MQTT. That copy gets a new counter, which the next one reuses.
+func TestWinnerThatRepeatsAfterItsPubrelGetsNoConflict(t *testing.T) {
+	// Some of these kills fall between the saves of the second copy's receipt and of its outcome.
+	for killDelay := time.Duration(0); killDelay < 4*time.Millisecond; killDelay += 200 * time.Microsecond {
+		c, request := newCluster(t, 1, gateway.Config{}), makeConditional("ann", "none")
+		request.QoS, request.PacketID = 2, 1
+		ann := c.connect(0, "ann", withSession(60))
+		ann.send(&request)
+		checkEqual(t, "reason of the first copy", expect[*packets.Pubrec](ann).ReasonCode, 0)
+		ann.send(&packets.Pubrel{PacketID: 1})
+		expect[*packets.Pubcomp](ann)
+		request.Duplicate = true
+		c.resume(0, "ann", withSession(60)).send(&request)
+		c.run(killDelay)
+		c.gateways[0].Kill()
+		ann = c.resume(1, "ann", withSession(60))
+		ann.send(&request)
+		checkEqual(t, "reason of the third copy", expect[*packets.Pubrec](ann).ReasonCode, packets.PubrecUnspecifiedError)
 	}
 }
 
