@@ -14,8 +14,8 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/report"
 	"github.com/hivelane/hivelane/bench/internal/worker"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // smallWorkload has phones and services, churn, reconnects and topics that end.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/report"
 	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // In realPhoneWorkload, the riders return at once, and the phones of "absent" stay offline until the end.

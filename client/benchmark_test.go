@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // The benchmarks use three broker processes and one gateway. cpu-ns/op is the SDK's process alone.

@@ -17,9 +17,9 @@ import (
 
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/supervisor"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

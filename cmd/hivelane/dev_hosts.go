@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/driver/affinity"
 	"github.com/hivelane/hivelane/internal/node/supervisor"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func TestGetAndConditionalPub(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func TestConcurrentCallTimesOutFromItsOwnStart(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func TestMain(m *testing.M) { devclustertest.Main(m) }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func TestWatchdogKillsNoDaemon(t *testing.T) {

@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/history"
+	"github.com/hivelane/hivelane/internal/dev/verify"
 	"github.com/hivelane/hivelane/internal/node"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/history"
-	"github.com/hivelane/hivelane/internal/testing/verify"
 )
 
 // promisedPause is the limit of P5.

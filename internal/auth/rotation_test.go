@@ -20,8 +20,8 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func check(t *testing.T, err error) {

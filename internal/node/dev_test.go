@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // startDev runs `hivelane dev` with three brokers and a gateway, and returns once the state file exists.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/browsertest"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // topicReportFixture looks at topics through the command line and the dashboard.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/history"
-	"github.com/hivelane/hivelane/internal/testing/verify"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/history"
+	"github.com/hivelane/hivelane/internal/dev/verify"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // sumSeries adds up one series without labels.

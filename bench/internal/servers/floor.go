@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 // startFloor starts a chain of relays whose last one feeds every writer.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/bench/internal/host"
 	"github.com/hivelane/hivelane/bench/internal/workload"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func TestCompleteTopology(t *testing.T) {

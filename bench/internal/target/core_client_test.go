@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/bench/internal/host"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

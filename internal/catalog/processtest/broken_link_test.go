@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func (c *processCluster) waitForNodeState(node *devcluster.Node, expected string) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func TestLargeClusterExportsItsHealthWithoutAVoter(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node/admin"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 func TestFirstOverviewDoesNotWaitForTheSessionWithAHungCatalogLeader(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // startPreviousBrokers returns three brokers of the previous release, and an upgraded gateway.

@@ -13,8 +13,8 @@ import (
 	paho "github.com/eclipse/paho.mqtt.golang"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node/savedir"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 // consume returns the first count messages of a checkpoint or a group, and fails at a gap notice.

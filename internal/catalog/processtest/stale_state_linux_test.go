@@ -13,7 +13,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func (c *processCluster) retainMessages(topics ...string) {

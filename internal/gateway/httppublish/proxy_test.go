@@ -15,8 +15,8 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"github.com/hivelane/hivelane/internal/auth"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // The tests of this file run Debian's nginx and HAProxy.

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	sdk "github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 // debianPython is the interpreter for which Debian installs python3-paho-mqtt.

@@ -17,9 +17,9 @@ import (
 	paho311 "github.com/eclipse/paho.mqtt.golang"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/driver/affinity"
 	"github.com/hivelane/hivelane/internal/node/host"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 const testTimeout = time.Minute

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func fetchStatus(ctx context.Context, h *devcluster.Node) (status control.Status, err error) {

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node/host"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 func TestCPUTimeOfAProcessThatRunsGrows(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node/host"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
 )
 
 func countLogRecords(t *testing.T, h *devcluster.Node, text string) int {

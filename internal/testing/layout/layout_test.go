@@ -38,6 +38,7 @@ var layers = []struct {
 	{"engine", true, []string{"node/engine"}},
 	{"I/O", false, []string{"base/wakeup", "catalog", "driver", "gateway/httppublish", "node/admin", "node/host"}},
 	{"node", false, []string{"node"}},
+	{"development commands", false, []string{"dev"}},
 	{"tool", false, []string{"catalog/fakegroups", "peer/route/routetest", "testing"}},
 	{"program", false, []string{"cmd", "examples"}},
 }
@@ -112,8 +113,8 @@ func TestImportsPointDownward(t *testing.T) {
 
 // directoryOrder lists the top-level directories from the bottom up, so that no two of them import each other.
 var directoryOrder = []string{
-	"base", "wire", "auth", "driver", "sdk", "client", "catalog", "peer", "broker", "gateway", "node", "testing", "cmd",
-	"examples",
+	"base", "wire", "auth", "driver", "sdk", "client", "catalog", "peer", "broker", "gateway", "node", "dev", "testing",
+	"cmd", "examples",
 }
 
 // upwardImports are the exceptions to directoryOrder: the timers' clock interface, and a test fixture.
@@ -134,6 +135,18 @@ func TestDirectoriesImportOneWay(t *testing.T) {
 			if findRank(imported) > findRank(name) && upwardImports[name] != imported {
 				t.Errorf("%s imports %s, which is later in directoryOrder", name, imported)
 			}
+		}
+	}
+}
+
+func TestProductImportsNoTestPackage(t *testing.T) {
+	isForTests := func(name string) bool {
+		return findLayer(name) == findLayer("testing")
+	}
+	for name, files := range parsePackages(t, token.NewFileSet()) {
+		own, _ := listImports(files)
+		if index := slices.IndexFunc(own, isForTests); index >= 0 && !isForTests(name) {
+			t.Errorf("%s imports %s, which is for tests", name, own[index])
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

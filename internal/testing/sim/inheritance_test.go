@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/dev/history"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

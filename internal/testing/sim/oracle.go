@@ -5,7 +5,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 	"github.com/hivelane/hivelane/internal/wire"
 )

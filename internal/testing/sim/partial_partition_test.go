@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

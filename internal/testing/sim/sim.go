@@ -18,7 +18,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

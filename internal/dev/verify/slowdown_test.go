@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func TestClusterRoutesAroundASlowBroker(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 // FaultKinds lists the faults that a FaultSchedule can draw, besides devcluster.HostFaultKinds on hosts.

@@ -3,7 +3,7 @@ package devclustertest
 import (
 	"context"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 // StartForExamples starts a one-node cluster for Example functions, which have no testing.TB. It must

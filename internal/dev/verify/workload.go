@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 

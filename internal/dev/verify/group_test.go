@@ -3,7 +3,7 @@ package verify
 import (
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster"
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
 )
 
 func TestGroupSkipsNothingWhileLeadersAndGatewaysFail(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hivelane/hivelane/internal/testing/devcluster/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func runCommand(t *testing.T, arguments ...string) (stdout, stderr string, exitCode int) {

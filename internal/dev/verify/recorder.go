@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/history"
+	"github.com/hivelane/hivelane/internal/dev/history"
 )
 
 const pollInterval = 20 * time.Millisecond
