@@ -96,6 +96,20 @@ The package's own tests together reach 95.8%, and 96.6% with the seeds. The gain
 
 Each of those five seeds passes with its fix. A seed takes about 0.17 s of CPU time. A change of any frame's size changes the run of every seed.
 
+| At 2658ce92 | Seeds | Faults | Failing seeds |
+|---|---|---|---|
+| `TestMQTTSeeds` | 3,000 from 200,001, 4,500 from 300,001, 3,000 from 400,001 | 149,262 | 303737 |
+| `TestMQTTSeedsWithShardKeys` | A third of each range, 3,500 | 50,250 | None |
+| `TestMQTTSeedsWithShutdowns` | A tenth of each range, 1,050 | 14,019 | 300294, 400247 |
+
+All three still fail at that commit.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 300294 | A `lost` gap skips 7 archived messages, although no broker has failed | The product. A gateway's own isolation of 88 s counts toward `reader.UnreachableTimeout` for every holder of an archive, so the answer on the first link to return ends the round. Restarting those timeouts when that link returns makes the seed pass. |
+| 303737 | A repetition lacks the DUP flag after clock steps | The resume precedes `finalize`, which the fix of [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) needs. The model lacks that exception. Read from the log, without an experiment. |
+| 400247 | A message is dropped as expired, and arrives on the next connection | It precedes a shutdown, so [wall clocks decide](../docs/guarantees.md#p4-resume) its expiry, and the second gateway's had stepped. The model lacks that exception. Read from the log, without an experiment. |
+
 ## New bugs
 
 | Bug | Frequency | Outcome |
@@ -115,3 +129,8 @@ Most early violations were the model's or the simulator's.
 - A client with positions gets QoS 0 messages again behind an unacknowledged one, also with the RETAIN flag. A rule against that found SES-8, and failed without a mutation too.
 - A will may follow a DISCONNECT if its gateway fails at any time before the cancellation is stored, not only around that packet.
 - Two connections within 50 ms have no order ([VMQ-2](bugs/bug-VMQ-2-closed-connect-dropped.md)), so the clients dial at most every 100 ms. That case is not tested.
+- The observer's view is not complete. In seed 373 it was cut off for longer than the window, with no loss of a shard as first guessed, and saw only the last copy of a
+  repeated publish. The model took the earlier copies for that one. It now fills the observer's gaps from the positions in deliveries and acknowledgments, which
+  also fixed the seeds 377 and 595 with shard keys at 89f7e3db. A copy whose position no client has seen is still unknown, and could cause such a false violation.
+- After a lost SUBACK with Retain Handling 1, a later retained message may be owed only live (seed 1435). A first correction then required neither copy. The model
+  now requires one of them, or a gap notice that covers the live one; it had forgotten the notices of earlier connections.
