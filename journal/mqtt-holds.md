@@ -13,7 +13,7 @@ The code says *holder*, because a record's *owner* is already the principal that
 
 | Part | Rule |
 |---|---|
-| Keepalive | Every 2 s to each shard with a hold. It is a proposal that the leader answers itself, so it finds the leader, takes a proxy and gets a relayed result like any other. |
+| Keepalive | Every 2 s to each shard with a hold, and again after a failure, with a backoff of up to 200 ms. It is a proposal that the leader answers itself, so it finds the leader, takes a proxy and gets a relayed result like any other. |
 | Digest | The answer is a hash of the gateway's active holds on that shard. The gateway compares it with its own. |
 | `HolderLost` | The leader proposes it after 10 s of log time without a keepalive, for 512 holds per entry. It spares a record that was written or reclaimed in the last 10 s. |
 | `Reclaim` | Follows two different digests in a row. It lists the gateway's holds, restores the lapsed ones that are not due, ends the unlisted ones, and returns the missing ones. |
@@ -66,6 +66,11 @@ The postponement is fixed, so a backlog that outlasts it still publishes wills. 
 ## What went wrong
 
 - The keepalives first counted as demand in the gateway's publish windows, and all left at once. With 1,024 shards that is the whole burst that an idle gateway admits. They now cost nothing and leave in eight steps.
+- A failed keepalive was not repeated, since several more fit the timeout. After a pause none does: the first one leaves on links that the brokers have closed, and the next came 2 s later.
+  A pause of 7.6 s published 40 of 40 wills, after the gateway had resumed. The eight steps left 5 of 40, those of the first step, and added a fault: a late timer ran one step,
+  so repeated pauses added up. Now the steps follow the clock, and any failure is repeated. A repetition at each new link would have missed refusals and lost results.
+  A longer timeout would delay every true will. The 2 s between keepalives still count as silence, so a pause of 8 to 10 s can publish wills.
+  So can pauses in quick succession: they degrade the gateway, which then closes connections.
 - The first storm rule counted every close. Twenty clients that reconnected in a loop then postponed all wills of their gateway. Only connections older than a second count now.
 - Renewals had side effects. They replaced an inherited record, whose session a resume would end; extended the QoS 2 receipts; freed the padding of a finished burst; and saved
   the watermarks of confined wildcards. `needsPeriodicSave` now names each of these reasons.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -18,6 +19,8 @@ import (
 //   - A hold is in its holdSet from before its first write until the gateway no longer needs the record. So a reclaim
 //     never ends a hold that is in use, and it ends any other.
 //   - A hold's record lasts for its time to live beyond getConfirmedAt.
+//   - A keepalive is due at fixed times, and is repeated until a leader answers it or the next one is due. So an
+//     interruption adds only its own duration to the wire.HolderKeepaliveInterval for which a leader hears nothing.
 
 type holdState uint8
 
@@ -59,6 +62,9 @@ type holdSet struct {
 	digest    wire.HoldDigest
 	// confirmedAt is the start of the last request whose answer proved that the shard has every stored hold.
 	confirmedAt time.Duration
+	// sentAt is the time of the last keepalive, and failureCount the number of repetitions since the last answer.
+	sentAt       time.Duration
+	failureCount int
 }
 
 // holdTable has all holds of a gateway.
@@ -66,12 +72,13 @@ type holdTable struct {
 	// sets is indexed by shard. It is nil until the first hold, which starts the keepalives.
 	sets       []holdSet
 	lastSerial uint64
-	// nextStep is the first shard of the next keepalives.
-	nextStep int
 }
 
-// keepaliveStepCount steps cover all shards. The keepalives of one step share packets, and delay no delivery for long.
-const keepaliveStepCount = 8
+const (
+	// keepaliveStepCount steps cover all shards. The keepalives of a step share packets, and delay no delivery for long.
+	keepaliveStepCount    = 8
+	keepaliveStepInterval = wire.HolderKeepaliveInterval / keepaliveStepCount
+)
 
 var keepaliveCommand = []byte{byte(wire.CommandHolderKeepalive)}
 
@@ -140,34 +147,55 @@ func (h *hold) release() {
 	}
 }
 
+// scheduleKeepalives derives the steps from the clock, so that a late timer runs all that have become due.
 func (s *Server) scheduleKeepalives() {
-	s.schedule(wire.HolderKeepaliveInterval/keepaliveStepCount, func() {
-		table := &s.holds
-		for shard := table.nextStep; shard < len(table.sets); shard += keepaliveStepCount {
-			table.sets[shard].sendKeepalive()
+	nextStep := s.clock.Now/keepaliveStepInterval + 1
+	s.schedule(nextStep*keepaliveStepInterval-s.clock.Now, func() {
+		lastStep := min(s.clock.Now/keepaliveStepInterval, nextStep+keepaliveStepCount-1)
+		for step := nextStep; step <= lastStep; step++ {
+			for shard := int(step % keepaliveStepCount); shard < len(s.holds.sets); shard += keepaliveStepCount {
+				s.holds.sets[shard].sendKeepalive()
+			}
 		}
-		table.nextStep = (table.nextStep + 1) % keepaliveStepCount
 		s.scheduleKeepalives()
 	})
 }
 
-// sendKeepalive repeats no failed keepalive, since several more fit wire.HolderTimeout.
 func (s *holdSet) sendKeepalive() {
 	if len(s.bySerial) > 0 {
-		s.server.gateway.Ingress.Propose(s, ingress.Tag{Counter: uint64(s.server.clock.Now)}, s.shard, keepaliveCommand)
+		s.sentAt = s.server.clock.Now
+		s.server.gateway.Ingress.Propose(s, ingress.Tag{Counter: uint64(s.sentAt)}, s.shard, keepaliveCommand)
 	}
+}
+
+// repeatKeepalive follows the failure of the keepalive from sentAt. A later keepalive replaces the repetition, so an
+// outage does not multiply them.
+func (s *holdSet) repeatKeepalive(sentAt time.Duration) {
+	delay := timer.ComputeBackoff(minRetryDelay, maxRetryDelay, s.failureCount, s.server.random.Uint64())
+	s.server.schedule(delay, func() {
+		if s.sentAt == sentAt {
+			s.failureCount++
+			s.sendKeepalive()
+		}
+	})
 }
 
 // ResumeProposals implements ingress.Sink.
 func (s *holdSet) ResumeProposals() { s.sendKeepalive() }
 
-// HandleResult implements ingress.Sink. tag has the time of the keepalive.
+// HandleResult implements ingress.Sink. tag has the time of the keepalive. Ingress fails one whose answer is lost.
 func (s *holdSet) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+	sentAt := time.Duration(tag.Counter)
+	if status != wire.StatusUnlogged {
+		s.repeatKeepalive(sentAt)
+		return
+	}
+	s.failureCount = 0
 	reader := wire.NewReader(value)
 	switch {
-	case status != wire.StatusUnlogged || s.agreement == agreementReclaiming:
+	case s.agreement == agreementReclaiming:
 	case wire.HoldDigest(reader.ReadUint64()) == s.digest:
-		s.agreement, s.confirmedAt = agreementFull, max(s.confirmedAt, time.Duration(tag.Counter))
+		s.agreement, s.confirmedAt = agreementFull, max(s.confirmedAt, sentAt)
 	case s.agreement == agreementFull:
 		s.agreement = agreementInDoubt
 	default:

@@ -132,6 +132,60 @@ func TestKeepalivesTakeAProxy(t *testing.T) {
 	}
 }
 
+func TestInterruptionBelowTheHolderTimeoutPublishesNoWill(t *testing.T) {
+	t.Parallel()
+	// The margin is for the new links, and for one delay between repetitions.
+	const duration = wire.HolderTimeout - wire.HolderKeepaliveInterval - 300*time.Millisecond
+	pauseGateway := func(c *cluster) {
+		c.gateways[0].Pause()
+		c.run(duration)
+		c.gateways[0].Resume()
+	}
+	for _, test := range []struct {
+		name      string
+		interrupt func(c *cluster)
+	}{
+		{"pause", pauseGateway},
+		{"pause that ends without a link to one leader", func(c *cluster) {
+			c.gateways[0].Pause()
+			c.run(duration - time.Second)
+			c.world.Block(c.gateways[0].Address, c.brokers[0].Address)
+			c.world.Block(c.brokers[0].Address, c.gateways[0].Address)
+			c.gateways[0].Resume()
+		}},
+		{"repeated pauses", func(c *cluster) {
+			// More or closer pauses degrade the gateway, which then closes connections, whose wills are due.
+			for range 2 {
+				c.gateways[0].Pause()
+				c.run(6 * time.Second)
+				c.gateways[0].Resume()
+				c.run(1200 * time.Millisecond)
+			}
+		}},
+		{"pause after a change of leader", func(c *cluster) {
+			c.brokers[0].Kill()
+			pauseGateway(c)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			for phase := time.Duration(0); phase < wire.HolderKeepaliveInterval; phase += 110 * time.Millisecond {
+				c := newCluster(t, 1, gateway.Config{})
+				dispatch, phones := c.subscribeToWills(), c.connectPhones(16, 0)
+				c.run(wire.HolderTimeout + phase)
+				test.interrupt(c)
+				c.run(wire.HolderTimeout)
+				movedCount := c.gateways[0].engine.Gateway.GetStatistics().MovedCount
+				checkEqual(t, fmt.Sprint("clients moved by a degraded gateway at phase ", phase), movedCount, 0)
+				checkEqual(t, fmt.Sprint("wills at phase ", phase), len(dispatch.received), 0)
+				for _, phone := range phones {
+					phone.publish("surge", "still connected")
+				}
+			}
+		})
+	}
+}
+
 func TestPausedGatewayReclaimsWhatIsNotDue(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	dispatch, phones := c.subscribeToWills(), c.connectPhones(8, 5)
