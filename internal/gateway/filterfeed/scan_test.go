@@ -35,6 +35,26 @@ func TestSmallestLossIsReportedAfterEveryReplicaHasAnswered(t *testing.T) {
 	sink.expectEvents("lost until 20")
 }
 
+// The gateway cannot tell this from its own isolation, after which its links return one by one.
+func TestOutageOfAllLinksDoesNotCountAgainstTheLastReplica(t *testing.T) {
+	for _, outage := range []time.Duration{reader.UnreachableTimeout - time.Second, 2 * reader.UnreachableTimeout} {
+		f := newFixture(t)
+		f.head = 100
+		f.brokers[0].missingCount, f.brokers[1].missingCount, f.brokers[2].missingCount = 40, 60, 20
+		for _, broker := range f.brokers {
+			broker.Pause()
+		}
+		sink := f.subscribeAfter(5, noLimit)
+		f.RunFor(outage)
+		f.brokers[0].Resume()
+		f.brokers[1].Resume()
+		f.RunFor(20 * time.Second)
+		f.brokers[2].Resume()
+		f.waitUntilCaughtUp(5*time.Second, sink)
+		sink.expectEvents("lost until 20")
+	}
+}
+
 func TestDeadReplicaIsNotAwaitedForever(t *testing.T) {
 	f := newFixture(t)
 	f.head, f.brokers[0].missingCount, f.brokers[1].missingCount = 100, 40, 60

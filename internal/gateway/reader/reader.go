@@ -42,8 +42,18 @@ func New(clock *stream.Clock, links *link.Manager, routes *route.Table) *Reader 
 	return r
 }
 
-// HandlePeerUp implements link.Observer.
-func (r *Reader) HandlePeerUp(peer link.Session) { delete(r.unreachableSince, peer.GetInfo().ID) }
+// HandlePeerUp implements link.Observer. An outage that peer has outlived may have been this gateway's own, so its
+// duration does not count against the brokers that are still unreachable.
+func (r *Reader) HandlePeerUp(peer link.Session) {
+	outageStart, found := r.unreachableSince[peer.GetInfo().ID]
+	if !found {
+		return
+	}
+	delete(r.unreachableSince, peer.GetInfo().ID)
+	for id, since := range r.unreachableSince {
+		r.unreachableSince[id] = since + r.clock.Now - max(outageStart, since)
+	}
+}
 
 // HandlePeerDown implements link.Observer.
 func (r *Reader) HandlePeerDown(peer link.Session) {
