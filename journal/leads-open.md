@@ -7,7 +7,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it |
 | Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
 | Upgrade | Before `finalize`, 28 of 13,283 connections had their will out of order, and one after a DISCONNECT; 8b2de0e had 28 and 12 |
-| MQTT | A refused QoS 1 publish without a `counter` first appeared after its successors |
 | Pauses | With full brokers and faults, some publishes took up to 30 s |
 | Pauses | Phones paused for 2.13 s beside a starved host, in one of nine trials |
 | Pauses | MQTT and group clients paused for up to 6.4 s under random faults; probably PAU-8 and K51 |
@@ -17,8 +16,12 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | That run reordered 3 publishes of `paho.mqtt.golang`, and that of 8b2de0e 1; probably the library's resending |
 | MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
-| Monitoring | When the node that served the dashboard hung, the page had no data for 29 s although its sibling ran |
-| Monitoring | By reading, the metrics of consumers' lag and dead letters vanish while shard 0 has no leader |
+| Filters | Five gap notices in 9.4 million deliveries named messages that the reader had received. A new checkpoint or group can get further notices after its `no_checkpoint` |
+| Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
+| Groups | Three tests of what a worker sees run only with leases: `TestStalledQueuesShareAPartOfTheGatewaysMemory`, `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` and `TestCreationOutlastsAConcurrentDeletion` |
+| Groups | The simulator missed the coordinator's one silent loss, a late acknowledgment of a batch before a deploy, and it has no `$share` member |
+| Saved state | For under a second after a start, `shutdown` can refuse although `status` shows every shard available. `status` names no disk whose saved files were deleted |
+| MQTT | A session of d4d5e483 has no reservation until it resumes with free memory, so full brokers can still refuse its QoS 2 deliveries |
 
 ## Traced without a find
 

@@ -110,6 +110,9 @@ All three failed at that commit, and the first has since been fixed.
 | 303737 | A repetition lacks the DUP flag after clock steps | The resume precedes `finalize`, which the fix of [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) needs. The model lacks that exception. Read from the log, without an experiment. |
 | 400247 | A message is dropped as expired, and arrives on the next connection | It precedes a shutdown, so [wall clocks decide](../docs/guarantees.md#p4-resume) its expiry, and the second gateway's had stepped. The model lacks that exception. Read from the log, without an experiment. |
 
+At d38d37e0, 20,000 seeds from 500,001 had 290,239 faults. Two failed, 505477 and 507493, each by a repetition without the DUP flag.
+Both step wall clocks in a cluster that starts unfinalized, as 303737 does.
+
 ## New bugs
 
 | Bug | Frequency | Outcome |
