@@ -122,6 +122,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [real-phones](real-phones.md) | Sessions, wills and consumer groups in the benchmark, and how they are checked |
 | [benchmark-peers](benchmark-peers.md) | The best configuration of NATS |
 | [release-figures](release-figures.md) | Each release's measurements, targets and known faults |
+| [protocol-6-cost](protocol-6-cost.md) | Latency at capacity and at low load, before and after peer protocol 6 |
 | [verification](verification.md) | The simulator and the history checker, and what they found |
 | [mqtt-simulator](mqtt-simulator.md) | MQTT clients and their reference model in the simulator, and what they find | |
 | [promise-check](promise-check.md) | The independent check of the promises and the upgrade, and its failures |

@@ -55,14 +55,30 @@ The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back.
 | Three hosts under load, 32 shards | 1.7 s | 1.3 s; 6.4 s with one host absent |
 | `hivelane dev` with three brokers of 576 MB each, 1,024 shards | 2.4 s | 1.8 s, and 3.5 s more for a reader of all 60,000 messages, from the page cache |
 
-## Not measured
+## Cost at capacity
 
-The cost at capacity. `all` stays off by default until its p99 there is within 10% of `off`. On a quiet machine, with `TMPDIR` on a real disk and the scale of the capacity:
+Commit 9f7186df ran at 352,000 publishes/s on 6 cores of a 32-core AMD EPYC virtual machine that ran nothing else, with its files on ext4.
+The three hosts shared one disk. A run covers two save intervals.
 
 ```sh
 for round in 1 2 3; do for mode in off state all; do
-  bin/hivelane-bench run bench/workloads/backend.toml --scale "$SCALE" --duration-s 60 --node-arg=--save=$mode
+  bin/hivelane-bench run bench/workloads/backend.toml --scale=0.235 --hosts=3 --warmup-s=2 --duration-s=24 --drain-s=5 --node-arg=--save=$mode
 done; done
 ```
+
+| `--save`, three rounds | p50, ms | p99, ms | Longest pause, ms | Host pauses of 5 ms or more | Data and logs at the end, MiB |
+|---|---|---|---|---|---|
+| `off` | 1.4, 1.1, 1.2 | 4.2, 4.3, 4.0 | 55, 135, 30 | 0, 0, 0 | 1 |
+| `state` | 1.1, 0.96, 1.3 | 4.2, 2.8, 4.3 | 87, 59, 22 | 0, 0, 1 | 28 to 29 |
+| `all` | 1.7, 1.6, 2.7 | 24, 27, 41 | 81, 109, 151 | 18, 22, 25 | 4,388 to 4,456 |
+
+Every run was correct. Steal was at most 0.02%, the longest host pause 8.6 ms, and the calibration loop took 32 to 51 ms.
+
+`state` has no measurable cost here, but this workload has no retained messages, sessions or groups. `all` multiplies the p99 by six or more, and stays off by default
+until it is within 10% of `off`. The host pauses come with `all`, so its writes probably cause them; that was not investigated.
+
+## Not measured
+
+The cost of a large state, and the capacity with `all`.
 
 No real machine's power was cut: the tests kill processes, which keeps the page cache, and the simulator's disk drops unfinished writes.
