@@ -43,6 +43,8 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - An independent test rolled one disk back to before a purge that had ended, and got 66 of 200 purged messages. The catalog now keeps each shard's last purged entry for good.
 - It also restarted restored hosts without `--restored` before their recovery, and the loss was silent. An empty file now marks the earlier ones as restored.
 - It started two of five hosts 10 s late. A shard resumed with one copy, the late ones were discarded, and one crash lost 24 of 200 messages. A shard now waits for most copies, and keeps late ones.
+- A host that started late served messages that had expired in its absence, until its own replica had caught up. A rule from that time applied too late, or at once however new it was.
+  A loaded archive now asks the others for its age and that of each rule, and serves no reader before the leader has answered. So it is unreadable while the new generation has had no leader.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks

@@ -29,6 +29,9 @@ type archive struct {
 	firstStoredSlot int
 	// file is set while the state is pending (loading.go).
 	file *saved.Header
+	// isAgeUnknown is set from the end of that until the archive knows what it has missed (archive_age.go).
+	isAgeUnknown     bool
+	nextAgeRequestAt time.Duration
 	// erasedLoadOffset is the last result of topic.Shard.EraseLoaded.
 	erasedLoadOffset uint64
 }
@@ -75,6 +78,10 @@ func (a *archive) expireMessages() {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
+	if a.isAgeUnknown {
+		// A new rule would also count the time that the archive has missed, which may precede the rule.
+		policy = &wire.RetentionPolicy{}
+	}
 	a.state.AgeArchive(a.getAge(), policy)
 	for _, rule := range policy.Rules {
 		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.PausedTime-a.pausedTime))
@@ -90,11 +97,7 @@ func (a *archive) hasStoredMessages() (found bool) {
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
 func (b *Broker) maintainArchives(id int) {
 	for _, archived := range b.archives[id] {
-		// An archive in a file has not aged while its broker was down and the next generation ran.
-		if s := b.shards[id]; s != nil && archived.group == nil && !s.state.IsInheriting() {
-			missedTime := max(s.group.GetLogTime()-archived.getAge(), 0)
-			archived.archivedAt, archived.expiresAt = archived.archivedAt-missedTime, archived.expiresAt-missedTime
-		}
+		archived.updateAge()
 		archived.expireMessages()
 		archived.requestErasure()
 		archived.requestSummaries()

@@ -24,7 +24,7 @@ var (
 		&ReadRetained{}, &ReadRetainedResult{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
-		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &PurgeList{},
+		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &PurgeList{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{}, &GroupRunningCalls{},

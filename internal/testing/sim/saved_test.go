@@ -13,12 +13,15 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/dev/history"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
 	savedTopic = "city/1"
+	// ruleTopic is unknown to the checker, which would take a retention rule for an early expiry.
+	ruleTopic = "location"
 	// powerCutLoss is the most that a power cut loses while all disks work, and oneDiskLoss that with one disk.
 	powerCutLoss = 5 * time.Second
 	oneDiskLoss  = 15 * time.Second
@@ -382,6 +385,89 @@ func TestExpiredArchivedMessageStaysExpiredAfterAShutdown(t *testing.T) {
 		s.startAndWait()
 		s.expectResume(first, 0, wire.GapExpired, wire.GapRestart)
 	})
+}
+
+// expectFetches reads ruleTopic from target for 10 s, through a broker without a gateway. A client would not do, since
+// its gateway prefers the other copies.
+func (s *Simulation) expectFetches(sender, target *node, after wire.Position, expectsMessages bool) {
+	s.runFor(time.Millisecond)
+	servedCount := 0
+	sender.engine.Links.Handle(wire.TypeFetchResult, func(_ link.Session, body []byte) error {
+		var result wire.FetchResult
+		if err := result.Decode(body); err != nil || result.Status != wire.FetchServed {
+			return err
+		}
+		if servedCount++; (len(result.Messages) > 0) != expectsMessages {
+			s.abortf("answer %d has %d bytes of messages, with expectsMessages=%t", servedCount, len(result.Messages),
+				expectsMessages)
+		}
+		return nil
+	})
+	for range 1000 {
+		sender.process.Call(func() {
+			if peer := sender.engine.Links.GetPeer(target.info.ID); peer != nil {
+				peer.Send(&wire.Fetch{Topic: []byte(ruleTopic), After: after, MaxBytes: 1 << 10})
+			}
+		})
+		s.runFor(10 * time.Millisecond)
+	}
+	if servedCount == 0 {
+		s.abortf("%s has served no fetch", target.info.Name)
+	}
+}
+
+func TestLateBrokerExpiresTheSameMessagesAsTheOthers(t *testing.T) {
+	const (
+		beforeShutdown = iota
+		atStartOfAbsence
+		atEndOfAbsence
+	)
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.CombinedCount = 0
+	}
+	for _, test := range []struct {
+		name                            string
+		ruleStep                        int
+		hasMessages, hasAnotherShutdown bool
+	}{
+		{name: "earlier rule", ruleStep: beforeShutdown},
+		{name: "old rule from the absence", ruleStep: atStartOfAbsence},
+		{name: "recent rule", ruleStep: atEndOfAbsence, hasMessages: true},
+		{name: "absent for a whole generation", ruleStep: beforeShutdown, hasAnotherShutdown: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				setRuleAt := func(step int) {
+					if rule := (wire.RetentionRule{Filter: ruleTopic, Retention: 20 * time.Second}); step == test.ruleStep {
+						change, _ := s.catalog.state.SetRetention(rule, 0)
+						s.catalog.commit(change)
+					}
+				}
+				setRuleAt(beforeShutdown)
+				var first topic.Info
+				s.setRetained(ruleTopic, "first")
+				s.findLeader(0).engine.Broker.InspectReplica(0, func(_ uint64, state *topic.Shard) {
+					first, _ = state.Lookup([]byte(ruleTopic))
+				})
+				s.setRetained(ruleTopic, "second")
+				brokers := s.selectNodes(wire.RoleBroker)
+				late := brokers[0]
+				s.shutDown()
+				s.startAndWait(late)
+				setRuleAt(atStartOfAbsence)
+				s.runFor(25 * time.Second)
+				setRuleAt(atEndOfAbsence)
+				if test.hasAnotherShutdown {
+					s.shutDown()
+					s.startAllNodes(0)
+				} else {
+					late.start()
+				}
+				s.expectFetches(brokers[1], late, first.Head, test.hasMessages)
+			})
+		})
+	}
 }
 
 func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
