@@ -100,6 +100,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FMQ-3](bugs/bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
 | [FMQ-4](bugs/bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
 | [FMQ-4b](bugs/bug-FMQ-4b-no-room-for-one-delivery.md) | fixed | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
+| [FMQ-4c](bugs/bug-FMQ-4c-earlier-session-has-no-reservation.md) | open | A session of the previous release has no space for QoS 2 at full brokers | `TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers` |
 | [FOP-1](bugs/bug-FOP-1-drained-host-gains-brokers.md) | fixed | A drained host took replicas after a restart with more cores | `TestNewBrokerOfADrainedHostIsDrained` |
 | [FOP-2](bugs/bug-FOP-2-finished-copy-delays-an-alert.md) | fixed | After a restart, `HivelaneRedundancyLost` took three minutes instead of one |  |
 | [FOP-3](bugs/bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |

@@ -16,18 +16,18 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | That run reordered 3 publishes of `paho.mqtt.golang`, and that of 8b2de0e 1; probably the library's resending |
 | MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
-| Filters | Five gap notices in 9.4 million deliveries named messages that the reader had received. A new checkpoint or group can get further notices after its `no_checkpoint` |
+| Filters | Five gap notices in 9.4 million deliveries named messages that a group or a session had received. By reading, a scan reports a purge only for a removed match after its cursor, so that cursor was behind: a resume from an older save, or [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md). Not reproduced |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
 | Groups | Three tests of what a worker sees run only with leases: `TestStalledQueuesShareAPartOfTheGatewaysMemory`, `TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage` and `TestCreationOutlastsAConcurrentDeletion` |
 | Groups | The simulator missed the coordinator's one silent loss, a late acknowledgment of a batch before a deploy, and it has no `$share` member |
 | Saved state | For under a second after a start, `shutdown` can refuse although `status` shows every shard available. `status` names no disk whose saved files were deleted |
-| MQTT | A session of d4d5e483 has no reservation until it resumes with free memory, so full brokers can still refuse its QoS 2 deliveries |
 
 ## Traced without a find
 
 | Lead | Result |
 |---|---|
 | Beyond f, an HTTP idempotency key got two positions | It is [K9](bugs/bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
+| A new checkpoint or group gets further notices after its `no_checkpoint` | By reading, that notice covers only what precedes the start, and a scan then meets the matches that a purge or a rule has removed after it. The reader has not received those, and the manual states it |
 | Beyond f, an evicted group | In one run it got `no_checkpoint`, the surviving messages, `lost` and the new ones |
 | `WithRetained` skipped messages in a rolling upgrade | It is [SDK-8](bugs/bug-SDK-8-retained-successors.md), whose fix needs `finalize`. 498 subscriptions skipped only on topics that also had other messages, and 120 after `finalize` skipped none |
 | Acknowledgments without a position, and a stale latest message, in mixed clusters | The first end at `finalize` (HIST-5). The second showed only beside gateways of 8b2de0e, in four runs |

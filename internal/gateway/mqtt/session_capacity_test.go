@@ -9,7 +9,11 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -107,6 +111,46 @@ func TestQoS2SessionResumesAtBrokersWithoutAReserve(t *testing.T) {
 		c.waitUntil("deliveries or close", func() bool { return rider.isClosed || len(*delivered) == messageCount })
 		checkEqual(t, fmt.Sprintf("session %d is closed", index), rider.isClosed, false)
 	}
+}
+
+// removeReservation rewrites the record of an offline session as the previous release stores it.
+func (c *cluster) removeReservation(clientID string) {
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: []byte(wire.SessionKeyPrefix + "\x00\x00" + clientID), TimeToLiveMillis: 600_000,
+	}
+	shard := wire.HashToShard(command.Key, testShardCount)
+	c.brokers[0].engine.Broker.InspectReplica(shard, func(_ uint64, state *topic.Shard) {
+		command.Value = mqtt.RemoveRecordPadding(state.GetRecordValue(string(command.Key)))
+	})
+	var sink statusSink
+	c.gateways[1].Call(func() { c.gateways[1].engine.Ingress.Propose(&sink, ingress.Tag{}, shard, command.Append(nil)) })
+	c.waitUntil("rewrite a session", func() bool { return len(sink.statuses) > 0 })
+	checkEqual(c.t, "status", sink.statuses[0], wire.StatusAcknowledged)
+}
+
+func TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers(t *testing.T) {
+	t.Parallel()
+	const sessionCount = 32
+	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
+	for index := range sessionCount {
+		rider := c.connect(0, formatRiderID(index), withSession(600))
+		rider.trySubscribe(nil, packets.SubOptions{Topic: "trip", QoS: 2})
+		rider.closeSocket()
+		c.run(time.Second)
+		c.removeReservation(formatRiderID(index))
+	}
+	c.storeLargeSessions()
+	c.connect(1, "driver").publishAtQoS2("trip", "a")
+	c.fillBrokers()
+	refusedCount := 0
+	for index := range sessionCount {
+		rider := c.resume(0, formatRiderID(index), withSession(600))
+		delivered := rider.deliverAtRelease(map[uint16][]string{})
+		c.run(time.Second)
+		checkEqual(t, "closed", rider.isClosed, len(*delivered) == 0)
+		refusedCount += 1 - len(*delivered)
+	}
+	knownbug.Expect(t, "FMQ-4c", refusedCount > 0, "%d of %d sessions got no message", refusedCount, sessionCount)
 }
 
 func TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher(t *testing.T) {

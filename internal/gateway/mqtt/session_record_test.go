@@ -135,3 +135,6 @@ func FuzzSessionRecord(f *testing.F) {
 		}
 	})
 }
+
+// RemoveRecordPadding returns a session's record as the previous release stores it.
+func RemoveRecordPadding(value []byte) []byte { return decodeSessionRecord(value).encode() }
