@@ -38,7 +38,8 @@ have no expiry, took 12.6 to 17.6 µs before and 12.4 to 16.6 µs after.
 | The SDK's advice to compare the header with the timestamp | `Conn.GetRemainingLifetime`, from the cluster time in each pong |
 | The age of a QoS 2 receipt, and a group's delay before a retry, both of which move between gateways | Cluster time |
 | Dropping a survivor of an earlier generation from a shard's record | Never while it reports an archive |
-| A message from before a stop of all nodes, or from before `finalize` | Wall clocks: nothing else spans that time |
+| A message from before `finalize` | Wall clocks: it has no stamp |
+| A message from before a stop of all nodes | Its timestamp against the wall clock at the start of the new epoch, plus the cluster time. With each gateway's own clock, one dropped a message that the next delivered after its successors. The cost is that an error of the first node's clock lasts for those messages, even once that clock is corrected |
 | Lags, the delivery latency, the DUP flag of a resumed session, and the end of the catch-up before a session's loss is reported | Timestamps, since they concern all messages. A skew shifts them, and `status` names it |
 | The early renewal of a resumed session's pins, and a seek by age to just before a shard's re-creation | Wall clocks. The pins' check after 30 s bounds the first; the second compares with the generation, which is a Unix time |
 | The expiry of tokens and certificates | The wall clock, as their issuers mean it |

@@ -102,16 +102,16 @@ Each of those five seeds passes with its fix. A seed takes about 0.17 s of CPU t
 | `TestMQTTSeedsWithShardKeys` | A third of each range, 3,500 | 50,250 | None |
 | `TestMQTTSeedsWithShutdowns` | A tenth of each range, 1,050 | 14,019 | 300294, 400247 |
 
-All three failed at that commit, and the first has since been fixed.
+All three failed at that commit, and have since been fixed in the product.
 
 | Seed | Violation | Cause |
 |---|---|---|
 | 300294 | A `lost` gap skips 7 archived messages, although no broker has failed | The product. A gateway's own isolation of 88 s counts toward `reader.UnreachableTimeout` for every holder of an archive, so the answer on the first link to return ends the round. Now the outage of a broker that has returned does not count against the others. Restarting the timeouts only after an outage of a minute was rejected, since it misses one of 59 s. |
-| 303737 | A repetition lacks the DUP flag after clock steps | The resume precedes `finalize`, which the fix of [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) needs. The model lacks that exception. Read from the log, without an experiment. |
-| 400247 | A message is dropped as expired, and arrives on the next connection | It precedes a shutdown, so [wall clocks decide](../docs/guarantees.md#p4-resume) its expiry, and the second gateway's had stepped. The model lacks that exception. Read from the log, without an experiment. |
+| 303737 | A repetition lacks the DUP flag after clock steps | The resume precedes `finalize`, which the first fix of [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) needed. |
+| 400247 | A message is dropped as expired, and arrives on the next connection | It precedes a shutdown, so each gateway's wall clock decided its expiry, and the second one's had stepped. All now use [the same clock](cluster-time.md#the-other-uses-of-two-wall-clocks). |
 
 At d38d37e0, 20,000 seeds from 500,001 had 290,239 faults. Two failed, 505477 and 507493, each by a repetition without the DUP flag.
-Both step wall clocks in a cluster that starts unfinalized, as 303737 does.
+Both step wall clocks in a cluster that starts unfinalized, as 303737 does, and pass with its fix.
 
 ## New bugs
 

@@ -107,10 +107,16 @@ func (c *Content) StartExpiry(now clustertime.Time, finalizedVersion int) {
 }
 
 // ComputeExpiryAge returns how much of a message's expiry interval has passed at now. unixMicro, the caller's wall
-// clock, counts only for a message from before Version6, or from before a stop of all nodes: no other clock spans that.
+// clock, counts only for a message from before Version6, or if now is zero.
 func (c *Content) ComputeExpiryAge(now clustertime.Time, unixMicro int64) time.Duration {
-	if start := c.Headers.GetExpiryStart(); !start.IsZero() && start.Epoch == now.Epoch {
+	switch start := c.Headers.GetExpiryStart(); {
+	case start.IsZero() || now.IsZero():
+	case start.Epoch == now.Epoch:
 		return max(now.Elapsed-start.Elapsed, 0)
+	default:
+		// Only a wall clock spans a stop of all nodes. All gateways use the same one, or a message that one has
+		// dropped could arrive through another, after its successors.
+		unixMicro = now.UnixMicro()
 	}
 	return max(time.UnixMicro(unixMicro).Sub(time.UnixMicro(c.UnixMicro)), 0)
 }

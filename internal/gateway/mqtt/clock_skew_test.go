@@ -7,6 +7,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -159,6 +160,46 @@ func TestRepetitionHasTheDUPFlagAfterASecondResumeWithTheGatewaysClockBehind(t *
 	for _, repeated := range c.resume(1, "rider", withSession(60)).expectPayloads("first", "second") {
 		checkEqual(t, "DUP of "+string(repeated.Payload), repeated.Duplicate, true)
 	}
+}
+
+func TestRepetitionHasTheDUPFlagUnderClockSkewBeforeFinalization(t *testing.T) {
+	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
+	c.gateways[1].StepWallClock(20 * time.Second)
+	rider, driver := c.connect(0, "rider", withSession(60)), c.connect(1, "driver")
+	rider.subscribe("trip/+")
+	driver.publish("trip/42", "first", "second")
+	rider.expectPayloads("first", "second")
+	c.gateways[0].Kill()
+	c.gateways[1].StepWallClock(-time.Minute)
+	// The second connection repeats only one of the two.
+	rider = c.resume(1, "rider", withSession(60), withReceiveMaximum(1))
+	checkEqual(t, "DUP of the second attempt", expect[*packets.Publish](rider).Duplicate, true)
+	c.run(10 * time.Second)
+	rider.closeSocket()
+	c.run(2 * time.Second)
+	rider = c.resume(1, "rider", withSession(60))
+	for _, repeated := range rider.expectPayloads("first", "second") {
+		checkEqual(t, "DUP of "+string(repeated.Payload), repeated.Duplicate, true)
+	}
+	c.run(5 * time.Second)
+	c.gateways[1].StepWallClock(time.Minute)
+	driver.publish("trip/42", "new")
+	checkEqual(t, "DUP after the catch-up", rider.expectPayloads("new")[0].Duplicate, false)
+}
+
+func TestGatewaysAgreeOnTheExpiryOfAMessageFromBeforeAStopOfAllNodes(t *testing.T) {
+	runWithEachClockError(t, func(t *testing.T, c *cluster, stepClock func()) {
+		stepClock()
+		drivers := []*client{c.connect(0, "driver-0"), c.connect(1, "driver-1")}
+		for _, driver := range drivers {
+			driver.subscribe("offer/7")
+		}
+		headers := wire.Headers(nil).Add(wire.MessageExpiryHeader, "15").AddExpiryStart(clustertime.Time{Epoch: 1})
+		c.storeMessage("offer/7", wire.Content{Headers: headers, Payload: []byte("offer")})
+		for _, driver := range drivers {
+			driver.expectExpiry(t, "offer", 15)
+		}
+	})
 }
 
 func TestOnlyTheNodeWithTheWrongClockMeasuresASkew(t *testing.T) {

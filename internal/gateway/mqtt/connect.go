@@ -180,6 +180,9 @@ func (h *handshake) accept() {
 	h.repeatReleases()
 	h.startResumedSubscriptions()
 	h.resumeDeliveries()
+	if h.outbox.isSentUntilEstimated {
+		h.awaitRepetitions(false)
+	}
 	h.renewPinsAfterAbsence()
 	h.scheduleSessionSave()
 	h.scheduleWillRenewal()

@@ -104,6 +104,8 @@ type outbox struct {
 	isBlocked bool
 	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
 	lacksFinalSave bool
+	// isSentUntilEstimated means that an earlier connection may have exceeded sentUntilUnixMicro.
+	isSentUntilEstimated bool
 	// isSavingLead is set until the record has timestampLeadMicro.
 	isSavingLead bool
 	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.

@@ -204,8 +204,8 @@ func (c *connection) trimInFlight() {
 		if o.exactlyOnce != nil {
 			o.exactlyOnce.reservations = nil
 		}
-	case o.isBlocked || o.hasBacklog() || c.server.gateway.Routes.GetStatistics().LeaderlessShardCount > 0:
-		o.reservedUntil = now + reservationLifetime // The repetitions may still come.
+	case c.mayRepetitionsFollow():
+		o.reservedUntil = now + reservationLifetime
 	case now >= o.reservedUntil:
 		c.freeReservations()
 	}

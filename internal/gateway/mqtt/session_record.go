@@ -68,7 +68,9 @@ type sessionRecord struct {
 	isResumable        bool
 	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
-	subscriptions      []*subscription
+	// isSentUntilEstimated is in a field that the previous release ignores, and writes as 0.
+	isSentUntilEstimated bool
+	subscriptions        []*subscription
 	// pendingEntries (version 6) follow subscriptions.
 	pendingEntries []*entry
 	// paddingBytes is only written (session_capacity.go). Before version 6, that needs a subscription.
@@ -115,7 +117,7 @@ func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
 		c.settleTransit()
 		record.subscriptions, record.pendingEntries = c.listAcknowledgedCursors(), c.session.confirmation.entries
 		record.packetIDs = c.outbox.listPacketIDs()
-		record.sentUntilUnixMicro = c.outbox.sentUntilUnixMicro
+		record.sentUntilUnixMicro, record.isSentUntilEstimated = c.outbox.sentUntilUnixMicro, c.outbox.isSentUntilEstimated
 		c.recordClocks(record)
 	}
 	return record
@@ -142,7 +144,7 @@ func (r *sessionRecord) encode() []byte {
 	}
 	buffer = r.appendExtension(buffer)
 	buffer = wire.AppendBool(buffer, r.isWillImmediate)
-	buffer = wire.AppendUint64(buffer, 0) // No reader uses this field.
+	buffer = append(wire.AppendBool(buffer, r.isSentUntilEstimated), make([]byte, 7)...)
 	for _, field := range [...]uint64{r.owner, uint64(r.ownerNode), r.producer, r.lastCounter, r.willToken} {
 		buffer = wire.AppendUint64(buffer, field)
 	}
@@ -260,7 +262,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		record.readExtension(&r)
 		fallthrough
 	case sessionFormat:
-		record.isWillImmediate, _ = r.ReadBool(), r.ReadUint64()
+		record.isWillImmediate, record.isSentUntilEstimated = r.ReadBool(), r.ReadUint64() != 0 && record.isExtended
 	case earlierSessionFormat:
 	default:
 		return nil

@@ -203,7 +203,8 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	}
 	if h.isSessionPresent {
 		state.entries = stored.pendingEntries
-		h.outbox.sentUntilUnixMicro, h.outbox.lacksFinalSave = h.server.computeSentUntil(stored), stored.owner != 0
+		h.outbox.sentUntilUnixMicro, h.outbox.isSentUntilEstimated = h.server.computeSentUntil(stored)
+		h.outbox.lacksFinalSave = stored.owner != 0
 		h.savedAtUnixMicro = stored.writtenAtUnixMicro
 		for _, resumed := range stored.subscriptions {
 			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
