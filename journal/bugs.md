@@ -92,8 +92,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-5](bugs/bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | open | Each repeated QoS 2 delivery takes a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
-| [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | open | A topic's reread gives a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
-| [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | open | A topic's reread delays the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
+| [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
+| [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
 | [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |

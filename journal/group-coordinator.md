@@ -19,12 +19,29 @@ One shard, the group's home, applies its joins, heartbeats and leaves, and store
 | What if a heartbeat is lost? | Each carries all that is unconfirmed, and asks for all after a revision | Repeating commands in order, which stalls behind one that was sent to a dead leader |
 | When does a member time out? | By a clock of the group, to which the time between two commands adds at most 0.5 s | Log time, which counts the detection of a dead leader, and an outage of the gateways' links, against every member |
 | How does a member hear of a change? | The gateway that caused it publishes the affected workers' IDs | Only by its next heartbeat: up to 250 ms in each step of a handover. Waking all members costs the square of their number in a deploy |
-| How is a blocked topic read again? | The shard's one feed moves back, and then forward again | A feed per topic, of which a handover would open thousands. Keeping its messages in the gateway has no bound |
+| How is a blocked topic read again? | By [scans of its key](#reading-a-blocked-topic) | A feed per topic, of which a handover would open thousands. Keeping its messages in the gateway has no bound |
 | What names a topic? | A hash. Two topics with one hash are ordered together, which is safe | Its name, of up to 1 KiB in each heartbeat |
 | What of a call that outlasts its shard's move? | Its owner lists it. The next owner waits for that topic alone, and gets the result through the coordinator | Waiting for the shard's calls: at 200 trips/s and 5 s, most moved shards would pause |
 | What of the leases before `finalize`? | Queues, turns, failures and dead letters work on a *strand*, which is a topic or else a lease's whole shard | A frozen copy of the package, with about 1,800 lines twice |
 
 A group is created, or converted from its leases, by reading all shards and then storing one command. The reads change nothing, so a fault at any step only repeats them.
+
+## Reading a blocked topic
+
+A topic that waits, as for a retry, lets its messages pass, and reads them again later.
+
+| Option | Result |
+|---|---|
+| Move the shard's one feed back, and then forward again (built first) | The other topics waited, 3.0 s for 3 MB at 1 MB/s ([RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md)). A gap does not name its topics, so their handled messages gave notices ([RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md)) |
+| The same, and count the messages that pass | Not built. A count shows a loss only at the end of the reread, and the notice must precede the topic's next message |
+| Fetch by the topic's name and position | Not built. The progress has only the key, a redelivery is stored under another name, and names would take up to 4 MB per shard |
+| Scan with the topic's key in the selector (chosen) | The other topics wait for nothing. The broker's rules for gaps, archives and lost ranges apply unchanged, but to that topic alone |
+
+The broker reads a range of up to 32 KiB directly. For a longer one it follows the topic's back links. It finds the record through the prefix index, or else by hashing the names of up to
+65,536 topics; in a larger shard it reads the stream. A member has 16 pages in flight, and its topics take turns.
+
+A shard remembers only one offset per filter for the topics that it has forgotten. So a delivery without success moves its topic's cursor to the start of the message.
+A notice can still be needless after a call that outlasts the retention window, if the topic's next message was not delivered during it.
 
 ## Measurements
 
@@ -64,10 +81,7 @@ The simulator's model (`group_model_test.go`) fails four scenarios if owners ign
 
 - A home that is lost without a survivor takes the progress of all shards with it, so its groups repeat the retention window after a notice. Before, a lost shard repeated only itself. Running members could restore their own shards.
 - Joins are paced only by `grantsPerPoll`. While one subject joins 896 groups, other clients of its gateway wait up to 322 ms, where the released binary has 77 ms (`group_joins_delay_other_clients.py`, limit 500 ms). Without that bound it was 403 ms, and once 1,009 ms on shared CPUs.
-- A reread stops the shard's other topics. A retry therefore reads little more than the messages that it repeats: with one failing topic beside 2 MB/s, their p99 stayed under 50 ms for 40 s, where it had grown to 230 to 336 ms. The scan after the retry's success is not bounded ([RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md)).
-- A topic that is read again gives a gap notice for removed messages of other topics, since a gap does not name its topics ([RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md)).
 - An idle member costs four log entries per second, where an idle group cost almost none.
 - A group is evicted only once its messages have expired. Before, a shard kept the cursor of an evicted lease in 20 bytes.
 - Checkpoints still have a record on each shard. They have no members, so a failover costs them no lease.
-- A blocked topic is read again by a scan of its shard's filter from its first unfinished message, not by the topic's back links.
 - The standby connection only keeps the member alive. Taking it as the next connection would save the handshake too.

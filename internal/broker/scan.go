@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"math"
+
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -17,11 +19,15 @@ const (
 	worthwhileSkipBytes = 2 << 10
 )
 
+func makeSelector(request *wire.Scan) topic.Selector {
+	return topic.Selector{Filter: request.Filter, GroupID: request.GroupID, Key: request.Topic.Key}
+}
+
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
 func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
-	selector := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}
+	selector := makeSelector(request)
 	if cursor.Generation != 0 && (s == nil || cursor.Generation < s.generation) {
 		// After a restart, the current generation knows whether the reader needs an archive.
 		if hasState && !s.state.IsInheriting() && s.state.ExplainScanGap(selector, cursor) == wire.GapRestart {
@@ -135,6 +141,9 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 		m.isComplete = true
 	case message.Removal == wire.GapNone:
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
+		if m.selector.Key != wire.WholeShardKey {
+			m.span.StartOffset = message.Offset
+		}
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
 	case !m.check.IsComplete():
 		m.addRemoval(message.EndOffset, message.Removal)
@@ -179,7 +188,12 @@ func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 }
 
 // readRange collects the matches of one result, and returns the range that has no others.
-func (m *scanMatches) readRange(offset uint64, acceptLoss bool) topic.ScanResult {
+// The reader needs no message after endOffset.
+func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic.ScanResult {
+	if rangeBytes := endOffset - offset; rangeBytes <= maxScanStepBytes {
+		// The excess lets a reader catch up with a topic that is being published to.
+		return m.state.Scan(offset, 2*int(rangeBytes), acceptLoss, m.addMessage)
+	}
 	finder, stepBytes := m.state.NewMatchFinder(m.selector, offset), maxScanStepBytes
 	if finder != nil {
 		stepBytes = minScanStepBytes
@@ -195,7 +209,7 @@ func (m *scanMatches) readRange(offset uint64, acceptLoss bool) topic.ScanResult
 			result.EndOffset = matchOffset
 		}
 		costBytes += max(stepBytes, worthwhileSkipBytes)
-		if costBytes > maxScanBytes || len(m.frames) >= maxScanResultBytes {
+		if costBytes > maxScanBytes || len(m.frames) >= maxScanResultBytes || result.EndOffset >= endOffset {
 			break
 		}
 		next := m.state.Scan(result.EndOffset, stepBytes, false, m.addMessage)
@@ -212,7 +226,7 @@ func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request 
 }
 
 func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter, overdue overdueRanges) wire.ScanResult {
-	selector, expiry := topic.Selector{Filter: request.Filter, GroupID: request.GroupID}, wire.GapNone
+	selector, expiry := makeSelector(request), wire.GapNone
 	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
 		var check wire.RemovalCheck
 		if expiry, check = state.FindExpiredMatch(selector, cursor.Offset, request.Check); check.IsPending() {
@@ -227,7 +241,11 @@ func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, re
 	if expiry == wire.GapNone {
 		matches.limiter = limiter
 	}
-	first := matches.readRange(cursor.Offset, request.AcceptLoss)
+	endOffset := uint64(math.MaxUint64)
+	if end := request.Topic.End; end.Generation == cursor.Generation && end.Offset > cursor.Offset {
+		endOffset = end.Offset
+	}
+	first := matches.readRange(cursor.Offset, endOffset, request.AcceptLoss)
 	span := matches.span
 	span.StartOffset, span.EndOffset = first.Offset, first.EndOffset
 	b.filters.frames = matches.frames

@@ -61,7 +61,8 @@ func TestConsumerBehindTheWindowHasAGapExactlyIfItMissedAMessage(t *testing.T) {
 				for _, selector := range selectors {
 					expected := slices.ContainsFunc(messages[index:], func(m topic.Message) bool { return m.Offset < state.GetStartOffset() && selector.Matches(m.Topic) })
 					if result := state.scanFrom(first.Offset, selector, wire.RemovalCheck{}); (result.Gap == wire.GapExpired) != expected {
-						t.Fatalf("seed %d at %s: the scan of %s from message %d has the gap %q, expected a gap: %t", seed, now, selector, index, result.Gap, expected)
+						t.Fatalf("seed %d at %s: the scan of %q for group %q from message %d has the gap %q, expected a gap: %t",
+							seed, now, selector.Filter, selector.GroupID, index, result.Gap, expected)
 					}
 				}
 			}

@@ -127,12 +127,26 @@ type Scan struct {
 	Check RemovalCheck
 	// GroupID is the consumer group whose redeliveries match too, or empty.
 	GroupID []byte
+	// Topic is zero unless a consumer group reads a blocked topic again, which needs Version6.
+	Topic ScannedTopic
+}
+
+// ScannedTopic narrows a scan's messages and gaps to the topics with one key. The span of each message then starts
+// at that message.
+type ScannedTopic struct {
+	Key TopicKey
+	// End follows the last message that the reader needs. A result can end before or after it.
+	End ShardCursor
 }
 
 // Append appends the frame.
 func (f *Scan) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScan)
 	buffer = AppendBool(Spans(buffer).Add(MakeEmptySpan(f.Shard, f.Cursor)), f.AcceptLoss)
+	if f.Topic != (ScannedTopic{}) || len(f.Filter) == 0 {
+		// An empty filter, which no reader has, is the escape for Topic.
+		buffer = appendCursor(AppendUint64(AppendUint16(buffer, 0), uint64(f.Topic.Key)), f.Topic.End)
+	}
 	buffer = AppendBytes16(buffer, f.Filter)
 	if !f.Check.IsZero() || len(f.GroupID) > 0 {
 		buffer = append(f.Check.append(buffer), f.GroupID...)
@@ -145,7 +159,10 @@ func (f *Scan) Decode(body []byte) error {
 	r := NewReader(body)
 	span := r.readSpan()
 	f.Shard, f.Cursor, f.AcceptLoss, f.Filter = span.Shard, span.GetEnd(), r.ReadBool(), r.ReadBytes16()
-	f.Check, f.GroupID = RemovalCheck{}, nil
+	f.Check, f.GroupID, f.Topic = RemovalCheck{}, nil, ScannedTopic{}
+	if len(f.Filter) == 0 {
+		f.Topic, f.Filter = ScannedTopic{Key: TopicKey(r.ReadUint64()), End: r.readCursor()}, r.ReadBytes16()
+	}
 	if r.HasMore() {
 		f.Check, f.GroupID = r.readRemovalCheck(), r.ReadRest()
 	}

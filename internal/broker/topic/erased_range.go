@@ -22,11 +22,20 @@ type Selector struct {
 	Filter []byte
 	// GroupID is the consumer group whose redeliveries the reader receives, or empty.
 	GroupID []byte
+	// Key, unless it is wire.WholeShardKey, selects only the topics with that key, and their redeliveries.
+	Key wire.TopicKey
+}
+
+func (s Selector) equals(other Selector) bool {
+	return bytes.Equal(s.Filter, other.Filter) && bytes.Equal(s.GroupID, other.GroupID) && s.Key == other.Key
 }
 
 // Matches reports whether the reader receives the messages of the topic name.
 func (s Selector) Matches(name []byte) bool {
-	groupID, _ := wire.SplitRedeliveryTopic(name)
+	groupID, topic := wire.SplitRedeliveryTopic(name)
+	if s.Key != wire.WholeShardKey && s.Key != wire.ComputeTopicKey(topic) {
+		return false
+	}
 	return filter.Match(s.Filter, name) && (groupID == nil || bytes.Equal(groupID, s.GroupID))
 }
 

@@ -67,15 +67,26 @@ func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, i
 func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, isComplete bool) {
 	var candidates [maxCandidateCount]int
 	query := NewFilterQuery(selector.Filter)
-	slots, isComplete := s.topics.listCandidates(&query, candidates[:0])
-	if !isComplete {
-		return nil, false
-	}
-	slots = slices.DeleteFunc(slots, func(slot int) bool {
+	isUnmatched := func(slot int) bool {
 		record := s.topics.get(slot)
 		isBehind := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset
 		return isBehind || !selector.Matches(s.topics.getName(slot, record))
-	})
+	}
+	slots, isComplete := s.topics.listCandidates(&query, candidates[:0])
+	switch {
+	case isComplete:
+		slots = slices.DeleteFunc(slots, isUnmatched)
+	case selector.Key != wire.WholeShardKey && s.topics.used.Count() <= maxRemovalVisitCount:
+		// No index has the keys. Without this search, each blocked topic of a group would read the whole stream.
+		slots = candidates[:0]
+		for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
+			if !isUnmatched(slot) {
+				slots = append(slots, slot)
+			}
+		}
+	default:
+		return nil, false
+	}
 	return slices.Clone(slots), len(slots) <= maxMatchingTopicCount
 }
 

@@ -33,7 +33,7 @@ func (s *Shard) continueSearch(selector Selector, offset uint64, firstSlot int, 
 	set := &s.removals
 	known, ownIndex := searchProgress{matchOffset: s.GetEndOffset()}, -1
 	for index, search := range set.searches {
-		if search.offset > offset || !bytes.Equal(search.selector.Filter, selector.Filter) || !bytes.Equal(search.selector.GroupID, selector.GroupID) {
+		if search.offset > offset || !search.selector.equals(selector) {
 			continue
 		}
 		if search.offset == offset {
@@ -55,9 +55,9 @@ func (s *Shard) continueSearch(selector Selector, offset uint64, firstSlot int, 
 	case s.CountMissingBytes() > 0 || s.HasLostMessages():
 		// This replica does not see the erasure of what it lacks.
 	default:
+		selector.Filter, selector.GroupID = bytes.Clone(selector.Filter), bytes.Clone(selector.GroupID)
 		progress := searchProgress{
-			selector: Selector{Filter: bytes.Clone(selector.Filter), GroupID: bytes.Clone(selector.GroupID)},
-			offset:   offset, nextSlot: int(nextSlot), matchOffset: min(matchOffset, known.matchOffset),
+			selector: selector, offset: offset, nextSlot: int(nextSlot), matchOffset: min(matchOffset, known.matchOffset),
 		}
 		if ownIndex >= 0 {
 			set.searches[ownIndex] = progress

@@ -152,7 +152,11 @@ func (sc *scan) selectReplica() link.Session {
 // finishRound schedules the next round. Meanwhile the scan leaves its slot to other shards.
 func (sc *scan) finishRound() {
 	s, t := sc.subscription, sc.subscription.feed.tier
-	sc.acceptLoss = t.reader.ProvesLoss(&sc.round, s.feed.shards[sc.shardIndex].isOpen)
+	hasOpenFeed := s.feed.shards[sc.shardIndex].isOpen
+	if s.topicRead != nil {
+		hasOpenFeed = s.topicRead.handleFailedRound()
+	}
+	sc.acceptLoss = t.reader.ProvesLoss(&sc.round, hasOpenFeed)
 	sc.lossLimit, sc.smallestLoss = sc.smallestLoss, wire.ShardCursor{}
 	sc.round.Reset()
 	sc.endFirstRound()
@@ -177,6 +181,9 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		request := wire.Scan{
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
 			Filter: []byte(s.feed.filter), Check: sc.check, GroupID: []byte(s.groupID),
+		}
+		if s.topicRead != nil {
+			request.Topic = s.topicRead.request.ScannedTopic
 		}
 		buffer := queue.peer.Buffer(len(request.Filter))
 		if limit := s.buildAgeLimit(sc.shardIndex); limit != nil {
@@ -308,18 +315,18 @@ func (feeds *Feeds) validateScanResult(body []byte, shard wire.ShardID) error {
 		return fmt.Errorf("%w scan result: shard is %d, expected %d", wire.ErrMalformed, result.Range.Shard, shard)
 	}
 	for frames := result.Messages; err == nil && len(frames) > 0; {
-		frames, err = feeds.decodeNextMessage(frames)
+		frames, err = decodeNextMessage(frames, &feeds.message)
 	}
 	return err
 }
 
-// decodeNextMessage decodes the first of frames into feeds.message, and returns the others.
-func (feeds *Feeds) decodeNextMessage(frames []byte) (remaining []byte, err error) {
+// decodeNextMessage decodes the first of frames into message, and returns the others.
+func decodeNextMessage(frames []byte, message *wire.FilterMessage) (remaining []byte, err error) {
 	_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
 	if err != nil {
 		return nil, err
 	}
-	return frames[frameBytes:], feeds.message.Decode(body)
+	return frames[frameBytes:], message.Decode(body)
 }
 
 func (feeds *Feeds) applyNextResult(queue *scanQueue) {
@@ -363,7 +370,12 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
 		// A group needs no notice of a restart, since its members have no cursors.
 		needsNotice := result.Gap != wire.GapNone && (result.Gap != wire.GapRestart || s.groupID == "")
-		if needsNotice && result.Range.GetStart() != sc.requested {
+		hasGap := needsNotice && result.Range.GetStart() != sc.requested
+		if s.topicRead != nil {
+			s.topicRead.deliverPage(result, hasGap)
+			return scanCompleted
+		}
+		if hasGap {
 			s.holdGap(index, result)
 			return scanFoundGap
 		}
@@ -390,7 +402,7 @@ func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
 		}
 	}
 	for frames := result.Messages; len(frames) > 0; {
-		frames, _ = t.decodeNextMessage(frames) // handleScanResult has validated them.
+		frames, _ = decodeNextMessage(frames, &t.message) // handleScanResult has validated them.
 		if !s.deliverMessage(index, &t.message) {
 			return
 		}

@@ -56,5 +56,9 @@ func (s *Subscription) GetHead(shard wire.ShardID) wire.ShardCursor {
 
 // needsShard reports whether a subscription of the feed reads the shard at index.
 func (f *feed) needsShard(index int) bool {
-	return len(f.subscriptions) > 0 && (f.selectionID == 0 || !f.subscriptions[0].cursors[index].isHeld)
+	if len(f.subscriptions) == 0 || f.selectionID == 0 {
+		return len(f.subscriptions) > 0
+	}
+	s := f.subscriptions[0]
+	return !s.cursors[index].isHeld || s.delayedReadCounts[wire.ShardID(index)] > 0
 }

@@ -101,6 +101,9 @@ type Subscription struct {
 	gapBatch *gapBatch
 	// delayedShards has the indexes of the shards whose notice has waited in vain for other shards.
 	delayedShards bitset.Set
+	// topicRead is nil unless the subscription is its scanner. delayedReadCounts has those of a selection, by shard.
+	topicRead         *TopicRead
+	delayedReadCounts map[wire.ShardID]int
 	catchUpState
 	lag lagEstimate
 
@@ -247,6 +250,10 @@ func (s *Subscription) Resume() {
 }
 
 func (s *Subscription) fail(err *RequestError) {
+	if s.topicRead != nil {
+		s.topicRead.fail(err)
+		return
+	}
 	sink := s.sink
 	s.Close()
 	sink.HandleFilterFailure(err)
@@ -334,6 +341,16 @@ func (s *Subscription) failCursor(index int, reason string) {
 		s.feed.partition.GetShard(index), cursor.generation, cursor.offset, reason)))
 }
 
+// restoreRedelivery gives a redelivery the topic and the position of its original, and returns the ID of its group.
+// For any other message, it returns nil.
+func restoreRedelivery(message *wire.FilterMessage) (groupID []byte) {
+	if groupID, message.Topic = wire.SplitRedeliveryTopic(message.Topic); groupID != nil {
+		// The copy's own position has a later epoch, after which a handler would take new messages for old ones.
+		message.Position = cmp.Or(wire.FindOriginalPosition(message.Content), message.Position)
+	}
+	return groupID
+}
+
 // deliverMessage reports whether the sink took the message.
 func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bool {
 	if !s.canDeliver() || !s.cursors[index].canAdvance(message.Span) {
@@ -341,13 +358,8 @@ func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bo
 	}
 	statistics, cursor, delivered := &s.feed.tier.statistics, &s.cursors[index], *message
 	delivered.Span.StartOffset = cursor.offset
-	if groupID, topic := wire.SplitRedeliveryTopic(message.Topic); groupID != nil {
-		if string(groupID) != s.groupID {
-			return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
-		}
-		delivered.Topic = topic
-		// The copy's own position has a later epoch, after which a handler would take new messages for old ones.
-		delivered.Position = cmp.Or(wire.FindOriginalPosition(message.Content), message.Position)
+	if groupID := restoreRedelivery(&delivered); groupID != nil && string(groupID) != s.groupID {
+		return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
 	}
 	if !s.sink.HandleFilterMessage(delivered) {
 		if message.IsRetained() {

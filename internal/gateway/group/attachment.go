@@ -45,6 +45,8 @@ type attachment struct {
 	ownedCount int
 	// strands has those of the owned shards' topics.
 	strands map[wire.GroupCall]*strand
+	// dueStarts activate the strands that have no delay left.
+	dueStarts []func()
 	// assignmentChange waits for sendAssignmentChange.
 	assignmentChange      wire.GroupAssignment
 	isStallCheckScheduled bool
@@ -81,7 +83,7 @@ func (a *attachment) isValid() bool          { return a.member.tier.getTime() < 
 func (a *attachment) isListed() bool         { return a.state == attachmentCurrent && a.isValid() }
 func (a *attachment) countOtherMembers() int { return a.otherMemberCount }
 func (a *attachment) countShards() int       { return a.ownedCount }
-func (a *attachment) mayFindGap() bool       { return a.hasMoreGrants }
+func (a *attachment) mayFindGap() bool       { return a.hasMoreGrants || a.member.waitingRereads.Len() > 0 }
 
 func (a *attachment) findReader(shard wire.ShardID) shardReader {
 	if o := a.shards[shard]; o != nil && o.isReading {
@@ -138,8 +140,8 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 			o.applyGrant(grant)
 		}
 		// A task for each shard would take a gateway with hundreds of joins thousands of iterations.
-		if !o.hasOpened && !o.isRepositionScheduled {
-			o.reposition()
+		if !o.hasOpened {
+			o.startReading()
 		}
 	}
 	a.sendAssignmentChange()

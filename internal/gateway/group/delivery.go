@@ -45,7 +45,9 @@ type delivery struct {
 	// end is the cursor after the message, and unixMicro its timestamp.
 	end       wire.ShardCursor
 	unixMicro int64
-	sentAt    time.Duration
+	// startOffset is that of the entry.
+	startOffset uint64
+	sentAt      time.Duration
 	// digest is the message's wire.ComputeMessageDigest.
 	digest uint64
 	// nextSequence is the strand's next delivery.
@@ -172,6 +174,7 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 		Shard: s.shard, Token: s.token, Attempt: 1, Position: next.position, Topic: topic, Content: content,
 	}
 	record := delivery{strand: s, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
+	record.startOffset = next.startOffset
 	record.isSerialRetry, record.digest = s.isSerialRetry(), wire.ComputeMessageDigest(topic, next.position)
 	if s.isRetry(next.end) {
 		record.evidence = s.assessAttempt()
@@ -305,6 +308,10 @@ func (s *strand) applyResult(oldest *delivery) {
 			s.failure.interrupted = s.describeInterruptedCall(oldest)
 		}
 	case deliveryReturned, deliveryPending:
+	}
+	if s.key != wire.WholeShardKey {
+		// Once the shard has forgotten other topics' messages after the cursor, it cannot tell that none was this topic's.
+		s.cursor = selectLater(s.cursor, wire.ShardCursor{Generation: oldest.end.Generation, Offset: oldest.startOffset})
 	}
 	s.rewind()
 }

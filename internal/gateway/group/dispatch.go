@@ -211,6 +211,7 @@ func (m *Member) Resume() {
 	if m.isFeedBlocked && m.queuedBytes-m.stalledBytes < resumeQueuedBytes {
 		m.isFeedBlocked = false
 		m.subscription.Resume()
+		m.startRereads()
 	}
 }
 

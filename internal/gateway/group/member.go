@@ -172,6 +172,7 @@ type Member struct {
 	dispatcher
 	deliveries
 	notices
+	rereads
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
 	// idleHandler is the argument of FinishDeliveries, until it is called.

@@ -21,13 +21,16 @@ type topicState struct {
 	key wire.TopicKey
 	// The topic has no message between lastEnd and the shard's front.
 	lastEnd wire.ShardCursor
+	// reread is nil unless the strand is open and lacks a message before the front.
+	reread *reread
+	// gapEnd is zero unless a reread has found a gap up to there, whose notice is not acknowledged. That notice ends at
+	// noticeEnd, and all the strand's entries wait for it.
+	gapEnd, noticeEnd wire.ShardCursor
 	// index is that in ownedShard.strands.
 	index int32
 	// These are the strand's parts of the sums in shardStream.
 	countedEntries, countedBytes int32
 	isCountedFailing             bool
-	// isAwaitingReread is set from openStream until the feed has moved back to receivedEnd.
-	isAwaitingReread bool
 	// isHeld means that the strand's delay has passed, and that it waits for a call of another attachment.
 	isHeld, isHandedOver bool
 	// followsMessage is set in the strand of notices if another strand has got a message since its last gap.
@@ -70,7 +73,7 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	o := &ownedShard{
 		attachment: a, id: grant.Shard, token: token, settledEnd: grant.Cursor, wasOffered: grant.IsBorrowed,
 		gapReceipt: grant.GapReceipt, isGapPending: grant.IsGapPending,
-		shardStream: shardStream{front: grant.Cursor, position: grant.Cursor, readReceipt: grant.GapReceipt},
+		shardStream: shardStream{front: grant.Cursor},
 	}
 	a.shards[o.id] = o
 	a.ownedCount++
@@ -83,10 +86,6 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	o.addDigests(grant.Digests)
 	if o.isGapPending {
 		o.addGap(wire.GapNoCheckpoint, o.front, o.gapReceipt)
-	}
-	if len(o.strands) > 0 {
-		// The feed starts once they have, at the first message that one of them needs.
-		o.scheduleReposition()
 	}
 	return o
 }
@@ -313,7 +312,21 @@ func (o *ownedShard) returnIfFinished() {
 func (o *ownedShard) waitBeforeStart(s *strand, start func()) {
 	s.isHeld = false
 	o.handleQueueChange(s)
-	s.member.tier.schedule(s.computeRemainingDelay(), start)
+	a := o.attachment
+	if delay := s.computeRemainingDelay(); delay > 0 {
+		a.member.tier.schedule(delay, start)
+	} else if a.dueStarts = append(a.dueStarts, start); len(a.dueStarts) == 1 {
+		a.member.tier.schedule(0, a.runDueStarts)
+	}
+}
+
+// runDueStarts keeps the order of a grant's topics, which timers with one deadline would not.
+func (a *attachment) runDueStarts() {
+	starts := a.dueStarts
+	a.dueStarts = nil
+	for _, start := range starts {
+		start()
+	}
 }
 
 func (o *ownedShard) prepareActivation(s *strand) (mayActivate bool) {
@@ -325,7 +338,7 @@ func (o *ownedShard) canSend(s *strand, end wire.ShardCursor) bool {
 	if s == o.notice {
 		return !o.isReleaseDue && !o.isKeyHeld(wire.WholeShardKey) && !slices.ContainsFunc(o.strands, o.precedesGap)
 	}
-	followsGap := o.notice != nil && end.Compare(o.getGapStart()) > 0
+	followsGap := o.notice != nil && (s.hasPendingGap() || end.Compare(o.getGapStart()) > 0)
 	return !followsGap && o.canShardWorkerTake(s)
 }
 
@@ -339,7 +352,7 @@ func (o *ownedShard) getGapStart() wire.ShardCursor {
 
 // precedesGap reports whether the notice waits for a strand. It does not for a retry, which can take an hour.
 func (o *ownedShard) precedesGap(s *strand) bool {
-	hasEarlierEntry := s.queue != nil && s.queue.getHead().end.Compare(o.getGapStart()) <= 0
+	hasEarlierEntry := s.queue != nil && !s.hasPendingGap() && s.queue.getHead().end.Compare(o.getGapStart()) <= 0
 	return s.inFlightCount > 0 || (s.failure == nil && hasEarlierEntry)
 }
 

@@ -25,6 +25,8 @@ const (
 type entry struct {
 	// end is the cursor after the entry.
 	end wire.ShardCursor
+	// startOffset, in the generation of end, precedes a message and follows all earlier ones of the group.
+	startOffset uint64
 	// position is that of a message, or the cursor before a gap.
 	position                 wire.Position
 	gapReceipt               wire.GapReceipt
@@ -182,7 +184,8 @@ func (t *Groups) LimitStalledBytes(limitBytes int64) { t.stalledLimitBytes = lim
 
 // addMessage sends or copies the next message of an active strand.
 func (s *strand) addMessage(message *wire.FilterMessage) (isQueued bool) {
-	m, added := s.member, entry{end: message.Span.GetEnd(), position: message.Position}
+	m := s.member
+	added := entry{end: message.Span.GetEnd(), startOffset: message.Span.StartOffset, position: message.Position}
 	s.receivedEnd = added.end
 	if s.canBypassQueue(added.end) {
 		if outcome := s.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {

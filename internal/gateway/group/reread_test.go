@@ -2,10 +2,11 @@ package group_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -18,9 +19,7 @@ func TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics(t *testing.T) {
 	h.publishTo(topics[1], "handled")
 	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("handled#1")...)
 	h.publishTo(topics[0], "second")
-	h.runOnGateway(func() {
-		h.broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte(topics[1])}, func(wire.Status, wire.PurgeResult) {})
-	})
+	h.purgeTopic(topics[1])
 
 	var messages, notices []receivedMessage
 	for h.runFor(retryDelay); len(w.received) > 0; h.runFor(time.Second) {
@@ -35,7 +34,7 @@ func TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics(t *testing.T) {
 		w.finishBatch(wire.GroupAcknowledged, batch...)
 	}
 	h.checkEqual("messages", messages, "[first#2 second#1]")
-	knownbug.Expect(t, "RTY-1", len(notices) > 0, "notices = %v, although every message was handled", notices)
+	h.checkEqual("notices", notices, "[]")
 }
 
 // startRetryBeforeHandledMessages returns the third attempt on topics[0], whose last message follows 3 MB of
@@ -71,12 +70,12 @@ func (w *topicWorker) measureDeliveryDelay(topic string) time.Duration {
 	return 0
 }
 
-func TestRunningRetryRereadsOnlyUpToTheNextMessageOfItsTopic(t *testing.T) {
+func TestRunningRetryDelaysNoOtherTopic(t *testing.T) {
 	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	w.startRetryBeforeHandledMessages(topics)
 	delay := w.measureDeliveryDelay(topics[1])
-	h.checkEqual(fmt.Sprintf("the other topic's delay of %v is below 2 s", delay), delay < 2*time.Second, true)
+	h.checkEqual("the other topic's delay", delay, settleDuration)
 }
 
 func TestSuccessfulRetryDelaysNoOtherTopic(t *testing.T) {
@@ -88,5 +87,92 @@ func TestSuccessfulRetryDelaysNoOtherTopic(t *testing.T) {
 	delay := w.measureDeliveryDelay(topics[1])
 	h.runFor(5 * time.Second)
 	h.checkEqual("deliveries", len(w.acknowledgeAll()), 3)
-	knownbug.Expect(t, "RTY-2", delay > 2*time.Second, "the other topic's delay is %v", delay)
+	h.checkEqual("the other topic's delay", delay, settleDuration)
+}
+
+func (h *harness) purgeTopic(topic string) {
+	h.runOnGateway(func() {
+		h.broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte(topic)}, func(wire.Status, wire.PurgeResult) {})
+	})
+}
+
+func TestLossOfABlockedTopicGetsItsNoticeBeforeItsNextMessage(t *testing.T) {
+	const retryDelay = 10 * time.Second
+	for _, handover := range []string{"none", "before the retry", "during the notice"} {
+		t.Run("handover "+handover, func(t *testing.T) {
+			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+			w := h.joinTopicWorker(1)
+			h.publishTo(topics[0], "first")
+			w.requestRetry(w.takeBatch()[0], retryDelay)
+			h.publishTo(topics[0], "lost")
+			h.purgeTopic(topics[0])
+			h.publishTo(topics[0], "stored")
+			h.publishTo(topics[1], "other")
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("other#1")...)
+			if handover == "before the retry" {
+				w.closeMember(group.Left)
+				w = h.joinTopicWorker(2)
+			}
+			h.runFor(retryDelay + time.Second)
+			notice := w.expectBatch("purged[0]")
+			if handover == "during the notice" {
+				w.closeMember(group.Left)
+				w = h.joinTopicWorker(2)
+				h.runFor(time.Second)
+				notice = w.expectBatch("purged[0]")
+			}
+			w.finishBatch(wire.GroupAcknowledged, notice...)
+			w.requestRetry(w.expectBatch("stored#1")[0], time.Millisecond)
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("stored#2")...)
+			h.runFor(time.Second)
+			w.expectBatch("")
+		})
+	}
+}
+
+func TestRereadGivesNoNoticeForExpiredMessagesOfOtherTopics(t *testing.T) {
+	const retention = 10 * time.Second
+	h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+	w := h.joinTopicWorker(1)
+	h.publishTo(topics[0], "slow")
+	running := w.takeBatch()
+	h.publishTo(topics[1], "handled")
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("handled#1")...)
+	h.runFor(10 * retention)
+	h.publishTo(topics[0], "next")
+	batch := w.expectBatch("next#1")
+	w.finishBatch(wire.GroupAcknowledged, running...)
+	w.requestRetry(batch[0], time.Millisecond)
+	h.runFor(time.Second)
+	w.expectBatch("next#2")
+}
+
+func TestManyBlockedTopicsOfACrowdedShardAreReadInOrder(t *testing.T) {
+	const blockedCount, messageCount = 40, 30
+	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 400)
+	w := h.joinTopicWorker(1)
+	for index, topic := range topics {
+		if h.publishTo(topic, "first"); index < blockedCount {
+			w.requestRetry(w.takeBatch()[0], time.Minute)
+		}
+		w.acknowledgeAll()
+	}
+	backlog := listNumbers(messageCount, 2000)
+	for part := range slices.Chunk(backlog, 10) {
+		for _, topic := range topics[:blockedCount] {
+			h.publishTo(topic, part...)
+		}
+	}
+	h.runFor(time.Minute)
+	payloads := make(map[string][]string)
+	for len(w.received) > 0 {
+		batch := w.takeBatch()
+		for _, message := range batch {
+			payloads[string(message.Topic)] = append(payloads[string(message.Topic)], string(message.content.Payload))
+		}
+		w.finishBatch(wire.GroupAcknowledged, batch...)
+	}
+	for _, topic := range topics[:blockedCount] {
+		h.checkEqual(fmt.Sprint("messages of ", topic), payloads[topic], append([]string{"first"}, backlog...))
+	}
 }

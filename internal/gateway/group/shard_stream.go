@@ -10,23 +10,19 @@ import (
 // stallDelay is how long a full queue may keep its shard's other topics waiting while the worker has a free call.
 const stallDelay = 10 * time.Millisecond
 
-// shardStream divides one feed among the strands of an ownedShard. The feed is normally at the front. A strand that is
-// closed, as during a retry's delay, lets its messages pass. When it opens again, the feed moves back for it, and
-// forward once no open strand has a message left before the front. The invariants:
+// shardStream divides one feed among the strands of an ownedShard. The feed only moves forward. A strand that is
+// closed, as during a retry's delay, lets its messages pass. When it opens again, it gets them by rereads (reread.go).
+// The invariants:
 //
 //  1. Each message up to front is finished, or its topic has a strand whose lastEnd follows it.
-//  2. A receiving strand has had each of its messages up to position.
+//  2. An open strand has a reread, or has had each of its messages up to front.
 type shardStream struct {
-	front, position wire.ShardCursor
-	// rereadEnd is the position at which the first of the strands that are behind has all its messages.
-	rereadEnd wire.ShardCursor
-	// readReceipt is that of the last gap that the feed has passed.
-	readReceipt wire.GapReceipt
+	front wire.ShardCursor
 	// queuedCount and queuedBytes are the entries that wait only for the worker, and so limit the feed.
 	queuedCount, queuedBytes, failingCount int32
-	isReading, isRereading                 bool
+	isReading                              bool
 	// hasOpened is set once the subscription has a cursor for the shard.
-	hasOpened, isRepositionScheduled bool
+	hasOpened, isStartScheduled bool
 }
 
 func selectEarlier(a, b wire.ShardCursor) wire.ShardCursor {
@@ -43,36 +39,20 @@ func selectLater(a, b wire.ShardCursor) wire.ShardCursor {
 	return a
 }
 
-func (s *strand) isReceiving() bool { return s.feed == feedOpen && !s.isAwaitingReread }
+func (s *strand) isReceiving() bool { return s.feed == feedOpen && s.reread == nil }
 
 // updateReceivedEnd moves a strand past the part of the stream in which it has missed no message, and reports whether
 // that reaches the front.
 func (o *ownedShard) updateReceivedEnd(s *strand) (isAtFront bool) {
-	if s.isReceiving() {
-		s.receivedEnd = selectLater(s.receivedEnd, o.position)
-	}
 	if s.receivedEnd.Compare(s.lastEnd) < 0 {
 		return false
 	}
 	s.receivedEnd = selectLater(s.receivedEnd, o.front)
+	s.endReread()
 	return true
 }
 
-func (o *ownedShard) openStream(s *strand, _ bool) {
-	s.isAwaitingReread = s.receivedEnd.Compare(s.lastEnd) < 0
-	o.handleQueueChange(s)
-	if s.isAwaitingReread {
-		o.scheduleReposition()
-	} else {
-		s.continueIfIdle()
-	}
-}
-
-func (o *ownedShard) closeStream(s *strand) {
-	if !o.updateReceivedEnd(s) {
-		o.scheduleReposition()
-	}
-}
+func (o *ownedShard) closeStream(s *strand) { s.endReread() }
 
 // continueEmptyStrand takes an active strand without a delivery or an entry.
 func (o *ownedShard) continueEmptyStrand(s *strand) {
@@ -86,49 +66,27 @@ func (o *ownedShard) continueEmptyStrand(s *strand) {
 	}
 }
 
-func (o *ownedShard) scheduleReposition() {
-	if !o.isRepositionScheduled && !o.isReleased {
-		o.isRepositionScheduled = true
-		o.attachment.member.tier.schedule(0, o.reposition)
-	}
+// scheduleStart is for a caller that may be a method of the feed's sink.
+func (o *ownedShard) scheduleStart() {
+	o.isStartScheduled = true
+	o.attachment.member.tier.schedule(0, func() {
+		o.isStartScheduled = false
+		o.startReading()
+	})
 }
 
-// reposition moves the feed to the first message that an open strand lacks, and starts it if there is room.
-func (o *ownedShard) reposition() {
-	m := o.attachment.member
-	if o.isRepositionScheduled = false; o.isReleased || m.state >= memberClosed {
-		return
-	}
-	next := o.front
-	o.rereadEnd, o.isRereading = o.front, false
-	// An idle strand is replaced by the last one.
-	for _, s := range slices.Backward(o.strands) {
-		if s.feed != feedOpen {
-			continue
-		}
-		isAtFront := o.updateReceivedEnd(s)
-		if s.isAwaitingReread = false; isAtFront {
-			s.continueIfIdle()
-		} else {
-			next, o.rereadEnd = selectEarlier(next, s.receivedEnd), selectEarlier(o.rereadEnd, s.lastEnd)
-			o.isRereading = true
-		}
-	}
-	isContinuation := next == o.position && o.hasOpened
-	if o.position = next; !isContinuation {
-		o.stopReading()
-		o.hasOpened = false
-	}
-	switch {
-	case o.isReading:
+// startReading starts the feed at the front, if there is room.
+func (o *ownedShard) startReading() {
+	switch m := o.attachment.member; {
+	case o.isReading || o.isReleased || m.state >= memberClosed:
 	case !o.hasRoom():
 		o.attachment.scheduleStallCheck()
-	case isContinuation:
+	case o.hasOpened:
 		o.isReading = true
-		m.subscription.ContinueShard(o.id, next)
+		m.subscription.ContinueShard(o.id, o.front)
 	default:
 		o.isReading, o.hasOpened = true, true
-		m.subscription.OpenShard(o.id, next, o.readReceipt)
+		m.subscription.OpenShard(o.id, o.front, o.gapReceipt)
 	}
 }
 
@@ -144,7 +102,7 @@ func (o *ownedShard) hasRoom() bool {
 	m := o.attachment.member
 	hasQueueRoom := int(o.queuedCount) < m.credit.computeLimit(m.tier.getTime()) &&
 		int(o.queuedBytes) < m.computeQueuedBytesShare()
-	return hasQueueRoom && (o.position != o.front || o.canAddStrand())
+	return hasQueueRoom && o.canAddStrand()
 }
 
 func (o *ownedShard) canAddStrand() bool {
@@ -152,13 +110,14 @@ func (o *ownedShard) canAddStrand() bool {
 	return len(o.strands) < maxShardStrandCount && int(o.failingCount) < failingLimit
 }
 
-// handleQueueChange updates the shard's sums. A closed or failing strand, or one behind a gap, does not stop the feed.
+// handleQueueChange updates the shard's sums. Only a strand that takes the feed's messages can stop it, and not while
+// it is failing or behind a gap.
 func (o *ownedShard) handleQueueChange(s *strand) {
 	if s == o.notice || o.isReleased {
 		return
 	}
 	var entryCount, byteCount int32
-	if s.queue != nil && s.feed != feedClosed && s.failure == nil && o.notice == nil {
+	if s.queue != nil && s.isReceiving() && s.failure == nil && o.notice == nil {
 		entryCount, byteCount = int32(s.queue.entries.Len()), int32(s.queue.countBytes())
 	}
 	o.queuedCount, s.countedEntries = o.queuedCount+entryCount-s.countedEntries, entryCount
@@ -170,8 +129,8 @@ func (o *ownedShard) handleQueueChange(s *strand) {
 		o.failingCount--
 	}
 	s.isCountedFailing = s.failure != nil
-	if !o.isReading && !o.isRepositionScheduled && o.hasRoom() {
-		o.scheduleReposition()
+	if !o.isReading && !o.isStartScheduled && o.hasRoom() {
+		o.scheduleStart()
 	}
 }
 
@@ -179,47 +138,48 @@ func (o *ownedShard) handleQueueChange(s *strand) {
 func (o *ownedShard) passIfAcknowledged(*wire.FilterMessage) bool { return false }
 
 // skipTo implements shardReader.
-func (o *ownedShard) skipTo(end wire.ShardCursor) {
-	o.position, o.front = end, selectLater(o.front, end)
-	if o.isRereading && end.Compare(o.rereadEnd) >= 0 {
-		o.scheduleReposition()
-	}
-}
+func (o *ownedShard) skipTo(end wire.ShardCursor) { o.front = selectLater(o.front, end) }
 
 // receiveMessage implements shardReader.
 func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 	m, end, key := o.attachment.member, message.Span.GetEnd(), wire.ComputeTopicKey(message.Topic)
 	s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: key}]
 	switch {
-	case end.Compare(o.front) <= 0:
 	case s != nil:
 		o.updateReceivedEnd(s)
 		s.lastEnd = end
 	case o.canAddStrand():
 		s = o.startStrand(key, end)
 	default:
-		o.skipTo(o.front)
 		o.stopReading()
 		return
 	}
-	o.skipTo(end)
-	if s == nil || !s.isReceiving() || end.Compare(s.receivedEnd) <= 0 || !s.addMessage(message) || s.queue == nil {
+	o.front = end
+	// The cursor of a call that has outlasted a handover can follow the front.
+	if !s.isReceiving() || end.Compare(s.receivedEnd) <= 0 || !o.queueMessage(s, message) {
 		return
 	}
 	switch {
-	case o.notice != nil:
-		// The feed continues, since reading the messages after a gap later would give another gap.
-		o.notice.followsMessage = true
 	case s.failure != nil:
-		// A reread stops the shard's other topics, so each attempt reads only the messages that it repeats.
-		hasReadRetry := end.Compare(s.failure.retryEnd) >= 0 && end.Compare(s.lastEnd) < 0
-		if hasReadRetry || s.isQueueFull() {
+		if s.isQueueFull() {
 			s.closeFeed()
 		}
 	case int(o.queuedCount) >= 2*m.credit.computeLimit(m.tier.getTime()) || s.exceedsByteShare():
 		o.stopReading()
 		o.attachment.scheduleStallCheck()
 	}
+}
+
+// queueMessage sends or queues the strand's next message, and reports whether the caller must limit the queue. It must
+// not while a notice waits, since reading the messages after a gap later would give another gap.
+func (o *ownedShard) queueMessage(s *strand, message *wire.FilterMessage) (needsLimit bool) {
+	if !s.addMessage(message) || s.queue == nil {
+		return false
+	}
+	if o.notice != nil {
+		o.notice.followsMessage = true
+	}
+	return o.notice == nil
 }
 
 // startStrand adds the strand of a topic whose first unfinished message follows the front and ends at end.
@@ -238,18 +198,18 @@ func (o *ownedShard) startStrand(key wire.TopicKey, end wire.ShardCursor) *stran
 
 // receiveGap implements shardReader.
 func (o *ownedShard) receiveGap(reason wire.GapReason, span wire.Span) {
-	o.readReceipt, _ = span.GetGapReceipt()
-	o.addGap(reason, span.GetEnd(), o.readReceipt)
+	receipt, _ := span.GetGapReceipt()
+	o.addGap(reason, span.GetEnd(), receipt)
 	o.skipTo(span.GetEnd())
 }
 
 func (o *ownedShard) addGap(reason wire.GapReason, end wire.ShardCursor, receipt wire.GapReceipt) {
 	if o.notice == nil {
-		o.notice = o.newStrand(wire.WholeShardKey, o.position)
+		o.notice = o.newStrand(wire.WholeShardKey, o.front)
 		o.notice.setState(strandActive)
 		o.notice.feed = feedOpen
 	}
-	o.notice.receivedEnd = o.position
+	o.notice.receivedEnd = o.front
 	o.notice.addGap(reason, end, receipt)
 }
 
@@ -257,7 +217,12 @@ func (o *ownedShard) addGap(reason wire.GapReason, end wire.ShardCursor, receipt
 // again.
 func (o *ownedShard) passGap(end wire.ShardCursor) {
 	for _, s := range o.strands {
-		if s.state != strandActive || s.inFlightCount > 0 || s.cursor.Compare(end) >= 0 {
+		// Several notices can end at the strand's noticeEnd.
+		if s.hasPendingGap() && (o.notice.queue == nil || end.Compare(s.noticeEnd) > 0) {
+			s.moveCursor(s.gapEnd)
+			s.gapEnd = wire.ShardCursor{}
+		}
+		if s.state != strandActive || s.inFlightCount > 0 || s.cursor.Compare(end) >= 0 || s.hasPendingGap() {
 			continue
 		}
 		o.updateReceivedEnd(s)

@@ -162,7 +162,7 @@ func TestWorkerKeepsItsCallThroughASlowReconnect(t *testing.T) {
 	})
 }
 
-// Slow calls, retries and handovers keep moving the feeds of two shards back and forth among their 40 topics.
+// Slow calls, retries and handovers keep making the 40 topics of two shards fall behind their feeds.
 func TestGroupHandlesEachMessageOnceWhileItsTopicsBlockEachOther(t *testing.T) {
 	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
 		g := newGroupService(s)

@@ -1,0 +1,133 @@
+package group
+
+import (
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// maxRunningRereadCount bounds the pages of up to 64 KiB that a member discards when its queues become full.
+const maxRunningRereadCount = 16
+
+// reread gets one page of the messages that an open strand has let pass. It reads only that topic, so it neither
+// delays the shard's other topics nor finds their gaps. It is obsolete once the strand has another.
+type reread struct {
+	shard  *ownedShard
+	strand *strand
+	// read is nil while the reread waits for its turn.
+	read *filterfeed.TopicRead
+	// isCounted is set while it is part of runningRereadCount. One that waits for an unavailable shard is not.
+	isCounted bool
+}
+
+// rereads has those of one member. Its strands take turns, a page at a time.
+type rereads struct {
+	waitingRereads     fifo.Queue[*reread]
+	runningRereadCount int
+}
+
+// openStream implements strandSource.
+func (o *ownedShard) openStream(s *strand, _ bool) {
+	if s.receivedEnd.Compare(s.lastEnd) >= 0 {
+		o.handleQueueChange(s)
+		s.continueIfIdle()
+		return
+	}
+	s.reread = &reread{shard: o, strand: s}
+	s.member.waitingRereads.Push(s.reread)
+	s.member.startRereads()
+}
+
+func (m *Member) startRereads() {
+	canStart := m.state < memberClosed && !m.isFeedBlocked
+	for canStart && m.runningRereadCount < maxRunningRereadCount && m.waitingRereads.Len() > 0 {
+		r := m.waitingRereads.Pop()
+		s := r.strand
+		if s.reread != r {
+			continue
+		}
+		request := filterfeed.TopicRequest{
+			Shard: s.shard, Cursor: s.receivedEnd, ScannedTopic: wire.ScannedTopic{Key: s.key, End: s.lastEnd},
+			Receipt: r.shard.gapReceipt,
+		}
+		if s.hasPendingGap() {
+			request.Receipt = s.gapReceipt
+		}
+		r.read, r.isCounted = m.subscription.ReadTopic(request, r), true
+		m.runningRereadCount++
+	}
+}
+
+// endReread accepts a strand that has none.
+func (s *strand) endReread() {
+	r := s.reread
+	if s.reread = nil; r != nil && r.read != nil {
+		r.read.Close()
+		r.releaseSlot()
+	}
+}
+
+func (r *reread) releaseSlot() {
+	if m := r.strand.member; r.isCounted {
+		r.isCounted = false
+		m.runningRereadCount--
+		m.startRereads()
+	}
+}
+
+// HandleTopicDelay implements filterfeed.TopicSink.
+func (r *reread) HandleTopicDelay() { r.releaseSlot() }
+
+// HandleTopicPage implements filterfeed.TopicSink.
+func (r *reread) HandleTopicPage(page *filterfeed.TopicPage) {
+	o, s := r.shard, r.strand
+	if r.receivePage(page); s.reread == r {
+		s.endReread()
+		o.openStream(s, true)
+	}
+}
+
+// receivePage takes the part of page up to the strand's lastEnd that there is room for. Each step can end the reread.
+func (r *reread) receivePage(page *filterfeed.TopicPage) {
+	o, s := r.shard, r.strand
+	if page.Gap != wire.GapNone {
+		if s.queue != nil || s.inFlightCount > 0 {
+			// The notice must follow those messages. The strand finds the gap again when it has finished them.
+			s.closeFeed()
+			return
+		}
+		o.addTopicGap(s, page)
+	}
+	for message := range page.ListMessages {
+		end := message.Span.GetEnd()
+		if end.Compare(s.lastEnd) > 0 {
+			break
+		}
+		if !(*feedSink)(s.member).checkCapacity() {
+			return
+		}
+		if o.queueMessage(s, message) && (s.hasReadRetry() || s.isQueueFull()) {
+			s.closeFeed()
+		}
+		if s.reread != r {
+			return
+		}
+	}
+	s.receivedEnd = selectEarlier(page.Range.GetEnd(), s.lastEnd)
+}
+
+// hasReadRetry reports whether further messages would only be discarded by the next failure.
+func (s *strand) hasReadRetry() bool {
+	return s.failure != nil && s.receivedEnd.Compare(s.failure.retryEnd) >= 0 && s.receivedEnd.Compare(s.lastEnd) < 0
+}
+
+// addTopicGap takes a strand without an unfinished message before the page. The notice is the shard's, at its front, so
+// it keeps its order with those of the feed. The strand's cursor stays before the gap until passGap, so that the
+// shard's next owner finds the gap too.
+func (o *ownedShard) addTopicGap(s *strand, page *filterfeed.TopicPage) {
+	s.receivedEnd = selectEarlier(page.Range.GetStart(), s.lastEnd)
+	s.gapEnd, s.noticeEnd, s.gapReceipt = s.receivedEnd, o.front, page.Receipt
+	o.addGap(page.Gap, o.front, page.Receipt)
+}
+
+func (s *strand) hasPendingGap() bool { return s.gapEnd != wire.ShardCursor{} }
