@@ -2,6 +2,7 @@ package deadletter
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -28,18 +29,31 @@ func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte 
 	return wire.AppendUint64(letter.Append(buffer), uint64(shiftExpiry(s.groups[letter.Group.ID].expiresAt, -now)))
 }
 
-// ReadEntry adds the dead letter of an AppendEntry. After an error, the Store is unchanged.
+// ReadEntry adds the dead letter of an AppendEntry that follows its header. After an error, the Store is unchanged.
 func (s *Store) ReadEntry(r *wire.Reader, now time.Duration) error {
+	return s.readEntry(r, now, s.lastSequence)
+}
+
+// InheritEntry is ReadEntry without a header. The letter may be of the Store's own generation, since a broker loads a
+// saved inheritance into the generation that wrote it.
+func (s *Store) InheritEntry(r *wire.Reader, now time.Duration) error {
+	return s.readEntry(r, now, math.MaxUint64)
+}
+
+func (s *Store) readEntry(r *wire.Reader, now time.Duration, maxSequence uint64) error {
 	letter, lifetime := r.ReadDeadLetter(), time.Duration(r.ReadUint64())
 	if err := r.Finish("dead letter"); err != nil {
 		return err
 	}
-	lastID := wire.Position{Epoch: uint64(s.generation), Sequence: s.lastSequence}
+	lastID := wire.Position{Epoch: uint64(s.generation), Sequence: maxSequence}
 	switch {
 	case !IsValid(&letter) || s.Contains(&letter) || s.byteCount+CountLetterBytes(&letter) > MaxShardBytes:
 		return fmt.Errorf("%w dead letter %s: it is invalid, a duplicate or above the quota", wire.ErrMalformed, letter.ID)
 	case letter.ID.IsZero() || lastID.Before(letter.ID):
 		return fmt.Errorf("%w dead letter %s: expected an ID up to %s", wire.ErrMalformed, letter.ID, lastID)
+	}
+	if letter.ID.Epoch == lastID.Epoch {
+		s.lastSequence = max(s.lastSequence, letter.ID.Sequence)
 	}
 	s.insertLetter(letter, shiftExpiry(lifetime, now))
 	return nil

@@ -174,6 +174,19 @@ func TestRecreatedShardInheritsDeadLetters(t *testing.T) {
 	heir.checkDeadLetters("")
 }
 
+func TestSavedInheritanceWithDeadLettersLoadsIntoItsOwnGeneration(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.renewGroup(time.Hour)
+	f.applyExpecting(f.publishFailingMessage("saved"), wire.StatusAcknowledged)
+	loaded := newFixture(t, topic.Config{Inherits: true})
+	loaded.applyAll(f.listInheritCommands(), wire.StatusAcknowledged)
+	// A shutdown saves the loaded state as a snapshot.
+	checkEqual(t, "Restore error", loaded.Restore(loaded.AppendSnapshot(nil)), nil)
+	heir := newFixture(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true})
+	heir.applyAll(loaded.listInheritCommands(), wire.StatusAcknowledged)
+	heir.checkDeadLetters("saved")
+}
+
 func TestDigestCoversDeadLetters(t *testing.T) {
 	computeDigest := func(purgedPattern string) uint64 {
 		f := newFixture(t, topic.Config{})

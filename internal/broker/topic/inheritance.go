@@ -149,7 +149,7 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		return s.inheritProducer(r)
 	}
 	if kind == inheritedDeadLetter && s.version >= wire.Version6 {
-		return s.deadLetters.ReadEntry(r, s.now) == nil
+		return s.deadLetters.InheritEntry(r, s.now) == nil
 	}
 	if (kind == inheritedGroupHeader || kind == inheritedGroup) && s.version >= wire.Version6 {
 		return s.inheritGroupEntry(r, kind)
