@@ -45,6 +45,11 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - It started two of five hosts 10 s late. A shard resumed with one copy, the late ones were discarded, and one crash lost 24 of 200 messages. A shard now waits for most copies, and keeps late ones.
 - A host that started late served messages that had expired in its absence, until its own replica had caught up. A rule from that time applied too late, or at once however new it was.
   A loaded archive now asks the others for its age and that of each rule, and serves no reader before the leader has answered. So it is unreadable while the new generation has had no leader.
+- A second independent test killed all hosts after a group had given up a message. That shard's whole state was rejected as invalid, with 8 of 300 retained messages: a saved inheritance
+  loads into its own generation, and a dead letter's ID was valid only for an earlier one. No test had combined a dead letter with a power cut.
+- It deleted the files of running brokers with `--save all`. A shutdown then succeeded, and all 26,130 messages were lost. The store now lists its directory once per interval and at a shutdown.
+  For files that are deleted after a shutdown, the exit writes an inventory. One that is always current would need further syncs before every removal.
+- It froze the disk of the catalog's leader just before a shutdown, which gave up during the election with the clients disconnected. That step is now repeated for 30 s.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks

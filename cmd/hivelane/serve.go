@@ -20,7 +20,7 @@ import (
 var hostFlagUsages = map[string]string{
 	"name":            "`name` of the host; its nodes are NAME-0, NAME-1 and so on (default --machine)",
 	"roles":           "one or more of broker, ingress and egress (default all three)",
-	"data-dir":        "`directory` for the brokers' identities and catalog; messages are never on disk",
+	"data-dir":        "`directory` for the brokers' identities, catalog and saved state",
 	"bootstrap":       "peer `addresses` of all founding hosts; creates the cluster if none of them has one",
 	"join":            "peer `addresses` of some hosts with brokers; never creates a cluster",
 	"listen":          "`address` of the first node for other nodes; the other nodes use the ports above it, and the next four flags default to those below",
@@ -44,7 +44,7 @@ line overrides the environment, which overrides the file.
 
 A node that dies is restarted. After three crashes in a row it stays down until SIGHUP. SIGTERM hands
 the host's work to the others. The replicas are in memory, so a host with brokers first keeps serving until
-its stop is safe. To stop a whole cluster, which loses its messages, send a second signal.
+its stop is safe. To stop a whole cluster, use 'hivelane shutdown'.
 
 At its first start, the host takes over the brokers of 'hivelane node' whose data directories are
 --data-dir or its subdirectories.`,

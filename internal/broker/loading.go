@@ -30,13 +30,12 @@ const loadStepBytes = 512 << 10
 type loading struct {
 	// pending is indexed by shard ID.
 	pending     [][]*archive
-	startedAt   time.Duration
 	loadedBytes uint64
 }
 
 // loadFiles blocks until it has read the states. Their messages follow while the broker runs.
 func (b *Broker) loadFiles() {
-	b.loading = loading{pending: make([][]*archive, len(b.shards)), startedAt: b.clock.Now}
+	b.loading = loading{pending: make([][]*archive, len(b.shards))}
 	config := &b.config.Save
 	config.Interval = cmp.Or(config.Interval, DefaultSaveInterval)
 	if config.Disk == nil {
@@ -44,9 +43,12 @@ func (b *Broker) loadFiles() {
 	}
 	b.saver.store = saved.Open(saved.Config{
 		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
-		IsRestored: config.IsRestored,
+		ListingInterval: config.Interval, IsRestored: config.IsRestored,
 	}, b.restoreState)
-	if err := b.saver.store.GetLoadError(); err != nil {
+	if config.InventoryError != nil {
+		b.saver.store.ReportDamage(config.InventoryError)
+	}
+	if err := b.saver.store.GetDamage(); err != nil {
 		b.logger.Warn("a part of the saved state is unusable", "directory", config.Disk.String(), "error", err)
 	}
 }
@@ -165,7 +167,7 @@ func (b *Broker) discardUnpurged(table *assignment.Table) {
 			if pending.file.PurgedVersion < ended.Version && ended.Follows(pending.generation, pending.commitIndex) {
 				record := &table.Shards[ended.Shard]
 				if slices.Contains(record.Survivors, b.self) || pending.isMemberOf(record) {
-					b.saver.store.RejectState(errors.New("it precedes a purge, so the disk was rolled back"))
+					b.saver.store.ReportDamage(errors.New("a state precedes a purge, so the disk was rolled back"))
 				}
 				b.discardPending(pending)
 			}

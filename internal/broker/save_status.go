@@ -8,18 +8,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const (
-	// A broker reports its disk once a change has stayed unsaved for maxSavedAgeIntervalCount intervals.
-	maxSavedAgeIntervalCount = 3
-	// loadErrorDuration is how long after its start a broker reports files that it could not use.
-	loadErrorDuration = 10 * time.Minute
-)
+// A broker reports its disk once a change has stayed unsaved for maxSavedAgeIntervalCount intervals.
+const maxSavedAgeIntervalCount = 3
 
 // SaveStatistics describe a broker's files.
 type SaveStatistics struct {
 	// Age is the time since the disk last had all that the broker holds. A power cut would lose that much.
-	Age                       time.Duration
-	IsFailing                 bool
+	Age time.Duration
+	// IsFailing is about writes. HasDamage is set for a while after files were found damaged or missing.
+	IsFailing, HasDamage      bool
 	WrittenBytes, LoadedBytes uint64
 }
 
@@ -44,7 +41,7 @@ func (b *Broker) GetSaveStatistics() SaveStatistics {
 	store, age := b.saver.store, b.clock.Now-b.findOldestSave()
 	return SaveStatistics{
 		Age: age, IsFailing: store.GetError() != nil || age > maxSavedAgeIntervalCount*b.config.Save.Interval,
-		WrittenBytes: store.CountWrittenBytes(), LoadedBytes: b.loading.loadedBytes,
+		HasDamage: store.GetDamage() != nil, WrittenBytes: store.CountWrittenBytes(), LoadedBytes: b.loading.loadedBytes,
 	}
 }
 
@@ -64,9 +61,9 @@ func (b *Broker) listSaveProblems() (problems []problem.Problem) {
 		problems = append(problems, problem.New(problem.ShardsUnavailable,
 			"the cluster is shutting down, and accepts nothing; if `hivelane shutdown` has ended, repeat it"))
 	}
-	if store != nil && store.GetLoadError() != nil && b.clock.Now-b.loading.startedAt < loadErrorDuration {
+	if store != nil && store.GetDamage() != nil {
 		problems = append(problems, problem.New(problem.SaveFailed,
-			"a part of the files in %s was unusable at the start: %s", disk, store.GetLoadError()))
+			"a part of the files in %s was unusable: %s", disk, store.GetDamage()))
 	}
 	return problems
 }

@@ -96,7 +96,7 @@ func TestSavedFilesOfVersion6AreReadable(t *testing.T) {
 		states[state.Shard] = newFixtureState(state.Kind == saved.KindInheritance)
 		return decodeSavedState(states[state.Shard], state)
 	})
-	if err := store.GetLoadError(); err != nil || states[0] == nil || states[1] == nil {
+	if err := store.GetDamage(); err != nil || states[0] == nil || states[1] == nil {
 		t.Fatalf("the fixtures do not load: %v; until version 6 is released, -update-saved-fixtures writes them again", err)
 	}
 	for store.IsLoading() {

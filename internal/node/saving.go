@@ -20,6 +20,7 @@ func (n *node) startSaveDirectory(ctx context.Context) {
 	n.saveDirectory = savedir.New(n.config.DataDirectory, n.loop.Post)
 	config := &n.config.Broker.Save
 	config.Disk, config.IsRestored = n.saveDirectory, config.IsRestored || n.agent.HasCopiedDirectory()
+	config.InventoryError = n.saveDirectory.CheckInventory()
 	var hostCPUs []int
 	if n.config.Supervision != nil {
 		hostCPUs, _ = affinity.ListProcessCPUs(os.Getppid()) // Without them, the writes share the node's own.
@@ -51,8 +52,8 @@ func (n *node) saveBeforeExit(ctx context.Context) {
 func (w metricWriter) writeSaveMetrics(s *broker.SaveStatistics, directory string) {
 	w.writeGauge("broker_saved_age_seconds", "Time since this broker's disk had all of its state.", s.Age.Seconds(),
 		"directory", directory)
-	w.writeFlag("broker_save_failed", "Whether this broker's disk fails, or is too slow for its state.", s.IsFailing,
-		"directory", directory)
+	w.writeFlag("broker_save_failed", "Whether this broker's disk fails, is too slow, or has damaged its files.",
+		s.IsFailing || s.HasDamage, "directory", directory)
 	w.writeCounter("broker_saved_bytes_total", "Bytes of state and messages written to the disk.", float64(s.WrittenBytes))
 	w.writeCounter("broker_loaded_bytes_total", "Messages read from an earlier process's files.", float64(s.LoadedBytes))
 }

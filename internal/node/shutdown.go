@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// exitLinger lets the node answer the call that ends it, and the operator's command if it runs that.
+	// exitLinger lets the node answer the call that ends it, and the operator's command if it runs that. It is also
+	// the time that a disk has for savedir.Directory.Seal.
 	exitLinger = 500 * time.Millisecond
 	// missedExitDelay is how long a broker whose record says control.ShutdownExiting waits for that call.
 	missedExitDelay = 5 * time.Second
@@ -43,7 +44,9 @@ func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *
 			n.drainGateway(ctx)
 		}()
 	})
-	return &admin.Shutdown{Topology: topology, RunStep: n.runShutdownStep, Advance: n.agent.AdvanceShutdown}
+	return &admin.Shutdown{
+		Topology: topology, GetStatus: n.agent.GetStatus, RunStep: n.runShutdownStep, Advance: n.agent.AdvanceShutdown,
+	}
 }
 
 func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRequest) (*admin.NodeShutdown, error) {
@@ -94,6 +97,9 @@ func (n *node) watchShutdown(ctx context.Context) {
 }
 
 func (n *node) finishShutdown(ctx context.Context) {
+	if n.saveDirectory != nil {
+		n.saveDirectory.Seal()
+	}
 	n.sendStopNotices(ctx)
 	if n.config.Supervision != nil {
 		n.config.Supervision.Table.IsShutDown.Store(true)

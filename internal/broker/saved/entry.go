@@ -26,7 +26,7 @@ type Entry struct {
 	// MessageEnd is the offset from which the caller appends messages. A failed write moves it back.
 	MessageEnd uint64
 	// appendedEnd is the end of the last appended range, savedEnd that of the last durable one, and removedEnd that of
-	// the last one that a full disk has given up.
+	// the last one that a full disk has given up, or whose file has disappeared.
 	appendedEnd, savedEnd, removedEnd uint64
 	isDropped                         bool
 }
@@ -47,12 +47,12 @@ func (e *Entry) setSaved(next *Summary, f *file) {
 		e.Saved.file.currentCount--
 	}
 	if e.Saved = next; next != nil {
-		next.file = f
+		next.entry, next.file = e, f
 		f.currentCount++
 	}
 }
 
-// HasLostMessages reports whether a full disk has given up messages from startOffset on.
+// HasLostMessages reports whether the disk has given up messages from startOffset on.
 func (e *Entry) HasLostMessages(startOffset uint64) bool { return e.removedEnd > startOffset }
 
 // HasAllMessages reports whether the appended messages from startOffset on are durable.
@@ -92,6 +92,13 @@ type file struct {
 
 func (f *file) isNeeded() bool {
 	return f.isUnread || f.currentCount > 0 || slices.ContainsFunc(f.ranges, messageRange.isNeeded)
+}
+
+func (f *file) giveUpRanges() {
+	for _, r := range f.ranges {
+		r.entry.removedEnd = max(r.entry.removedEnd, r.endOffset)
+	}
+	f.ranges = nil
 }
 
 func (f *file) addRange(entry *Entry, endOffset uint64) {

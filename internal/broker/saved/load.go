@@ -13,7 +13,6 @@ type loader struct {
 	isReading bool
 	// messages are those of the last file that the caller has yet to take.
 	messages []Messages
-	err      error
 }
 
 // Open reads the states on the disk, and passes the latest one of each generation of a shard to restore. If that fails,
@@ -21,7 +20,9 @@ type loader struct {
 func Open(config Config, restore func(state *State) error) *Store {
 	s := &Store{config: config, entries: make([][]*Entry, config.Cluster.ShardCount)}
 	names, err := config.Disk.ListFiles()
-	s.loader.err = err
+	if err != nil {
+		s.ReportDamage(err)
+	}
 	var messageFiles []*file
 	hasSnapshot, isRestored := false, config.IsRestored
 	for _, name := range slices.Backward(names) {
@@ -58,7 +59,7 @@ func (s *Store) markRestored() {
 	s.lastNumber++
 	mark := &file{name: formatFileName(s.lastNumber, restoreSuffix), isRestoreMark: true}
 	if err := s.config.Disk.WriteFile(mark.name, nil); err != nil {
-		s.loader.err = fmt.Errorf("the restore is not recorded, so the next start needs --restored too: %w", err)
+		s.ReportDamage(fmt.Errorf("the restore is not recorded, so the next start needs --restored too: %w", err))
 	}
 	s.files = append(s.files, mark)
 }
@@ -76,9 +77,9 @@ func (s *Store) readFile(name string) (content, error) {
 func (s *Store) noteDamage(name string, decoded *content, err error) (isReadable bool) {
 	switch {
 	case err != nil:
-		s.loader.err = fmt.Errorf("read %s: %w", name, err)
+		s.ReportDamage(fmt.Errorf("read %s: %w", name, err))
 	case decoded.damagedBytes > 0:
-		s.loader.err = fmt.Errorf("%d bytes of %s are damaged, or of another cluster", decoded.damagedBytes, name)
+		s.ReportDamage(fmt.Errorf("%d bytes of %s are damaged, or of another cluster", decoded.damagedBytes, name))
 	}
 	return err == nil
 }
@@ -92,7 +93,7 @@ func (s *Store) restoreStates(f *file, states []State, restore func(state *State
 			continue
 		}
 		if err := restore(&state); err != nil {
-			s.loader.err = fmt.Errorf("shard %d in %s: %w", state.Shard, f.name, err)
+			s.ReportDamage(fmt.Errorf("shard %d in %s: %w", state.Shard, f.name, err))
 			continue
 		}
 		// All messages of a restored state are from the disk.
@@ -103,12 +104,6 @@ func (s *Store) restoreStates(f *file, states []State, restore func(state *State
 	}
 	return hasSnapshot
 }
-
-// RejectState makes GetLoadError report a state that the caller could restore, but must not use.
-func (s *Store) RejectState(reason error) { s.loader.err = reason }
-
-// GetLoadError returns the last reason why a part of an earlier process's files was not used, or nil.
-func (s *Store) GetLoadError() error { return s.loader.err }
 
 // IsLoading reports whether TakeMessages has more to return.
 func (s *Store) IsLoading() bool { return len(s.loader.unread)+len(s.loader.messages) > 0 }

@@ -29,6 +29,8 @@ type Config struct {
 	Clock         *stream.Clock
 	Cluster       wire.Cluster
 	FlushInterval time.Duration
+	// ListingInterval is the time between two searches for files that have disappeared.
+	ListingInterval time.Duration
 	// IsRestored means that the present files are from a backup. Open records that for later processes.
 	IsRestored bool
 }
@@ -70,6 +72,7 @@ type Store struct {
 	IsFinishing bool
 
 	loader loader
+	damage damage
 }
 
 // ListEntries returns a shard's entries, which are valid until the next call of Drop.
@@ -168,7 +171,7 @@ func (s *Store) Poll() {
 		return
 	}
 	s.lastWriteAt = now
-	if removed := s.listRemovedFiles(); queuedBytes > 0 || len(removed) > 0 {
+	if removed := s.listRemovedFiles(); queuedBytes > 0 || len(removed) > 0 || s.isListingDue() {
 		s.startWrite(removed)
 	}
 }
@@ -187,10 +190,8 @@ func (s *Store) listRemovedFiles() (removed []*file) {
 		case !f.isNeeded():
 			removed = append(removed, f)
 		case givenUpCount > 0 && len(f.ranges) > 0:
-			for _, r := range f.ranges {
-				r.entry.removedEnd = max(r.entry.removedEnd, r.endOffset)
-			}
-			removed, givenUpCount, f.ranges = append(removed, f), givenUpCount-1, nil
+			f.giveUpRanges()
+			removed, givenUpCount = append(removed, f), givenUpCount-1
 		}
 	}
 	return removed
@@ -217,7 +218,9 @@ func (s *Store) startWrite(removed []*file) {
 		return disk.WriteFile(b.name, parts)
 	}
 	var removalError, stateError, messageError error
+	listing := s.startListing()
 	disk.Run(func() {
+		listing.readNames(disk)
 		if len(names) > 0 {
 			removalError = disk.RemoveFiles(names)
 		}
@@ -225,10 +228,11 @@ func (s *Store) startWrite(removed []*file) {
 		stateError, messageError = write(&states), write(&messages)
 	}, func() {
 		s.isWriting, s.writtenStates, s.lastWriteAt = false, nil, s.config.Clock.Now
+		s.forgetMissingFiles(listing)
 		// A removal alone does not prove that the disk has room again.
 		if err := cmp.Or(stateError, messageError, removalError); err != nil || states.byteCount+messages.byteCount > 0 {
 			s.writeError, s.failedAt, s.needsSpace = err, s.lastWriteAt, errors.Is(err, ErrNoSpace)
-		} else if !errors.Is(s.writeError, ErrNoSpace) {
+		} else if len(removed) > 0 && !errors.Is(s.writeError, ErrNoSpace) {
 			s.writeError = nil
 		}
 		if removalError == nil {

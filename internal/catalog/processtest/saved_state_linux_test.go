@@ -182,6 +182,21 @@ func (c *processCluster) waitForSaveProblem(expectedText string) {
 	}
 }
 
+func TestStatusNamesFilesThatWereDeletedAfterAShutdown(t *testing.T) {
+	c := startProcesses(t, devcluster.Options{Brokers: 3})
+	c.retainMessages("config/fares")
+	c.check(c.ShutDown(c.ctx))
+	directory := filepath.Join(c.brokers[1].DataDirectory, savedir.Name)
+	c.check(os.RemoveAll(directory))
+	c.start(c.Nodes...)
+	c.waitForSaveProblem(directory)
+	stdout, _ := runCommand(t, 0, c.addAdminFlag([]string{"status"})...)
+	if count := strings.Count(stdout, "files of the last shutdown are missing"); count != 1 {
+		t.Errorf("the status names %d disks with missing files, expected 1:\n%s", count, stdout)
+	}
+	c.expectRetained(false)
+}
+
 func TestShutdownRefusesAFailingDiskThatStatusNames(t *testing.T) {
 	c := startProcesses(t, devcluster.Options{Brokers: 3})
 	c.waitForSavedFiles("", func(count int) bool { return count >= len(c.brokers) })

@@ -96,6 +96,8 @@ type ShutdownReport struct {
 // Shutdown stops the whole cluster, so that its next start loses nothing.
 type Shutdown struct {
 	Topology *Topology
+	// GetStatus is catalog.Agent.GetStatus. That of Topology is cached, so it can contradict `hivelane status`.
+	GetStatus func(ctx context.Context) (*control.Status, error)
 	// RunStep acts on this node.
 	RunStep func(ctx context.Context, request ShutdownStepRequest) (*NodeShutdown, error)
 	// Advance is catalog.Agent.AdvanceShutdown.
@@ -129,7 +131,7 @@ func (c *clusterShutdown) runStep(ctx context.Context, step ShutdownStep) (unans
 }
 
 func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest) (*ShutdownReport, error) {
-	status, err := s.Topology.getStatus(ctx)
+	status, err := s.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +143,7 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 		return &c.report, nil
 	}
 	if err = c.waitForDrain(ctx); err == nil {
-		err = s.Advance(ctx, control.ShutdownSaving)
+		err = s.startSaves(ctx)
 	}
 	if err == nil {
 		err = c.waitForSaves(ctx)
@@ -165,7 +167,8 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 	neededBytes, isRepeated := map[string]int64{}, false
 	for _, node := range c.nodes {
 		neededBytes[node.FileSystem] += node.NeededBytes
-		c.report.NeededBytes, isRepeated = c.report.NeededBytes+node.NeededBytes, isRepeated || node.HasStarted
+		c.report.NeededBytes += node.NeededBytes
+		isRepeated = isRepeated || node.IsDrained || node.HasStarted
 		if node.IsSaveOff {
 			c.report.SaveOffBrokers = append(c.report.SaveOffBrokers, node.Name)
 		}
@@ -204,6 +207,17 @@ func (c *clusterShutdown) waitForDrain(ctx context.Context) error {
 		}
 		if !wakeup.Wait(ctx, shutdownPollInterval, nil) {
 			return context.Cause(ctx)
+		}
+	}
+}
+
+// startSaves outlasts the replacement of the catalog's leader, since the clients are already disconnected. The write
+// of the phase can be the first one to reveal that the leader's disk is frozen.
+func (s *Shutdown) startSaves(ctx context.Context) error {
+	for deadline := time.Now().Add(saveStallTimeout); ; {
+		err := s.Advance(ctx, control.ShutdownSaving)
+		if err == nil || time.Now().After(deadline) || !wakeup.Wait(ctx, shutdownPollInterval, nil) {
+			return err
 		}
 	}
 }

@@ -33,15 +33,20 @@ type Directory struct {
 	path       string
 	operations chan func()
 	post       func(task func())
+	// sealRequests is closed by Seal.
+	sealRequests chan struct{}
 }
 
 // New returns the Directory within dataDirectory. post runs a task on the event loop.
 func New(dataDirectory string, post func(task func())) *Directory {
-	path := filepath.Join(dataDirectory, Name)
-	return &Directory{path: path, operations: make(chan func(), saved.MaxOperationCount), post: post}
+	return &Directory{
+		path: filepath.Join(dataDirectory, Name), operations: make(chan func(), saved.MaxOperationCount), post: post,
+		sealRequests: make(chan struct{}),
+	}
 }
 
-// Serve runs the operations until ctx ends. With cpus, it runs them there instead of on the event loop's own.
+// Serve runs the operations until ctx ends or Seal is called. With cpus, it runs them there instead of on the event
+// loop's own.
 func (d *Directory) Serve(ctx context.Context, cpus []int) {
 	// The thread ends with this goroutine, so no other one inherits its CPUs.
 	runtime.LockOSThread()
@@ -50,6 +55,10 @@ func (d *Directory) Serve(ctx context.Context, cpus []int) {
 		select {
 		case operation := <-d.operations:
 			operation()
+		case <-d.sealRequests:
+			// Without an inventory, the next start only lacks a warning.
+			_ = raftstore.RunWithSecondProcessor(d.writeInventory)
+			return
 		case <-ctx.Done():
 			return
 		}

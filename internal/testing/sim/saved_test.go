@@ -271,6 +271,45 @@ func TestDamagedFilesServeNothingWrong(t *testing.T) {
 		if !s.hasSaveProblem(brokers[0]) || !s.hasSaveProblem(brokers[1]) || s.hasSaveProblem(brokers[2]) {
 			s.abortf("expected a problem on exactly the two brokers with damaged files")
 		}
+		for _, n := range brokers {
+			if hasDamage := n.engine.Broker.GetSaveStatistics().HasDamage; hasDamage != s.hasSaveProblem(n) {
+				s.abortf("%s has HasDamage=%t, expected it to agree with the status", n.info.Name, hasDamage)
+			}
+		}
+	})
+}
+
+func TestDeletedFilesAreReportedAndTheStateIsSavedAgain(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.setRetained("config", "saved")
+		s.runFor(3 * time.Minute)
+		brokers := s.selectNodes(wire.RoleBroker)
+		for _, n := range brokers {
+			clear(n.disk.files)
+		}
+		s.runFor(oneDiskLoss)
+		for _, n := range brokers {
+			if !s.hasSaveProblem(n) {
+				s.abortf("%s has no problem, expected one for its deleted files", n.info.Name)
+			}
+		}
+		s.stopAllNodes(false)
+		s.startAndWait()
+		s.expectRetained("config", "saved", true)
+	})
+}
+
+func TestShutdownSavesTheMessagesOfDeletedFilesAgain(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveAll), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(20, 30_000)
+		s.runFor(oneDiskLoss)
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			clear(n.disk.files)
+		}
+		s.shutDown()
+		s.startAndWait()
+		s.expectResume(first, 20, wire.GapRestart)
 	})
 }
 

@@ -1,0 +1,54 @@
+package savedir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/hivelane/hivelane/internal/catalog/raftstore"
+)
+
+// The inventory names the files that a shutdown has left, one per line. It is beside the directory, so that it outlasts
+// the removal of that, and exists only while no process changes the files.
+const inventorySuffix = ".inventory"
+
+// Seal makes Serve write the inventory, and run no further operation. It does not block, and may be called once.
+func (d *Directory) Seal() { close(d.sealRequests) }
+
+func (d *Directory) writeInventory() error {
+	names, err := d.ListFiles()
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	content := []byte(strings.Join(names, "\n") + "\n")
+	return renameio.WriteFile(d.path+inventorySuffix, content, 0o600, renameio.WithTempDir(filepath.Dir(d.path)))
+}
+
+// CheckInventory returns an error if files have disappeared since a shutdown. It removes the inventory, and must
+// precede every operation.
+func (d *Directory) CheckInventory() error {
+	path := d.path + inventorySuffix
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := errors.Join(err, os.Remove(path), raftstore.SyncPath(filepath.Dir(path))); err != nil {
+		return err
+	}
+	fileCount, missingCount := 0, 0
+	for line := range strings.Lines(string(content)) {
+		fileCount++
+		if _, err := os.Lstat(filepath.Join(d.path, strings.TrimSuffix(line, "\n"))); err != nil {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		return fmt.Errorf("%d of the %d files of the last shutdown are missing", missingCount, fileCount)
+	}
+	return nil
+}
