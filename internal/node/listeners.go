@@ -65,8 +65,12 @@ func (n *node) bindPorts() (err error) {
 	getNativeAcceptor := func(e *engine.Engine) stream.Acceptor { return e.AcceptClient }
 	getMQTTAcceptor := func(e *engine.Engine) stream.Acceptor { return e.MQTT.Accept }
 	webSocket := &eventloop.WebSocketConfig{AllowedOrigins: config.WebSocketOrigins, AcceptsHTTP: true}
+	native := eventloop.ListenerConfig{
+		Address: config.ClientListen, InheritedDescriptor: hoststate.ClientDescriptor, Refusal: refusal.Append(nil),
+		IsForServices: true,
+	}
 	return errors.Join(
-		n.bindClientPort("client", eventloop.ListenerConfig{Address: config.ClientListen, InheritedDescriptor: hoststate.ClientDescriptor, Refusal: refusal.Append(nil)}, getNativeAcceptor),
+		n.bindClientPort("client", native, getNativeAcceptor),
 		// MQTT has no refusal that both of its versions can read before the server knows the client's.
 		n.bindClientPort("mqtt", eventloop.ListenerConfig{Address: config.MQTTListen, InheritedDescriptor: hoststate.MQTTDescriptor}, getMQTTAcceptor),
 		n.bindClientPort("websocket", eventloop.ListenerConfig{Address: config.WebSocketListen, InheritedDescriptor: hoststate.WebSocketDescriptor, WebSocket: webSocket}, n.getWebAcceptor),

@@ -36,5 +36,15 @@ func (q *Queue[T]) Pop() T {
 	return value
 }
 
+// PopBack removes and returns the back value. The queue must not be empty.
+func (q *Queue[T]) PopBack() T {
+	var zero T
+	q.count--
+	back := q.GetPointer(q.count)
+	value := *back
+	*back = zero
+	return value
+}
+
 // GetPointer is Get for a value that the caller modifies. The pointer is valid until the next Push.
 func (q *Queue[T]) GetPointer(index int) *T { return &q.values[(q.start+index)&(len(q.values)-1)] }

@@ -32,8 +32,7 @@ const (
 // the socket is not ready, so it never blocks, and a silent client holds up nobody. The loop grants
 // one step per iteration and leaves one processor for itself, if there are several.
 type handshakeScheduler struct {
-	// Started handshakes go first: under overload some complete, instead of all timing out half done.
-	started, unstarted fifo.Queue[*handshake]
+	queue handshakeQueue
 	// byDeadline holds every handshake until it reaches the front, finished or not.
 	byDeadline   fifo.Queue[*handshake]
 	runningCount int
@@ -48,17 +47,19 @@ type handshake struct {
 	loop     *Loop
 	listener *Listener
 	deadline time.Duration
-	// stepStartedAt is the time at which the latest step was granted.
-	stepStartedAt time.Duration
-	socket        *handshakeSocket // Nil until the first step and after the last.
+	// queuedAt is the time at which the latest step was requested, and stepStartedAt that at which it was granted.
+	queuedAt, stepStartedAt time.Duration
+	socket                  *handshakeSocket // Nil until the first step and after the last.
 
 	descriptor int
 	remote     netip.AddrPort
 	// ready is set if the socket has had an event since the last step began.
 	ready                    bool
-	hungUp                   bool
+	hungUp, isClosedByClient bool
 	queued, running, expired bool
 	finished, isLarge        bool
+	// isAnswered is set once the server has written, which follows the expensive part of a TLS handshake.
+	isAnswered bool
 }
 
 func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.AddrPort) error {
@@ -74,19 +75,25 @@ func (h *handshake) handleEvents(ready events) {
 	// The client speaks first, so a silent one costs no goroutine.
 	h.ready = h.ready || h.socket != nil || ready&eventReadable != 0
 	h.hungUp = h.hungUp || ready&eventHangUp != 0
+	if !h.isClosedByClient && ready&eventClosed != 0 {
+		h.isClosedByClient = true
+		// An abandoned handshake leaves the backlog at once, since its socket counts against the connection limit.
+		h.queued = h.queued && !h.isAbandoned()
+	}
 	h.scheduleStep()
+}
+
+// isAbandoned reports whether the client has closed too early for the handshake to succeed.
+func (h *handshake) isAbandoned() bool {
+	return h.isClosedByClient && !h.isAnswered && h.listener.config.TLS != nil
 }
 
 func (h *handshake) scheduleStep() {
 	if !h.ready || h.queued || h.running {
 		return
 	}
-	h.queued = true
-	if h.socket == nil {
-		h.loop.handshakes.unstarted.Push(h)
-	} else {
-		h.loop.handshakes.started.Push(h)
-	}
+	h.queued, h.queuedAt = true, h.loop.clock.Now
+	h.loop.handshakes.queue.push(h)
 }
 
 // runHandshakes expires handshakes, grants a step, and returns the time by which it must run again.
@@ -101,15 +108,11 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 			return 0 // Closing a socket is as slow as a write, so a mass timeout is paced too.
 		}
 	}
-	if s.started.Len()+s.unstarted.Len() > 0 && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
+	if !s.queue.isEmpty() && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
 		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
 			return s.pacer.pausedUntil
 		}
-		queue := &s.started
-		if queue.Len() == 0 {
-			queue = &s.unstarted
-		}
-		queue.Pop().grantStep()
+		s.queue.pop(l.clock.Now).grantStep()
 		return 0
 	}
 	if s.byDeadline.Len() > 0 {
@@ -120,6 +123,10 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 
 func (h *handshake) grantStep() {
 	if h.finished {
+		return
+	}
+	if h.isAbandoned() {
+		h.fail(io.EOF)
 		return
 	}
 	h.queued, h.ready, h.running = false, false, true
@@ -151,9 +158,10 @@ func (h *handshake) endStep() {
 }
 
 // suspend runs when a step has ended because the socket was not ready. countedBytes is what the handshake has read
-// toward largeHandshakeBytes. It is a copy, since the goroutine continues without a step when the loop closes.
-func (h *handshake) suspend(countedBytes int) {
+// toward largeHandshakeBytes. The arguments are copies: the goroutine continues without a step when the loop closes.
+func (h *handshake) suspend(countedBytes int, isAnswered bool) {
 	h.endStep()
+	h.isAnswered = isAnswered
 	s := &h.loop.handshakes
 	if !h.finished && !h.isLarge && countedBytes > largeHandshakeBytes {
 		h.isLarge = true
@@ -186,6 +194,7 @@ func (h *handshake) finish(c *conn, err error) {
 	h.markFinished()
 	h.loop.watchers[h.descriptor] = c
 	c.readable, c.hungUp, c.handshakeStartedAt = true, h.hungUp, h.deadline-h.loop.config.HandshakeTimeout
+	c.flow.IsService = h.listener.config.IsForServices
 	h.loop.startConnection(c, h.listener.accept)
 	if c.codec.tls == nil && c.codec.websocket == nil {
 		c.codec = nil // It only carried the bytes behind the PROXY header.
@@ -222,6 +231,7 @@ type handshakeSocket struct {
 	readBytes int
 	// exemptBytes do not count toward largeHandshakeBytes.
 	exemptBytes int
+	hasWritten  bool
 	// aborted is set once the descriptor may be closed, or belong to another connection.
 	aborted bool
 }
@@ -230,8 +240,8 @@ var errHandshakeAborted = errors.New("handshake aborted")
 
 func (s *handshakeSocket) waitForStep() {
 	loop := s.handshake.loop
-	countedBytes := s.readBytes - s.exemptBytes
-	loop.Post(func() { s.handshake.suspend(countedBytes) })
+	countedBytes, hasWritten := s.readBytes-s.exemptBytes, s.hasWritten
+	loop.Post(func() { s.handshake.suspend(countedBytes, hasWritten) })
 	select {
 	case _, granted := <-s.steps:
 		s.aborted = !granted
@@ -258,6 +268,7 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *handshakeSocket) Write(data []byte) (int, error) {
+	s.hasWritten = true
 	writtenBytes := 0
 	for writtenBytes < len(data) {
 		if s.aborted {

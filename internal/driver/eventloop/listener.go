@@ -41,6 +41,8 @@ type ListenerConfig struct {
 	// Refusal is sent to a client that arrives at the connection limit. A TLS listener sends an
 	// alert instead, and a WebSocket listener status 503.
 	Refusal []byte
+	// IsForServices puts the handshakes and opening requests of these clients ahead of those of the other listeners.
+	IsForServices bool
 }
 
 // Listener accepts client connections for a Loop.
@@ -178,6 +180,7 @@ func (s *Listener) admit(descriptor int, remote netip.AddrPort) error {
 		return s.loop.beginHandshake(s, descriptor, remote)
 	}
 	c := &conn{loop: s.loop, descriptor: descriptor, remote: remote}
+	c.flow.IsService = s.config.IsForServices
 	if err := s.loop.watch(descriptor, c); err != nil {
 		return err
 	}

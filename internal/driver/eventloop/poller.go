@@ -41,6 +41,8 @@ const (
 	// eventHangUp says that the end of the stream may follow the readable bytes with no further
 	// event, so a short read does not prove that there is nothing more to read.
 	eventHangUp
+	// eventClosed says that the other end has closed or reset the connection. It is never spurious, and only epoll has it.
+	eventClosed
 )
 
 // poller reports the readiness of non-blocking sockets. Only wake may be called off the loop.

@@ -187,7 +187,7 @@ func (p *epollPoller) waitDirectly(timeout time.Duration) bool {
 			ready |= eventWritable
 		}
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
-			ready |= eventReadable | eventHangUp
+			ready |= eventReadable | eventHangUp | eventClosed
 		}
 		p.dispatch(int(event.Fd), ready)
 	}

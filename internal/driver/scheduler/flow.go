@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -29,6 +30,8 @@ type Flow struct {
 	WrittenAt time.Duration
 	// IsBlocked keeps the flow out of the queues until Unblock.
 	IsBlocked bool
+	// IsService gives the flow's opening reads a queue apart from the phones'.
+	IsService bool
 	// class is the most urgent one among the queued bytes. It is valid while hasQueuedBytes.
 	class          stream.Class
 	hasQueuedBytes bool
@@ -67,13 +70,23 @@ func (f *Flow) canDeferAgain() bool {
 // ScheduleRead requests one call of flow.Socket.ReadOnce in a turn of stream.Handshake. The requests and
 // answers of a reconnect storm thus wait in no queue of the connected clients.
 func (s *Scheduler) ScheduleRead(flow *Flow) {
-	s.opening.Push(flow)
-	s.Schedule(&s.readJob)
+	reads := &s.phoneReads
+	if flow.IsService {
+		reads = &s.serviceReads
+	}
+	reads.flows.Push(flow)
+	s.Schedule(&reads.job)
 }
 
-func (s *Scheduler) readNextFlow() (hasMoreWork bool) {
-	s.opening.Pop().Socket.ReadOnce()
-	return s.opening.Len() > 0
+// openingReads holds the flows that its job reads.
+type openingReads struct {
+	flows fifo.Queue[*Flow]
+	job   stream.Job
+}
+
+func (r *openingReads) readNextFlow() (hasMoreWork bool) {
+	r.flows.Pop().Socket.ReadOnce()
+	return r.flows.Len() > 0
 }
 
 // ScheduleWrite follows the addition of bytes to the flow's send queue.

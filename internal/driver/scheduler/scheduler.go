@@ -68,16 +68,16 @@ type Scheduler struct {
 	// Once stream.Delivery and stream.Acknowledgment have drained, they wait for deliveryInterval, until heldUntil.
 	deliveryInterval, heldUntil time.Duration
 
-	// opening holds the flows that readJob reads.
-	opening fifo.Queue[*Flow]
-	readJob stream.Job
+	// Their jobs take turns, so a service does not wait for the phones' backlog.
+	serviceReads, phoneReads openingReads
 }
 
 // New returns a Scheduler. readTime returns the current time on the scale of clock.Now, which may
 // stand still during a round.
 func New(clock *stream.Clock, readTime func() time.Duration) *Scheduler {
 	s := &Scheduler{clock: clock, readTime: readTime}
-	s.readJob = stream.Job{Class: stream.Handshake, RunStep: s.readNextFlow}
+	s.serviceReads.job = stream.Job{Class: stream.Handshake, RunStep: s.serviceReads.readNextFlow}
+	s.phoneReads.job = stream.Job{Class: stream.Handshake, RunStep: s.phoneReads.readNextFlow}
 	return s
 }
 

@@ -97,6 +97,20 @@ func TestRoundServesClassesInOrder(t *testing.T) {
 	}
 }
 
+func TestOpeningReadOfAServiceSkipsTheBacklogOfPhones(t *testing.T) {
+	f := newFixture()
+	for range 100 {
+		f.ScheduleRead(&f.newSocket("phone").flow)
+	}
+	service := f.newSocket("service")
+	service.flow.IsService = true
+	f.ScheduleRead(&service.flow)
+	f.runRound(Load{})
+	if index := slices.Index(f.written, "service"); index != 1 {
+		t.Errorf("the service's answer has index %d among the writes, expected 1", index)
+	}
+}
+
 func TestSaturatedClassesGetTheirSharesAndQueuesStayBounded(t *testing.T) {
 	const roundCount = 1000
 	f, catchUpTime := newFixture(), time.Duration(0)
