@@ -212,5 +212,8 @@ func TestConditionAndReadAreRefusedBeforeFinalization(t *testing.T) {
 		if _, err = conn.GetRetained(ctx, "trip"); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
 			t.Errorf("%s: read error = %v, expected one that names the finalization", gateway.Name, err)
 		}
+		if _, err = conn.ReadHistory(ctx, "trip"); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
+			t.Errorf("%s: history error = %v, expected one that names the finalization", gateway.Name, err)
+		}
 	}
 }

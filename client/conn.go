@@ -13,7 +13,7 @@
 //
 // All methods are safe for concurrent use. The callbacks of one Conn (PublishAsync's done and
 // WithHandler's handler) run one at a time, and the Conn may read nothing while one runs. A callback
-// must therefore not wait for the same Conn, as Publish, Flush, Subscribe and Conn.Close do, and as
+// must therefore not wait for the same Conn, as Publish, Request, Flush, Subscribe and Conn.Close do, and as
 // PublishAsync does when its buffer is full. Subscription.ReceiveMessages has no such restriction.
 package client
 
@@ -46,6 +46,7 @@ type Conn struct {
 	// between the testing/synctest bubbles of an application's tests, which is a fatal error.
 	spareWaiter  atomic.Pointer[outcomeWaiter]
 	clusterClock clusterClock
+	inbox        *replyInbox
 
 	// dispatchMutex serializes callbacks and guards the next two fields. It is locked before mutex.
 	dispatchMutex sync.Mutex
@@ -87,7 +88,7 @@ func Connect(ctx context.Context, servers []string, options ...Option) (*Conn, e
 	connected := make(chan error, 1)
 	c := &Conn{transport: settings.transport, clock: newClock(), timerDeadline: stream.Never, connected: connected}
 	c.tokenReload, c.wrapStream = clientcore.FindTokenReload(ctx), streamwrapper.FromContext(ctx)
-	c.calls.drained.L = &c.mutex
+	c.calls.drained.L, c.inbox = &c.mutex, newReplyInbox(settings.replyPrefix)
 	config := settings.core
 	config.Servers, config.Driver, config.HandleEvent = servers, (*socketDriver)(c), c.handleEvent
 	config.Random, config.FailIfUnreachable = rand.New(secureSource{}), true
@@ -197,7 +198,7 @@ func (c *Conn) handleEvent(event clientcore.Event) {
 			c.tokens.stop()
 			c.finalFlush = c.addFlush()
 		}
-	case clientcore.EventRetainedRead:
+	case clientcore.EventReadResult:
 		event.Context.(readWaiter).deliverEvent(event)
 	case clientcore.EventCheckpointSaved:
 		event.Context.(chan error) <- event.Err

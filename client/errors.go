@@ -69,6 +69,7 @@ type GapError struct {
 	Reason GapReason
 	// After is the cursor before the gap, and Next the cursor after it: the next message follows Next.
 	// If their epochs differ, the number of missed messages is unknown. Both are zero for a filter.
+	// Next is zero in the History of a topic that the cluster has forgotten.
 	After, Next Position
 	// Shard is the first of ListShards.
 	Shard int
@@ -117,6 +118,9 @@ func (e *GapError) Error() string {
 	if shardCount := len(e.ListShards()); shardCount > 1 {
 		return fmt.Sprintf("gap in filter %q: it may have missed messages of %d shards (%v); continuing with the oldest stored ones",
 			e.Topic, shardCount, e.Reason)
+	}
+	if e.Next.IsZero() && !e.After.IsZero() {
+		return fmt.Sprintf("gap in topic %q: it may have missed messages after position %v (%v)", e.Topic, e.After, e.Reason)
 	}
 	if e.Next.IsZero() {
 		return fmt.Sprintf("gap in filter %q: it may have missed messages of shard %d (%v)", e.Topic, e.Shard, e.Reason)

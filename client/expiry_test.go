@@ -13,7 +13,7 @@ func TestRemainingLifetimeIgnoresTheWallClockAndALatePong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, conn := clustertime.Time{Epoch: 1, Elapsed: time.Hour}, new(Conn)
 		headers := wire.Headers(nil).Add(wire.MessageExpiryHeader, "15").AddExpiryStart(start)
-		message := Message{Timestamp: time.Now().Add(-time.Hour), Headers: Headers{headers}}
+		message := Message{Timestamp: time.Now().Add(-time.Hour), Headers: Headers{encoded: headers}}
 		conn.clusterClock.addReading(start.Add(time.Second))
 		time.Sleep(4 * time.Second)
 		conn.clusterClock.addReading(start.Add(2 * time.Second))

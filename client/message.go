@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"iter"
 	"time"
 
@@ -40,6 +41,8 @@ type Message struct {
 // Headers are the headers of a message. A name may repeat.
 type Headers struct {
 	encoded wire.Headers
+	// isInHandler means that the message is valid only during a call of the handler of WithHandler.
+	isInHandler bool
 }
 
 // Get returns the value of the first header with name, and whether there is one.
@@ -63,11 +66,18 @@ func (h Headers) All() iter.Seq2[string, string] {
 	}
 }
 
+// clone returns a copy that outlives the call of a handler.
+func (m *Message) clone() Message {
+	copied := *m
+	copied.Headers, copied.Payload = Headers{encoded: bytes.Clone(m.Headers.encoded)}, bytes.Clone(m.Payload)
+	return copied
+}
+
 // setContent fills the fields that alias encoded, which the core has validated.
 func (m *Message) setContent(encoded []byte, names *nameCache) {
 	var content wire.Content
 	_ = content.Decode(encoded)
 	m.Timestamp, m.Publisher = time.UnixMicro(content.UnixMicro), names.getString(content.Publisher)
 	m.IsRetained, m.IsPossiblyStale = content.Flags&wire.PublishRetain != 0, content.IsPossiblyStale
-	m.Headers, m.Payload = Headers{content.Headers}, content.Payload
+	m.Headers, m.Payload = Headers{encoded: content.Headers}, content.Payload
 }

@@ -29,6 +29,7 @@ type connSettings struct {
 	core        clientcore.Config
 	transport   transportOptions
 	tokenSource TokenSource
+	replyPrefix string
 }
 
 type transportOptions struct {
@@ -92,7 +93,7 @@ func WithLogger(logger *slog.Logger) Option { return func(s *connSettings) { s.c
 func resolveOptions(servers []string, options []Option) (*connSettings, error) {
 	s := &connSettings{transport: transportOptions{dialer: dialTCP, resolve: hostaddress.Resolve}, core: clientcore.Config{
 		Keepalive: clientcore.DefaultKeepalive, PublishTimeout: producer.DefaultTimeout, MaxBufferedBytes: producer.DefaultMaxBufferedBytes,
-	}}
+	}, replyPrefix: defaultReplyPrefix}
 	for _, option := range options {
 		option(s)
 	}
@@ -100,6 +101,9 @@ func resolveOptions(servers []string, options []Option) (*connSettings, error) {
 		if _, _, err := net.SplitHostPort(server); err != nil {
 			return nil, fmt.Errorf("server %q is not a HOST:PORT: %w", server, err)
 		}
+	}
+	if err := wire.ValidateTopic([]byte(makeReplyTopic(s.replyPrefix))); err != nil {
+		return nil, fmt.Errorf("reply prefix %.200q: %w", s.replyPrefix, err)
 	}
 	switch config := &s.core; {
 	case len(servers) == 0:

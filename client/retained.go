@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +75,6 @@ func (r *retainedCollector) handleMessage(message Message, err error) {
 	case len(message.Payload) == 0:
 		delete(r.byTopic, message.Topic)
 	default:
-		message.Payload, message.Headers.encoded = bytes.Clone(message.Payload), bytes.Clone(message.Headers.encoded)
-		r.byTopic[message.Topic] = message
+		r.byTopic[message.Topic] = message.clone()
 	}
 }

@@ -25,6 +25,7 @@ type subscribeSettings struct {
 	handler            func(Message, error)
 	receiveBufferBytes int
 	reportsClose       bool
+	reportsRestarts    bool
 	requestsSuccessors bool
 
 	// isFilter is set by the options that only a filter has.

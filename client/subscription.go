@@ -23,6 +23,8 @@ type Subscription struct {
 	isClosed atomic.Bool
 	// reportsClose passes the ErrClosed of Conn.Close to handler.
 	reportsClose bool
+	// reportsRestarts passes on the gaps with wire.GapRestart, which may be what ends a History.
+	reportsRestarts bool
 	// openedUnixMicro is the time of the call of Subscribe.
 	openedUnixMicro int64
 	// progress is nil unless topic is a filter.
@@ -58,7 +60,7 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 	}
 	confirmed := make(chan error, 1)
 	s := &Subscription{conn: c, topic: topic, handler: settings.handler, reportsClose: settings.reportsClose, confirmed: confirmed}
-	s.openedUnixMicro = time.Now().UnixMicro()
+	s.openedUnixMicro, s.reportsRestarts = time.Now().UnixMicro(), settings.reportsRestarts
 	if s.handler == nil {
 		s.queue = newReceiveQueue(topic, settings.receiveBufferBytes, &c.backlogs)
 	}
@@ -152,7 +154,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 	case clientcore.EventGap:
 		item.spans = bytes.Clone(event.Content)
 		// A restart only moves the cursors, since no message is missing.
-		if item.isSilent = event.Reason == wire.GapRestart; item.isSilent {
+		if item.isSilent = event.Reason == wire.GapRestart && !s.reportsRestarts; item.isSilent {
 			break
 		}
 		gap := &GapError{Topic: s.topic, Reason: event.Reason, After: event.Previous, Next: event.Position, IsBeforeSubscribe: event.IsBeforeSubscribe}
@@ -184,6 +186,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 // callHandler runs under Conn.dispatchMutex.
 func (s *Subscription) callHandler(item *delivery) {
 	if !item.isSilent {
+		item.message.Headers.isInHandler = true
 		s.handler(item.message, item.err)
 	}
 	s.progress.advance(item.span, item.spans)

@@ -48,6 +48,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [retention-rules](retention-rules.md) | Retention by topic | Its own "Complete erasure": no 12 B per expired message |
 | [retained-messages](retained-messages.md) | Joining retained state to the live stream | |
 | [conditional-publish](conditional-publish.md) | Compare-and-swap on a retained message, and reading one through the log | |
+| [history-and-events](history-and-events.md) | Reading a topic to its end, Server-Sent Events, and request and reply | |
 | [fair-shares](fair-shares.md) | Shares of the brokers' memory, and `purge` | repair-memory: the use of the reserve |
 | [overload](overload.md) | A gateway's memory, overload and limits per subject | |
 | [gateway-flow-control](gateway-flow-control.md) | Windows and timeouts in a gateway | replica-reader: merged the rules for reads |

@@ -31,4 +31,3 @@ each had about 2,000 successes and 4,000 conflicts. It failed when the condition
 That noise would hide a cost of several percent.
 
 **Not done.** The throughput of conditional publishes and reads is not measured. The simulator and `verify` do not check them for linearizability. The race uses no credentials and no QoS 2.
-History, latest-only subscriptions, Server-Sent Events, request and reply, and `pub --from-json` are not built.

@@ -29,6 +29,7 @@ Start with 'hivelane demo', or run 'hivelane dev' and then 'hivelane sub' and 'h
 		newPubCommand(),
 		newSubCommand(),
 		newGetCommand(),
+		newHistoryCommand(),
 		newRetainedCommand(),
 		newCheckpointCommand(),
 	})

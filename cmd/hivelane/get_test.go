@@ -9,15 +9,19 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
-func TestGetAndConditionalPub(t *testing.T) {
+// commandRunner runs a command line with the stdin input, and returns its stdout, which must contain expectedText.
+type commandRunner func(line, input string, expectedExitCode int, expectedText string) string
+
+// startCommandRunner starts a cluster for the commands.
+func startCommandRunner(t *testing.T) commandRunner {
 	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1})
 	server := cluster.GetClientAddresses(devcluster.RoleEgress)[0]
-	run := func(line string, expectedExitCode int, expectedText string) string {
+	return func(line, input string, expectedExitCode int, expectedText string) string {
 		t.Helper()
 		var stdout, stderr bytes.Buffer
 		root := newRootCommand()
 		root.SetArgs(append(strings.Fields(line), "--server", server, "--timeout", "1m"))
-		root.SetIn(strings.NewReader(""))
+		root.SetIn(strings.NewReader(input))
 		root.SetOut(&stdout)
 		root.SetErr(&stderr)
 		exitCode := executeCommand(t.Context(), root)
@@ -26,6 +30,14 @@ func TestGetAndConditionalPub(t *testing.T) {
 				line, exitCode, &stdout, &stderr, expectedExitCode, expectedText)
 		}
 		return strings.TrimSpace(stdout.String())
+	}
+}
+
+func TestGetAndConditionalPub(t *testing.T) {
+	runWithInput := startCommandRunner(t)
+	run := func(line string, expectedExitCode int, expectedText string) string {
+		t.Helper()
+		return runWithInput(line, "", expectedExitCode, expectedText)
 	}
 	run("get trip", exitConflict, "")
 	position := run("pub trip ann --retain --if-retained none --expiry 1h", exitSuccess, ":1\n")

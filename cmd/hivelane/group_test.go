@@ -16,6 +16,7 @@ import (
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 const administeredShardCount = 64
@@ -199,7 +200,7 @@ func TestSubPrintsOneLineForTheGapsOfAllShards(t *testing.T) {
 		var shards []int
 		output := f.runSub(ctx, t, 0, "trip/+", mode, "service", "--json", "--exec", "cat", "--count", "40")
 		for line := range strings.Lines(output) {
-			var record subscriptionRecord
+			var record jsonline.Notice
 			if err := json.Unmarshal([]byte(line), &record); err != nil {
 				t.Fatal(err)
 			}

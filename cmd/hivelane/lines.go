@@ -40,7 +40,7 @@ func readLines(input io.Reader, maxLineBytes int, handle func(line []byte, err e
 		}
 		var lineErr error
 		if size := skippedBytes + len(line); size > maxLineBytes {
-			line, lineErr = nil, fmt.Errorf("the line has %d bytes, above the payload limit of %d bytes", size, maxLineBytes)
+			line, lineErr = nil, fmt.Errorf("the line has %d bytes, above the limit of %d bytes", size, maxLineBytes)
 		}
 		skippedBytes = 0
 		if !handle(line, lineErr) || err != nil {

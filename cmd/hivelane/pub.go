@@ -2,10 +2,12 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // maxReportedFailureCount keeps a failing stream from flooding stderr.
@@ -27,6 +30,8 @@ type pubOptions struct {
 	quiet     bool
 	expiry    time.Duration
 	condition string
+	// isFromJSON means that each line of stdin is a jsonline.Message.
+	isFromJSON bool
 }
 
 func newPubCommand() *cobra.Command {
@@ -38,11 +43,20 @@ func newPubCommand() *cobra.Command {
 
 A line ends with LF or CRLF, which is not part of the message; an empty line is an empty message.
 The exit code is 0 only if every message was acknowledged. A message that was not is either refused
-(it will never be delivered) or unknown (it may be). With --if-retained, a conflict has the exit code 3.`,
+(it will never be delivered) or unknown (it may be). With --if-retained, a conflict has the exit code 3.
+
+With --from-json, the lines are those that sub, history, get and retained print with --json. Each message
+keeps its payload, its headers and its retain flag, and its topic unless TOPIC is given.`,
 		Example: `  hivelane pub trip/42 '{"status": "arriving"}'
   hivelane pub trip/42/driver ann --retain --if-retained none
-  seq 1000 | hivelane pub numbers --json`,
-		Args: cobra.RangeArgs(1, 2),
+  seq 1000 | hivelane pub numbers --json
+  hivelane retained '#' --json | hivelane pub --from-json --server other:7400`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if options.isFromJSON {
+				return cobra.MaximumNArgs(1)(command, arguments)
+			}
+			return cobra.RangeArgs(1, 2)(command, arguments)
+		},
 		RunE: options.run,
 	}
 	flags := command.Flags()
@@ -52,6 +66,7 @@ The exit code is 0 only if every message was acknowledged. A message that was no
 	flags.StringVar(&options.condition, "if-retained", "",
 		"publish MESSAGE only if the retained message is at `POSITION`, or with 'none' if there is none; needs --retain")
 	flags.DurationVar(&options.expiry, "expiry", 0, "let each message expire after this time, rounded up to seconds")
+	flags.BoolVar(&options.isFromJSON, "from-json", false, "read stdin as the JSON lines of sub; TOPIC is then optional")
 	flags.BoolVarP(&options.quiet, "quiet", "q", false, "print nothing for an acknowledged message")
 	options.json, options.server = addJSONFlag(command), addServerFlags(command)
 	return command
@@ -90,9 +105,12 @@ func (o *pubOptions) buildPublishOptions(command *cobra.Command, hasMessage bool
 }
 
 func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
-	topic := arguments[0]
-	if err := wire.ValidateTopic([]byte(topic)); err != nil {
-		return newUsageError("%w", err)
+	var topic string
+	if len(arguments) > 0 {
+		topic = arguments[0]
+		if err := wire.ValidateTopic([]byte(topic)); err != nil {
+			return newUsageError("%w", err)
+		}
 	}
 	publishOptions, err := o.buildPublishOptions(command, len(arguments) == 2)
 	if err != nil {
@@ -102,7 +120,7 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 	conn, err := o.server.connect(command, o.timeout, client.WithPublishTimeout(o.timeout))
 	if err != nil {
 		if *o.json && len(arguments) == 2 && !errors.As(err, new(usageError)) {
-			printer.print(client.Position{}, err)
+			printer.print(&pendingLine{topic: topic, err: err})
 			_ = printer.output.Flush() // The connection's error is the one to report.
 		}
 		return err
@@ -113,15 +131,36 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 	if len(arguments) == 2 {
 		position, err := conn.Publish(ctx, topic, []byte(arguments[1]), publishOptions...)
 		if *o.json || err == nil {
-			printer.print(position, err)
+			printer.print(&pendingLine{topic: topic, position: position, err: err})
 		}
 		return errors.Join(err, printer.output.Flush())
 	}
 	// An interrupt resolves the outstanding publishes, so that each still gets its line.
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return publishLines(ctx, command.InOrStdin(), printer, func(line []byte, done func(client.Position, error)) error {
-		return conn.PublishAsync(ctx, topic, line, done, publishOptions...)
+	return publishLines(ctx, command.InOrStdin(), printer, func(text []byte, pending *pendingLine) error {
+		if o.isFromJSON {
+			return publishJSONLine(ctx, conn, text, pending, publishOptions)
+		}
+		return conn.PublishAsync(ctx, topic, text, pending.resolve, publishOptions...)
 	})
+}
+
+// publishJSONLine is a linePublisher. The headers of options precede those of the line, and so take priority.
+func publishJSONLine(
+	ctx context.Context, conn *client.Conn, text []byte, pending *pendingLine, options []client.PublishOption,
+) error {
+	message, err := jsonline.Parse(text)
+	if pending.topic = cmp.Or(pending.topic, message.Topic); err != nil {
+		return err
+	}
+	options = slices.Clip(options)
+	for _, header := range message.Headers {
+		options = append(options, client.WithHeader(header[0], header[1]))
+	}
+	if message.IsRetained {
+		options = append(options, client.WithRetain())
+	}
+	return conn.PublishAsync(ctx, pending.topic, message.Payload, pending.resolve, options...)
 }
 
 type failureRecord struct {
@@ -147,25 +186,26 @@ func newOutcomePrinter(command *cobra.Command, options *pubOptions, topic string
 }
 
 // print leaves write errors to the last Flush.
-func (p *outcomePrinter) print(position client.Position, err error) {
+func (p *outcomePrinter) print(outcome *pendingLine) {
 	p.messageCount++
 	switch {
-	case err != nil:
-		p.printFailure(err)
+	case outcome.err != nil:
+		p.printFailure(outcome)
 	case p.options.quiet:
 	case *p.options.json:
-		line := appendJSONLocation(append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...), p.topic, position)
+		line := append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...)
+		line = jsonline.AppendLocation(line, outcome.topic, outcome.position)
 		if p.options.condition != "" {
-			line = appendJSONString(append(line, `,"expected_retained":`...), p.options.condition)
+			line = jsonline.AppendString(append(line, `,"expected_retained":`...), p.options.condition)
 		}
 		_, _ = p.output.Write(append(line, "}\n"...))
 	default:
-		_, _ = p.output.Write(append(wire.AppendPositionText(p.output.AvailableBuffer(), position), '\n'))
+		_, _ = p.output.Write(append(wire.AppendPositionText(p.output.AvailableBuffer(), outcome.position), '\n'))
 	}
 }
 
-func (p *outcomePrinter) printFailure(err error) {
-	outcome := "refused"
+func (p *outcomePrinter) printFailure(line *pendingLine) {
+	outcome, err := "refused", line.err
 	if errors.Is(err, client.ErrUnknown) {
 		outcome = "unknown"
 		p.unknownCount++
@@ -173,13 +213,13 @@ func (p *outcomePrinter) printFailure(err error) {
 		p.refusedCount++
 	}
 	if *p.options.json {
-		record := &failureRecord{Outcome: outcome, Topic: p.topic, Error: err.Error()}
+		record := &failureRecord{Outcome: outcome, Topic: line.topic, Error: err.Error()}
 		if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && !conflict.Current.IsZero() {
 			record.Position = conflict.Current.String()
 		}
 		_ = printJSON(p.output, record)
 	} else if p.refusedCount+p.unknownCount <= maxReportedFailureCount {
-		fmt.Fprintf(p.diagnostics, "line %d: %v\n", p.messageCount, err)
+		fmt.Fprintf(p.diagnostics, "line %d: %v\n", line.number, err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // maxPendingLineCount bounds the lines whose outcome is not printed yet; reading then waits.
@@ -19,8 +20,11 @@ const maxPendingLineCount = 1 << 14
 type pendingLine struct {
 	resolve    func(client.Position, error)
 	isResolved bool
-	position   client.Position
-	err        error
+	// number counts the input's lines from 1.
+	number   int
+	topic    string
+	position client.Position
+	err      error
 }
 
 // lineQueue returns outcomes in input order. Resolving a line never waits for stdout, since that would
@@ -90,21 +94,32 @@ func (q *lineQueue) takeResolved(batch []*pendingLine) []*pendingLine {
 	}
 }
 
+// linePublisher publishes one line of the input, and may change pending.topic before that. Unless it returns an error,
+// pending.resolve gets the outcome.
+type linePublisher func(text []byte, pending *pendingLine) error
+
 // publishLines prints the outcomes in input order, while later lines are being published.
-func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish func([]byte, func(client.Position, error)) error) error {
+func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter, publish linePublisher) error {
+	maxLineBytes := client.MaxPayloadBytes
+	if printer.options.isFromJSON {
+		maxLineBytes = jsonline.MaxLineBytes
+	}
 	q := new(lineQueue)
 	q.hasOutcome.L, q.hasCapacity.L = &q.mutex, &q.mutex
 	endEarly := func(cause error) { q.end(fmt.Errorf("the input was not read to its end: %w", cause)) }
 	defer context.AfterFunc(ctx, func() { endEarly(context.Cause(ctx)) })()
 	// A read of stdin cannot be cancelled, so after an interrupt this goroutine ends with the process.
 	go func() {
-		q.end(readLines(input, client.MaxPayloadBytes, func(payload []byte, err error) bool {
+		lineCount := 0
+		q.end(readLines(input, maxLineBytes, func(text []byte, err error) bool {
 			line := q.addLine()
 			if line == nil {
 				return false
 			}
+			lineCount++
+			line.number, line.topic = lineCount, printer.topic
 			if err == nil {
-				err = publish(payload, line.resolve)
+				err = publish(text, line)
 			}
 			if err != nil {
 				line.resolve(client.Position{}, err)
@@ -119,7 +134,9 @@ func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter,
 	}()
 	for batch := q.takeResolved(nil); len(batch) > 0; batch = q.takeResolved(batch) {
 		for _, line := range batch {
-			printer.print(line.position, line.err)
+			if !errors.Is(line.err, jsonline.ErrNotice) {
+				printer.print(line)
+			}
 		}
 		_ = printer.output.Flush() // The error is sticky, and finish reports it.
 	}

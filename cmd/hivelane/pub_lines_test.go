@@ -13,7 +13,7 @@ func TestPubStopsReadingOnceItsConnHasEnded(t *testing.T) {
 	command := newPubCommand()
 	command.SetErr(io.Discard)
 	printer := newOutcomePrinter(command, &pubOptions{json: new(false)}, "trip")
-	err := publishLines(t.Context(), strings.NewReader("a\nb\nc\n"), printer, func([]byte, func(client.Position, error)) error {
+	err := publishLines(t.Context(), strings.NewReader("a\nb\nc\n"), printer, func([]byte, *pendingLine) error {
 		return &client.PublishError{Topic: "trip", Cause: client.ErrForbidden}
 	})
 	if printer.messageCount != 1 || !errors.Is(err, client.ErrForbidden) {

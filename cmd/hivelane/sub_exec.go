@@ -20,6 +20,7 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 const (
@@ -106,8 +107,7 @@ func (e *batchExecutor) runBatches(ctx context.Context, source *execSource) (err
 			e.stop(err)
 		}
 	}()
-	position := formatPosition(source.subscription.StartPosition())
-	if err := e.printRecord(&subscriptionRecord{Type: "subscribed", Topic: source.topic, Position: position}); err != nil {
+	if err := e.printRecord(jsonline.NewSubscribed(source.topic, source.subscription.StartPosition())); err != nil {
 		return err
 	}
 	var batch []byte
@@ -271,11 +271,11 @@ func (e *batchExecutor) recordCursors(ctx context.Context, sources []execSource)
 }
 
 // printRecord prints only with --json, and between runs of the command.
-func (e *batchExecutor) printRecord(record *subscriptionRecord) error {
+func (e *batchExecutor) printRecord(record *jsonline.Notice) error {
 	if !*e.options.json {
 		return nil
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return printJSON(e.output, record)
+	return printNotice(e.output, record)
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // groupFlags are the flags of sub for a consumer group.
@@ -77,7 +78,7 @@ func (o *subOptions) runGroup(ctx context.Context, command *cobra.Command, stop 
 	defer member.Close()
 	output, diagnostics := synchronizeWriter(command.OutOrStdout()), synchronizeWriter(command.ErrOrStderr())
 	if *o.json {
-		if err := printJSON(output, &subscriptionRecord{Type: "subscribed", Topic: pattern}); err != nil {
+		if err := printNotice(output, jsonline.NewSubscribed(pattern, client.Position{})); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 const (
@@ -54,25 +55,15 @@ func (s *messageSource) openSubscription(ctx context.Context, conn *client.Conn,
 }
 
 // listCursorRecords calls getCursor only if the source has a subscription. Without one, the cursors of --after still apply.
-func (s *messageSource) listCursorRecords(getCursor func() client.Cursor) (records []*subscriptionRecord) {
+func (s *messageSource) listCursorRecords(getCursor func() client.Cursor) (records []*jsonline.Notice) {
 	cursors := s.startCursors
 	if s.isFilter && s.subscription != nil {
 		cursors = []client.Cursor{getCursor()}
 	}
 	for _, cursor := range cursors {
-		records = append(records, &subscriptionRecord{Type: "cursor", Topic: s.topic, Cursor: cursor})
+		records = append(records, jsonline.NewCursor(s.topic, string(cursor)))
 	}
 	return records
-}
-
-type subscriptionRecord struct {
-	Type     string        `json:"type"`
-	Topic    string        `json:"topic"`
-	Reason   string        `json:"reason,omitempty"`
-	After    string        `json:"after,omitempty"`
-	Position string        `json:"position,omitempty"`
-	Shards   []int         `json:"shards,omitempty"`
-	Cursor   client.Cursor `json:"cursor,omitempty"`
 }
 
 // messagePrinter prints in the connection's handlers, so that a slow stdout slows the connection.
@@ -147,7 +138,7 @@ func (p *messagePrinter) subscribe(ctx context.Context, conn *client.Conn, sourc
 		return
 	}
 	source.subscription = subscription
-	p.printRecord(&subscriptionRecord{Type: "subscribed", Topic: source.topic, Position: formatPosition(subscription.StartPosition())})
+	p.printRecord(jsonline.NewSubscribed(source.topic, subscription.StartPosition()))
 	close(source.isSubscribed)
 }
 
@@ -157,17 +148,10 @@ func (p *messagePrinter) getCursor(source *messageSource) client.Cursor {
 	return cmp.Or(source.finalCursor, source.subscription.Cursor())
 }
 
-func formatPosition(position client.Position) string {
-	if position.IsZero() {
-		return ""
-	}
-	return position.String()
-}
-
 // printRecord prints only with --json. Flush reports a write error.
-func (p *messagePrinter) printRecord(record *subscriptionRecord) {
+func (p *messagePrinter) printRecord(record *jsonline.Notice) {
 	if *p.options.json {
-		_ = printJSON(p.output, record)
+		_ = printNotice(p.output, record)
 	}
 }
 
@@ -214,10 +198,7 @@ func (o *subOptions) printGap(output, diagnostics io.Writer, gap *client.GapErro
 		fmt.Fprintln(diagnostics, gap)
 		return nil
 	}
-	return printJSON(output, &subscriptionRecord{
-		Type: "gap", Topic: gap.Topic, Reason: gap.Reason.String(), After: formatPosition(gap.After), Position: formatPosition(gap.Next),
-		Shards: gap.ListShards(),
-	})
+	return printNotice(output, convertGap(gap))
 }
 
 func (o *subOptions) appendLine(buffer []byte, message *client.Message) []byte {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/client"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 func TestSubAfterASignalWaitsOnlyForAStdoutThatIsRead(t *testing.T) {
@@ -98,14 +99,14 @@ func TestSubPrintsTheCursorOfEveryFilterAtItsCount(t *testing.T) {
 		stop(cause)
 		sources, _ := options.buildSources([]string{"trip/#"})
 		err := newMessagePrinter(command, options, stop).run(stopped, f.conn, sources)
-		var last subscriptionRecord
+		var last jsonline.Notice
 		for line := range strings.Lines(output.String()) {
 			_ = json.Unmarshal([]byte(line), &last)
 		}
 		if err != nil || last.Cursor == "" {
 			t.Fatalf("after %q the output is %q with error %v, expected a cursor", cause, &output, err)
 		}
-		return string(last.Cursor)
+		return last.Cursor
 	}
 	readCursor(context.Canceled, readCursor(errCountReached))
 }

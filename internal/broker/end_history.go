@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -74,13 +72,4 @@ func (h *endHistory) findEnd(localTime time.Duration) uint64 {
 		}
 	}
 	return 0
-}
-
-// completePastEnd sets the offset in the result of a wire.FindPastEndCommand, and leaves any other unchanged.
-func (s *shard) completePastEnd(command []byte, result *wire.Result) {
-	var record wire.RecordCommand
-	if wire.CommandKind(command[0]) == wire.CommandRecord && record.Decode(command) == nil && record.Operation == wire.RecordFindPastEnd {
-		offset := s.endHistory.findEnd(s.broker.clock.Now - record.ConvertToFindPastEnd().Age)
-		result.Position = wire.ShardCursor{Generation: s.generation, Offset: offset}.ConvertToPosition()
-	}
 }

@@ -107,7 +107,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 			s.recordApplyRefusal(entry.Command, status)
 		}
 		result := &wire.Result{Cookie: entry.Cookie, Status: status, Position: position, Value: value}
-		s.completePastEnd(entry.Command, result)
+		s.completeResult(entry.Command, result)
 		if kind == wire.CommandPublish && s.state.MayHaveLostKey(entry.Command, position) {
 			result.Value = []byte(wire.IncompleteDeduplication)
 		}

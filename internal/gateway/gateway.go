@@ -73,8 +73,8 @@ type Statistics struct {
 	SubscriptionCount int
 	// PublishCount includes RefusedPublishCount. PublishedBytes counts payloads, and DeliveredBytes encoded contents.
 	PublishCount, RefusedPublishCount, PublishedBytes, DeliveryCount, DeliveredBytes uint64
-	// RetainedReadCount counts the requests for one retained message, including refused ones.
-	RetainedReadCount uint64
+	// RetainedReadCount, HistoryReadCount and EventStreamCount count those requests, including refused ones.
+	RetainedReadCount, HistoryReadCount, EventStreamCount uint64
 	// ResultCounts has the answers of ingress to the clients' publish attempts, by wire.Status.
 	ResultCounts [256]uint64
 }

@@ -92,7 +92,7 @@ type Welcome struct {
 	ClusterTime clustertime.Time
 	// Machine is an odd hash of the node's --machine label, or 0 from a gateway of the previous release.
 	Machine uint64
-	// AcceptsRetainedReads permits ReadRetained.
+	// AcceptsRetainedReads permits ReadRetained and FindHistory.
 	AcceptsRetainedReads bool
 }
 

@@ -18,6 +18,9 @@ const (
 	// gateway adds it to each message with a MessageExpiryHeader.
 	ExpiryStartHeader = "$expiry_start"
 
+	// MaxMessageExpiry is the limit of MQTT.
+	MaxMessageExpiry = math.MaxUint32 * time.Second
+
 	clusterTimeBytes = 16
 )
 
@@ -47,7 +50,7 @@ func (h Headers) GetMessageLifetime() (lifetime time.Duration, found bool) {
 
 // FormatMessageExpiry returns the value of a MessageExpiryHeader for lifetime, rounded up to seconds.
 func FormatMessageExpiry(lifetime time.Duration) (string, error) {
-	if lifetime <= 0 || lifetime > math.MaxUint32*time.Second {
+	if lifetime <= 0 || lifetime > MaxMessageExpiry {
 		return "", fmt.Errorf("expiry is %s, expected more than 0 and at most %d seconds", lifetime, uint32(math.MaxUint32))
 	}
 	return strconv.FormatInt(int64((lifetime+time.Second-1)/time.Second), 10), nil

@@ -4,13 +4,14 @@ package wire
 // or the zero Position if there is none. Unlike RecordGetRetained, it creates no state. It needs Version6.
 const RecordReadRetained RecordOperation = 120
 
-// The client frames of that read. A gateway announces them with Welcome.AcceptsRetainedReads.
+// The client frames of the reads through a log. A gateway announces them with Welcome.AcceptsRetainedReads.
 const (
 	TypeReadRetained Type = 16 + iota
-	TypeReadRetainedResult
+	TypeReadResult
+	TypeFindHistory
 )
 
-// ReadRetained requests a topic's retained message. The gateway answers with one ReadRetainedResult.
+// ReadRetained requests a topic's retained message. The gateway answers with one ReadResult.
 type ReadRetained struct {
 	ID    uint32
 	Topic []byte
@@ -29,28 +30,28 @@ func (f *ReadRetained) Decode(body []byte) error {
 	return r.Finish("retained read frame")
 }
 
-// ReadRetainedResult answers a ReadRetained.
-type ReadRetainedResult struct {
+// ReadResult answers a ReadRetained or a FindHistory.
+type ReadResult struct {
 	ID     uint32
 	Status Status
 	// Position is zero with StatusAcknowledged if the topic has no retained message.
 	Position Position
-	// Value is the message's encoded Content, or may explain another Status.
+	// Value is the message's encoded Content or the encoded HistoryBounds, or may explain another Status.
 	Value []byte
 }
 
 // Append appends the frame.
-func (f *ReadRetainedResult) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeReadRetainedResult)
+func (f *ReadResult) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeReadResult)
 	buffer = AppendPosition(append(AppendUint32(buffer, f.ID), byte(f.Status)), f.Position)
 	return EndFrame(append(buffer, f.Value...), start)
 }
 
 // Decode parses the frame's body.
-func (f *ReadRetainedResult) Decode(body []byte) error {
+func (f *ReadResult) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Status, f.Position, f.Value = r.ReadUint32(), Status(r.ReadUint8()), r.ReadPosition(), r.ReadRest()
-	return r.Finish("retained read result frame")
+	return r.Finish("read result frame")
 }
 
 // MayReadAgain reports whether a read that was answered with s can succeed later.

@@ -21,7 +21,7 @@ var (
 	frames = []codec{
 		&Hello{}, &Welcome{}, &Pong{}, &Failure{}, &RefreshToken{}, &Publish{}, &PublishResult{},
 		&Subscribe{}, &Unsubscribe{}, &Subscribed{}, &Message{}, &Gap{}, &SubscribeFailure{},
-		&ReadRetained{}, &ReadRetainedResult{},
+		&ReadRetained{}, &ReadResult{}, &FindHistory{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &PurgeList{},

@@ -154,6 +154,9 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return status, head, value
 	case wire.RecordReadRetained:
 		return s.applyRetainedRead(command.Key)
+	case wire.RecordFindHistory:
+		// The broker adds the result of FindHistory.
+		return wire.StatusAcknowledged, wire.Position{}, nil
 	case wire.RecordListRetained:
 		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value))
 	case wire.RecordListRetainedBefore, wire.RecordListRetainedByHash:

@@ -21,6 +21,7 @@ var version6RecordOperations = []wire.RecordOperation{
 	wire.RecordListRetainedByHash,
 	wire.RecordGetOrLoss,
 	wire.RecordReadRetained,
+	wire.RecordFindHistory,
 }
 
 func (s *Shard) isKnownOperation(operation wire.RecordOperation) bool {

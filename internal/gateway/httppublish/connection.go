@@ -1,5 +1,5 @@
-// Package httppublish serves POST /publish/TOPIC and GET /retained/TOPIC. Each connection is a gateway.Client, so
-// that tokens, bans, limits and fair shares apply as in the other protocols.
+// Package httppublish serves POST /publish/TOPIC and the reads of readEndpoints. Each connection is a gateway.Client,
+// so that tokens, bans, limits and fair shares apply as in the other protocols.
 //
 // It runs on the event loop, without a goroutine per connection. A request stays in the driver's buffer, which
 // the gateway's memory limit covers, until it is complete and admitted. A connection has one request in progress.
@@ -27,8 +27,12 @@ type Server struct {
 	Gateway *gateway.Gateway
 	// Post runs a task on the event loop. It is called from other goroutines.
 	Post func(task func())
-	// AllowedOrigins lists the web pages that may publish, or has "*".
+	// AllowedOrigins lists the web pages that may send requests, or has "*".
 	AllowedOrigins []string
+
+	// line is the scratch space of a history, and empty between calls.
+	line   []byte
+	events eventCache
 }
 
 type connection struct {
@@ -48,8 +52,14 @@ type connection struct {
 	// request is nil until its header is complete. publish is set from its admission to its outcome.
 	request *request
 	publish *publish
+	// stream is set while a subscription produces the response.
+	stream *messageStream
 	// isClosing means that the connection ends after the next response.
 	isClosing bool
+	// isEventStream means that the connection serves no further request, and discards its input.
+	isEventStream bool
+	// flushTimer is set while the close waits for the send queue.
+	flushTimer *time.Timer
 }
 
 // Accept is the stream.Acceptor for HTTP connections.
@@ -64,6 +74,9 @@ func (s *Server) Accept(conn stream.Conn) stream.Handler {
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	if c.socket.isLingering() {
 		return c.socket.discardInput(data)
+	}
+	if c.isEventStream {
+		return len(data)
 	}
 	c.NoteData(0)
 	if !c.CanRead() {
@@ -97,13 +110,13 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 		c.failRequest(failure)
 		return 0
 	}
-	if requestBytes == 0 || (!c.request.isRead && !c.AdmitPublish([]byte(c.request.topic), len(payload))) {
+	if requestBytes == 0 || (c.request.read == nil && !c.AdmitPublish([]byte(c.request.topic), len(payload))) {
 		return 0
 	}
 	c.socket.unreadBytes = 0
 	// The driver offers the next request once sendResponse has resumed the reads.
 	c.PauseProposals()
-	if c.request.isRead {
+	if c.request.read != nil {
 		c.startRead()
 		return requestBytes
 	}
@@ -197,6 +210,7 @@ func (c *connection) failRequest(failure *failure) {
 // endRequest leaves the connection idle. It then belongs to no subject's limit, since it may be in a proxy's pool.
 func (c *connection) endRequest() {
 	c.request = nil
+	c.endStream()
 	c.LeaveQuota()
 	c.UpdateUsage()
 }
@@ -207,12 +221,22 @@ func (c *connection) closeConnection() {
 }
 
 // HandleDrain implements stream.Handler.
-func (c *connection) HandleDrain() { c.NoteDrain() }
+func (c *connection) HandleDrain() {
+	c.NoteDrain()
+	if c.flushTimer != nil {
+		c.closeConnection()
+	} else if c.stream != nil {
+		c.server.Gateway.Egress.ResumeSubscriber(&c.stream.subscriber)
+	}
+}
 
 // HandleClose implements stream.Handler.
 func (c *connection) HandleClose(error) {
 	c.Release()
 	c.socket.stopTimer()
+	if c.flushTimer != nil {
+		c.flushTimer.Stop()
+	}
 	if c.publish != nil {
 		c.publish.abandon("the connection was closed")
 	}
@@ -222,19 +246,27 @@ func (c *connection) HandleClose(error) {
 // SendFailure implements gateway.Protocol. An idle connection gets no response, since none is due.
 func (c *connection) SendFailure(status wire.Status, detail string) {
 	c.isClosing = true
+	failure := convertRefusal(status, detail)
+	if status == wire.StatusForbidden {
+		failure.statusCode = http.StatusUnauthorized
+	}
 	switch {
 	case c.publish != nil:
 		c.publish.abandon(detail)
-	case c.request == nil:
-	case status == wire.StatusForbidden:
-		c.sendFailure(newFailure(http.StatusUnauthorized, "%s", detail))
-	default:
-		c.sendFailure(convertRefusal(status, detail))
+	case c.stream != nil:
+		c.stream.fail(failure)
+	case c.request != nil:
+		c.sendFailure(failure)
 	}
 }
 
 // SendGoAway implements gateway.Protocol.
-func (c *connection) SendGoAway() { c.isClosing = true }
+func (c *connection) SendGoAway() {
+	c.isClosing = true
+	if c.isEventStream {
+		c.Disconnect(wire.StatusBusy, "the gateway moves its clients to other gateways")
+	}
+}
 
 // SendHeartbeat implements gateway.Protocol. HTTP has none.
 func (*connection) SendHeartbeat() {}
@@ -243,6 +275,9 @@ func (*connection) SendHeartbeat() {}
 func (c *connection) MeasureUsage() (usage gateway.Usage) {
 	if c.request != nil {
 		usage.MessageBytes = c.request.estimateMemoryBytes()
+	}
+	if c.stream != nil {
+		usage.SubscriptionCount, usage.SubscriptionBytes = 1, len(c.stream.topic)
 	}
 	if c.publish != nil {
 		usage.MessageBytes += c.publish.heldBytes

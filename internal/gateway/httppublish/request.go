@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -37,15 +38,19 @@ type request struct {
 	chunkedPayloadBytes         int
 	isInTrailer                 bool
 	// isLast means that the client will not use the connection again.
-	isLast, expectsContinue bool
+	isLast, isHTTP11, expectsContinue bool
 
 	topic, token, idempotencyKey string
 	flags                        wire.PublishFlags
 	expectedRetained             wire.Position
 	// expirySeconds is the value of wire.MessageExpiryHeader, or empty.
 	expirySeconds string
-	// isRead means that the path names a retained message.
-	isRead bool
+	// read is nil for a publish. history and events are the queries of two of the endpoints.
+	read    *readEndpoint
+	history subscription.HistoryQuery
+	events  wire.Subscribe
+	// isEventSource means that the client asks for Server-Sent Events, as a browser does.
+	isEventSource bool
 	// allowedOrigin is set if a page may read the response.
 	allowedOrigin string
 }
@@ -63,7 +68,7 @@ func parseHeader(data []byte, scannedBytes int) (*request, *failure) {
 	isHTTP11 := parsed.ProtoAtLeast(1, 1)
 	return &request{
 		method: parsed.Method, host: parsed.Host, url: parsed.URL, header: parsed.Header, bodyBytes: parsed.ContentLength,
-		headerBytes: headerBytes, nextLineOffset: headerBytes, isLast: parsed.Close || !isHTTP11,
+		headerBytes: headerBytes, nextLineOffset: headerBytes, isLast: parsed.Close || !isHTTP11, isHTTP11: isHTTP11,
 		expectsContinue: isHTTP11 && strings.EqualFold(parsed.Header.Get("Expect"), "100-continue"),
 	}, nil
 }
@@ -98,8 +103,10 @@ func (r *request) parseOperation(maxPayloadBytes int) *failure {
 	if scheme, token, _ := strings.Cut(r.header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		r.token = strings.TrimSpace(token)
 	}
-	if topic, isRead := strings.CutPrefix(r.url.Path, retainedPathPrefix); isRead {
-		return r.parseRead(topic)
+	for _, endpoint := range readEndpoints {
+		if topic, isRead := strings.CutPrefix(r.url.Path, endpoint.pathPrefix); isRead {
+			return r.parseRead(endpoint, topic)
+		}
 	}
 	return r.parsePublish(maxPayloadBytes)
 }
@@ -135,8 +142,9 @@ func (r *request) parseQuery() *failure {
 func (r *request) parsePublish(maxPayloadBytes int) *failure {
 	topic, hasPrefix := strings.CutPrefix(r.url.Path, pathPrefix)
 	if !hasPrefix {
-		return newFailure(http.StatusNotFound, "path is %.100q, expected %sTOPIC, %sTOPIC, or %s for a WebSocket",
-			r.url.Path, pathPrefix, retainedPathPrefix, eventloop.WebSocketPath)
+		return newFailure(http.StatusNotFound,
+			"path is %.100q, expected a topic after /publish/, /retained/, /messages/ or /subscribe/, or %s for a WebSocket",
+			r.url.Path, eventloop.WebSocketPath)
 	}
 	queryFailure := r.parseQuery()
 	// The length of a chunked body is still unknown; ingress repeats the check with it.

@@ -50,7 +50,15 @@ func convertRefusal(status wire.Status, detail string) *failure {
 	return &failure{cmp.Or(refusalStatusCodes[status], http.StatusServiceUnavailable), detail}
 }
 
+func (f *failure) isTransient() bool {
+	return f.statusCode == http.StatusTooManyRequests || f.statusCode == http.StatusServiceUnavailable
+}
+
 func (c *connection) sendFailure(failure *failure) {
+	if c.request.isEventSource && failure.isTransient() {
+		c.sendReconnect(failure)
+		return
+	}
 	c.sendResponse(failure.statusCode, &outcomeLine{Outcome: "refused", Topic: c.request.topic, Error: failure.detail})
 }
 
@@ -80,11 +88,38 @@ func (c *connection) writeResponse(statusCode int, header http.Header, body []by
 	output := bytes.NewBuffer(c.Conn.Buffer(len(body) + len(c.request.allowedOrigin)))
 	_ = response.Write(output) // A write to memory cannot fail.
 	c.Conn.Commit(output.Bytes(), stream.Normal)
-	c.endRequest()
+	c.finishResponse(c.request.read != nil && statusCode == http.StatusOK && !c.request.isEventSource)
+}
+
+// writeStreamHeader begins a response of unknown length. Unless it is chunked, it must end with the connection.
+func (c *connection) writeStreamHeader(contentType string, isChunked bool) {
+	header := c.request.buildResponseHeader(http.StatusOK)
+	header.Set("Content-Type", contentType)
+	// By default, nginx holds a response until its buffer is full.
+	header.Set("X-Accel-Buffering", "no")
+	if isChunked {
+		header.Set("Transfer-Encoding", "chunked")
+	}
 	if c.isClosing {
-		c.closeConnection()
-	} else {
+		header.Set("Connection", "close")
+	}
+	output := bytes.NewBuffer(append(c.Conn.Buffer(len(c.request.allowedOrigin)), "HTTP/1.1 200 OK\r\n"...))
+	_ = header.Write(output) // A write to memory cannot fail.
+	c.Conn.Commit(append(output.Bytes(), lineEnd...), stream.Normal)
+}
+
+// finishResponse ends the request in progress. A close discards what the kernel does not accept at once, so it waits
+// after a response that mayBeLarge.
+func (c *connection) finishResponse(mayBeLarge bool) {
+	c.endRequest()
+	switch {
+	case !c.isClosing:
 		c.ResumeProposals()
+	case mayBeLarge && c.Conn.CountQueuedBytes() > 0:
+		c.Conn.NotifyWhenDrained()
+		c.flushTimer = time.AfterFunc(idleTimeout, func() { c.server.Post(c.closeConnection) })
+	default:
+		c.closeConnection()
 	}
 }
 
@@ -96,14 +131,14 @@ func (r *request) buildResponseHeader(statusCode int) http.Header {
 		header.Set("Access-Control-Expose-Headers", "ETag, "+deduplicationHeader+", "+possiblyStaleHeader)
 	}
 	allowedMethods := "POST, OPTIONS"
-	if r.isRead {
+	if r.read != nil {
 		allowedMethods = "GET, OPTIONS"
 		header.Set("Cache-Control", "no-store")
 	}
 	switch statusCode {
 	case http.StatusNoContent:
 		header.Set("Access-Control-Allow-Headers",
-			"Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Traceparent, Tracestate")
+			"Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Traceparent, Tracestate")
 		header.Set("Access-Control-Max-Age", "600")
 	case http.StatusUnauthorized:
 		header.Set("WWW-Authenticate", "Bearer")

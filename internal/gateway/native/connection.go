@@ -45,8 +45,8 @@ type connection struct {
 	acceptsMergedGaps, usesSaveFlags bool
 	// writeIntervalMillis is that field of the last wire.Pong.
 	writeIntervalMillis uint16
-	// retainedReadCount counts the unanswered reads.
-	retainedReadCount uint16
+	// readCount counts the unanswered reads.
+	readCount uint16
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
@@ -147,6 +147,8 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 		return c.handleSaveCheckpoint(body)
 	case wire.TypeReadRetained:
 		return c.handleReadRetained(body)
+	case wire.TypeFindHistory:
+		return c.handleFindHistory(body)
 	case wire.TypeRefreshToken:
 		return c.handleRefreshToken(body)
 	}

@@ -212,7 +212,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		return &StatusError{Status: failure.Status, Detail: failure.Detail}
 	case wire.TypeCheckpointResult:
 		return c.core.handleCheckpointResult(body)
-	case wire.TypeReadRetainedResult:
+	case wire.TypeReadResult:
 		return c.core.handleReadResult(body)
 	case wire.TypeGoAway:
 		c.recordGoAway()

@@ -87,8 +87,8 @@ const (
 	EventCheckpointSaved
 	// EventRetainedEnd is the end marker of wire.StartRetained.
 	EventRetainedEnd
-	// EventRetainedRead answers ReadRetained with Err, with Position and Content, or with neither if there is no message.
-	EventRetainedRead
+	// EventReadResult answers FindHistory or ReadRetained. The latter has no Position if there is no message.
+	EventReadResult
 	// EventGroupMessage means that TakeBatch may have a batch for a member.
 	EventGroupMessage
 )
@@ -140,7 +140,7 @@ type Core struct {
 	checkpointSaves       []checkpointSave
 	lastCheckpointRequest uint32
 	// reads is nil before the first ReadRetained.
-	reads *retainedReads
+	reads *logReads
 	memberSet
 	standby      standbyState
 	runningCalls []runningCalls

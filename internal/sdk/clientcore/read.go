@@ -8,43 +8,63 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-var errNoRetainedReads = &StatusError{
+var errNoReads = &StatusError{
 	Status: wire.StatusInvalid,
-	Detail: "the gateway runs an earlier release: a read of one retained message needs `hivelane upgrade finalize`",
+	Detail: "the gateway runs an earlier release: this read needs `hivelane upgrade finalize`",
 }
 
-// retainedReads has the reads that await their answer. They use the egress connection, and are sent again on its
+// logReads has the reads that await their answer. They use the egress connection, and are sent again on its
 // successor.
-type retainedReads struct {
-	byID map[uint32]retainedRead
+type logReads struct {
+	byID map[uint32]logRead
 	// unsentIDs may name reads that have since been canceled.
 	unsentIDs []uint32
 	lastID    uint32
 }
 
-type retainedRead struct {
+type logRead struct {
 	topic   string
 	context any
+	// isHistory means wire.FindHistory, which has sinceUnixMicro, instead of wire.ReadRetained.
+	isHistory      bool
+	sinceUnixMicro int64
 }
 
-// ReadRetained requests the retained message of topic. Unless it returns an error, or CancelRetainedRead is called,
-// one EventRetainedRead follows.
+func (r *logRead) appendFrame(buffer []byte, id uint32) []byte {
+	if r.isHistory {
+		command := wire.FindHistoryCommand{Topic: []byte(r.topic), SinceUnixMicro: r.sinceUnixMicro}
+		return (&wire.FindHistory{ID: id, FindHistoryCommand: command}).Append(buffer)
+	}
+	return (&wire.ReadRetained{ID: id, Topic: []byte(r.topic)}).Append(buffer)
+}
+
+// ReadRetained requests the retained message of topic. Unless it returns an error, or CancelRead is called,
+// one EventReadResult follows.
 func (c *Core) ReadRetained(topic string, context any) (id uint32, err error) {
-	if err = cmp.Or(c.closeErr, wire.ValidateTopic([]byte(topic))); err != nil {
+	return c.addRead(logRead{topic: topic, context: context})
+}
+
+// FindHistory is ReadRetained for the wire.HistoryBounds of topic, which the event has as its Content.
+func (c *Core) FindHistory(topic string, sinceUnixMicro int64, context any) (id uint32, err error) {
+	return c.addRead(logRead{topic: topic, context: context, isHistory: true, sinceUnixMicro: sinceUnixMicro})
+}
+
+func (c *Core) addRead(read logRead) (id uint32, err error) {
+	if err = cmp.Or(c.closeErr, wire.ValidateTopic([]byte(read.topic))); err != nil {
 		return 0, err
 	}
 	if c.reads == nil {
-		c.reads = &retainedReads{byID: make(map[uint32]retainedRead)}
+		c.reads = &logReads{byID: make(map[uint32]logRead)}
 	}
 	reads := c.reads
 	reads.lastID++
-	reads.byID[reads.lastID], reads.unsentIDs = retainedRead{topic, context}, append(reads.unsentIDs, reads.lastID)
+	reads.byID[reads.lastID], reads.unsentIDs = read, append(reads.unsentIDs, reads.lastID)
 	c.neededRoles |= wire.RoleEgress
 	return reads.lastID, nil
 }
 
-// CancelRetainedRead forgets a read, if that has had no event.
-func (c *Core) CancelRetainedRead(id uint32) {
+// CancelRead forgets a read, if that has had no event.
+func (c *Core) CancelRead(id uint32) {
 	delete(c.reads.byID, id)
 	// Without a connection, nothing else would shorten the queue.
 	if len(c.reads.unsentIDs) > 2*len(c.reads.byID) {
@@ -56,7 +76,7 @@ func (c *Core) CancelRetainedRead(id uint32) {
 }
 
 // countUnanswered accepts a nil receiver.
-func (r *retainedReads) countUnanswered() int {
+func (r *logReads) countUnanswered() int {
 	if r == nil {
 		return 0
 	}
@@ -64,7 +84,7 @@ func (r *retainedReads) countUnanswered() int {
 }
 
 // requeueAll accepts a nil receiver.
-func (r *retainedReads) requeueAll() {
+func (r *logReads) requeueAll() {
 	if r != nil {
 		r.unsentIDs = slices.Sorted(maps.Keys(r.byID))
 	}
@@ -80,16 +100,16 @@ func (c *Connection) appendReads(buffer []byte, limit int) []byte {
 	for reads := c.core.reads; c.hasUnsentReads() && len(buffer) < limit; reads.unsentIDs = reads.unsentIDs[1:] {
 		id := reads.unsentIDs[0]
 		if read, found := reads.byID[id]; found && c.acceptsRetainedReads {
-			buffer = (&wire.ReadRetained{ID: id, Topic: []byte(read.topic)}).Append(buffer)
+			buffer = read.appendFrame(buffer, id)
 		} else {
-			c.core.finishRead(id, Event{Err: errNoRetainedReads})
+			c.core.finishRead(id, Event{Err: errNoReads})
 		}
 	}
 	return buffer
 }
 
 func (c *Core) handleReadResult(body []byte) error {
-	var result wire.ReadRetainedResult
+	var result wire.ReadResult
 	if err := result.Decode(body); err != nil {
 		return err
 	}
@@ -112,7 +132,7 @@ func (c *Core) finishRead(id uint32, event Event) {
 	}
 	if read, found := c.reads.byID[id]; found {
 		delete(c.reads.byID, id)
-		event.Kind, event.Context = EventRetainedRead, read.context
+		event.Kind, event.Context = EventReadResult, read.context
 		c.config.HandleEvent(event)
 	}
 }

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// HistoryOption narrows the result of ReadHistory.
+type HistoryOption func(*historySettings)
+
+type historySettings struct {
+	query subscription.HistoryQuery
+	// err is an invalid argument of an option.
+	err error
+}
+
+// WithSince starts with the first stored message whose Timestamp is not before since.
+func WithSince(since time.Time) HistoryOption {
+	return func(s *historySettings) { s.query.SinceUnixMicro = max(since.UnixMicro(), 0) }
+}
+
+// WithAfter starts with the message that follows position. The zero Position starts with the oldest one.
+func WithAfter(position Position) HistoryOption {
+	return func(s *historySettings) { s.query.After = position }
+}
+
+// WithLimit ends the history after its first messageCount messages.
+func WithLimit(messageCount int) HistoryOption {
+	return func(s *historySettings) {
+		if s.query.Limit = messageCount; messageCount < 1 {
+			s.err = fmt.Errorf("limit is %d, expected at least 1", messageCount)
+		}
+	}
+}
+
+// History is a read of one topic's stored messages. It holds no resource outside a ReceiveMessages loop, and is not
+// safe for concurrent use.
+type History struct {
+	// Head is the position of the last message at the time of ReadHistory. It is zero if the topic is unknown.
+	Head Position
+	// WindowStart is the start of the topic's retention window, or the end of a later loss of its shard. Older messages
+	// can be gone without a *GapError, since the cluster also forgets idle topics.
+	WindowStart time.Time
+
+	conn     *Conn
+	topic    string
+	progress subscription.History
+	// initialGap is nil unless the next loop starts with it.
+	initialGap *GapError
+}
+
+// ReadHistory starts a read of the messages that topic stores. It includes every publish that was acknowledged before
+// the call, and none that starts after the return. It needs the permission to subscribe, and waits for an unavailable
+// shard until ctx ends.
+func (c *Conn) ReadHistory(ctx context.Context, topic string, options ...HistoryOption) (*History, error) {
+	h, err := c.findHistory(ctx, topic, options)
+	if err != nil {
+		return nil, fmt.Errorf("read the history of topic %.200q: %w", topic, err)
+	}
+	return h, nil
+}
+
+func (c *Conn) findHistory(ctx context.Context, topic string, options []HistoryOption) (*History, error) {
+	var settings historySettings
+	for _, option := range options {
+		option(&settings)
+	}
+	if settings.err != nil {
+		return nil, settings.err
+	}
+	answer, err := c.readUntilAnswered(ctx, func(waiter readWaiter) (uint32, error) {
+		return c.core.FindHistory(topic, settings.query.SinceUnixMicro, waiter)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var bounds wire.HistoryBounds
+	if err = bounds.Decode(answer.Content); err != nil {
+		return nil, err
+	}
+	progress, isAfterExpired, err := subscription.NewHistory(settings.query, bounds)
+	h := &History{
+		Head: bounds.Head, WindowStart: time.UnixMicro(bounds.WindowStartUnixMicro),
+		conn: c, topic: topic, progress: progress,
+	}
+	if isAfterExpired {
+		h.initialGap = &GapError{Topic: topic, Reason: GapExpired, After: settings.query.After}
+	}
+	return h, err
+}
+
+// Position returns how far the read has got, for WithAfter or WithResumeAfter. It is zero before the first
+// ReceiveMessages, and for an unknown topic.
+func (h *History) Position() Position { return h.progress.GetCursor() }
+
+// ReceiveMessages iterates over the messages in order, and ends at Head or at the limit. It buffers about 4 MiB, and
+// continues across reconnects. A *GapError is followed by further messages. Any other error is the last item, and
+// means that the history is incomplete.
+//
+// After a break or an error, another call continues with the next message.
+func (h *History) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error] {
+	return func(yield func(Message, error) bool) {
+		if gap := h.initialGap; gap != nil {
+			h.initialGap = nil
+			yield(Message{Topic: h.topic}, gap)
+		}
+		if h.progress.IsComplete() {
+			return
+		}
+		s, err := h.conn.Subscribe(ctx, h.topic, func(s *subscribeSettings) {
+			s.start, s.after = h.progress.GetStart()
+			s.reportsRestarts = true
+		})
+		if err != nil {
+			yield(Message{}, err)
+			return
+		}
+		defer s.Close()
+		if h.progress.MoveCursor(s.StartPosition()); h.progress.IsComplete() {
+			return
+		}
+		for message, err := range s.ReceiveMessages(ctx) {
+			if (h.advance(&message, err) && !yield(message, err)) || h.progress.IsComplete() {
+				return
+			}
+		}
+	}
+}
+
+// advance processes an item of the subscription, and reports whether the application gets it.
+func (h *History) advance(message *Message, err error) (isSelected bool) {
+	if err == nil {
+		return h.progress.AdvanceToMessage(message.Position, message.Timestamp.UnixMicro())
+	}
+	gap, isGap := errors.AsType[*GapError](err)
+	if isGap {
+		h.progress.MoveCursor(gap.Next)
+	}
+	return !isGap || gap.Reason != wire.GapRestart
+}
