@@ -45,8 +45,8 @@ func (b *Broker) loadFiles() {
 		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
 		ListingInterval: config.Interval, IsRestored: config.IsRestored,
 	}, b.restoreState)
-	if config.InventoryError != nil {
-		b.saver.store.ReportDamage(config.InventoryError)
+	if config.KnownDamage != nil {
+		b.saver.store.ReportDamage(config.KnownDamage)
 	}
 	if err := b.saver.store.GetDamage(); err != nil {
 		b.logger.Warn("a part of the saved state is unusable", "directory", config.Disk.String(), "error", err)

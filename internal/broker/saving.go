@@ -52,8 +52,8 @@ type SaveConfig struct {
 	Interval time.Duration
 	// IsRestored means that the files may be older than the cluster's last run, even if they are from a shutdown.
 	IsRestored bool
-	// InventoryError is set if Disk lacks files that the last process has left.
-	InventoryError error
+	// KnownDamage is set if Disk does not have the files that the last process has left.
+	KnownDamage error
 }
 
 type saver struct {

@@ -106,6 +106,8 @@ type Agent struct {
 	store *raftstore.Store
 	// hasEnteredCluster is set once a broker has settled its voter ID and tried to start its Raft node.
 	hasEnteredCluster atomic.Bool
+	// hasOldDirectory is set once a member has a record of a start that the data directory lacks.
+	hasOldDirectory atomic.Bool
 
 	// brokerMutex guards the callbacks and orders their calls. It is acquired before mutex.
 	brokerMutex    sync.Mutex

@@ -194,10 +194,14 @@ func TestOldCopyOfADataDirectoryIsANewVoter(t *testing.T) {
 	directoryID := broker.getIdentity().DirectoryID
 	broker.kill()
 	checkNoError(t, os.CopyFS(backup, os.DirFS(broker.config.DataDirectory)))
-	broker.start().waitUntilReady()
+	if broker.start().waitUntilReady(); broker.HasOldDirectory() {
+		t.Error("HasOldDirectory() = true after an ordinary restart, expected false")
+	}
 	broker.kill()
 	broker.restoreSnapshot(backup)
-	broker.start().waitUntilReady()
+	if broker.start().waitUntilReady(); !broker.HasOldDirectory() {
+		t.Error("HasOldDirectory() = false for the old copy, expected true")
+	}
 	if broker.getIdentity().DirectoryID == directoryID {
 		t.Error("the old copy kept its voter ID")
 	}

@@ -335,6 +335,7 @@ func (a *Agent) enterCluster(members []description) error {
 			// The directory may have forgotten Raft votes and entries, so it becomes a new voter.
 			a.logger.Warn("the data directory is an old copy; discarding its catalog data", "start_count", current.StartCount, "recorded_start_count", member.RecordedStartCount)
 			next.DirectoryID, next.FormerDirectoryID = newID(), 0
+			a.hasOldDirectory.Store(true)
 		}
 	}
 	if next != current {

@@ -25,6 +25,10 @@ func (a *Agent) GetShutdownPhase() control.ShutdownPhase {
 // HasCopiedDirectory reports whether this is the first process in a copy of a broker's data directory.
 func (a *Agent) HasCopiedDirectory() bool { return a.dataDirectory != nil && a.dataDirectory.isCopy }
 
+// HasOldDirectory reports whether this process has found its data directory rolled back to before the broker's last
+// start.
+func (a *Agent) HasOldDirectory() bool { return a.hasOldDirectory.Load() }
+
 func (l *leader) advanceShutdown(phase control.ShutdownPhase) error {
 	_, err := l.commit(func(_ time.Duration, state *control.State) (*control.Change, error) {
 		return state.AdvanceShutdown(phase)

@@ -20,7 +20,10 @@ func (n *node) startSaveDirectory(ctx context.Context) {
 	n.saveDirectory = savedir.New(n.config.DataDirectory, n.loop.Post)
 	config := &n.config.Broker.Save
 	config.Disk, config.IsRestored = n.saveDirectory, config.IsRestored || n.agent.HasCopiedDirectory()
-	config.InventoryError = n.saveDirectory.CheckInventory()
+	config.KnownDamage = n.saveDirectory.CheckInventory()
+	if n.agent.HasOldDirectory() && !config.IsRestored && config.Mode != broker.SaveOff {
+		config.KnownDamage = errors.New("the disk was rolled back to before the broker's last start")
+	}
 	var hostCPUs []int
 	if n.config.Supervision != nil {
 		hostCPUs, _ = affinity.ListProcessCPUs(os.Getppid()) // Without them, the writes share the node's own.
