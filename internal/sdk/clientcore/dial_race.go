@@ -15,8 +15,10 @@ const (
 	// maxRaceCount limits those dials until the next welcome, since a saturated network drops SYNs too.
 	maxRaceCount = 7
 	// While the old connection is silent too, the client's own link may be the cause. The probe before these
-	// dials leaves time for maxSuspectedRaceCount of them within failover.MaxPause.
-	maxSuspectedRaceCount = 3
+	// dials leaves three intervals of failover.MaxPause, so those after the first lateRaceCount share the last.
+	maxSuspectedRaceCount = 4
+	lateRaceCount         = 2
+	lateRaceInterval      = raceInterval / (maxSuspectedRaceCount - lateRaceCount)
 	// These apply if that connection was slow or congested before its silence.
 	slowRaceInterval = 2 * raceInterval
 	maxSlowRaceCount = 2
@@ -51,6 +53,8 @@ func (c *Core) getRaceTime() time.Duration {
 			maxCount = maxSuspectedRaceCount
 			if p := &connection.probe; p.isServerCongested || p.answerDelay > raceInterval {
 				interval, maxCount = slowRaceInterval, maxSlowRaceCount
+			} else if c.selector.raceCount >= lateRaceCount {
+				interval = lateRaceInterval
 			}
 		case stateDialing:
 			raceAt = connection.startedAt + interval

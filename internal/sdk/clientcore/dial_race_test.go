@@ -12,7 +12,7 @@ import (
 )
 
 func newPhoneWithManyServers() *Core {
-	servers := strings.Split("abcdefghijklmnop", "")
+	servers := strings.Split("abcdefghijklmnopqrstuvwx", "")
 	return New(Config{Servers: servers, Keepalive: 30 * time.Second, Driver: nullDriver{}, HandleEvent: func(Event) {}, Random: rand.New(rand.NewPCG(1, 2))})
 }
 
@@ -77,7 +77,7 @@ func TestSuspectedConnectionRacesAsManyDialsAsItsDelayPermits(t *testing.T) {
 		probe             probe
 		expectedDialCount int
 	}{
-		{probe{answerDelay: 20 * time.Millisecond}, 4},
+		{probe{answerDelay: 20 * time.Millisecond}, 5},
 		{probe{answerDelay: 300 * time.Millisecond}, 2},
 		{probe{isServerCongested: true}, 2},
 	} {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +48,11 @@ func testLoad(t *testing.T, configure func(config *Config), profile loadProfile,
 	config := NewDefaultConfig(max(*replaySeed, 1))
 	config.ClientCount = 0
 	configure(&config)
-	_, err := runScenario(config, nil, func(s *Simulation) {
+	var logOutput io.Writer
+	if *replaySeed != 0 && testing.Verbose() {
+		logOutput = os.Stdout
+	}
+	_, err := runScenario(config, logOutput, func(s *Simulation) {
 		s.waitUntilRepaired()
 		s.runFor(3 * time.Second)
 		g := s.startLoad(profile)
