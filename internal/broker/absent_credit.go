@@ -21,6 +21,8 @@ const (
 	sizePrecisionDivisor = 128
 	sizeRepeatInterval   = 2 * time.Second
 	sizeLifetime         = 2 * sizeRepeatInterval
+	// maxAbsentBrokersPerPoll bounds one Poll after the loss of a zone.
+	maxAbsentBrokersPerPoll = 16
 )
 
 // absentCredits is the state for the credits of unreachable brokers.
@@ -30,8 +32,10 @@ type absentCredits struct {
 	// records is from the catalog's table. It and sizes are indexed by shard ID.
 	records []assignment.Shard
 	sizes   []announcedSize
-	// replicaCounts is derived from records, or nil.
-	replicaCounts map[wire.NodeID]int
+	// placement is derived from the table, or nil.
+	placement *placementIndex
+	// dueCount is the number of nodes that the sweep has yet to update, from the last to the first.
+	dueCount int
 	// relayed has keys from nodes.
 	relayed map[wire.NodeID]relayedCredit
 	// missedBytes is what this broker's own replicas lack of their announced sizes. It is 0 from missedUntil on.
@@ -44,16 +48,34 @@ type relayedCredit struct {
 	expiresAt time.Duration
 }
 
-func (a *absentCredits) countReplicas(node wire.NodeID) int {
-	if a.replicaCounts == nil {
-		a.replicaCounts = make(map[wire.NodeID]int)
-		for id := range a.records {
-			for _, member := range a.records[id].Target {
-				a.replicaCounts[member.Node]++
-			}
+// placementIndex lets the update of one absent broker visit only its shards and its machine.
+type placementIndex struct {
+	// shards has, by broker, those with it in their target.
+	shards map[wire.NodeID][]wire.ShardID
+	// siblings has, by broker, the directory's brokers on its machine.
+	siblings map[wire.NodeID][]wire.NodeID
+}
+
+func (b *Broker) getPlacementIndex() *placementIndex {
+	a := &b.memory.absent
+	if a.placement != nil {
+		return a.placement
+	}
+	a.placement = &placementIndex{shards: map[wire.NodeID][]wire.ShardID{}, siblings: map[wire.NodeID][]wire.NodeID{}}
+	for id := range min(len(a.records), len(b.shards)) {
+		for _, member := range a.records[id].Target {
+			a.placement.shards[member.Node] = append(a.placement.shards[member.Node], wire.ShardID(id))
 		}
 	}
-	return a.replicaCounts[node]
+	brokersByMachine := map[string][]wire.NodeID{}
+	for _, info := range b.links.GetDirectory().Brokers {
+		brokersByMachine[info.Machine] = append(brokersByMachine[info.Machine], info.ID)
+	}
+	delete(brokersByMachine, "")
+	for _, info := range b.links.GetDirectory().Brokers {
+		a.placement.siblings[info.ID] = brokersByMachine[info.Machine]
+	}
+	return a.placement
 }
 
 // announcedSize is the last wire.ReplicaSize of a shard that this broker has sent or received.
@@ -126,23 +148,36 @@ func (b *Broker) countMissedBytes() (missedBytes int64) {
 	return missedBytes
 }
 
-func (b *Broker) updateAbsentCredits() {
-	b.memory.absent.replicaCounts, b.memory.absent.missedBytes = nil, b.countMissedBytes()
-	// Backwards, because an update can remove its node.
-	for _, node := range slices.Backward(b.memory.absent.nodes) {
-		b.updateAbsentCredit(node)
+func (b *Broker) startAbsentCredits() {
+	a := &b.memory.absent
+	a.missedBytes = b.countMissedBytes()
+	if a.dueCount == 0 {
+		a.dueCount = len(a.nodes)
 	}
+}
+
+// continueAbsentCredits reports whether brokers remain.
+func (b *Broker) continueAbsentCredits() bool {
+	a := &b.memory.absent
+	// Backwards, because an update can remove its node.
+	a.dueCount = min(a.dueCount, len(a.nodes))
+	for range min(a.dueCount, maxAbsentBrokersPerPoll) {
+		a.dueCount--
+		b.updateAbsentCredit(a.nodes[a.dueCount])
+	}
+	return a.dueCount > 0
 }
 
 func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 	a, now := &b.memory.absent, b.clock.Now
 	frame := wire.ReplicaSizes{Node: node, LimitBytes: b.memory.credits[node].LimitBytes}
-	usedBytes, replicaCount := int64(0), 0
-	for id := range min(len(a.records), len(b.shards)) {
-		if !slices.ContainsFunc(a.records[id].Target, func(member wire.Member) bool { return member.Node == node }) {
-			continue
-		}
-		replicaCount++
+	shards := b.getPlacementIndex().shards[node]
+	if len(shards) == 0 {
+		b.removeAbsentBroker(node)
+		return
+	}
+	usedBytes := int64(0)
+	for _, id := range shards {
 		switch s, announced := b.shards[id], &a.sizes[id]; {
 		case s != nil && s.isLive():
 			byteCount := s.state.EstimateReplicaBytes()
@@ -155,19 +190,28 @@ func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 			usedBytes += announced.byteCount
 		}
 	}
-	if replicaCount == 0 {
-		b.removeAbsentBroker(node)
-		return
-	}
-	usedBytes = int64(float64(usedBytes) * b.computeKeptFraction(node, replicaCount))
+	usedBytes = int64(float64(usedBytes) * b.computeKeptFraction(node, len(shards)))
 	credit := b.estimateCredit(frame.LimitBytes, usedBytes)
 	if relayed := a.relayed[node]; now < relayed.expiresAt && relayed.credit.UsedBytes > credit.UsedBytes {
 		credit.UsedBytes, credit.IsExhausted = relayed.credit.UsedBytes, relayed.credit.IsExhausted
 	}
 	b.setCredit(node, credit)
+	if len(frame.Sizes) > 0 {
+		b.sendReplicaSizes(&frame, shards)
+	}
+}
+
+// sendReplicaSizes tells the members of the absent broker's groups, since its credit limits no others.
+func (b *Broker) sendReplicaSizes(frame *wire.ReplicaSizes, shards []wire.ShardID) {
+	isReceiver := map[wire.NodeID]bool{}
+	for _, id := range shards {
+		for _, member := range b.memory.absent.records[id].Members {
+			isReceiver[member.Node] = true
+		}
+	}
 	for _, peer := range b.brokers {
-		if len(frame.Sizes) > 0 {
-			peer.Send(&frame)
+		if isReceiver[peer.GetInfo().ID] {
+			peer.Send(frame)
 		}
 	}
 }
@@ -175,13 +219,11 @@ func (b *Broker) updateAbsentCredit(node wire.NodeID) {
 // computeKeptFraction returns the part of its replicaCount replicas that an absent broker keeps once the other absent brokers of
 // its machine are back. A repair moves their replicas to the one that fails last, and a rebalance divides them again.
 func (b *Broker) computeKeptFraction(node wire.NodeID, replicaCount int) float64 {
-	brokers := b.links.GetDirectory().Brokers
-	index := slices.IndexFunc(brokers, func(info wire.NodeInfo) bool { return info.ID == node })
-	brokerCount, totalCount := 1, replicaCount
-	for _, info := range brokers {
-		if index >= 0 && info.ID != node && info.ID != b.self && info.SharesMachineWith(&brokers[index]) && b.links.GetPeer(info.ID) == nil {
+	placement, brokerCount, totalCount := b.getPlacementIndex(), 1, replicaCount
+	for _, sibling := range placement.siblings[node] {
+		if sibling != node && sibling != b.self && b.links.GetPeer(sibling) == nil {
 			brokerCount++
-			totalCount += b.memory.absent.countReplicas(info.ID)
+			totalCount += len(placement.shards[sibling])
 		}
 	}
 	return min(float64(totalCount)/float64(brokerCount*replicaCount), 1)
@@ -206,8 +248,11 @@ func (b *Broker) estimateCredit(limitBytes, usedBytes int64) wire.Credit {
 
 // listAbsentProblems names the unreachable brokers that limit clients.
 func (b *Broker) listAbsentProblems() (problems []problem.Problem) {
+	if b.memory.scarcePeerCount == 0 {
+		return nil
+	}
 	for _, info := range b.links.GetDirectory().Brokers {
-		if slices.Contains(b.memory.absent.nodes, info.ID) && isScarce(b.memory.credits[info.ID]) {
+		if isScarce(b.memory.credits[info.ID]) && slices.Contains(b.memory.absent.nodes, info.ID) {
 			problems = append(problems, problem.New(problem.MemoryHigh,
 				"the replicas of the unreachable broker %s would nearly fill its --memory-limit, which still limits their clients; see `hivelane usage`", info.Name))
 		}

@@ -20,14 +20,32 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	b.discardUnpurged(table)
 	b.distributePurges(table)
 	b.tableVersion, b.isShuttingDown = table.Version, slices.Contains(table.StoppingBrokers, b.self)
-	b.memory.absent.records = table.Shards
+	b.memory.absent.records, b.memory.absent.placement = table.Shards, nil
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)
 	for id := range min(len(table.Shards), len(b.shards)) {
 		b.applyRecord(wire.ShardID(id), &table.Shards[id])
 	}
+	b.updateGroupPeers()
 	b.links.SetDownBrokers(table.DownBrokers)
 	b.answerDeferredRequests()
+}
+
+func (b *Broker) updateGroupPeers() {
+	peers := make(map[wire.NodeID]bool, len(b.groupPeers))
+	for _, s := range b.shards {
+		if s == nil {
+			continue
+		}
+		for _, member := range s.group.GetRecord().Members {
+			if member.Node != b.self {
+				peers[member.Node] = true
+				b.isCreditStale = b.isCreditStale || !b.groupPeers[member.Node]
+			}
+		}
+	}
+	b.groupPeers = peers
+	b.links.SetWatchedBrokers(peers)
 }
 
 func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
@@ -153,11 +171,7 @@ func (b *Broker) beginReport() assignment.Report {
 	report.CompleteBytes -= b.countPendingBytes()
 	report.PurgedVersion, report.UnsavedPurgeVersion = b.tableVersion, b.findOldestUnsavedPurge()
 	report.SavedShards = b.listSavedShards()
-	for _, peer := range b.links.GetDirectory().Brokers {
-		if peer.ID != b.self && b.links.GetPeer(peer.ID) == nil {
-			report.UnlinkedBrokers = append(report.UnlinkedBrokers, peer.ID)
-		}
-	}
+	report.UnlinkedBrokers = b.links.ListUnlinkedBrokers()
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	report.Archives, report.ListsArchives = b.buildArchiveReports(), true

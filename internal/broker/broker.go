@@ -90,7 +90,10 @@ type Broker struct {
 	gateways, brokers []link.Session
 	// unlinkedBrokers has, by gateway, the leaders for which it needs a proxy.
 	unlinkedBrokers map[link.Session][]wire.NodeID
-	slowReports     slowReports
+	witness         witness
+	// groupPeers has the other brokers that share a group with this one.
+	groupPeers  map[wire.NodeID]bool
+	slowReports slowReports
 	// isCreditStale is set when gateways changes. The sweep announces it, so that a storm sends few frames.
 	isCreditStale bool
 
@@ -128,6 +131,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		groups: replica.NewSet(cluster.ShardCount, dependencies.Clock, dependencies.Random, dependencies.Logger),
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
 		unlinkedBrokers: make(map[link.Session][]wire.NodeID),
+		witness:         witness{unlinkedGatewayCounts: make(map[wire.NodeID]int)},
 		slowReports:     slowReports{byGateway: make(map[link.Session][]wire.NodeID)},
 		confirmations:   confirmations{feeds: make(map[feedKey]*confirmation)},
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
@@ -177,6 +181,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 func (b *Broker) HandlePeerUp(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
+		b.witness.addLinkedBroker(peer.GetInfo().ID)
 		b.sendCredit(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
@@ -192,10 +197,11 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 func (b *Broker) HandlePeerDown(peer link.Session) {
 	isPeer := func(other link.Session) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
-	delete(b.unlinkedBrokers, peer)
+	b.setUnlinkedBrokers(peer, nil)
 	b.setSlowReport(peer, nil)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
+		b.witness.removeLinkedBroker(peer.GetInfo().ID)
 		b.addAbsentBroker(peer.GetInfo().ID, b.memory.credits[peer.GetInfo().ID].LimitBytes)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}
@@ -210,10 +216,10 @@ func (b *Broker) Poll() time.Duration {
 	b.groups.SetRoundTripMargin(b.links.GetRoundTripMargin())
 	b.updateCredit()
 	b.updateHeapLimit()
-	b.continueSweep()
+	sweepDeadline := b.continueSweep()
 	b.continueInheritances()
-	fileDeadline := min(b.continueLoading(), b.continueSaving())
-	deadline := min(fileDeadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
+	deadline := min(sweepDeadline, b.continueLoading(), b.continueSaving())
+	deadline = min(deadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
 		return deadline
 	}

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
@@ -218,6 +220,17 @@ func (b *Broker) announceCredit() {
 	b.isCreditStale = false
 	for _, peer := range b.brokers {
 		b.sendCredit(peer)
+	}
+}
+
+// announceGatewayCount tells only the brokers that may transfer a leadership to this one. Any node's start or end
+// changes the count on every broker.
+func (b *Broker) announceGatewayCount() {
+	b.isCreditStale = false
+	for _, id := range slices.Sorted(maps.Keys(b.groupPeers)) {
+		if peer := b.links.GetPeer(id); peer != nil {
+			b.sendCredit(peer)
+		}
 	}
 }
 

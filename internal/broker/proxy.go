@@ -16,7 +16,7 @@ func (b *Broker) handleUnlinkedBrokers(gateway link.Session, body []byte) error 
 	if err := unlinked.Decode(body); err != nil {
 		return err
 	}
-	b.unlinkedBrokers[gateway] = unlinked.Nodes
+	b.setUnlinkedBrokers(gateway, unlinked.Nodes)
 	b.sendOffers(gateway, unlinked.Nodes)
 	return nil
 }

@@ -3,13 +3,18 @@ package broker
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// Each shard is visited once per sweepPeriod, in steps small enough not to delay deliveries.
+	// Each shard is visited once per sweepPeriod. A step starts with the work for the whole broker.
 	sweepStepInterval = 50 * time.Millisecond
 	sweepPeriod       = 500 * time.Millisecond
+	// maxMergedStepCount steps become one if the links' tick, which wakes an idle broker, is that much longer.
+	maxMergedStepCount = 2
+	// maxVacantShardsPerPoll shards without a replica cost about as much as one with.
+	maxVacantShardsPerPoll = 64
 )
 
 // sweep visits the shards in turn for the work that needs no timer of its own.
@@ -17,6 +22,9 @@ type sweep struct {
 	refreshInterval time.Duration
 	nextShard       int
 	nextStepAt      time.Duration
+	// dueShardCount is the number of shards that the current step has yet to visit. It last did so at continuedAt.
+	dueShardCount int
+	continuedAt   time.Duration
 	// retentionPolicy is the catalog's.
 	retentionPolicy wire.RetentionPolicy
 	// ruleKnownSince has the local time at which this broker learned of each rule in retentionPolicy.
@@ -28,30 +36,60 @@ type sweep struct {
 	name []byte
 }
 
-// continueSweep asks for no wake-up: the link's ticks already run Poll often enough.
-func (b *Broker) continueSweep() {
-	w := &b.sweep
-	if b.clock.Now < w.nextStepAt {
-		return
+// continueSweep does a small part of the current step, and returns the time at which it has more work. The next step
+// needs no wake-up: the link's ticks already run Poll often enough.
+func (b *Broker) continueSweep() time.Duration {
+	if b.clock.Now >= b.sweep.nextStepAt {
+		b.startSweepStep()
 	}
-	w.nextStepAt = b.clock.Now.Truncate(sweepStepInterval) + sweepStepInterval
-	w.policyBytes = 0
-	b.updateBacklog()
-	b.updateAbsentCredits()
+	hasQueuesLeft, hasAbsentBrokersLeft := b.continueBacklogScan(), b.continueAbsentCredits()
+	if b.maintainDueShards(); b.sweep.dueShardCount > 0 || hasQueuesLeft || hasAbsentBrokersLeft {
+		return b.clock.Now
+	}
+	return stream.Never
+}
+
+func (b *Broker) startSweepStep() {
+	w, now := &b.sweep, b.clock.Now
+	const stepsPerPeriod = int(sweepPeriod / sweepStepInterval)
+	stepCount := min(1+int((now-w.nextStepAt)/sweepStepInterval), maxMergedStepCount)
+	if w.dueShardCount == 0 {
+		w.continuedAt = now
+	}
+	w.dueShardCount = min(w.dueShardCount+stepCount*((len(b.shards)+stepsPerPeriod-1)/stepsPerPeriod), len(b.shards))
+	w.nextStepAt, w.policyBytes = now.Truncate(sweepStepInterval)+sweepStepInterval, 0
+	b.startBacklogScan()
+	b.startAbsentCredits()
 	b.announceWideFilterLimit()
 	b.memory.snapshotBytes = b.groups.CountOutgoingSnapshotBytes()
 	b.pool.TrimFreeChunks(b.config.MemoryLimitBytes / spareDivisor)
-	const stepCount = int(sweepPeriod / sweepStepInterval)
-	for range (len(b.shards) + stepCount - 1) / stepCount {
+}
+
+// maintainDueShards visits one replica. After a long iteration it also visits that time's share of the shards, so that
+// a busy loop keeps the sweep's period.
+func (b *Broker) maintainDueShards() {
+	w := &b.sweep
+	if w.dueShardCount == 0 {
+		return
+	}
+	elapsed := min(b.clock.Now-w.continuedAt, sweepStepInterval)
+	w.continuedAt = b.clock.Now
+	minShardCount := 1 + int(elapsed*time.Duration(len(b.shards))/sweepPeriod)
+	hasVisitedReplica := false
+	for count := 0; w.dueShardCount > 0; count++ {
+		if count >= minShardCount && (hasVisitedReplica || count >= maxVacantShardsPerPoll) {
+			return
+		}
 		if w.nextShard == 0 && b.isCreditStale {
-			b.announceCredit()
+			b.announceGatewayCount()
 		}
 		b.maintainArchives(w.nextShard)
 		if s := b.shards[w.nextShard]; s != nil {
 			s.maintain()
+			hasVisitedReplica = true
 		}
 		b.maintainFiles(wire.ShardID(w.nextShard))
-		w.nextShard = (w.nextShard + 1) % len(b.shards)
+		w.nextShard, w.dueShardCount = (w.nextShard+1)%len(b.shards), w.dueShardCount-1
 	}
 }
 

@@ -85,6 +85,9 @@ type Heartbeat struct {
 	// ClusterTime is the zero Time before Version6. WallClockOffset is the sender's wall clock minus that time.
 	ClusterTime     clustertime.Time
 	WallClockOffset time.Duration
+	// AllowsSlowRate is set if the sender needs only infrequent heartbeats, and HasSlowRate if its own next one is
+	// such. Both need Version6.
+	AllowsSlowRate, HasSlowRate bool
 }
 
 // Append appends the frame.
@@ -95,6 +98,7 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer = f.Health.append(AppendUint64(buffer, uint64(f.EchoDelay)))
 	if !f.ClusterTime.IsZero() {
 		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
+		buffer = AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate)
 	}
 	return EndFrame(buffer, start)
 }
@@ -109,8 +113,10 @@ func (f *Heartbeat) Decode(body []byte) error {
 	}
 	f.Health.read(&r)
 	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
+	f.AllowsSlowRate, f.HasSlowRate = false, false
 	if !f.ClusterTime.IsZero() {
 		f.WallClockOffset = time.Duration(r.ReadUint64())
+		f.AllowsSlowRate, f.HasSlowRate = r.ReadBool(), r.ReadBool()
 	}
 	return r.Finish("heartbeat frame")
 }

@@ -40,31 +40,28 @@ func (a *agreement) isReached() bool { return a.machineCount == 2 && a.isConfirm
 // hashMachine returns the value of wire.HealthReport.SlowMachineHash that names machine.
 func hashMachine(machine string) uint32 { return max(uint32(xxhash.Sum64String(machine)), 1) }
 
-// collectOpinions sets each host's agreement, and selects the host that this node names.
-func (m *Manager) collectOpinions() {
+// collectOpinion adds the peer's opinion to the agreement of the host that it names.
+func (m *Manager) collectOpinion(peer *Peer) {
+	// A slow host finds the others slow, and its reports are out of date.
+	if report := &peer.liveness.report; report.SlowMachineHash != 0 && !peer.IsSuspected() {
+		if h := m.hostTable.byHash[report.SlowMachineHash]; h != nil {
+			h.agreement.addOpinion(&peer.Info, report.IsSlowMachineConfirmed)
+		}
+	}
+}
+
+// addOwnOpinions completes each host's agreement, and selects the host that this node names.
+func (m *Manager) addOwnOpinions() {
 	now, table := m.clock.Now, &m.hostTable
 	table.namedHost = nil
 	var longest time.Duration
 	for _, h := range table.hosts {
-		h.agreement = agreement{}
 		if now >= h.slowUntil || m.IsOutlier() {
 			continue
 		}
 		h.agreement.addOpinion(&m.config.Self, now < h.confirmedUntil)
 		if h.roundTrip >= longest {
 			table.namedHost, longest = h, h.roundTrip
-		}
-	}
-	for peer := range m.ListPeers() {
-		// A slow host finds the others slow, and its reports are out of date.
-		report := &peer.liveness.report
-		if report.SlowMachineHash == 0 || peer.IsSuspected() {
-			continue
-		}
-		for _, h := range table.hosts {
-			if h.machineHash == report.SlowMachineHash {
-				h.agreement.addOpinion(&peer.Info, report.IsSlowMachineConfirmed)
-			}
 		}
 	}
 }

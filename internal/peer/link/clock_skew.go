@@ -17,8 +17,8 @@ func (m *Manager) getWallClockOffset() time.Duration {
 func (m *Manager) MeasureClockSkew() time.Duration {
 	ownOffset, epoch := m.getWallClockOffset(), m.clock.GetClusterTime().Epoch
 	skewByMachine := map[string]time.Duration{}
-	for _, peer := range m.sessions {
-		if peer.state == sessionEstablished && peer.liveness.clusterEpoch == epoch {
+	for peer := range samplePeers(m.sessions) {
+		if peer.liveness.clusterEpoch == epoch {
 			skewByMachine[peer.Info.Machine] = ownOffset - peer.liveness.wallClockOffset
 		}
 	}

@@ -17,10 +17,7 @@ func (m *Manager) MeasureOwnQueueing() time.Duration {
 
 func (m *Manager) measureQueueingAbove(getBaseline func(peer *Peer) time.Duration) time.Duration {
 	samples := m.congestion.samples[:0]
-	for peer := range m.ListPeers() {
-		if peer.liveness.host == nil {
-			continue
-		}
+	for peer := range samplePeers(m.remoteBrokers) {
 		queueing := peer.EstimateRoundTrip() - peer.liveness.delay.minRoundTrip - getBaseline(peer)
 		if peer.tunnel != nil {
 			// The heartbeat and its echo have each waited for a trunk's pacer, on average for half of its interval.
@@ -34,10 +31,14 @@ func (m *Manager) measureQueueingAbove(getBaseline func(peer *Peer) time.Duratio
 
 // GetCommonPausedTime returns for how long this node, or else most other machines, had no CPU in about the last second.
 func (m *Manager) GetCommonPausedTime() time.Duration {
+	return max(m.pauses.paused.recentTime, m.pauses.commonPausedTime)
+}
+
+func (m *Manager) measureCommonPausedTime() time.Duration {
 	samples := m.congestion.samples[:0]
 	for h := range m.listVotingHosts() {
 		samples = append(samples, h.opinion.pausedTime)
 	}
 	m.congestion.samples = samples
-	return max(m.pauses.paused.recentTime, findMajorityValue(samples))
+	return findMajorityValue(samples)
 }

@@ -101,10 +101,10 @@ func (h *host) recordMedianRoundTrip(reported time.Duration) {
 	h.reportedMedianPeak = min(max(h.reportedMedianPeak, reported), maxRememberedMedian)
 }
 
-// detectCongestion runs once per tickInterval, after measureHosts.
-func (m *Manager) detectCongestion(tickInterval time.Duration) {
+// detectCongestion runs once per tick, after measureHosts.
+func (m *Manager) detectCongestion() {
 	m.measureOwnRoundTrips()
-	c := &m.congestion
+	c, tickInterval := &m.congestion, m.tick.interval
 	m.measureSteadyDelay()
 	for _, h := range m.hostTable.hosts {
 		h.reportedMedianPeak -= h.reportedMedianPeak / (congestionMemory / tickInterval)
@@ -149,7 +149,7 @@ func (m *Manager) findMedianDistance() time.Duration {
 
 func (m *Manager) areHalfOfHostsFast() bool {
 	hostCount, fastCount := m.countVotes(func(h *host) bool {
-		return h.hasRoundTrip(m.clock.Now) && h.roundTrip-h.distance < minOwnRoundTrip
+		return m.hasRoundTrip(h) && h.roundTrip-h.distance < minOwnRoundTrip
 	})
 	return fastCount > 0 && 2*fastCount >= hostCount
 }
@@ -159,7 +159,7 @@ func (m *Manager) measureOwnRoundTrips() {
 	c := &m.congestion
 	c.samples = c.samples[:0]
 	for _, h := range m.hostTable.hosts {
-		if h.measuredAt == m.clock.Now {
+		if m.wasMeasured(h) && m.hostTable.isReference(h) {
 			c.samples = append(c.samples, h.roundTripBeforeSilence)
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -39,7 +37,7 @@ var (
 	}
 	// betweenSiblingGateways is for a ring, whose heartbeats show that the owner of a trunk runs.
 	betweenSiblingGateways = timing{
-		heartbeatPeriod: gatewayTickInterval, minTimeout: betweenGateways.minTimeout,
+		heartbeatPeriod: longTickInterval, minTimeout: betweenGateways.minTimeout,
 		quietTimeout: betweenGateways.quietTimeout, maxTimeout: betweenGateways.maxTimeout,
 	}
 
@@ -55,11 +53,6 @@ var (
 )
 
 const (
-	// Sessions share a tick, so that a node wakes once for all its heartbeats.
-	brokerTickInterval  = 50 * time.Millisecond
-	gatewayTickInterval = 100 * time.Millisecond
-	// tickTolerance exceeds the drift between the wall clock and the monotonic clock within a heartbeat period.
-	tickTolerance = time.Millisecond
 	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
 	largeClusterBrokerCount = 16
 	handshakeTimeout        = 3 * time.Second
@@ -95,68 +88,40 @@ type liveness struct {
 	report wire.HealthReport
 	// wasReportedAsOutlier is from this node's latest heartbeat.
 	wasReportedAsOutlier bool
-	// isOverdue is set by markOverdueBrokers.
+	// isAnnouncementDue makes the next tick send a heartbeat, for the version of the directory.
+	isAnnouncementDue bool
+	// isOverdue is set by updateOverdue.
 	isOverdue bool
 }
 
-type detector struct {
-	nextTickAt time.Duration
-	// tickPhase is added to the wall clock, with which the ticks and the heartbeats are in step.
-	tickPhase time.Duration
-	// overdueObserver is set by ObserveOverdue.
-	overdueObserver func(peer Session)
+// updateSilence runs once per tick.
+func (p *Peer) updateSilence() {
+	state, silence := &p.liveness, p.GetSilence()
+	state.longestSilence -= state.longestSilence / (jitterMemory / p.manager.tick.interval)
+	if silence < state.currentSilence {
+		state.longestSilence = max(state.longestSilence, state.currentSilence)
+	}
+	state.currentSilence = silence
 }
 
-// selectTickPhase lets all nodes of a host tick together, so that their heartbeats share a packet. All brokers do so
-// too, so that an idle one wakes rarely. Hosts of gateways do not, because there are enough of them to stall a broker.
-func selectTickPhase(self *wire.NodeInfo) time.Duration {
-	if self.Roles.Has(wire.RoleBroker) {
-		return 0
+// checkSession runs once per tick, after the hosts have been compared.
+func (m *Manager) checkSession(peer *Peer) {
+	if m.pacer.hasNewInterval {
+		peer.selectQueue()
 	}
-	return time.Duration(xxhash.Sum64String(self.Machine) % uint64(withManyGateways.heartbeatPeriod))
-}
-
-// findPeriodStart returns the latest time at which the host's shared clock was a multiple of period.
-func (m *Manager) findPeriodStart(period time.Duration) time.Duration {
-	sharedTime := time.Duration(m.clock.UnixMicro)*time.Microsecond + m.detector.tickPhase
-	return m.clock.Now - max(sharedTime%period, 0)
-}
-
-func (m *Manager) checkSessions() {
-	now, tickInterval := m.clock.Now, selectTickInterval(m.config.Self.Roles)
-	m.detector.nextTickAt = m.findPeriodStart(tickInterval) + tickInterval
-	decayDivisor := jitterMemory / tickInterval
-	for _, peer := range m.sessions {
-		state := &peer.liveness
-		silence := peer.GetSilence()
-		state.longestSilence -= state.longestSilence / decayDivisor
-		if silence < state.currentSilence {
-			state.longestSilence = max(state.longestSilence, state.currentSilence)
-		}
-		state.currentSilence = silence
-		if state.host != nil && m.config.Self.Roles.Has(wire.RoleBroker) {
-			peer.updateWindow()
+	if peer.state == sessionEstablished {
+		m.checkEstablishedSession(peer)
+		return
+	}
+	now := m.clock.Now
+	if timeout := peer.getHandshakeTimeout() + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
+		peer.close(fmt.Errorf("no handshake within %s", timeout))
+		if peer.target != nil {
+			// The wait replaces the backoff. A hung node must find a connection from every peer when it resumes, or
+			// the late ones would find themselves isolated.
+			peer.target.nextDialAt = now
 		}
 	}
-	m.compareHosts(tickInterval)
-	m.assessThisNode(tickInterval)
-	for _, peer := range m.sessions {
-		switch peer.state {
-		case sessionHandshaking:
-			if timeout := peer.getHandshakeTimeout() + m.GetCongestedSilence(); now-peer.liveness.echoedAt > timeout {
-				peer.close(fmt.Errorf("no handshake within %s", timeout))
-				if peer.target != nil {
-					// The wait replaces the backoff. A hung node must find a connection from every peer when it resumes, or
-					// the late ones would find themselves isolated.
-					peer.target.nextDialAt = now
-				}
-			}
-		case sessionEstablished:
-			m.checkEstablishedSession(peer)
-		case sessionClosed:
-		}
-	}
-	m.markOverdueBrokers()
 }
 
 // getHandshakeTimeout is shorter for the dialer, which dials again only after it. Both ends send their handshake at
@@ -168,22 +133,30 @@ func (p *Peer) getHandshakeTimeout() time.Duration {
 	return handshakeTimeout
 }
 
-func (m *Manager) selectTiming(peer *Peer) timing {
+func (m *Manager) selectTiming(peer *Peer) *timing {
+	if peer.rate.isSlow {
+		return &withManyGateways
+	}
+	return m.selectRoleTiming(peer)
+}
+
+// selectRoleTiming returns the timing of a session that does not have the slow rate.
+func (m *Manager) selectRoleTiming(peer *Peer) *timing {
 	isBetweenBrokers := (m.config.Self.Roles & peer.Info.Roles).Has(wire.RoleBroker)
 	isBetweenGateways := !(m.config.Self.Roles | peer.Info.Roles).Has(wire.RoleBroker)
-	switch isLarge := len(m.directory.Brokers) > largeClusterBrokerCount; {
+	switch isLarge := m.isClusterLarge(); {
 	case isBetweenBrokers && isLarge:
-		return betweenManyBrokers
+		return &betweenManyBrokers
 	case isBetweenBrokers:
-		return betweenBrokers
+		return &betweenBrokers
 	case isBetweenGateways && peer.isLocal:
-		return betweenSiblingGateways
+		return &betweenSiblingGateways
 	case isBetweenGateways:
-		return betweenGateways
+		return &betweenGateways
 	case isLarge:
-		return withManyGateways
+		return &withManyGateways
 	}
-	return withGateway
+	return &withGateway
 }
 
 // isSilent reports whether the session's silence is longer than its own jitter explains.
@@ -222,15 +195,19 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 }
 
 func (m *Manager) checkEstablishedSession(peer *Peer) {
-	now, state, budget := m.clock.Now, &peer.liveness, m.selectTiming(peer)
+	state := &peer.liveness
 	switch {
+	case peer.hasQuarantineBacklog():
+		peer.close(fmt.Errorf("frames wait for %s in queues", peer.EstimateRoundTrip()))
 	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
 		peer.closeAfterTimeout(fmt.Errorf("nothing received for %s", state.currentSilence))
 	case peer.CountQueuedBytes() > maxQueuedBytes:
 		peer.close(fmt.Errorf("send queue has %d bytes, above the limit of %d bytes", peer.CountQueuedBytes(), maxQueuedBytes))
-	case state.lastHeartbeatAt < m.findPeriodStart(budget.heartbeatPeriod)-tickTolerance,
-		now-state.lastHeartbeatAt >= budget.heartbeatPeriod, peer.isOverdueGateway() && !state.wasReportedAsOutlier:
+	case state.isAnnouncementDue, peer.isHeartbeatDue(), peer.isOverdueGateway() && !state.wasReportedAsOutlier:
 		m.sendHeartbeat(peer)
+	}
+	if !peer.IsClosed() {
+		m.updateOverdue(peer)
 	}
 }
 
@@ -248,12 +225,13 @@ func (p *Peer) closeAfterTimeout(cause error) {
 
 func (m *Manager) sendHeartbeat(peer *Peer) {
 	m.pauseHistory.recordPauses(m.clock)
-	peer.liveness.lastHeartbeatAt = m.clock.Now
+	peer.liveness.lastHeartbeatAt, peer.liveness.isAnnouncementDue = m.clock.Now, false
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
 	if peer.version >= wire.Version6 {
 		heartbeat.ClusterTime, heartbeat.WallClockOffset = m.clock.GetClusterTime(), m.getWallClockOffset()
+		peer.announceRate(&heartbeat)
 	}
 	peer.liveness.wasReportedAsOutlier = heartbeat.Health.IsReceiverOutlier
 	if peer.tunnel != nil {
@@ -275,6 +253,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		return nil
 	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
+	peer.updateRate(&heartbeat)
 	m.clock.Cluster.Merge(m.clock.Now, heartbeat.ClusterTime)
 	peer.liveness.clusterEpoch, peer.liveness.wallClockOffset = heartbeat.ClusterTime.Epoch, heartbeat.WallClockOffset
 	if heartbeat.Echo < m.clock.ResumedAt && !m.config.Self.Roles.Has(wire.RoleBroker) {
@@ -298,10 +277,3 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 
 // GetHeartbeatPeriod returns the longest time for which the other end sends nothing.
 func (p *Peer) GetHeartbeatPeriod() time.Duration { return p.manager.selectTiming(p).heartbeatPeriod }
-
-func selectTickInterval(roles wire.Roles) time.Duration {
-	if roles.Has(wire.RoleBroker) {
-		return brokerTickInterval
-	}
-	return gatewayTickInterval
-}

@@ -46,8 +46,12 @@ func (t *dialTarget) setNode(node wire.NodeID) {
 	}
 }
 
-// Connect links to a node that is not a broker. The link is closed a minute after the last call.
+// Connect links to a node that is not a broker. The link is closed a minute after the last call. A session
+// with a broker exists anyway, and keeps the fast heartbeat rate for that time.
 func (m *Manager) Connect(id wire.NodeID, address string) {
+	if peer := m.peers[id]; peer != nil {
+		peer.rate.watchedUntil = m.clock.Now + demandDuration
+	}
 	target := m.ensureTarget(address)
 	target.demandedUntil = m.clock.Now + demandDuration
 	target.setNode(id)
@@ -55,13 +59,11 @@ func (m *Manager) Connect(id wire.NodeID, address string) {
 }
 
 func (m *Manager) ensureTarget(address string) *dialTarget {
-	for _, target := range m.targets {
-		if target.address == address {
-			return target
-		}
+	target := m.targetsByAddress[address]
+	if target == nil {
+		target = &dialTarget{address: address}
+		m.targets, m.targetsByAddress[address] = append(m.targets, target), target
 	}
-	target := &dialTarget{address: address}
-	m.targets = append(m.targets, target)
 	return target
 }
 
@@ -77,17 +79,37 @@ func (m *Manager) dialTargets() {
 	hasBroker := m.HasBroker()
 	// An observer of a closing session may call Connect, which appends to m.targets.
 	for index := 0; index < len(m.targets); index++ { //nolint:intrange // The list can grow during the loop.
-		switch target := m.targets[index]; {
-		case target.isListed || m.clock.Now < target.demandedUntil || target.isSeed && !hasBroker:
-			m.dialIfDue(target)
-		case target.session != nil && target.demandedUntil != 0:
-			target.demandedUntil = 0
-			target.session.close(errUnusedSession)
+		m.checkTarget(m.targets[index], hasBroker)
+	}
+}
+
+// continueDials is dialTargets as the last stage of a tick. It also deletes the unused targets.
+func (m *Manager) continueDials() bool {
+	hasBroker := m.HasBroker()
+	for {
+		index, isTaken := m.tick.takeItem(len(m.targets))
+		if !isTaken {
+			break
+		}
+		target := m.targets[index]
+		m.checkTarget(target, hasBroker)
+		if !target.isListed && !target.isSeed && !target.isActive && m.clock.Now >= target.demandedUntil {
+			delete(m.targetsByAddress, target.address)
+			m.targets = slices.Delete(m.targets, index, index+1)
+			m.tick.itemIndex--
 		}
 	}
-	m.targets = slices.DeleteFunc(m.targets, func(target *dialTarget) bool {
-		return !target.isListed && !target.isSeed && !target.isActive && m.clock.Now >= target.demandedUntil
-	})
+	return m.tick.itemIndex >= len(m.targets)
+}
+
+func (m *Manager) checkTarget(target *dialTarget, hasBroker bool) {
+	switch {
+	case target.isListed || m.clock.Now < target.demandedUntil || (target.isSeed && !hasBroker):
+		m.dialIfDue(target)
+	case target.session != nil && target.demandedUntil != 0:
+		target.demandedUntil = 0
+		target.session.close(errUnusedSession)
+	}
 }
 
 func (m *Manager) dialIfDue(target *dialTarget) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -22,14 +23,28 @@ func (m *Manager) SetDirectory(directory wire.Directory) {
 	if !m.config.Self.Roles.Has(wire.RoleBroker) {
 		return
 	}
-	// The next tick announces the new version on every link.
+	// The next tick announces the new version. A broker at the slow rate hears it from those that watch it.
 	for _, peer := range m.sessions {
-		peer.liveness.lastHeartbeatAt = m.clock.Now - m.selectTiming(peer).heartbeatPeriod
+		peer.liveness.isAnnouncementDue = !peer.rate.isSlow
 	}
 }
 
+// ListUnlinkedBrokers returns the other brokers of the directory with which this node has no session, in the
+// directory's order. Nobody modifies the result.
+func (m *Manager) ListUnlinkedBrokers() []wire.NodeID {
+	if !m.hasUnlinkedBrokersCached {
+		m.unlinkedBrokers, m.hasUnlinkedBrokersCached = nil, true
+		for index := range m.directory.Brokers {
+			if id := m.directory.Brokers[index].ID; id != m.config.Self.ID && m.peers[id] == nil {
+				m.unlinkedBrokers = append(m.unlinkedBrokers, id)
+			}
+		}
+	}
+	return slices.Clip(m.unlinkedBrokers)
+}
+
 func (m *Manager) adoptDirectory(directory wire.Directory) {
-	m.directory = directory
+	m.directory, m.hasUnlinkedBrokersCached = directory, false
 	for _, target := range m.targets {
 		target.isListed = false
 	}

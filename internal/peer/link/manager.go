@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -71,16 +70,26 @@ type Manager struct {
 	sessions []*Peer
 	peers    map[wire.NodeID]*Peer
 	loopback loopback
+	// remoteBrokers has the sessions with brokers on other machines. Like sessions, it loses closed ones at a tick.
+	remoteBrokers []*Peer
+	// watchedBrokers is set by SetWatchedBrokers.
+	watchedBrokers map[wire.NodeID]bool
+	// overdueObserver is set by ObserveOverdue.
+	overdueObserver func(peer Session)
 
 	// transport is nil if every session has its own connection.
-	transport Transport
-	targets   []*dialTarget
-	isDialDue bool
-	directory wire.Directory
+	transport        Transport
+	targets          []*dialTarget
+	targetsByAddress map[string]*dialTarget
+	isDialDue        bool
+	directory        wire.Directory
 	// directoryRequestedAt spaces the requests, so that one broker answers rather than all of them.
 	directoryRequestedAt time.Duration
+	// unlinkedBrokers is the result of ListUnlinkedBrokers while hasUnlinkedBrokersCached is set.
+	unlinkedBrokers          []wire.NodeID
+	hasUnlinkedBrokersCached bool
 
-	detector   detector
+	tick       tickState
 	hostTable  hostTable
 	assessment ownAssessment
 	pauses     pauseMeter
@@ -98,8 +107,9 @@ func New(config Config) *Manager {
 	m := &Manager{config: config, clock: config.Clock, peers: make(map[wire.NodeID]*Peer)}
 	m.finalizedVersion = cmp.Or(config.FinalizedVersion, wire.PeerProtocolVersion)
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
-	m.detector = detector{nextTickAt: m.clock.Now, tickPhase: selectTickPhase(&config.Self)}
-	m.hostTable.byMachine = make(map[string]*host)
+	m.tick = tickState{nextTickAt: m.clock.Now, phase: selectTickPhase(&config.Self), stageIndex: len(tickStages)}
+	m.targetsByAddress = make(map[string]*dialTarget)
+	m.hostTable.byMachine, m.hostTable.byHash = make(map[string]*host), make(map[uint32]*host)
 	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)
 	m.handleLinkFrame(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
 	m.handleLinkFrame(wire.TypeDirectory, m.handleDirectory)
@@ -161,18 +171,11 @@ func (m *Manager) Poll() time.Duration {
 	if m.loopback.peer == nil {
 		m.openLoopback()
 	}
-	if m.clock.Now >= m.detector.nextTickAt {
-		m.sessions = slices.DeleteFunc(m.sessions, (*Peer).IsClosed)
-		m.checkSessions()
-		if m.queueing.finishPeriod(m.clock.Now) {
-			m.adaptFlushInterval()
-		}
-		m.isDialDue = true
-	}
+	deadline := m.continueTick()
 	if m.isDialDue {
 		m.dialTargets()
 	}
-	return m.detector.nextTickAt
+	return deadline
 }
 
 func (m *Manager) addPeer(peer *Peer) {
@@ -181,7 +184,10 @@ func (m *Manager) addPeer(peer *Peer) {
 	peer.liveness.longestSilence, peer.liveness.currentSilence = 0, 0
 	peer.liveness.delay.startedAt, peer.liveness.delay.startRunningTime = m.clock.Now, m.clock.GetRunningTime()
 	peer.liveness.host = m.findHost(peer)
-	m.peers[peer.Info.ID] = peer
+	if peer.liveness.host != nil {
+		m.remoteBrokers = append(m.remoteBrokers, peer)
+	}
+	m.peers[peer.Info.ID], m.hasUnlinkedBrokersCached = peer, false
 	for _, observer := range m.observers {
 		observer.HandlePeerUp(peer)
 	}
@@ -189,6 +195,7 @@ func (m *Manager) addPeer(peer *Peer) {
 
 func (m *Manager) removePeer(peer *Peer) {
 	delete(m.peers, peer.Info.ID)
+	m.hasUnlinkedBrokersCached = false
 	m.noteSessionEnd(peer)
 	for _, observer := range m.observers {
 		observer.HandlePeerDown(peer)

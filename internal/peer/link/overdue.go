@@ -20,40 +20,40 @@ const (
 func (p *Peer) IsOverdue() bool { return p.liveness.isOverdue }
 
 // ObserveOverdue sets the function that is called after a peer has become overdue. Without one, none does.
-func (m *Manager) ObserveOverdue(observer func(peer Session)) { m.detector.overdueObserver = observer }
+func (m *Manager) ObserveOverdue(observer func(peer Session)) { m.overdueObserver = observer }
 
-// markOverdueBrokers runs once per tick.
-func (m *Manager) markOverdueBrokers() {
-	if m.detector.overdueObserver == nil {
+// silenceTotals covers the sessions with brokers on other hosts, apart from those at the slow rate.
+type silenceTotals struct {
+	// usualSilence is the longest recent silence of any.
+	usualSilence           time.Duration
+	peerCount, silentCount int
+}
+
+func (s *silenceTotals) add(peer *Peer) {
+	if peer.rate.isSlow {
 		return
 	}
-	usualSilence, isComparable := m.findUsualSilence()
-	for peer := range m.ListPeers() {
-		switch state := &peer.liveness; {
-		case state.host == nil || state.currentSilence < m.selectTiming(peer).minTimeout:
-			state.isOverdue = false
-		case !state.isOverdue && isComparable && state.currentSilence > usualSilence*3/2:
-			state.isOverdue = true
-			m.detector.overdueObserver(peer)
-		}
+	s.usualSilence = max(s.usualSilence, peer.liveness.longestSilence)
+	s.peerCount++
+	if peer.liveness.currentSilence >= responseTimeout {
+		s.silentCount++
 	}
 }
 
-// findUsualSilence returns the longest recent silence of a broker on another host. isComparable is false if a longer
-// one would not justify a failover.
-func (m *Manager) findUsualSilence() (silence time.Duration, isComparable bool) {
-	if c := &m.congestion; c.ownMedian < minOverdueRoundTrip || c.ownMedian > maxOverdueRoundTrip || m.overload.isClusterOverloaded {
-		return 0, false
+// updateOverdue runs once per tick.
+func (m *Manager) updateOverdue(peer *Peer) {
+	switch state := &peer.liveness; {
+	case m.overdueObserver == nil || state.host == nil || state.currentSilence < m.selectTiming(peer).minTimeout:
+		state.isOverdue = false
+	case !state.isOverdue && m.isSilenceComparable() && state.currentSilence > m.tick.totals.silences.usualSilence*3/2:
+		state.isOverdue = true
+		m.overdueObserver(peer)
 	}
-	peerCount, silentCount := 0, 0
-	for peer := range m.ListPeers() {
-		if state := &peer.liveness; state.host != nil {
-			silence = max(silence, state.longestSilence)
-			peerCount++
-			if state.currentSilence >= responseTimeout {
-				silentCount++
-			}
-		}
-	}
-	return silence, 2*silentCount <= peerCount
+}
+
+// isSilenceComparable reports whether a longer silence than the usual one would justify a failover.
+func (m *Manager) isSilenceComparable() bool {
+	roundTrip, silences := m.congestion.ownMedian, &m.tick.totals.silences
+	return roundTrip >= minOverdueRoundTrip && roundTrip <= maxOverdueRoundTrip && !m.overload.isClusterOverloaded &&
+		2*silences.silentCount <= silences.peerCount
 }

@@ -89,6 +89,11 @@ func (m *Manager) isOneOfManyHostsSlow() bool {
 	return slowCount == 1 && (hostCount >= minHostCountToSpareOne || starvedCount == 1)
 }
 
+func (m *Manager) addGoodput(report *wire.HealthReport) {
+	totals := &m.tick.totals
+	totals.goodput, totals.isThrottled = totals.goodput+float64(report.Goodput), totals.isThrottled || report.IsThrottled
+}
+
 func (m *Manager) measureGoodput() {
 	o, now := &m.overload, m.clock.Now
 	elapsed := max(now-o.measuredAt, time.Millisecond)
@@ -102,12 +107,7 @@ func (m *Manager) measureGoodput() {
 	if !m.config.Self.Roles.Has(wire.RoleBroker) {
 		return
 	}
-	goodput, isThrottled := o.ownGoodput, now < o.throttledUntil
-	for peer := range m.ListPeers() {
-		report := &peer.liveness.report
-		goodput += float64(report.Goodput)
-		isThrottled = isThrottled || report.IsThrottled
-	}
+	goodput, isThrottled := o.ownGoodput+m.tick.totals.goodput, now < o.throttledUntil || m.tick.totals.isThrottled
 	o.classifyGoodput(now, elapsed, goodput, isThrottled)
 	// After a step of the demand, the slowest host could be quarantined or degraded before the first client waits.
 	isSuspected := func(h *host) bool { return now < h.suspectedUntil }

@@ -48,6 +48,8 @@ type pauseMeter struct {
 	verdictTime, preemptedUntil time.Duration
 	// nextVerdictAt follows a verdict that ended early, so that work does not move back and forth.
 	nextVerdictAt time.Duration
+	// commonPausedTime is the paused time that most other machines report.
+	commonPausedTime time.Duration
 }
 
 // IsStarved reports whether this node was paused for most of the last second, and most other machines far less.
@@ -64,7 +66,7 @@ func (m *Manager) getReportedPreemptedTime() time.Duration {
 	return m.pauses.preempted.recentTime
 }
 
-// assessCPU runs once per tick, after collectReports.
+// assessCPU runs once per tick.
 func (m *Manager) assessCPU() {
 	now, meter := m.clock.Now, &m.pauses
 	if m.clock.PausedTime != meter.paused.total {
@@ -72,6 +74,7 @@ func (m *Manager) assessCPU() {
 	}
 	meter.paused.update(now, m.clock.PausedTime, maxCountedPause, pauseMemory)
 	meter.preempted.update(now, m.clock.PreemptedTime, maxCountedPreemption, preemptionMemory)
+	meter.commonPausedTime = m.measureCommonPausedTime()
 	m.assessStarvation()
 	m.assessPreemption()
 }

@@ -104,7 +104,8 @@ func (p *Peer) hasReport() bool { return p.liveness.report.SlowRoundTripMillis !
 func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
-		m.assessment.dialingUntil = 0
+		// The reports that the current tick has collected may count that broker.
+		m.assessment.dialingUntil, m.tick.totals.brokers.maxReportedCount = 0, 0
 	}
 }
 
@@ -142,43 +143,69 @@ type hostOpinion struct {
 	pausedTime, preemptedTime                            time.Duration
 }
 
-// collectReports fills each host's opinion, and compares the numbers of brokers.
-func (m *Manager) collectReports() {
-	own := &m.assessment
-	linkedCount, responsiveCount, maxReportedCount, maxCountOfAnyAge := 0, 0, 0, 0
+// brokerCounts compares the other brokers that this node hears with the numbers in their reports.
+type brokerCounts struct {
+	linkedCount, responsiveCount int
+	// maxReportedCount leaves out the reports that may count a broker that has died.
+	maxReportedCount, maxCountOfAnyAge int
+}
+
+// getResponseTimeout returns the silence after which this node's reports no longer count the peer.
+func (p *Peer) getResponseTimeout() time.Duration {
+	if p.rate.isSlow {
+		return p.GetHeartbeatPeriod() + responseTimeout
+	}
+	return max(responseTimeout, p.GetHeartbeatPeriod())
+}
+
+// getReportDelay returns for how long after a broker's last frame to this node the others' reports may count it.
+func (m *Manager) getReportDelay() time.Duration {
+	if m.isClusterLarge() {
+		// The broker's last frame to another node can be one period later, and may be silent for another.
+		return responseTimeout + 2*withManyGateways.heartbeatPeriod
+	}
+	return responseTimeout
+}
+
+// collectReport adds a broker's report to its host's opinion and to the tick's counts.
+func (m *Manager) collectReport(peer *Peer) {
+	own, counts, state := &m.assessment, &m.tick.totals.brokers, &peer.liveness
+	if !peer.Info.Roles.Has(wire.RoleBroker) {
+		return
+	}
+	counts.linkedCount++
+	if state.currentSilence < peer.getResponseTimeout() {
+		counts.responsiveCount++
+	}
+	if state.host == nil {
+		return
+	}
+	state.host.heardAt = max(state.host.heardAt, m.clock.Now-state.currentSilence)
+	reportedCount := int(state.report.ResponsiveBrokerCount)
+	if reportedCount > own.responsiveBrokerCount {
+		own.outnumberedAt = max(own.outnumberedAt, state.echoedAt)
+	}
+	opinion := &state.host.opinion
+	opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
+	opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
+	opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
+	opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
+	opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
+	counts.maxCountOfAnyAge = max(counts.maxCountOfAnyAge, reportedCount)
+	if state.peerClockAt > own.lostBrokerContactAt+m.getReportDelay() {
+		counts.maxReportedCount = max(counts.maxReportedCount, reportedCount)
+	}
+}
+
+func (m *Manager) compareBrokerCounts() {
+	own, counts := &m.assessment, m.tick.totals.brokers
 	if m.config.Self.Roles.Has(wire.RoleBroker) {
-		linkedCount, responsiveCount = 1, 1
+		counts.linkedCount++
+		counts.responsiveCount++
 	}
-	for peer := range m.ListPeers() {
-		state := &peer.liveness
-		if !peer.Info.Roles.Has(wire.RoleBroker) {
-			continue
-		}
-		linkedCount++
-		if state.currentSilence < max(responseTimeout, peer.GetHeartbeatPeriod()) {
-			responsiveCount++
-		}
-		if state.host == nil {
-			continue
-		}
-		state.host.heardAt = max(state.host.heardAt, m.clock.Now-state.currentSilence)
-		if int(state.report.ResponsiveBrokerCount) > own.responsiveBrokerCount {
-			own.outnumberedAt = max(own.outnumberedAt, state.echoedAt)
-		}
-		opinion := &state.host.opinion
-		opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
-		opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
-		opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
-		opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
-		opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
-		maxCountOfAnyAge = max(maxCountOfAnyAge, int(state.report.ResponsiveBrokerCount))
-		// An earlier report may still count a broker that has died.
-		if state.peerClockAt > own.lostBrokerContactAt+responseTimeout {
-			maxReportedCount = max(maxReportedCount, int(state.report.ResponsiveBrokerCount))
-		}
-	}
-	own.responsiveBrokerCount, own.isMissingBrokers = responsiveCount, maxReportedCount > linkedCount
-	if maxCountOfAnyAge > 0 && maxCountOfAnyAge <= linkedCount {
+	own.responsiveBrokerCount = counts.responsiveCount
+	own.isMissingBrokers = counts.maxReportedCount > counts.linkedCount
+	if counts.maxCountOfAnyAge > 0 && counts.maxCountOfAnyAge <= counts.linkedCount {
 		own.dialingUntil = m.clock.Now + returnedBrokerTimeout
 	}
 }
@@ -210,17 +237,17 @@ func (m *Manager) isMajority(votesYes func(h *host) bool) bool {
 	return 2*yesCount > voterCount
 }
 
-// assessThisNode runs once per tickInterval, after compareHosts.
-func (m *Manager) assessThisNode(tickInterval time.Duration) {
-	m.collectReports()
+// assessThisNode runs once per tick, after compareHosts.
+func (m *Manager) assessThisNode() {
+	m.compareBrokerCounts()
 	m.assessCPU()
-	now := m.clock.Now
+	now, tickInterval := m.clock.Now, m.tick.interval
 	for _, h := range m.hostTable.hosts {
-		if !h.hasRoundTrip(now) && now < h.outlierVoteUntil {
+		if !m.hasRoundTrip(h) && now < h.outlierVoteUntil {
 			// The end of a slow session is no recovery.
 			h.outlierVoteUntil = max(h.outlierVoteUntil, now+failover.DegradationDelay+tickInterval)
 		}
-		if h.measuredAt == now {
+		if m.wasMeasured(h) {
 			isLagging := h.opinion.isLimitExceeded && !h.isSaturated(now, m.hostTable.medianBytes)
 			h.lagTime = accumulateEvidence(h.lagTime, isLagging, tickInterval, failover.DegradationDelay)
 			if h.opinion.isReportingOutlier || h.lagTime == failover.DegradationDelay {
@@ -234,7 +261,7 @@ func (m *Manager) assessThisNode(tickInterval time.Duration) {
 	}
 	findsThisNodeSlow := func(h *host) bool {
 		// A link's saturation excuses it from the outlier vote only: the traffic may have left another slow link.
-		isSaturatedAndSlow := h.measuredAt == now && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
+		isSaturatedAndSlow := m.wasMeasured(h) && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
 		// A host that still runs cannot send its vote over a broken link.
 		isCutOff := m.assessment.outnumberedAt > h.heardAt+h.confirmationDelay
 		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow || isCutOff

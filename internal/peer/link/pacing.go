@@ -48,6 +48,8 @@ type pacer struct {
 	holding  []*PacedQueue
 	// deadline is no later than the getFlushTime of any queue in holding.
 	deadline time.Duration
+	// hasNewInterval makes the current tick call each session's selectQueue.
+	hasNewInterval bool
 }
 
 // PacedQueue is a SendQueue that holds the bytes of one connection until the pacer lets them leave.
@@ -155,16 +157,18 @@ func (s *pacedSocket) writeToConn(held []byte, urgency stream.Urgency) {
 // IsPacing reports whether the network queues enough for this node to space its writes.
 func (m *Manager) IsPacing() bool { return m.pacer.interval > 0 }
 
+// updatePacing runs once per tick.
+func (m *Manager) updatePacing() {
+	m.pacer.hasNewInterval = m.queueing.finishPeriod(m.clock.Now)
+	if m.pacer.hasNewInterval {
+		m.adaptFlushInterval()
+	}
+}
+
 // adaptFlushInterval lowers the interval more slowly than it raises it, since pacing removes its own signal.
 func (m *Manager) adaptFlushInterval() {
-	linkCount := 0
-	for _, peer := range m.sessions {
-		if peer.hasSocket() {
-			linkCount++
-		}
-	}
 	// The trunks of this node's host count too, whichever node owns them.
-	linkCount = max(linkCount, len(m.hostTable.hosts))
+	linkCount := max(m.tick.totals.socketCount, len(m.hostTable.hosts))
 	limit := min(time.Duration(linkCount)*maxFlushIntervalPerLink, maxFlushInterval)
 	target := min(max(flushIntervalGain*(m.queueing.delay-toleratedQueueingDelay), 0), limit)
 	p := &m.pacer
@@ -176,9 +180,6 @@ func (m *Manager) adaptFlushInterval() {
 		DeliveryInterval:  deliveryIntervalCount * p.interval,
 		IterationInterval: min(p.interval/iterationsPerInterval, maxIterationInterval),
 	})
-	for _, peer := range m.sessions {
-		peer.selectQueue()
-	}
 }
 
 // FlushDueFrames passes the paced frames that are due to the driver, and returns the next deadline. It

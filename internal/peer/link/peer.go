@@ -62,6 +62,7 @@ type Peer struct {
 	// target is set if this node dialed, unless checkAnswer has released it.
 	target   *dialTarget
 	liveness liveness
+	rate     heartbeatRate
 	window   sendWindow
 	paced    pacedSocket
 }
@@ -231,6 +232,7 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		existing.close(errDuplicateSession)
 	}
 	m.config.Logger.Debug("peer linked", "peer", p.Info.Name, "peer_id", p.Info.ID)
+	p.initializeRate()
 	m.sendHeartbeat(p)
 	p.sendFinalized()
 	m.addPeer(p)
@@ -261,7 +263,7 @@ func (p *Peer) close(cause error) {
 	if previousState == sessionClosed {
 		return
 	}
-	p.state = sessionClosed
+	p.state, p.manager.tick.hasClosedSessions = sessionClosed, true
 	if previousState == sessionEstablished {
 		cause = AddSocketState(p.conn, cause)
 	}

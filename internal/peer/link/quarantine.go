@@ -1,7 +1,7 @@
 package link
 
 import (
-	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -34,6 +34,12 @@ func (p *Peer) IsQuarantined() bool {
 // another host has replaced it in the quarantine, so that its leaderships do not return early. A starved session counts alike.
 func (p *Peer) IsRecovering() bool {
 	return p.liveness.host != nil && p.clock.Now < max(p.liveness.host.quarantinedUntil, p.window.recoversAt)
+}
+
+// MayHaveSlowPeers is false if no session is suspected or quarantined.
+func (m *Manager) MayHaveSlowPeers() bool {
+	isLinked := func(id wire.NodeID) bool { return m.peers[id] != nil }
+	return m.hostTable.hasSlowHost || slices.ContainsFunc(m.hostTable.downBrokers, isLinked)
 }
 
 // ObserveQuarantine registers a function that is called after a host enters or leaves the quarantine.
@@ -122,18 +128,15 @@ func (h *host) getBacklogLimit(now time.Duration) time.Duration {
 	return max(failover.MaxPause, (now-h.quarantinedAt)/backlogLimitDivisor)
 }
 
-// endBackloggedSessions discards the queues of more than getBacklogLimit to a quarantined host. The tiers have
-// repeated those frames elsewhere, and the host could serve nothing new until the last of them had arrived.
+// hasQuarantineBacklog reports whether the session queues for more than getBacklogLimit to a quarantined host, and
+// should end. The tiers have repeated those frames elsewhere, and the host could serve nothing new until the last of
+// them had arrived.
 //
 // A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
-func (m *Manager) endBackloggedSessions() {
-	if !m.config.Self.Roles.Has(wire.RoleBroker) || m.IsCongested() {
-		return
+func (p *Peer) hasQuarantineBacklog() bool {
+	m, h := p.manager, p.liveness.host
+	if h == nil || !h.isQuarantined || !m.config.Self.Roles.Has(wire.RoleBroker) || m.IsCongested() {
+		return false
 	}
-	for peer := range m.ListPeers() {
-		h, roundTrip := peer.liveness.host, peer.EstimateRoundTrip()
-		if h != nil && h.isQuarantined && roundTrip > h.getBacklogLimit(m.clock.Now)+m.hostTable.slowRoundTrip {
-			peer.close(fmt.Errorf("frames wait for %s in queues", roundTrip))
-		}
-	}
+	return p.EstimateRoundTrip() > h.getBacklogLimit(m.clock.Now)+m.hostTable.slowRoundTrip
 }

@@ -49,10 +49,14 @@ type host struct {
 	distance time.Duration
 	// roundTrip is the longest of the host's sessions at measuredAt, and peak its decaying maximum.
 	roundTrip, peak, measuredAt time.Duration
+	// linkedAt is the start of its latest session.
+	linkedAt time.Duration
 	// heardAt is the time of the last byte from any of its brokers.
 	heardAt time.Duration
 	// hasEchoes is set if a session was old enough for a round trip at measuredAt.
 	hasEchoes bool
+	// isWatched is set if one of its brokers was watched at measuredAt, in a large cluster.
+	isWatched bool
 	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
 	roundTripBeforeSilence time.Duration
 	// reportedMedian is the host's wire.HealthReport.MedianRoundTripMillis, and reportedMedianPeak its decaying maximum.
@@ -98,7 +102,7 @@ type host struct {
 }
 
 // hasRoundTrip reports whether a short roundTrip shows that the host is fast, and not that its sessions are new.
-func (h *host) hasRoundTrip(now time.Duration) bool { return h.measuredAt == now && h.hasEchoes }
+func (m *Manager) hasRoundTrip(h *host) bool { return m.wasMeasured(h) && h.hasEchoes }
 
 // updateQueuedTime lowers the evidence faster than it raises it, so that occasional queues do not add up.
 func (h *host) updateQueuedTime(hasQueue bool, tickInterval time.Duration) {
@@ -134,6 +138,12 @@ func (h *host) isSaturated(now time.Duration, medianBytes int) bool {
 type hostTable struct {
 	hosts     []*host
 	byMachine map[string]*host
+	byHash    map[uint32]*host
+	// watchedHostCount is the number of hosts with isWatched. hasSlowHost is set if one is suspected or quarantined.
+	watchedHostCount int
+	hasSlowHost      bool
+	// areMostLinksFast is the result of AreMostLinksFast.
+	areMostLinksFast bool
 	// slowRoundTrip is the round trip above which a host is slow. It follows from baseline.
 	baseline, slowRoundTrip time.Duration
 	// medianBytes is the median of the hosts' recentBytes.
@@ -171,8 +181,9 @@ func (m *Manager) findHost(peer *Peer) *host {
 	if h == nil {
 		h = &host{machine: machine, machineHash: hashMachine(machine), distance: maxDistance}
 		table.hosts = append(table.hosts, h)
-		table.byMachine[machine] = h
+		table.byMachine[machine], table.byHash[h.machineHash] = h, h
 	}
+	h.linkedAt = m.clock.Now
 	return h
 }
 
@@ -192,16 +203,14 @@ func accumulateEvidence(evidence time.Duration, isConditionMet bool, tickInterva
 	return max(evidence-tickInterval/recoveryDivisor, 0)
 }
 
-// compareHosts runs once per tickInterval.
-func (m *Manager) compareHosts(tickInterval time.Duration) {
-	now, table := m.clock.Now, &m.hostTable
-	table.baseline, table.medianBytes = m.measureHosts(tickInterval)
-	table.slowRoundTrip = failover.SlowRoundTrip + slowFactor*table.baseline
-	m.detectCongestion(tickInterval)
+// compareHosts runs once per tick, after detectCongestion.
+func (m *Manager) compareHosts() {
+	now, table, tickInterval := m.clock.Now, &m.hostTable, m.tick.interval
+	table.slowRoundTrip, table.hasSlowHost = failover.SlowRoundTrip+slowFactor*table.baseline, false
 	if m.IsCongested() {
 		table.slowRoundTrip += congestionAllowance
 	}
-	m.collectOpinions()
+	m.addOwnOpinions()
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
 		if m.IsCongested() {
@@ -209,55 +218,77 @@ func (m *Manager) compareHosts(tickInterval time.Duration) {
 			// median is the same for all nodes, so they do not each find another host slow.
 			roundTrip = min(h.roundTripBeforeSilence, h.reportedMedian)
 		}
-		if h.measuredAt != now || h.isSaturated(now, table.medianBytes) {
+		if !m.wasMeasured(h) || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		hasQueue := m.isNetworkFast() && roundTrip-h.distance >= minStandingQueue+slowFactor*table.baseline
 		h.updateQueuedTime(hasQueue, tickInterval)
 		hasStandingQueue := hasQueue && h.queuedTime >= standingQueueDuration
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue, tickInterval)
+		h.agreement = agreement{}
+		table.hasSlowHost = table.hasSlowHost || h.isQuarantined || now < h.suspectedUntil
 		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip
 		h.outlierTime = accumulateEvidence(h.outlierTime, isOutlier, tickInterval, failover.DegradationDelay)
 		if h.outlierTime == failover.DegradationDelay {
 			// Each of the host's sessions sends a heartbeat in this time.
 			h.outlierUntil = now + withManyGateways.heartbeatPeriod
 		}
-		if now-h.measuredAt > 2*maxQuarantineDuration {
-			delete(table.byMachine, h.machine)
-		}
 	}
-	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool { return table.byMachine[h.machine] == nil })
-	m.endBackloggedSessions()
+	table.hosts = slices.DeleteFunc(table.hosts, func(h *host) bool {
+		isExpired := now-max(h.measuredAt, h.linkedAt) > 2*maxQuarantineDuration
+		if isExpired {
+			delete(table.byMachine, h.machine)
+			delete(table.byHash, h.machineHash)
+		}
+		return isExpired
+	})
 }
 
-// measureHosts updates the hosts that have a session, and returns their baseline and the median of their recentBytes.
-func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Duration, medianBytes int) {
-	now, table := m.clock.Now, &m.hostTable
-	for _, peer := range m.sessions {
-		h := peer.liveness.host
-		if h == nil || peer.IsClosed() {
-			continue
+// AreMostLinksFast reports whether at most a quarter of the sessions with other machines' brokers were slow at the last
+// tick. A large fleet always has some that are.
+func (m *Manager) AreMostLinksFast() bool { return m.hostTable.areMostLinksFast }
+
+// addHostSample adds a session to the measurements of its host in the current tick.
+func (m *Manager) addHostSample(peer *Peer) {
+	now, h, delay := m.clock.Now, peer.liveness.host, &peer.liveness.delay
+	// A single pause that lasts this long ends the session instead.
+	confirmationDelay := m.selectTiming(peer).quietTimeout + m.tick.interval
+	if !m.wasMeasured(h) {
+		h.roundTrip, h.roundTripBeforeSilence, h.confirmationDelay = 0, 0, confirmationDelay
+		h.measuredAt, h.echoedAt = m.tick.startedAt, now
+		h.opinion, h.hasEchoes, h.isWatched = hostOpinion{}, false, false
+	}
+	h.confirmationDelay = min(h.confirmationDelay, confirmationDelay)
+	h.isWatched = h.isWatched || (peer.rate.isWatched && m.isClusterLarge())
+	roundTrip := peer.EstimateRoundTrip()
+	h.roundTrip = max(h.roundTrip, roundTrip)
+	h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
+	h.hasEchoes = h.hasEchoes || delay.previous != 0
+	if delay.minRoundTrip > 0 {
+		h.distance = min(h.distance, delay.minRoundTrip)
+	}
+	h.queueingPeak = max(h.queueingPeak, delay.estimateQueueing())
+	h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
+	h.recentBytes += peer.trafficBytes
+	if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
+		h.largeFrameUntil = now + peakMemory
+	}
+	peer.trafficBytes, peer.largestCommitBytes = 0, 0
+	m.tick.totals.remoteBrokerCount++
+	if roundTrip-peer.GetDistance() > failover.SlowRoundTrip {
+		m.tick.totals.slowLinkCount++
+	}
+}
+
+// measureHosts runs once per tick, after addHostSample. It updates the hosts' peaks and the table's statistics.
+func (m *Manager) measureHosts() {
+	now, table, tickInterval := m.clock.Now, &m.hostTable, m.tick.interval
+	table.areMostLinksFast = 4*m.tick.totals.slowLinkCount <= m.tick.totals.remoteBrokerCount
+	table.watchedHostCount = 0
+	for _, h := range table.hosts {
+		if h.isWatched && m.wasMeasured(h) {
+			table.watchedHostCount++
 		}
-		if h.measuredAt != now {
-			h.roundTrip, h.roundTripBeforeSilence = 0, 0
-			h.measuredAt, h.echoedAt = now, now
-			h.opinion, h.hasEchoes = hostOpinion{}, false
-			// A single pause that lasts this long ends the session instead.
-			h.confirmationDelay = m.selectTiming(peer).quietTimeout + tickInterval
-		}
-		h.roundTrip = max(h.roundTrip, peer.EstimateRoundTrip())
-		h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
-		h.hasEchoes = h.hasEchoes || peer.liveness.delay.previous != 0
-		if shortest := peer.liveness.delay.minRoundTrip; shortest > 0 {
-			h.distance = min(h.distance, shortest)
-		}
-		h.queueingPeak = max(h.queueingPeak, peer.liveness.delay.estimateQueueing())
-		h.echoedAt = min(h.echoedAt, peer.liveness.echoedAt)
-		h.recentBytes += peer.trafficBytes
-		if max(peer.unconsumedBytes, peer.largestCommitBytes) >= largeFrameBytes {
-			h.largeFrameUntil = now + peakMemory
-		}
-		peer.trafficBytes, peer.largestCommitBytes = 0, 0
 	}
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]
 	decayDivisor := peakMemory / tickInterval
@@ -268,17 +299,20 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		}
 		h.queueingPeak = min(h.queueingPeak-h.queueingPeak/(queueingMemory/tickInterval), maxRememberedPeak)
 		h.recentBytes -= h.recentBytes / int(decayDivisor)
-		if h.measuredAt == now {
-			h.peak = max(h.peak, h.roundTrip)
-			h.updateMaxFastBytes(now)
+		if !m.wasMeasured(h) {
+			continue
+		}
+		h.peak = max(h.peak, h.roundTrip)
+		h.updateMaxFastBytes(now)
+		if table.isReference(h) {
 			table.peaks = append(table.peaks, h.peak)
 			table.byteCounts = append(table.byteCounts, h.recentBytes)
 		}
 	}
 	hostCount := len(table.peaks)
-	table.commonRoundTrip = 0
+	table.commonRoundTrip, table.baseline, table.medianBytes = 0, 0, 0
 	if hostCount == 0 {
-		return 0, 0
+		return
 	}
 	slices.Sort(table.peaks)
 	slices.Sort(table.byteCounts)
@@ -293,5 +327,5 @@ func (m *Manager) measureHosts(tickInterval time.Duration) (baseline time.Durati
 		// While one of three hosts is known to be slow, the next slow one would be the median.
 		baselineIndex = max(hostCount-1-skippedCount, 0)
 	}
-	return table.peaks[baselineIndex], table.byteCounts[medianIndex]
+	table.baseline, table.medianBytes = table.peaks[baselineIndex], table.byteCounts[medianIndex]
 }

@@ -35,7 +35,7 @@ func (m *Manager) measureSteadyDelay() {
 	c := &m.congestion
 	c.samples = c.samples[:0]
 	for _, h := range m.hostTable.hosts {
-		if h.hasRoundTrip(m.clock.Now) {
+		if m.hasRoundTrip(h) {
 			c.samples = append(c.samples, h.roundTrip)
 		}
 	}

@@ -17,7 +17,7 @@ func TestOnlyAConstantRoundTripWithinThePauseLimitIsSteady(t *testing.T) {
 	} {
 		var meter steadyDelayMeter
 		for tickIndex := range time.Duration(60) {
-			meter.addSample(tickIndex*brokerTickInterval, test.initial+tickIndex*test.growth)
+			meter.addSample(tickIndex*shortTickInterval, test.initial+tickIndex*test.growth)
 		}
 		if meter.roundTrip != test.expected {
 			t.Errorf("%s: roundTrip = %s, expected %s", test.name, meter.roundTrip, test.expected)

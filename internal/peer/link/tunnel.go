@@ -58,8 +58,21 @@ func (m *Manager) ListPeers() iter.Seq[*Peer] {
 	}
 }
 
+// samplePeers yields at most maxSampleCount established sessions, spread evenly over peers. Their median stands for
+// that of all, at a cost that does not grow with the cluster.
+func samplePeers(peers []*Peer) iter.Seq[*Peer] {
+	const maxSampleCount = 128
+	return func(yield func(*Peer) bool) {
+		for index := 0; index < len(peers); index += (len(peers) + maxSampleCount - 1) / maxSampleCount {
+			if peers[index].state == sessionEstablished && !yield(peers[index]) {
+				return
+			}
+		}
+	}
+}
+
 // ReleaseConn ends an accepted session that has received nothing, and leaves its connection open.
-func (p *Peer) ReleaseConn() { p.state = sessionClosed }
+func (p *Peer) ReleaseConn() { p.state, p.manager.tick.hasClosedSessions = sessionClosed, true }
 
 func (p *Peer) hasSocket() bool { return !p.isLocal && p.tunnel == nil }
 

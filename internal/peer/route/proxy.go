@@ -38,15 +38,14 @@ func (t *Table) Poll(now time.Duration) {
 // announceUnlinkedBrokers lists a broker that two searches in a row find unlinked, which is after the elections
 // that follow its crash.
 func (t *Table) announceUnlinkedBrokers() {
-	p, brokers := &t.proxies, t.links.GetDirectory().Brokers
-	var unlinked, confirmed []wire.NodeID
-	for index := range brokers {
-		if id := brokers[index].ID; t.links.GetPeer(id) == nil {
-			unlinked = append(unlinked, id)
-			if slices.Contains(p.unlinked, id) {
-				confirmed = append(confirmed, id)
-			}
-		}
+	p, unlinked := &t.proxies, t.links.ListUnlinkedBrokers()
+	confirmed := unlinked
+	if !slices.Equal(unlinked, p.unlinked) {
+		previous := slices.Sorted(slices.Values(p.unlinked))
+		confirmed = slices.DeleteFunc(slices.Clone(unlinked), func(id wire.NodeID) bool {
+			_, wasUnlinked := slices.BinarySearch(previous, id)
+			return !wasUnlinked
+		})
 	}
 	p.unlinked = unlinked
 	if !p.isAnnouncementStale && slices.Equal(confirmed, p.announced) {

@@ -35,6 +35,9 @@ func (t *Table) announceSlowBrokers() {
 
 // selectBrokers returns the linked brokers that satisfy predicate.
 func (t *Table) selectBrokers(predicate func(link.Session) bool) (ids []wire.NodeID) {
+	if !t.links.MayHaveSlowPeers() {
+		return nil
+	}
 	brokers := t.links.GetDirectory().Brokers
 	for index := range brokers {
 		if peer := t.links.GetPeer(brokers[index].ID); peer != nil && predicate(peer) {

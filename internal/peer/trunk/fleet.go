@@ -84,7 +84,7 @@ func (t *Trunks) updateFleet() {
 			f.addNode(&peer.Info)
 		}
 	}
-	t.planner.fleet = f
+	t.planner.fleet, t.planner.hasNewGateways, t.planner.isAdviceStale = f, false, true
 }
 
 // countTrunks returns the number of trunks between a machine with brokers and another one (journal/trunks.md).
@@ -119,6 +119,10 @@ func (t *Trunks) countTrunksTo(node wire.NodeID) int {
 
 // adviseGateways runs on brokers.
 func (t *Trunks) adviseGateways() {
+	if !t.planner.isAdviceStale {
+		return
+	}
+	t.planner.isAdviceStale = false
 	f, advised := t.planner.fleet, map[*link.Peer]int{}
 	for peer := range t.links.ListPeers() {
 		if isBroker(&peer.Info) {

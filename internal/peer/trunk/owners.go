@@ -118,16 +118,14 @@ func (t *Trunks) replaceLostOwner(owner *link.Peer, hasFailed bool) {
 	}
 }
 
-// rebalanceOwners returns trunks to their preferred owners, so that takeovers do not pile them on a few nodes.
-func (t *Trunks) rebalanceOwners(ranking ownerRanking) {
-	for _, r := range t.table.routes {
-		r.misplacedCount++
-		if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
-			r.misplacedCount = 0
-		}
-		// One plan may see a sibling's short stall, which shifts the ranks.
-		if r.misplacedCount > 1 {
-			t.takeOver(r)
-		}
+// rebalanceOwner returns a trunk to its preferred owner, so that takeovers do not pile them on a few nodes.
+func (t *Trunks) rebalanceOwner(ranking ownerRanking, r *route) {
+	r.misplacedCount++
+	if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
+		r.misplacedCount = 0
+	}
+	// One plan may see a sibling's short stall, which shifts the ranks.
+	if r.misplacedCount > 1 {
+		t.takeOver(r)
 	}
 }

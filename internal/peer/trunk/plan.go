@@ -22,6 +22,8 @@ const (
 	maxDialsPerTick = 4
 	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
 	ringWait = 300 * time.Millisecond
+	// maxPlannedRoutesPerPoll bounds one Poll. The links' tick of a cluster with more routes has several Polls.
+	maxPlannedRoutesPerPoll = 64
 )
 
 var errMovedToTrunk = errors.New("the session moves into a trunk")
@@ -38,6 +40,13 @@ type machineDials struct {
 type planner struct {
 	fleet                 *fleet
 	startedAt, nextPlanAt time.Duration
+	// hasNewGateways is set if a gateway's session has started or ended since fleet was built, and isAdviceStale if
+	// fleet is newer than advised.
+	hasNewGateways, isAdviceStale bool
+	// unplannedRoutes is what the current plan has yet to visit.
+	unplannedRoutes []*route
+	// dialedSockets has the sessions for which this node has dialed a TCP connection.
+	dialedSockets []*link.Peer
 
 	dials map[string]*machineDials
 	// requested has the elements of dials that have missing brokers.
@@ -175,13 +184,15 @@ func (t *Trunks) checkAnswer(dialed *wire.NodeInfo, answer *wire.Handshake) bool
 	return false
 }
 
-func (t *Trunks) runPlan() {
+func (t *Trunks) startPlan() {
 	p := &t.planner
-	if t.clock.Now < p.nextPlanAt {
+	if t.clock.Now < p.nextPlanAt || len(p.unplannedRoutes) > 0 {
 		return
 	}
 	p.nextPlanAt = t.clock.Now + planInterval
-	t.updateFleet()
+	if t.getFleet(); p.hasNewGateways {
+		t.updateFleet()
+	}
 	maps.DeleteFunc(p.needsSocket, func(id wire.NodeID, _ bool) bool { return p.fleet.brokers[id] == nil || t.isReachable(id) })
 	maps.DeleteFunc(p.dials, func(_ string, dials *machineDials) bool {
 		return t.clock.GetRunningTime()-dials.requestedAt > 2*planInterval
@@ -191,22 +202,34 @@ func (t *Trunks) runPlan() {
 	} else {
 		t.keepSiblingRings()
 	}
-	ranking := t.rankSiblings()
-	t.rebalanceOwners(ranking)
-	t.fillSlots(ranking)
+	p.unplannedRoutes = slices.Clone(t.table.routes)
+	t.continuePlan()
 	t.moveSessionsIntoTrunks()
 }
 
-// fillSlots dials the further trunks to the machines that have their first.
-func (t *Trunks) fillSlots(ranking ownerRanking) {
-	for _, r := range t.table.routes {
-		machine, trunkCount := r.remoteOwner.Machine, t.countTrunksTo(r.remoteOwner.ID)
-		if trunkCount < 2 {
-			continue
+func (t *Trunks) continuePlan() {
+	p := &t.planner
+	if len(p.unplannedRoutes) == 0 {
+		return
+	}
+	ranking, routeCount := t.rankSiblings(), min(len(p.unplannedRoutes), maxPlannedRoutesPerPoll)
+	for _, r := range p.unplannedRoutes[:routeCount] {
+		if t.table.routesByID[r.ID] == r {
+			t.rebalanceOwner(ranking, r)
+			t.fillSlot(ranking, r)
 		}
-		if slot := t.computeRank(ranking, machine); slot < trunkCount && !t.hasTrunk(machine, slot) {
-			t.dialTrunk(*t.selectRemoteOwner(machine, slot), uint16(slot), 1)
-		}
+	}
+	p.unplannedRoutes = p.unplannedRoutes[routeCount:]
+}
+
+// fillSlot dials a further trunk to the machine that r reaches.
+func (t *Trunks) fillSlot(ranking ownerRanking, r *route) {
+	machine, trunkCount := r.remoteOwner.Machine, t.countTrunksTo(r.remoteOwner.ID)
+	if trunkCount < 2 {
+		return
+	}
+	if slot := t.computeRank(ranking, machine); slot < trunkCount && !t.hasTrunk(machine, slot) {
+		t.dialTrunk(*t.selectRemoteOwner(machine, slot), uint16(slot), 1)
 	}
 }
 
@@ -214,9 +237,9 @@ func (t *Trunks) fillSlots(ranking ownerRanking) {
 // the tiers take each for a short failure.
 func (t *Trunks) moveSessionsIntoTrunks() {
 	var movable *link.Peer
-	for peer := range t.links.ListPeers() {
+	for _, peer := range t.planner.dialedSockets {
 		switch id := peer.Info.ID; {
-		case !peer.HasDialedSocket() || t.countTrunksTo(id) == 0:
+		case t.countTrunksTo(id) == 0:
 		case t.isReachable(id):
 			movable = peer
 		default:

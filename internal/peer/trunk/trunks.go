@@ -18,6 +18,7 @@ package trunk
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -91,6 +92,7 @@ func (t *Trunks) GetStatistics() Statistics { return t.statistics }
 // beside the links' tick.
 func (t *Trunks) Poll() {
 	t.dialMissingTrunks()
+	t.continuePlan()
 	if t.clock.Now < t.nextCheckAt {
 		return
 	}
@@ -98,7 +100,7 @@ func (t *Trunks) Poll() {
 	t.checkConnections()
 	t.replaceStalledOwners()
 	t.endUnreachableTunnels()
-	t.runPlan()
+	t.startPlan()
 }
 
 // Flush runs after the tiers' Poll, and passes their frames to the trunks.
@@ -115,7 +117,11 @@ func (t *Trunks) Flush() {
 func (t *Trunks) HandlePeerUp(session link.Session) {
 	peer := session.(*link.Peer)
 	if !isBroker(&peer.Info) {
+		t.planner.hasNewGateways = true
 		t.planner.nextPlanAt = t.clock.Now // A new gateway waits for its advice.
+	}
+	if peer.HasDialedSocket() {
+		t.planner.dialedSockets = append(t.planner.dialedSockets, peer)
 	}
 	if peer.IsLocal() && peer.Info.ID != t.self.ID {
 		t.addSibling(peer)
@@ -124,7 +130,12 @@ func (t *Trunks) HandlePeerUp(session link.Session) {
 
 // HandlePeerDown implements link.Observer.
 func (t *Trunks) HandlePeerDown(session link.Session) {
-	if session.IsLocal() {
-		t.removeSibling(session.(*link.Peer))
+	p, peer := &t.planner, session.(*link.Peer)
+	p.hasNewGateways = p.hasNewGateways || !isBroker(&peer.Info)
+	if peer.HasDialedSocket() {
+		p.dialedSockets = slices.DeleteFunc(p.dialedSockets, func(other *link.Peer) bool { return other == peer })
+	}
+	if peer.IsLocal() {
+		t.removeSibling(peer)
 	}
 }
