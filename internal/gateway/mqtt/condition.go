@@ -44,16 +44,16 @@ func findCondition(request *packet.Publish) *wire.Position {
 }
 
 // answerConflict handles an outcome with wire.StatusConditionFailed.
-func (c *connection) answerConflict(ack *pendingAck, outcome *producer.Outcome) {
+func (i *inbox) answerConflict(ack *pendingAck, outcome *producer.Outcome) {
 	ack.isDue = true
 	ack.refusal = &packet.Error{Reason: packet.ReasonImplementationError, Detail: wire.DescribeConflict(outcome.Position)}
 	if !ack.isDuplicate {
 		ack.isConflict, ack.position = true, outcome.Position
 	} else {
 		// The publish may conflict with its own first copy, which had another counter or is no longer on record.
-		ack.refusal = c.qualifyRefusal(ack, ack.refusal)
+		ack.refusal = ack.qualifyRefusal(ack.refusal)
 	}
-	c.saveRefusal(ack, outcome.Request.Topic, computeOutcomeDigest(ack, &outcome.Request), false)
+	i.saveRefusal(ack, outcome.Request.Topic, computeOutcomeDigest(ack, &outcome.Request), false)
 }
 
 // buildConditionProperties returns the properties of the answer to a conditional publish.

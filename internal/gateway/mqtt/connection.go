@@ -1,246 +1,206 @@
 package mqtt
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// maxConnectBytes admits the largest will and a token, and keeps a connection that has not
-// authenticated from holding more.
-const maxConnectBytes = 128 << 10
-
-// phase is the progress of a connection, whether or not it is still open.
-type phase uint8
-
-const (
-	phaseNew phase = iota
-	// phaseConnecting lasts from the CONNECT to the CONNACK.
-	phaseConnecting
-	phaseConnected
-	// phaseRefused follows a handshake that did not end with a successful CONNACK.
-	phaseRefused
-)
-
-// connection is one MQTT client. The fields that each delivery uses come first.
+// connection is one MQTT client. It passes each packet and each event to the part that has the job, and does only what
+// takes several parts: the session's record (record_source.go), a move (move.go) and the close (closing.go).
+//
+//	Part             Job                                                        Uses
+//	client           the socket, and the terms of the CONNECT
+//	decoder          splits the input into packets, and pauses it               client
+//	session          owns and saves the session's record                        client
+//	will             stores, schedules or cancels the will                      session
+//	handshake        claims the session, from the CONNECT to the CONNACK        session, will
+//	inbox            stores and answers the client's publishes                  decoder, session, will
+//	window           tracks each delivery until the client has acknowledged it  session
+//	outbox           chooses and writes the next delivery                       window
+//	subscriptionSet  reads the messages of each subscription                    outbox
+//	pinner           keeps the cursors valid while the client is away           subscriptionSet
+//	requestQueue     answers SUBSCRIBE and UNSUBSCRIBE                          pinner
+//
+// A part uses only parts above it in this table. What it needs from the others is a small interface next to its type.
+// The parts are values, so that an idle client costs one allocation, and those of a delivery come first.
 type connection struct {
-	subscriber egress.Subscriber
-	server     *Server
-	version    packet.Version
-	phase      phase
-	// sendsPositions is the client's user property "positions", and sendsDetails its Request Problem Information.
-	sendsPositions, sendsDetails bool
-	// maxPacketBytes is the client's Maximum Packet Size.
-	maxPacketBytes uint32
-	outbox         outbox
-	subscriptions  subscriptionSet
-	aliases        aliasTable
-	gateway.Client
+	outbox        outbox
+	subscriptions subscriptionSet
+	client        client
+	session       session
+	decoder       decoder
+	inbox         inbox
+	will          will
+	pins          pinner
+	requests      requestQueue
+}
 
-	session session
-	inbox   inbox
-	will    will
-	// requests holds the SUBSCRIBE and UNSUBSCRIBE packets that are not answered yet, if there are any.
-	requests *requestQueue
-	// expiredToken is nil unless the token has expired while packets waited.
-	expiredToken *expiredToken
+func newConnection(s *Server, conn stream.Conn) *connection {
+	c := &connection{client: client{server: s, openedAt: s.clock.Now - stream.GetRequestAge(conn)}}
+	c.decoder = decoder{client: &c.client}
+	c.session = session{client: &c.client, source: c}
+	c.will = will{session: &c.session}
+	c.inbox = inbox{client: &c.client, decoder: &c.decoder, session: &c.session, will: &c.will, closer: c}
+	c.resetDeliveries()
+	c.pins = pinner{set: &c.subscriptions}
+	c.requests = requestQueue{set: &c.subscriptions, pins: &c.pins}
+	c.client.subscriber.Sink = &c.subscriptions
+	s.gateway.Register(&c.client.Client, conn, c)
+	return c
+}
 
-	// closeReason replaces the reason code that SendFailure derives from a status.
-	closeReason packet.Reason
-	// isMoving is set once the gateway drains or is isolated, and isTakenOver once another connection claims the session.
-	isMoving, isTakenOver bool
-	// awaitsDisconnect delays the close of a moving connection, and hasBufferedDisconnect leaves it to that packet.
-	awaitsDisconnect, hasBufferedDisconnect bool
-	// hasUnreadPacket is set while a packet waits. isSkippingPackets is set by DelayClose, and hasSkippedData by input since the last check.
-	hasUnreadPacket, isSkippingPackets, hasSkippedData bool
-	// isCompletingDeliveries precedes isMoving. No further QoS 2 delivery starts, and in a drain none at QoS 1.
-	isCompletingDeliveries bool
-	// isClosing is set from HandleClose until the release of the session begins.
-	isClosing bool
-	// hasDisconnectedNormally is set by a DISCONNECT without a failure code.
-	hasDisconnectedNormally bool
-	hasPublished            bool
-	memberLimits            memberLimits
+// resetDeliveries leaves the connection without a subscription or a delivery.
+func (c *connection) resetDeliveries() {
+	c.outbox = outbox{client: &c.client, session: &c.session}
+	c.outbox.window = window{client: &c.client, session: &c.session, sink: &c.outbox}
+	c.subscriptions = subscriptionSet{client: &c.client, session: &c.session, outbox: &c.outbox}
+	c.client.usesNoLocal = false
 }
 
 // HandleData implements stream.Handler.
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
-	if c.isSkippingPackets {
-		return c.skipPackets(data)
+	if c.decoder.state != inputSkipped {
+		c.client.NoteData(c.client.subscriber.CountSubscriptions())
+		c.session.checkLease()
+		consumedBytes = c.decoder.decode(data, c)
+		c.inbox.closeSaveBatch()
+		c.outbox.expediteAcknowledgments()
+		c.outbox.window.releaseDeliveries()
+		c.outbox.resumeDeliveries()
+		c.closeIfDeliveriesAreComplete()
+		if c.decoder.state != inputSkipped && c.client.IsClosed() {
+			return len(data)
+		}
 	}
-	c.NoteData(c.subscriber.CountSubscriptions())
-	c.checkSessionLease()
-	c.hasUnreadPacket = false
-	if c.expiredToken == nil {
-		consumedBytes = c.handlePackets(data)
-	} else {
-		consumedBytes = c.handleArrivedInput(data)
-	}
-	c.inbox.hasUnhandledInput = consumedBytes < len(data) || c.inbox.oversizedBytes > 0
-	c.inbox.isSaveBatchOpen, c.hasUnreadPacket = false, c.hasUnreadPacket || !c.CanRead()
-	c.limitPipelinedInput()
-	c.expediteAcknowledgments()
-	c.releaseDeliveries()
-	c.resumeDeliveries()
-	c.closeIfDeliveriesAreComplete()
-	if c.isSkippingPackets {
-		return consumedBytes + c.skipPackets(data[consumedBytes:])
-	}
-	if c.IsClosed() {
-		return len(data)
+	if c.decoder.state == inputSkipped {
+		consumedBytes += c.decoder.skipPackets(data[consumedBytes:], c)
 	}
 	return consumedBytes
 }
 
-// handlePackets stops at a packet that is incomplete or has to wait.
-func (c *connection) handlePackets(data []byte) (consumedBytes int) {
-	consumedBytes = c.inbox.discardOversizedBytes(data)
-	for c.CanRead() && consumedBytes < len(data) {
-		if c.isMoving && c.isSearchingDisconnect(data[consumedBytes:]) {
-			c.hasUnreadPacket = true
-			break
-		}
-		packetBytes, err := c.handleNextPacket(data[consumedBytes:])
-		if err != nil {
-			c.disconnect(err)
-		}
-		if packetBytes == 0 {
-			break
-		}
-		consumedBytes += packetBytes
-	}
-	return consumedBytes
-}
-
-// handleNextPacket returns packetBytes = 0 if the packet is incomplete or has to wait. Whatever ends
-// the wait calls ResumeProposals, and the packet is then offered again.
-func (c *connection) handleNextPacket(data []byte) (packetBytes int, err *packet.Error) {
-	if c.phase == phaseConnecting {
-		c.session.confirmation.pipelinedUntil = stream.Never
-		c.PauseProposals()
-		return 0, nil
-	}
-	limitBytes := c.server.maxPacketBytes
-	if c.phase == phaseNew {
-		limitBytes = maxConnectBytes
-		if packet.Type(data[0]>>4) != packet.TypeConnect {
-			return 0, packet.NewError(packet.ReasonProtocolError, "the connection starts with %.16q, expected an MQTT CONNECT", data)
-		}
-	}
-	request, packetBytes, err := packet.Split(data, limitBytes)
-	if err != nil && err.Reason == packet.ReasonPacketTooLarge && request.Type == packet.TypePublish {
-		return c.refuseOversizedPublish(data, err)
-	}
-	if packetBytes == 0 {
-		return 0, err
-	}
-	isHandled, err := c.handlePacket(request)
-	if err == nil && c.phase == phaseConnected {
-		c.recordConfirmingPacket(request.Type)
-	}
-	if !isHandled {
-		c.PauseProposals()
-		return 0, nil
-	}
-	return packetBytes, err
-}
-
+// handlePacket implements packetHandler.
 func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *packet.Error) {
-	if err := request.CheckFlags(c.version); err != nil {
-		return true, err
-	}
-	switch request.Type {
-	case packet.TypePublish:
-		c.recordPublishing()
-		return c.handlePublish(request)
-	case packet.TypePuback, packet.TypePubrec, packet.TypePubcomp:
-		return true, c.handleAcknowledgment(request)
-	case packet.TypePubrel:
-		return c.handlePubrel(request.Body)
-	case packet.TypeSubscribe, packet.TypeUnsubscribe:
-		return c.handleSubscribe(request)
-	case packet.TypePingreq:
-		if len(request.Body) > 0 {
-			return true, packet.NewError(packet.ReasonMalformed, "PINGREQ has a body of %d bytes, expected none", len(request.Body))
-		}
-		c.handlePing()
-		return true, nil
-	case packet.TypeDisconnect:
-		return c.handleDisconnect(request.Body)
-	case packet.TypeConnect:
-		if c.phase == phaseNew {
-			return true, c.handleConnect(request.Body)
-		}
+	isHandled = true
+	switch {
+	case request.Type == packet.TypePublish:
+		isHandled, err = c.handlePublish(request)
+	case request.Type == packet.TypePuback || request.Type == packet.TypePubrec || request.Type == packet.TypePubcomp:
+		err = c.outbox.handleAcknowledgment(request)
+	case request.Type == packet.TypePubrel:
+		isHandled, err = c.inbox.handlePubrel(request.Body)
+	case request.Type == packet.TypeSubscribe || request.Type == packet.TypeUnsubscribe:
+		isHandled, err = c.requests.handleSubscribe(request)
+	case request.Type == packet.TypePingreq:
+		err = c.decoder.handlePing(request.Body)
+	case request.Type == packet.TypeDisconnect:
+		isHandled, err = c.handleDisconnect(request.Body)
+	case request.Type == packet.TypeConnect && c.client.phase == phaseNew:
+		err = c.handleConnect(request.Body)
 	default:
+		err = packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
 	}
-	return true, packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
+	if err == nil && c.client.phase == phaseConnected && c.session.confirmation.isPending() {
+		c.session.recordConfirmingPacket(request.Type, c.decoder.mayBePipelined(), c.inbox.isAnswered())
+	}
+	return isHandled, err
 }
 
-func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.Error) {
-	reason, properties, err := packet.DecodeDisconnect(body, c.version)
+func (c *connection) handleConnect(body []byte) *packet.Error {
+	var request packet.Connect
+	err := request.Decode(body)
+	c.client.phase, c.client.version = phaseAuthenticating, request.Version
+	c.client.maxPacketBytes = request.Properties.GetInteger(packet.MaximumPacketSize, math.MaxInt32)
 	if err != nil {
-		return true, err
+		return err
 	}
-	expiry, hasExpiry := properties.Find(packet.SessionExpiry)
-	if expiry.Integer > 0 && !c.session.wasPersistent {
-		return true, packet.NewError(packet.ReasonProtocolError, "DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
+	if name, found := request.Properties.FindUser(propertyProducerID); found {
+		c.inbox.producerHash = hashProducerName(name)
 	}
-	c.hasDisconnectedNormally = !reason.IsFailure()
-	if reason == packet.ReasonSuccess && !c.will.replacesPublish {
-		c.discardWill()
+	c.pins.resetPins()
+	h := &handshake{client: &c.client, session: &c.session, will: &c.will, owner: c}
+	return h.authenticate(&request)
+}
+
+// register implements handshakeOwner.
+func (c *connection) register() { c.client.server.connections[c.client.token] = c }
+
+// start implements handshakeOwner.
+func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
+	if cause != nil {
+		c.outbox.endSessionAfterBacklog(*cause)
 	}
-	// The session must include the subscriptions that the client asked for before.
-	if c.requests != nil && !c.isSkippingPackets {
+	c.outbox.window.repeatReleases()
+	c.subscriptions.startResumedSubscriptions()
+	c.requests.resumePendingEntries()
+	c.outbox.resumeDeliveries()
+	if c.outbox.window.isSentUntilEstimated {
+		c.outbox.window.awaitRepetitions(false)
+	}
+	c.pins.start(min(c.outbox.window.sentUntilUnixMicro, cmp.Or(savedAtUnixMicro, c.client.server.clock.UnixMicro)))
+	c.scheduleMaintenance()
+	c.will.scheduleRenewal()
+	c.client.ResumeProposals()
+}
+
+func (c *connection) scheduleMaintenance() {
+	s := c.client.server
+	saveAt := s.findPeriodEnd(c.session.shard, s.getSaveInterval(), s.clock.Now)
+	s.timers.Add(saveAt, c.client.bindWeakly(func(c *connection) {
+		if c.session.checkLease(); !c.client.IsClosed() {
+			c.outbox.window.trimInFlight()
+			c.session.savePeriodically()
+			c.scheduleMaintenance()
+		}
+	}))
+}
+
+// canAcceptPublish lets a publish follow the client's earlier subscribes, so that it receives its own message.
+func (c *connection) canAcceptPublish() bool {
+	isLeftToNextGateway := c.client.move == moveAwaitsDisconnect || c.client.move == moveAwaitsAnswers
+	return c.requests.isIdle() && !isLeftToNextGateway && c.inbox.hasCapacity()
+}
+
+func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
+	if !c.client.hasPublished {
+		c.client.hasPublished = true
+		c.outbox.window.updateCrashReset()
+	}
+	if !c.canAcceptPublish() {
 		return false, nil
 	}
-	if hasExpiry {
-		c.setSessionExpiry(expiry.Integer)
-		c.session.hasFinalExpiry = true
-		// The release can wait for another shard, behind a publish or the will, and the next connection does not.
-		c.server.schedule(slowCancellationDelay, func() {
-			if !c.session.isReleased {
-				c.saveDisconnect(func() {})
-			}
-		})
+	var request packet.Publish
+	if err = request.Decode(raw, c.client.version); err == nil {
+		err = c.client.resolveAlias(&request)
 	}
-	c.Release()
-	c.closeAfterWillCancellation()
-	return true, nil
+	switch {
+	case err != nil:
+		return true, c.inbox.refuseFaultyPublish(&request, err, 0)
+	case string(request.Topic) == retryTopic:
+		err = c.subscriptions.handleRetryRequest(string(request.Payload))
+		c.inbox.answerRetryRequest(&request, err)
+		return true, err
+	case string(request.Topic) == tokenTopic:
+		c.refreshToken(&request)
+		return true, nil
+	}
+	return c.inbox.handlePublish(&request, len(raw.Body))
 }
 
-// sendAnswer adds detail as the Reason String if the client allows it. Properties that would exceed the
-// client's packet size are left out.
-func (c *connection) sendAnswer(answer *packet.Answer, detail string, urgency stream.Urgency) {
-	if c.IsClosed() {
-		return // DelayClose keeps the socket open, but no packet may follow a DISCONNECT (MQTT-3.14.4-1).
+// handleOversizedPublish implements packetHandler.
+func (c *connection) handleOversizedPublish(oversized *oversizedPublish) (isHandled bool, err *packet.Error) {
+	if !c.canAcceptPublish() {
+		return false, nil
 	}
-	const maxDetailBytes = 2 << 10
-	if detail != "" && (c.sendsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
-		answer.Properties = answer.Properties.AddBytes(packet.ReasonString, sanitizeString(detail[:min(len(detail), maxDetailBytes)]))
-	}
-	buffer := c.Conn.Buffer(len(answer.Properties) + len(answer.Reasons))
-	extended := answer.Append(buffer, c.version)
-	if len(extended)-len(buffer) > int(c.maxPacketBytes) {
-		answer.Properties = nil
-		extended = answer.Append(buffer, c.version)
-	}
-	c.outbox.writtenBytes += uint64(len(extended) - len(buffer))
-	c.Conn.Commit(extended, urgency)
+	return true, c.inbox.refuseOversizedPublish(oversized)
 }
 
-// SendGoAway implements gateway.Protocol. MQTT has no such packet, so the connection closes as soon as
-// no PUBLISH or PUBREL awaits its answer.
-func (c *connection) SendGoAway() {
-	c.HandOverMembers(c.listMembers(), c.closeAfterExactlyOnceDeliveries)
-}
-
-func (c *connection) closeAfterAnswers() {
-	if !c.isMoving && c.will.isPending {
-		c.awaitDisconnect()
-	}
-	c.isMoving = true
-	c.sendDueAcks()
+// SendFailure implements gateway.Protocol.
+func (c *connection) SendFailure(status wire.Status, detail string) {
+	c.client.sendFailure(status, detail)
 }
 
 // SendHeartbeat implements gateway.Protocol. An MQTT server only answers pings.
@@ -248,51 +208,6 @@ func (c *connection) SendHeartbeat() {}
 
 // HandleDrain implements stream.Handler.
 func (c *connection) HandleDrain() {
-	c.NoteDrain()
-	c.resumeDeliveries()
-}
-
-// HandleClose implements stream.Handler.
-func (c *connection) HandleClose(error) {
-	c.Release()
-	c.stopSubscriptions()
-	c.dropPendingRequests()
-	c.releaseAllCopies()
-	statistics := &c.server.statistics
-	if c.phase == phaseConnected {
-		statistics.ConnectionCount--
-		if c.session.wasPersistent {
-			statistics.PersistentSessionCount--
-		}
-		if !c.hasDisconnectedNormally && c.getAge() >= stormWindow {
-			c.server.countConnectionLoss()
-		}
-	}
-	statistics.ClosingCount++
-	// A handshake may wait for its will's shard for longer than a takeover waits for the session's release.
-	isStoringWill := c.phase == phaseConnecting && c.session.isOwned && !c.will.replacesEarlier
-	if isStoringWill || c.session.token != 0 && c.IsBanned() {
-		c.discardWill()
-	}
-	c.isClosing = true
-	c.continueClosing()
-}
-
-// continueClosing settles the will and releases the session, once the handshake and all accepted
-// publishes, except late ones, have ended. The will therefore follows the client's last message.
-func (c *connection) continueClosing() {
-	c.endResolvedLatePublishes()
-	if !c.isClosing || c.phase == phaseConnecting || c.inbox.hasUnresolved() && c.inbox.late == nil || c.will.isCancelling {
-		return
-	}
-	c.isClosing = false
-	c.settleWill(func() {
-		c.will.hold.release()
-		c.releaseSession(func() {
-			c.awaitLatePublishes(func() {
-				delete(c.server.connections, c.session.token)
-				c.server.statistics.ClosingCount--
-			})
-		})
-	})
+	c.client.NoteDrain()
+	c.outbox.resumeDeliveries()
 }

@@ -33,17 +33,14 @@ func (r *sessionRecord) getConnectionID() connectionID {
 	return connectionID{r.producer, r.lastCounter / countersPerConnection}
 }
 
-// getAge returns an upper bound of the time since the client sent its CONNECT.
-func (c *connection) getAge() time.Duration { return c.server.clock.Now - c.session.openedAt }
-
-// readOpeningClock returns sessionRecord.openedAt. A record's age omits the time of a failover, so the connection's age is also
-// measured by the clock of a follower of its shard, which outlives the leader.
-func (c *connection) readOpeningClock() (reading clockReading) {
-	host := c.server.gateway
-	route := host.Routes.GetRoute(c.session.shard)
+// readOpeningClock returns sessionRecord.openedAt. A record's age omits the time of a failover, so the connection's age
+// is also measured by the clock of a follower of its shard, which outlives the leader.
+func (s *session) readOpeningClock() (reading clockReading) {
+	host := s.client.server.gateway
+	route := host.Routes.GetRoute(s.shard)
 	for _, node := range route.Replicas {
 		if _, upper, found := host.Links.GetClockBounds(node); found && (reading.node == 0 || reading.node == route.Leader) {
-			reading = clockReading{node, upper - c.getAge()}
+			reading = clockReading{node, upper - s.client.getAge()}
 		}
 	}
 	return reading
@@ -51,12 +48,12 @@ func (c *connection) readOpeningClock() (reading clockReading) {
 
 // awaitAbandonedClose sets mayBeAbandoned, and then calls next.
 func (h *handshake) awaitAbandonedClose(next func()) {
-	if !stream.IsHandshakeAgeUnknown(h.Conn) {
+	if !stream.IsHandshakeAgeUnknown(h.client.Conn) {
 		next()
 		return
 	}
-	h.server.schedule(abandonedCloseDelay, func() {
-		h.mayBeAbandoned = h.IsClosed() || stream.HasPeerClosed(h.Conn)
+	h.client.server.schedule(abandonedCloseDelay, func() {
+		h.mayBeAbandoned = h.client.IsClosed() || stream.HasPeerClosed(h.client.Conn)
 		next()
 	})
 }
@@ -67,9 +64,9 @@ func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Durati
 	if stored.getConnectionID() == h.predecessor {
 		return false
 	}
-	age, hasPeerClosed := h.getAge(), stream.HasPeerClosed(h.Conn)
+	age, hasPeerClosed := h.client.getAge(), stream.HasPeerClosed(h.client.Conn)
 	storedAge := stored.connectionAge + recordAge
-	if lower, _, found := h.server.gateway.Links.GetClockBounds(stored.openedAt.node); found {
+	if lower, _, found := h.client.server.gateway.Links.GetClockBounds(stored.openedAt.node); found {
 		storedAge = max(storedAge, lower-stored.openedAt.clock)
 	}
 	switch {
@@ -87,26 +84,8 @@ func (h *handshake) mayBeSuperseded(stored *sessionRecord, recordAge time.Durati
 // inheritFence keeps the record, and with it the producer, for as long as an earlier connection may publish. One
 // without a final save may be in a paused gateway, and stops only when its lease ends.
 func (h *handshake) inheritFence(stored *sessionRecord) {
-	h.session.fencedUntil = h.server.clock.Now + stored.fenceDuration
+	h.session.fencedUntil = h.client.server.clock.Now + stored.fenceDuration
 	if stored.owner != 0 {
-		h.session.fencedUntil = h.server.clock.Now + h.server.getSessionLease()
+		h.session.fencedUntil = h.client.server.clock.Now + h.client.server.getSessionLease()
 	}
-}
-
-// getReleasedTimeToLive returns how long the record stays after the release. Beyond getStateLifetime, it only passes
-// the producer and the will to the next connection.
-func (c *connection) getReleasedTimeToLive() time.Duration {
-	timeToLive := c.getStateLifetime()
-	timeToLive = max(timeToLive, leaseMargin, c.session.fencedUntil-c.server.clock.Now, c.getLatePubackTimeout())
-	if c.will.isPending {
-		// The will's shard counts no time while it has no leader.
-		timeToLive = max(timeToLive, c.getWillDelay()+leaseMargin)
-	}
-	if c.will.isUnsettled && c.phase == phaseConnected {
-		timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
-	}
-	if c.will.isPending && !c.will.isDelayed {
-		timeToLive = max(timeToLive, c.getWillLease())
-	}
-	return timeToLive
 }

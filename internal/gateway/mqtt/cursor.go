@@ -8,17 +8,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// sessionCursor is the one form in which a session keeps a topic's wire.Position and a filter's wire.ShardCursor.
-// For a filter, Epoch is the generation and Sequence the offset.
-type sessionCursor struct{ Epoch, Sequence uint64 }
-
-func (c sessionCursor) precedes(other sessionCursor) bool {
-	return wire.Position(c).Before(wire.Position(other))
-}
-
-func convertShardCursor(cursor wire.ShardCursor) sessionCursor {
-	return sessionCursor(cursor.ConvertToPosition())
-}
+// A session keeps each cursor as a wire.Position. For a filter, Epoch is the shard's generation and Sequence its
+// offset.
 
 // The upper half of a filter's Epoch is 0, except in a provisional cursor (wire.MakeProvisionalSpan), where it is the
 // Unix time in seconds of the SUBSCRIBE. It is by getCursorTime of the connection that has saved the cursor.
@@ -28,20 +19,21 @@ const provisionalTimeShift = 32
 const provisionalTimeMargin = 2*time.Second + maxClockOffset
 
 // convertToCursor returns the cursor at the end of span.
-func (c *connection) convertToCursor(span wire.Span) sessionCursor {
-	cursor := convertShardCursor(span.GetEnd())
+func (s *session) convertToCursor(span wire.Span) wire.Position {
+	cursor := span.GetEnd().ConvertToPosition()
 	if _, isProvisional := span.GetProvisionalClock(); isProvisional {
-		cursor.Epoch |= uint64(c.getCursorTime().Add(-provisionalTimeMargin).Unix()) << provisionalTimeShift
+		cursor.Epoch |= uint64(s.getCursorTime().Add(-provisionalTimeMargin).Unix()) << provisionalTimeShift
 	}
 	return cursor
 }
 
 // convertToSpan is the inverse of convertToCursor.
-func (c *connection) convertToSpan(shard wire.ShardID, saved sessionCursor) wire.Span {
-	cursor := wire.ConvertToShardCursor(wire.Position(saved))
+func (s *session) convertToSpan(shard wire.ShardID, saved wire.Position) wire.Span {
+	cursor := wire.ConvertToShardCursor(saved)
 	if unixSeconds := int64(saved.Epoch >> provisionalTimeShift); unixSeconds != 0 {
-		if age := c.getCursorTime().Sub(time.Unix(unixSeconds, 0)); age >= provisionalTimeMargin && age <= wire.MaxProvisionalAge {
-			return wire.MakeProvisionalSpan(shard, cursor.Generation, wire.ConvertToClockMillis(c.server.clock.Now-age))
+		if age := s.getCursorTime().Sub(time.Unix(unixSeconds, 0)); age >= provisionalTimeMargin &&
+			age <= wire.MaxProvisionalAge {
+			return wire.MakeProvisionalSpan(shard, cursor.Generation, wire.ConvertToClockMillis(s.client.server.clock.Now-age))
 		}
 	}
 	return wire.MakeEmptySpan(shard, cursor)
@@ -49,7 +41,9 @@ func (c *connection) convertToSpan(shard wire.ShardID, saved sessionCursor) wire
 
 // hasProvisionalCursor is false for a topic, whose epoch always has an upper half.
 func (s *subscription) hasProvisionalCursor() bool {
-	return readsAllShards(s.filter) && slices.ContainsFunc(s.cursors, func(cursor sessionCursor) bool { return cursor.Epoch>>provisionalTimeShift != 0 })
+	return readsAllShards(s.filter) && slices.ContainsFunc(s.cursors, func(cursor wire.Position) bool {
+		return cursor.Epoch>>provisionalTimeShift != 0
+	})
 }
 
 func (r *sessionRecord) hasProvisionalCursor() bool {
@@ -58,7 +52,7 @@ func (r *sessionRecord) hasProvisionalCursor() bool {
 
 // findCursor returns the element of a subscription's cursors for a shard that it reads. It has one cursor, or one for
 // each shard.
-func findCursor(cursors []sessionCursor, shard wire.ShardID) *sessionCursor {
+func findCursor(cursors []wire.Position, shard wire.ShardID) *wire.Position {
 	if len(cursors) == 1 {
 		return &cursors[0]
 	}
@@ -66,7 +60,7 @@ func findCursor(cursors []sessionCursor, shard wire.ShardID) *sessionCursor {
 }
 
 // listCursors yields the cursors with their shards. A topic's counts as that of shard 0.
-func (s *subscription) listCursors(yield func(wire.ShardID, sessionCursor) bool) {
+func (s *subscription) listCursors(yield func(wire.ShardID, wire.Position) bool) {
 	for index, cursor := range s.cursors {
 		if !yield(s.firstShard+wire.ShardID(index), cursor) {
 			return

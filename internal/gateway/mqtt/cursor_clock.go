@@ -9,7 +9,8 @@ import (
 )
 
 // A provisional cursor needs an upper bound of its age on any gateway. Wall clocks differ and step, and log time omits
-// outages. So the record also has the monotonic clocks of its shard's brokers, which the next gateway compares with their heartbeats.
+// outages. So the record also has the monotonic clocks of its shard's brokers, which the next gateway compares with
+// their heartbeats.
 
 const (
 	// maxClockReadingCount covers the replicas of a shard at f = 2.
@@ -27,22 +28,23 @@ type clockReading struct {
 }
 
 // getCursorTime returns the wall clock without its steps since the connection's first call.
-func (c *connection) getCursorTime() time.Time {
-	clock := c.server.clock
-	if c.session.startUnixMicro == 0 {
-		c.session.startUnixMicro = clock.UnixMicro - clock.Now.Microseconds()
+func (s *session) getCursorTime() time.Time {
+	clock := s.client.server.clock
+	if s.startUnixMicro == 0 {
+		s.startUnixMicro = clock.UnixMicro - clock.Now.Microseconds()
 	}
-	return time.UnixMicro(c.session.startUnixMicro).Add(clock.Now)
+	return time.UnixMicro(s.startUnixMicro).Add(clock.Now)
 }
 
 // recordClocks sets the clocks of a record that has a provisional cursor.
-func (c *connection) recordClocks(record *sessionRecord) {
+func (s *session) recordClocks(record *sessionRecord) {
 	if !record.hasProvisionalCursor() {
 		return
 	}
-	record.writtenAtUnixMicro = c.getCursorTime().UnixMicro()
-	for _, node := range c.server.gateway.Routes.GetRoute(c.session.shard).Replicas {
-		if lower, _, found := c.server.gateway.Links.GetClockBounds(node); found && len(record.clockReadings) < maxClockReadingCount {
+	record.writtenAtUnixMicro = s.getCursorTime().UnixMicro()
+	for _, node := range s.client.server.gateway.Routes.GetRoute(s.shard).Replicas {
+		if lower, _, found := s.client.server.gateway.Links.GetClockBounds(node); found &&
+			len(record.clockReadings) < maxClockReadingCount {
 			record.clockReadings = append(record.clockReadings, clockReading{node, lower})
 		}
 	}
@@ -50,11 +52,11 @@ func (c *connection) recordClocks(record *sessionRecord) {
 
 // measureClockLag returns an upper bound of how far this connection's getCursorTime is behind that of the writer of
 // stored. It returns stream.Never if none of the record's brokers is linked, as after a restart of each.
-func (c *connection) measureClockLag(stored *sessionRecord) time.Duration {
+func (s *session) measureClockLag(stored *sessionRecord) time.Duration {
 	clockLag := stream.Never
 	for _, reading := range stored.clockReadings {
-		if _, upper, found := c.server.gateway.Links.GetClockBounds(reading.node); found {
-			clockLag = min(clockLag, time.UnixMicro(stored.writtenAtUnixMicro).Add(upper-reading.clock).Sub(c.getCursorTime()))
+		if _, upper, found := s.client.server.gateway.Links.GetClockBounds(reading.node); found {
+			clockLag = min(clockLag, time.UnixMicro(stored.writtenAtUnixMicro).Add(upper-reading.clock).Sub(s.getCursorTime()))
 		}
 	}
 	return clockLag
@@ -63,9 +65,9 @@ func (c *connection) measureClockLag(stored *sessionRecord) time.Duration {
 // awaitsClockReading reports whether measureClockLag would overstate the lag for want of a link or a heartbeat that
 // may still come.
 func (h *handshake) awaitsClockReading(stored *sessionRecord) bool {
-	links, now := h.server.gateway.Links, h.server.clock.Now
+	links, now := h.client.server.gateway.Links, h.client.server.clock.Now
 	mayBeRunning := func(reading clockReading) bool {
-		return links.GetPeer(reading.node) != nil || h.server.gateway.Routes.IsBrokerUnlinked(reading.node)
+		return links.GetPeer(reading.node) != nil || h.client.server.gateway.Routes.IsBrokerUnlinked(reading.node)
 	}
 	// Until a link's first echo, the upper bound includes the time since its dial.
 	isPrecise := func(reading clockReading) bool {
@@ -76,7 +78,7 @@ func (h *handshake) awaitsClockReading(stored *sessionRecord) bool {
 		return false
 	}
 	// The session's attempts share the wait. A client with a shorter timeout would otherwise never get its CONNACK.
-	s, key := h.server, string(h.session.key)
+	s, key := h.client.server, string(h.session.key)
 	if _, isWaiting := s.clockDeadlines[key]; !isWaiting {
 		s.clockDeadlines[key] = now + clockReadingTimeout
 		s.schedule(clockDeadlineLifetime, func() { delete(s.clockDeadlines, key) })
@@ -86,11 +88,11 @@ func (h *handshake) awaitsClockReading(stored *sessionRecord) bool {
 
 // shiftProvisionalCursors translates those of stored to this connection's getCursorTime. It only moves them back,
 // since an earlier start loses nothing.
-func (c *connection) shiftProvisionalCursors(stored *sessionRecord) {
+func (s *session) shiftProvisionalCursors(stored *sessionRecord) {
 	if !stored.isExtended || !stored.hasProvisionalCursor() {
 		return
 	}
-	clockLag := c.measureClockLag(stored)
+	clockLag := s.measureClockLag(stored)
 	if clockLag < maxClockOffset {
 		return
 	}
@@ -100,7 +102,8 @@ func (c *connection) shiftProvisionalCursors(stored *sessionRecord) {
 		}
 		for index, cursor := range saved.cursors {
 			// Without its time, a provisional cursor starts at the oldest message. Any other cursor has no time.
-			saved.cursors[index].Epoch -= min(uint64(clockLag/time.Second)+1, cursor.Epoch>>provisionalTimeShift) << provisionalTimeShift
+			saved.cursors[index].Epoch -= min(uint64(clockLag/time.Second)+1,
+				cursor.Epoch>>provisionalTimeShift) << provisionalTimeShift
 		}
 	}
 }

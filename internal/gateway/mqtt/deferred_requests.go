@@ -41,12 +41,12 @@ func (d *deferredRequests) countEntries() int {
 	return d.entryCount
 }
 
-func (c *connection) ensureDeferredRequests() *deferredRequests {
-	if c.subscriptions.deferred == nil {
-		c.subscriptions.deferred = &deferredRequests{byFilter: make(map[string][]*entry)}
-		c.server.schedule(maxRetryDelay, c.retryDeferredRequests)
+func (q *requestQueue) ensureDeferredRequests() *deferredRequests {
+	if q.deferred == nil {
+		q.deferred = &deferredRequests{byFilter: make(map[string][]*entry)}
+		q.set.client.server.schedule(maxRetryDelay, q.retryDeferredRequests)
 	}
-	return c.subscriptions.deferred
+	return q.deferred
 }
 
 func (d *deferredRequests) addEntry(added *entry) {
@@ -79,31 +79,33 @@ func (d *deferredRequests) completeEntry(completed *entry) {
 	}
 }
 
-func (c *connection) deferRequest(deferred *request) {
+func (q *requestQueue) deferRequest(deferred *request) {
 	if deferred.deadline == 0 {
-		deferred.deadline = c.server.clock.Now + outageTimeout
+		deferred.deadline = q.set.client.server.clock.Now + outageTimeout
 	}
-	set := c.ensureDeferredRequests()
+	set := q.ensureDeferredRequests()
 	set.waiting = append(set.waiting, deferred)
 }
 
 // retryDeferredRequests runs periodically while the connection has any.
-func (c *connection) retryDeferredRequests() {
-	s, set := c.server, c.subscriptions.deferred
-	if c.IsClosed() || len(set.waiting)+set.entryCount == 0 {
-		c.subscriptions.deferred = nil
+func (q *requestQueue) retryDeferredRequests() {
+	s, set := q.set.client.server, q.deferred
+	if q.set.client.IsClosed() || len(set.waiting)+set.entryCount == 0 {
+		q.deferred = nil
 		return
 	}
-	s.schedule(maxRetryDelay, c.retryDeferredRequests)
+	s.schedule(maxRetryDelay, q.retryDeferredRequests)
 	hasLeader := func(next *entry) bool {
-		return next.state == entryUnavailable && s.gateway.Routes.GetLeader(s.gateway.Ingress.FindShard([]byte(next.Text))) != nil
+		return next.state == entryUnavailable &&
+			s.gateway.Routes.GetLeader(s.gateway.Ingress.FindShard([]byte(next.Text))) != nil
 	}
 	set.waiting = slices.DeleteFunc(set.waiting, func(next *request) bool {
 		switch {
 		case next.hasEntry(entryUnavailable) && s.clock.Now >= next.deadline:
-			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "a SUBSCRIBE waited %s for an unavailable shard", outageTimeout))
+			q.set.client.disconnect(packet.NewError(packet.ReasonServerUnavailable,
+				"a SUBSCRIBE waited %s for an unavailable shard", outageTimeout))
 		case !next.hasEntry(entryUnavailable) || slices.ContainsFunc(next.entries, hasLeader):
-			c.queueRequest(next)
+			q.queueRequest(next)
 			return true
 		}
 		return false

@@ -35,68 +35,66 @@ func (s *Server) computeSentUntil(stored *sessionRecord) (unixMicro int64, isEst
 
 // awaitRepetitions clears isSentUntilEstimated once no message has waited at two checks that are a failover apart.
 // The repetitions have then been sent, and have raised sentUntilUnixMicro.
-func (c *connection) awaitRepetitions(wasCaughtUp bool) {
-	c.server.schedule(failover.MaxPause, func() {
-		switch isCaughtUp := !c.mayRepetitionsFollow(); {
-		case c.IsClosed():
+func (w *window) awaitRepetitions(wasCaughtUp bool) {
+	w.client.server.schedule(failover.MaxPause, func() {
+		switch isCaughtUp := !w.mayRepetitionsFollow(); {
+		case w.client.IsClosed():
 		case isCaughtUp && wasCaughtUp:
-			c.outbox.isSentUntilEstimated = false
-			c.session.changeCount++
+			w.isSentUntilEstimated = false
+			w.session.changeCount++
 		default:
-			c.awaitRepetitions(isCaughtUp)
+			w.awaitRepetitions(isCaughtUp)
 		}
 	})
 }
 
 // mayRepetitionsFollow reports whether messages wait for the client, or may wait on a shard without a leader.
-func (c *connection) mayRepetitionsFollow() bool {
-	return c.outbox.isBlocked || c.outbox.hasBacklog() || c.outbox.backlog.getWithheldBytes() > 0 ||
-		c.server.gateway.Routes.GetStatistics().LeaderlessShardCount > 0
+func (w *window) mayRepetitionsFollow() bool {
+	return w.sink.hasWaitingMessages() || w.client.server.gateway.Routes.GetStatistics().LeaderlessShardCount > 0
 }
 
 // awaitsTimestampLead reports whether a delivery at QoS 1 with the timestamp unixMicro must wait for the save of a
 // higher lead. If so, resumeDeliveries follows.
-func (c *connection) awaitsTimestampLead(next *delivery, unixMicro int64) bool {
-	o := &c.outbox
-	if !c.isPersistent() || (next.kind != kindLive && next.kind != kindRetained) ||
+func (w *window) awaitsTimestampLead(next *delivery, unixMicro int64) bool {
+	if !w.session.isPersistent() || (next.kind != kindLive && next.kind != kindRetained) ||
 		unixMicro <= next.subscription.sentUntilUnixMicro {
 		return false
 	}
-	leadMicro := c.server.measureTimestampLead(unixMicro)
-	if !o.isSavingLead && leadMicro > o.timestampLeadMicro+leadTolerance.Microseconds() && c.writesVersion6() {
-		o.timestampLeadMicro, o.isSavingLead = leadMicro, true
-		c.saveTimestampLead()
+	leadMicro := w.client.server.measureTimestampLead(unixMicro)
+	if !w.isSavingLead && leadMicro > w.timestampLeadMicro+leadTolerance.Microseconds() && w.session.writesVersion6() {
+		w.timestampLeadMicro, w.isSavingLead = leadMicro, true
+		w.saveTimestampLead()
 	}
-	return o.isSavingLead
+	return w.isSavingLead
 }
 
 // saveTimestampLead repeats its save until that succeeds or the connection closes.
-func (c *connection) saveTimestampLead() {
-	if c.IsClosed() {
+func (w *window) saveTimestampLead() {
+	if w.client.IsClosed() {
 		return
 	}
-	c.saveSession(func(isSaved bool) {
+	w.session.save(func(isSaved bool) {
 		if !isSaved {
-			c.server.schedule(maxRetryDelay, c.saveTimestampLead)
+			w.client.server.schedule(maxRetryDelay, w.saveTimestampLead)
 			return
 		}
-		c.outbox.isSavingLead = false
-		c.server.schedule(0, c.resumeDeliveries)
+		w.isSavingLead = false
+		w.client.server.schedule(0, w.sink.resumeDeliveries)
 	})
 }
 
 // mayHaveBeenSent reports whether a delivery without a reserved packet identifier needs the DUP flag.
-func (c *connection) mayHaveBeenSent(next *delivery, unixMicro int64) bool {
+func (w *window) mayHaveBeenSent(next *delivery, unixMicro int64) bool {
 	source := next.subscription
 	isWithinBound := unixMicro <= source.sentUntilUnixMicro ||
-		(c.outbox.isSentUntilEstimated && source.sentUntilUnixMicro != 0)
+		(w.isSentUntilEstimated && source.sentUntilUnixMicro != 0)
 	switch next.kind {
 	case kindLive:
 		return isWithinBound
 	case kindRetained:
-		return isWithinBound && !source.hasRetainedRequest
+		return isWithinBound && source.retainedRequest != requestOwn
 	case kindGapNotice:
-		return c.outbox.lacksFinalSave && source.sentUntilUnixMicro != 0 && c.getAge() < reservationLifetime
+		return w.lacksFinalSave && source.sentUntilUnixMicro != 0 && w.client.getAge() < reservationLifetime
 	default:
 		return false
 	}

@@ -63,10 +63,10 @@ func (r *expiredRuns) listOrigins(yield func(*origin) bool) {
 }
 
 // extendExpiredRun drops a live message, or one of a group.
-func (c *connection) extendExpiredRun(expired *delivery) {
-	o, source := &c.outbox, expired.subscription
+func (o *outbox) extendExpiredRun(expired *delivery) {
+	source := expired.subscription
 	if expired.kind == kindShared {
-		expired.cursorBefore = sessionCursor{} // Without a sequence, the notice's PUBACK acknowledges nothing in the group.
+		expired.cursorBefore = wire.Position{} // Without a sequence, the notice's PUBACK acknowledges nothing in the group.
 	}
 	if o.expiredRuns == nil {
 		o.expiredRuns = &expiredRuns{open: map[*subscription]*expiredRun{}, announced: map[origin]*expiredRun{}}
@@ -75,7 +75,7 @@ func (c *connection) extendExpiredRun(expired *delivery) {
 	if run == nil {
 		run = &expiredRun{first: expired.origin, origins: map[wire.ShardID]origin{}, topic: string(expired.topic)}
 		o.expiredRuns.open[source] = run
-		c.scheduleExpiryNotice(run)
+		o.scheduleExpiryNotice(run)
 	}
 	if _, found := run.origins[expired.cursorIndex]; !found {
 		run.origins[expired.cursorIndex] = expired.origin
@@ -87,30 +87,30 @@ func (c *connection) extendExpiredRun(expired *delivery) {
 	}
 }
 
-func (c *connection) scheduleExpiryNotice(run *expiredRun) {
-	c.server.schedule(expiredRunDelay, func() {
+func (o *outbox) scheduleExpiryNotice(run *expiredRun) {
+	o.client.server.schedule(expiredRunDelay, func() {
 		switch source := run.first.subscription; {
-		case c.IsClosed() || c.outbox.expiredRuns.findOpenRun(source) != run:
+		case o.client.IsClosed() || o.expiredRuns.findOpenRun(source) != run:
 		case source.isRemoved:
-			delete(c.outbox.expiredRuns.open, source)
-		case !c.sendExpiryNotice(run, nil, 0):
-			c.scheduleExpiryNotice(run)
+			delete(o.expiredRuns.open, source)
+		case !o.sendExpiryNotice(run, nil, 0):
+			o.scheduleExpiryNotice(run)
 		}
 	})
 }
 
 // sendExpiryNotice returns false if the client has no room for it. Otherwise the caller must send successor, if
 // there is one, at successorQoS.
-func (c *connection) sendExpiryNotice(run *expiredRun, successor *delivery, successorQoS uint8) bool {
-	runs, source := c.outbox.expiredRuns, run.first.subscription
+func (o *outbox) sendExpiryNotice(run *expiredRun, successor *delivery, successorQoS uint8) bool {
+	runs, source := o.expiredRuns, run.first.subscription
 	notice, proof := makeGapNotice(run.first, run.topic, wire.GapExpired.String(), run.position), run.first
-	if successorQoS > 0 && c.outbox.countFreeSlots() == 1 {
+	if successorQoS > 0 && o.window.countFreeSlots() == 1 {
 		// A successor that waited for the next slot could expire too, and so on. Its acknowledgment covers the notice.
 		notice.isAtMostOnce, proof = true, successor.origin
 	}
 	delete(runs.open, source)
 	runs.announced[proof] = run
-	if c.sendDelivery(&notice) {
+	if o.sendDelivery(&notice) {
 		return true
 	}
 	delete(runs.announced, proof)

@@ -38,11 +38,11 @@ func (r *gapReceipts) recordSpan(span wire.Span) {
 }
 
 // selectValid returns the receipts that apply to cursors.
-func (r *gapReceipts) selectValid(cursors []sessionCursor) gapReceipts {
+func (r *gapReceipts) selectValid(cursors []wire.Position) gapReceipts {
 	valid := maps.Clone(*r)
 	maps.DeleteFunc(valid, func(shard wire.ShardID, held gapReceipt) bool {
-		cursor := wire.ConvertToShardCursor(wire.Position(*findCursor(cursors, shard)))
-		return cursor.Compare(held.notice) < 0 || held.end.Generation != 0 && cursor.Compare(held.end) >= 0
+		cursor := wire.ConvertToShardCursor(*findCursor(cursors, shard))
+		return cursor.Compare(held.notice) < 0 || (held.end.Generation != 0 && cursor.Compare(held.end) >= 0)
 	})
 	return valid
 }
@@ -58,7 +58,8 @@ func (r *gapReceipts) attachTo(span wire.Span) wire.Span {
 // appendAsArrivals omits the cursors of the notices, since the saved cursors never move back.
 func (r *gapReceipts) appendAsArrivals(buffer []byte) []byte {
 	for _, shard := range slices.Sorted(maps.Keys(*r)) {
-		buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(shard|receiptIndexFlag)), wire.Position{Sequence: uint64((*r)[shard].value)})
+		buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(shard|receiptIndexFlag)),
+			wire.Position{Sequence: uint64((*r)[shard].value)})
 	}
 	return buffer
 }

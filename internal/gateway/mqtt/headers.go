@@ -32,7 +32,9 @@ const headerOrigin = wire.OriginHeader
 // With positions, the server sets these user properties on a delivery, and on one of a shared subscription.
 var (
 	positionPropertyNames = []string{propertyPosition, propertyPublisher}
-	memberPropertyNames   = []string{propertyPosition, propertyPublisher, propertyShard, propertyFencingToken, propertyAttempt}
+	memberPropertyNames   = []string{
+		propertyPosition, propertyPublisher, propertyShard, propertyFencingToken, propertyAttempt,
+	}
 )
 
 // propertyHeaders lists the headers that hold a message's other MQTT 5 properties. Integers are decimal.
@@ -130,7 +132,8 @@ func appendHeaders(headers wire.Headers, properties packet.Properties) (wire.Hea
 		}
 	}
 	if len(headers) > limitBytes {
-		return nil, packet.NewError(packet.ReasonImplementationError, "properties have %d bytes, above the limit of %d bytes", len(headers), limitBytes)
+		return nil, packet.NewError(packet.ReasonImplementationError,
+			"properties have %d bytes, above the limit of %d bytes", len(headers), limitBytes)
 	}
 	return headers, nil
 }
@@ -197,7 +200,7 @@ func appendProperty(properties packet.Properties, id packet.PropertyID, value []
 		}
 	default:
 		isInvalidTopic := id == packet.ResponseTopic && (len(value) == 0 || bytes.ContainsAny(value, "+#"))
-		if id == packet.CorrelationData || isAcceptedProperty(value) && !isInvalidTopic {
+		if id == packet.CorrelationData || (isAcceptedProperty(value) && !isInvalidTopic) {
 			return properties.AddBytes(id, value)
 		}
 	}

@@ -86,7 +86,7 @@ var keepaliveCommand = []byte{byte(wire.CommandHolderKeepalive)}
 func (s *Server) canHold() bool { return s.gateway.Routes.GetFinalizedVersion() >= wire.Version6 }
 
 // requestHold returns a new hold on shard, or nil unless canHold.
-func (c *connection) requestHold(shard wire.ShardID) *hold {
+func (c *client) requestHold(shard wire.ShardID) *hold {
 	s, table := c.server, &c.server.holds
 	if !s.canHold() {
 		return nil
@@ -100,7 +100,7 @@ func (c *connection) requestHold(shard wire.ShardID) *hold {
 		set.server, set.shard, set.bySerial = s, shard, make(map[uint64]*hold)
 	}
 	table.lastSerial++
-	requested := &hold{set: set, serial: table.lastSerial, token: c.session.token}
+	requested := &hold{set: set, serial: table.lastSerial, token: c.token}
 	set.bySerial[requested.serial] = requested
 	set.digest.Toggle(requested.serial)
 	return requested
@@ -241,10 +241,10 @@ func (s *holdSet) reclaim() {
 // reportLoss tells the connection that its record is gone or has another holder.
 func (h *hold) reportLoss() {
 	switch c := h.set.server.connections[h.token]; {
-	case c == nil || c.IsClosed():
+	case c == nil || c.client.IsClosed():
 	case h == c.will.hold:
-		c.handleEndedWill()
-	case c.phase == phaseConnected:
-		c.saveSessionLazily() // The conflict tells a takeover from a loss.
+		c.will.handleEnd()
+	case c.client.phase == phaseConnected:
+		c.session.saveLazily() // The conflict tells a takeover from a loss.
 	}
 }

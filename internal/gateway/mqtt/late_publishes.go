@@ -9,8 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A client that sends a DISCONNECT without awaiting its acknowledgments may never repeat those publishes. If they meet an
-// outage, they become late publishes: their retries continue, and the will and the session no longer wait for them.
+// A client that sends a DISCONNECT without awaiting its acknowledgments may never repeat those publishes. If they meet
+// an outage, they become late publishes: their retries continue, and the will and the session no longer wait for them.
 
 const (
 	// Late publishes may take 1/lateCapacityDivisor of the gateway's buffers, since no eviction can free them.
@@ -31,37 +31,36 @@ type latePublishes struct {
 }
 
 // canAwaitLeader reports whether the unresolved publishes are retried although a shard is unavailable.
-func (c *connection) canAwaitLeader() bool {
-	return c.inbox.acks.Len() > 0 && (!c.IsClosed() || c.inbox.late != nil || c.admitLatePublishes())
+func (i *inbox) canAwaitLeader() bool {
+	return i.acks.Len() > 0 && (!i.client.IsClosed() || i.late != nil || i.admitLatePublishes())
 }
 
 // admitLatePublishes refuses a connection whose will is due, since that must follow its publishes.
-func (c *connection) admitLatePublishes() bool {
-	s, isWillDue := c.server, c.will.isPending && !c.will.isDiscarded
-	if !c.hasDisconnectedNormally || isWillDue || c.inbox.isAbandoning || !c.inbox.hasUnresolved() {
+func (i *inbox) admitLatePublishes() bool {
+	s, isWillDue := i.client.server, i.will.isDue()
+	if !i.client.hasDisconnectedNormally || isWillDue || i.intake == intakeAbandoned || !i.hasUnresolved() {
 		return false
 	}
-	usage := c.MeasureUsage()
-	byteCount := int64(closedConnectionBytes + usage.MessageBytes + usage.SubscriptionBytes +
-		usage.SubscriptionCount*closedSubscriptionBytes + len(c.outbox.inFlight)*trackedDeliveryBytes)
-	if pool := (fairshare.Pool{Capacity: s.gateway.GetBufferCapacity() / lateCapacityDivisor, Used: s.lateBytes}); !pool.Admits(0, byteCount) {
+	byteCount := int64(i.closer.measureClosedBytes())
+	if pool := (fairshare.Pool{Capacity: s.gateway.GetBufferCapacity() / lateCapacityDivisor,
+		Used: s.lateBytes}); !pool.Admits(0, byteCount) {
 		return false
 	}
 	s.lateBytes += byteCount
-	c.inbox.late = &latePublishes{chargedBytes: byteCount}
-	timeout := c.extendPublishTimeouts()
+	i.late = &latePublishes{chargedBytes: byteCount}
+	timeout := i.extendPublishTimeouts()
 	// The client's next connection must inherit the producer, or a late publish could follow its own.
-	c.session.fencedUntil = max(c.session.fencedUntil, s.clock.Now+timeout+attemptLifetime)
+	i.session.fencedUntil = max(i.session.fencedUntil, s.clock.Now+timeout+attemptLifetime)
 	return true
 }
 
-// extendPublishTimeouts returns the timeout of the late publishes. It stays as it is if the session can repeat one at QoS 2:
-// an old repetition is a lookup (reuseEarlierCounter), and the first copy must not be stored after that.
-func (c *connection) extendPublishTimeouts() time.Duration {
-	if c.session.wasPersistent && slices.ContainsFunc(c.inbox.receipts, func(next *receipt) bool { return next.isUnresolved }) {
+// extendPublishTimeouts returns the timeout of the late publishes. It stays as it is if the session can repeat one at
+// QoS 2: an old repetition is a lookup (reuseEarlierCounter), and the first copy must not be stored after that.
+func (i *inbox) extendPublishTimeouts() time.Duration {
+	if i.session.wasPersistent && slices.ContainsFunc(i.receipts, func(next *receipt) bool { return next.isUnresolved }) {
 		return producer.DefaultTimeout
 	}
-	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+	for _, next := range [...]*publisher{i.own, i.named} {
 		if next != nil {
 			next.producer.ExtendTimeouts()
 		}
@@ -71,30 +70,34 @@ func (c *connection) extendPublishTimeouts() time.Duration {
 
 // handleLateOutcome leaves the session as it is, since a further save would prolong it. As after a gateway's death,
 // the topic's shard answers a repetition at QoS 2.
-func (c *connection) handleLateOutcome(outcome *producer.Outcome) {
+func (i *inbox) handleLateOutcome(outcome *producer.Outcome) {
 	if outcome.Kind != producer.Acknowledged {
-		c.stopPublishes()
+		i.stopPublishes()
 	}
 }
 
 // awaitLatePublishes calls done once the connection has none.
-func (c *connection) awaitLatePublishes(done func()) {
-	if c.inbox.late == nil {
+func (i *inbox) awaitLatePublishes(done func()) {
+	if i.late == nil {
 		done()
 	} else {
-		c.inbox.late.done = done
+		i.late.done = done
 	}
 }
 
-// endResolvedLatePublishes follows every outcome.
-func (c *connection) endResolvedLatePublishes() {
-	late := c.inbox.late
-	if late == nil || c.inbox.hasUnresolved() {
-		return
+// delaysClose reports whether the will and the release of the session have to wait for a publish.
+func (i *inbox) delaysClose() bool { return i.late == nil && i.hasUnresolved() }
+
+// reportOutcomes follows every call of a producer that can end a publish.
+func (i *inbox) reportOutcomes() {
+	if late := i.late; late != nil && !i.hasUnresolved() {
+		i.late = nil
+		i.client.server.lateBytes -= late.chargedBytes
+		if late.done != nil {
+			late.done()
+		}
 	}
-	c.inbox.late = nil
-	c.server.lateBytes -= late.chargedBytes
-	if late.done != nil {
-		late.done()
+	if i.client.closing != closingNotStarted {
+		i.closer.continueClosing()
 	}
 }

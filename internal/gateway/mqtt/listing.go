@@ -12,11 +12,11 @@ import (
 const SessionKeyPrefix = wire.SessionKeyPrefix
 
 // GetSubscriber implements gateway.SubscriptionSource.
-func (c *connection) GetSubscriber() *egress.Subscriber { return &c.subscriber }
+func (c *connection) GetSubscriber() *egress.Subscriber { return &c.client.subscriber }
 
 // AppendBacklogs implements gateway.SubscriptionSource.
 func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.SubscriptionInfo {
-	g := c.server.gateway
+	g := c.client.server.gateway
 	addPending := func(source *origin, unixMicro int64) {
 		// The age of a retained message is no lag, and a member counts its own deliveries.
 		if source.subscription != nil && source.kind == kindLive {
@@ -25,7 +25,7 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 			})
 		}
 	}
-	for _, sent := range c.outbox.inFlight {
+	for _, sent := range c.outbox.window.inFlight {
 		addPending(&sent.origin, sent.unixMicro)
 	}
 	for queued := range c.outbox.backlog.listDeliveries {

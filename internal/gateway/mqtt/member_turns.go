@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/group"
 )
 
@@ -43,27 +44,26 @@ func (t *memberTurns) recordTurn(member *sharedMember) {
 
 // precedesOrdinaryDeliveries reports whether it is the member's turn rather than that of the backlog or a topic.
 func (m *sharedMember) precedesOrdinaryDeliveries() bool {
-	return m.turn < m.connection.outbox.turns.ordinaryTurn
+	return m.turn < m.outbox.turns.ordinaryTurn
 }
 
 // waitForBacklog keeps the member's next delivery behind what is in the backlog now.
 func (m *sharedMember) waitForBacklog() { m.turn = math.MaxUint64 }
 
 // endBacklogWait follows the member's last delivery from the backlog.
-func (m *sharedMember) endBacklogWait() { m.turn = m.connection.outbox.turns.lastTurn }
+func (m *sharedMember) endBacklogWait() { m.turn = m.outbox.turns.lastTurn }
 
 func (m *sharedMember) block() group.Outcome {
-	o := &m.connection.outbox
 	if !m.isWaiting {
-		m.isWaiting, o.turns.waiting = true, append(o.turns.waiting, m)
+		m.isWaiting, m.outbox.turns.waiting = true, append(m.outbox.turns.waiting, m)
 	}
-	o.isBlocked = true
+	m.outbox.isBlocked = true
 	return group.Refused
 }
 
 // resumeInTurn follows a result of the member's delivery, and precedes resumeDeliveries.
 func (m *sharedMember) resumeInTurn() {
-	if m.connection.outbox.isBlocked {
+	if m.outbox.isBlocked {
 		m.block()
 	} else {
 		m.Resume()
@@ -71,9 +71,9 @@ func (m *sharedMember) resumeInTurn() {
 }
 
 // resumeMembers gives a turn to each waiting member for which isSelected is true, while the client has room.
-func (c *connection) resumeMembers(isSelected func(*sharedMember) bool) {
-	o, t := &c.outbox, c.outbox.turns
-	if t == nil || len(t.waiting) == 0 || c.IsClosed() || o.isWindowFull() {
+func (o *outbox) resumeMembers(isSelected func(*sharedMember) bool) {
+	t := o.turns
+	if t == nil || len(t.waiting) == 0 || o.client.IsClosed() || o.window.isFull() {
 		return
 	}
 	candidates := t.waiting
@@ -81,7 +81,7 @@ func (c *connection) resumeMembers(isSelected func(*sharedMember) bool) {
 	slices.SortStableFunc(candidates, func(a, b *sharedMember) int { return cmp.Compare(a.turn, b.turn) })
 	for _, m := range candidates {
 		m.isWaiting = false
-		if isSelected(m) && !o.isWindowFull() {
+		if isSelected(m) && !o.window.isFull() {
 			m.Resume()
 		} else {
 			m.block()
@@ -90,28 +90,35 @@ func (c *connection) resumeMembers(isSelected func(*sharedMember) bool) {
 }
 
 // resumeRemainingMembers follows the resume of the connection's topics and filters.
-func (c *connection) resumeRemainingMembers() {
-	t := c.outbox.turns
+func (o *outbox) resumeRemainingMembers() {
+	t := o.turns
 	if t == nil {
 		return
 	}
-	resumeAll := func() { c.resumeMembers(func(*sharedMember) bool { return true }) }
+	resumeAll := func() { o.resumeMembers(func(*sharedMember) bool { return true }) }
 	if t.isTopicWaiting && len(t.waiting) > 0 {
-		c.server.schedule(topicTurnDelay, resumeAll)
+		o.client.server.schedule(topicTurnDelay, resumeAll)
 	} else {
 		resumeAll()
 	}
-	t.isTopicWaiting, c.outbox.isBlocked = false, c.outbox.isBlocked || len(t.waiting) > 0
+	t.isTopicWaiting, o.isBlocked = false, o.isBlocked || len(t.waiting) > 0
 }
 
 // findQueueProgress implements group.JoinRequest.FindQueueProgress. A worker that has acknowledged a later delivery
 // than the member's oldest has started that one too.
 func (m *sharedMember) findQueueProgress() time.Duration {
-	o := &m.connection.outbox
-	for _, sent := range o.inFlight {
-		if sent.subscription == m.subscription && sent.order < o.turns.acknowledgedOrder {
+	for _, sent := range m.outbox.window.inFlight {
+		if sent.subscription == m.subscription && sent.order < m.outbox.turns.acknowledgedOrder {
 			return 0
 		}
 	}
-	return o.turns.acknowledgedAt
+	return m.outbox.turns.acknowledgedAt
+}
+
+// expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
+// acknowledged its previous packet. A delayed acknowledgment would limit a shard to one message per 40 ms.
+func (o *outbox) expediteAcknowledgments() {
+	if o.client.memberLimits.hasJoined && !o.client.memberLimits.areRetriesDisabled && len(o.window.inFlight) > 0 {
+		stream.AcknowledgeInput(o.client.Conn)
+	}
 }

@@ -6,10 +6,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A fan-out can leave one message waiting on each of its connections, in the backlog or for a save. They share one copy.
-// As in the driver's send queues, each principal is charged for its size, and the gateway's buffers only once.
+// A fan-out can leave one message waiting on each of its connections, in the backlog or for a save. They share one
+// copy. As in the driver's send queues, each principal is charged for its size, and the gateway's buffers only once.
 
-// minCountedBytes is the size from which a copy has a reference count. The buffers are charged for a smaller one each time.
+// minCountedBytes is the size from which a copy has a reference count. The buffers are charged for a smaller one each
+// time.
 const minCountedBytes = 512
 
 // countedCopy is an entry of a copyTable.
@@ -43,7 +44,7 @@ func (t *copyTable) findOrCopy(data []byte) *countedCopy {
 }
 
 // acquireCopy returns an immutable copy of data. The caller passes reference, which may be nil, to releaseCopy once.
-func (c *connection) acquireCopy(data []byte) (copied []byte, reference *countedCopy) {
+func (c *client) acquireCopy(data []byte) (copied []byte, reference *countedCopy) {
 	t := &c.server.copies
 	if len(data) < minCountedBytes {
 		if !bytes.Equal(data, t.lastUncounted) {
@@ -55,12 +56,12 @@ func (c *connection) acquireCopy(data []byte) (copied []byte, reference *counted
 	if reference.referenceCount++; reference.referenceCount == 1 {
 		allocatedBytes = len(data)
 	}
-	c.outbox.countedCopyBytes += int32(len(data))
+	c.countedCopyBytes += int32(len(data))
 	c.ChargeBuffers(len(data), allocatedBytes)
 	return reference.data, reference
 }
 
-func (c *connection) releaseCopy(reference *countedCopy) {
+func (c *client) releaseCopy(reference *countedCopy) {
 	if reference == nil {
 		return
 	}
@@ -71,18 +72,17 @@ func (c *connection) releaseCopy(reference *countedCopy) {
 			delete(t.byHash, reference.hash)
 		}
 	}
-	c.outbox.countedCopyBytes -= int32(len(reference.data))
+	c.countedCopyBytes -= int32(len(reference.data))
 	c.ChargeBuffers(-len(reference.data), -freedBytes)
 }
 
 // releaseAllCopies leaves a closed connection only the origins, which the last save of its session needs.
-func (c *connection) releaseAllCopies() {
-	o := &c.outbox
+func (o *outbox) releaseAllCopies() {
 	for queued := range o.backlog.listDeliveries {
-		c.releaseCopy(queued.reference)
+		o.client.releaseCopy(queued.reference)
 		queued.content, queued.reference = nil, nil
 	}
-	for o.exactlyOnce != nil && o.exactlyOnce.held.Len() > 0 {
-		c.releaseCopy(o.exactlyOnce.held.Pop().reference)
+	for o.window.exactlyOnce != nil && o.window.exactlyOnce.held.Len() > 0 {
+		o.client.releaseCopy(o.window.exactlyOnce.held.Pop().reference)
 	}
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A retained message that follows the cursor is omitted for its live copy, and a resumed session skips that copy if it has
-// arrived at QoS 0. A later SUBSCRIBE has asked for it again, so the session sends it, on whichever connection reaches it.
+// A retained message that follows the cursor is omitted for its live copy, and a resumed session skips that copy if it
+// has arrived at QoS 0. A later SUBSCRIBE has asked for it again, so the session sends it, on whichever connection
+// reaches it.
 
 // savedOmissionBytes is a shard and a position.
 const savedOmissionBytes = 2 + 16
@@ -29,15 +30,15 @@ func (s *subscription) ensureOmittedMessages(shard wire.ShardID) filterfeed.Omit
 }
 
 // findOmittedMessages follows the start of a wildcard's feed.
-func (c *connection) findOmittedMessages(s *subscription) {
+func (s *subscription) findOmittedMessages() {
 	// A resumed scan needs its saved progress to tell which retained messages the client still lacks.
 	if !s.hasRetainedScan {
 		return
 	}
 	for shard, cursor := range s.listCursors {
 		afterTopic := s.retainedProgress.getLastArrivedTopic(shard)
-		if cursor.precedes(s.arrivedUntil[shard]) && afterTopic != wire.AfterAllTopics {
-			before := wire.ConvertToShardCursor(wire.Position(s.arrivedUntil[shard]))
+		if cursor.Before(s.arrivedUntil[shard]) && afterTopic != wire.AfterAllTopics {
+			before := wire.ConvertToShardCursor(s.arrivedUntil[shard])
 			s.feed.FindOmittedMessages(shard, before, afterTopic, s.ensureOmittedMessages(shard))
 		}
 	}
@@ -46,16 +47,17 @@ func (c *connection) findOmittedMessages(s *subscription) {
 // recordLiveCopy marks a wildcard's delivery as the live copy of an omitted retained message.
 func (d *delivery) recordLiveCopy() {
 	d.replacesRetained = true
-	d.subscription.ensureOmittedMessages(d.cursorIndex)[d.position] = wire.ConvertToShardCursor(wire.Position(d.cursorAfter))
+	d.subscription.ensureOmittedMessages(d.cursorIndex)[d.position] = wire.ConvertToShardCursor(d.cursorAfter)
 }
 
-// saveOmittedMessages copies to saved the messages of shard that are pending, if this connection's deliveries have arrived until arrivedUntil.
-func (s *subscription) saveOmittedMessages(saved *subscription, shard wire.ShardID, arrivedUntil sessionCursor) {
+// saveOmittedMessages copies to saved the messages of shard that are pending, if this connection's deliveries have
+// arrived until arrivedUntil.
+func (s *subscription) saveOmittedMessages(saved *subscription, shard wire.ShardID, arrivedUntil wire.Position) {
 	omitted := s.omittedMessages[shard]
-	awaitsCopies := s.hasRetainedScan || arrivedUntil.precedes(s.arrivedUntil[shard])
+	awaitsCopies := s.hasRetainedScan || arrivedUntil.Before(s.arrivedUntil[shard])
 	for position, cursorAfter := range omitted {
 		isOffered := cursorAfter != wire.ShardCursor{}
-		if isOffered && !arrivedUntil.precedes(convertShardCursor(cursorAfter)) || !isOffered && !awaitsCopies {
+		if (isOffered && !arrivedUntil.Before(cursorAfter.ConvertToPosition())) || (!isOffered && !awaitsCopies) {
 			delete(omitted, position)
 		} else if _, skipsCopies := saved.arrivedUntil[shard]; skipsCopies {
 			saved.ensureOmittedMessages(shard)[position] = wire.ShardCursor{}
@@ -73,10 +75,10 @@ func (o omittedMessages) countMessages() (count int) {
 	return count
 }
 
-// appendOmittedMessages encodes repeatsRetained for a topic, and omittedMessages for a filter.
+// appendOmittedMessages encodes retainedRequest for a topic, and omittedMessages for a filter.
 func (s *subscription) appendOmittedMessages(buffer []byte) []byte {
 	if !readsAllShards(s.filter) {
-		return wire.AppendBool(buffer, s.repeatsRetained)
+		return wire.AppendBool(buffer, s.retainedRequest != requestNone)
 	}
 	o := s.omittedMessages
 	buffer = wire.AppendUint32(buffer, uint32(o.countMessages()))
@@ -93,7 +95,9 @@ func (s *subscription) appendOmittedMessages(buffer []byte) []byte {
 
 func (s *subscription) readOmittedMessages(r *wire.Reader) {
 	if !readsAllShards(s.filter) {
-		s.repeatsRetained = r.ReadBool()
+		if r.ReadBool() {
+			s.retainedRequest = requestInherited
+		}
 		return
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {

@@ -2,32 +2,18 @@ package mqtt
 
 import (
 	"bytes"
-	"encoding/json"
-	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
-)
-
-const (
-	// maxInFlightCount limits unacknowledged deliveries if the client's Receive Maximum does not.
-	maxInFlightCount = 4096
-	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
-	// messages are read later.
-	maxBacklogBytes = 256 << 10
-	// queuedDeliveryBytes is charged for each entry of the backlog besides its bytes.
-	queuedDeliveryBytes = 128
-	// reasonTooLarge is the reason of the notice for a message above the client's Maximum Packet Size.
-	reasonTooLarge = "too_large"
 )
 
 type deliveryKind uint8
 
 const (
 	kindLive deliveryKind = iota
-	// kindRetained has its number in a retainedProgress in cursorBefore.Sequence, and kindGapNotice that of its pendingGap.
+	// kindRetained has its number in a retainedProgress in cursorBefore.Sequence, and kindGapNotice that of its
+	// pendingGap.
 	kindRetained
 	kindGapNotice
 	// kindShared has the group's delivery sequence in cursorBefore.Sequence.
@@ -38,7 +24,7 @@ const (
 type origin struct {
 	subscription *subscription
 	// cursorBefore is the value of cursors[cursorIndex] that repeats a live message.
-	cursorBefore sessionCursor
+	cursorBefore wire.Position
 	cursorIndex  wire.ShardID
 	kind         deliveryKind
 }
@@ -46,7 +32,7 @@ type origin struct {
 type delivery struct {
 	origin
 	// cursorAfter is the value of the cursor that follows a live message.
-	cursorAfter sessionCursor
+	cursorAfter wire.Position
 	topic       []byte
 	position    wire.Position
 	// content is an encoded wire.Content. In the backlog, it and reference are results of acquireCopy.
@@ -60,96 +46,37 @@ type delivery struct {
 
 func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
 
-// backlog holds the deliveries that egress could not repeat cheaply, until the client has room for them.
-// A topic's live messages enter it only behind those of a wildcard. Otherwise they are refused, and wait behind their cursor.
-type backlog struct {
-	deliveries fifo.Queue[*delivery]
-	byteCount  int
-	// filterBytes is the part of byteCount from wildcards, topicBytes that of the topics' live messages, and retainedBytes that of their retained ones.
-	filterBytes, topicBytes, retainedBytes int
-	// awaitedTopic, if set, refuses the wildcards until its next message is sent, or until awaitedUntil if that is not 0.
-	awaitedTopic *subscription
-	awaitedUntil time.Duration
-	scans        []*retainedScan
-	// withheld has the deliveries that wait for a wildcard's retained messages. byteCount excludes their withheldBytes.
-	withheld      map[withheldKey]*withheldShard
-	withheldBytes int
-}
-
-// outbox is the state of the deliveries to a client. It keeps no sent message: after a reconnect, the
-// session's cursors lead to the unacknowledged ones again.
+// outbox chooses a connection's next delivery, and passes it to the window. The subscriptions offer their messages. One
+// that the client has no room for waits in the backlog, or is refused and waits behind its cursor.
+//
+// Invariants:
+//   - A subscription's live messages of one cursor are sent in order, and a retained message precedes the later ones.
+//   - listUnacknowledged has each message that a cursor has passed and that the client may lack.
+//   - After each refusal, isBlocked is set, and resumeDeliveries runs when there may be room.
 type outbox struct {
+	client  *client
+	session *session
 	// backlog is nil while it would be empty.
 	backlog *backlog
-	// transit is nil unless QoS 0 deliveries were written since the last save.
-	transit *transit
-	// writtenBytes counts all packets since the CONNECT.
-	writtenBytes uint64
-	// inFlight is indexed by packet identifier. It includes reservedIDs, which have not been repeated yet.
-	inFlight      map[uint16]sentDelivery
-	reservedIDs   map[deliveryKey]uint16
-	reservedUntil time.Duration
-	lastOrder     uint64
-	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
-	exactlyOnce *exactlyOnceQueue
 	// expiredRuns is nil until a message has expired for a client with positions.
 	expiredRuns *expiredRuns
 	// turns is nil until the connection has a shared subscription.
-	turns          *memberTurns
-	pool           packetIDPool
-	receiveMaximum uint16
-	// isInFlightMapSmall is set while inFlight has come from spareMaps and has not grown.
-	isInFlightMapSmall bool
+	turns *memberTurns
+	// loss is set once the session has begun its final deliveries.
+	loss *sessionLoss
+	// subscriptionCount is the highest that the connection has had, which scales the limit of its send queue.
+	subscriptionCount int32
 	// isBlocked is set once a subscription has been refused a message.
 	isBlocked bool
-	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
-	lacksFinalSave bool
-	// isSentUntilEstimated means that an earlier connection may have exceeded sentUntilUnixMicro.
-	isSentUntilEstimated bool
-	// isSavingLead is set until the record has timestampLeadMicro.
-	isSavingLead bool
-	// countedCopyBytes is the part of the backlog and of the held deliveries that acquireCopy has charged.
-	countedCopyBytes int32
-	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
-	sentUntilUnixMicro int64
-	// timestampLeadMicro bounds how far those of this connection are ahead of the cluster time (duplicate_flag.go).
-	timestampLeadMicro int64
-}
-
-func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
-
-func (o *outbox) getBacklogBytes() int {
-	if o.backlog == nil {
-		return 0
-	}
-	return o.backlog.byteCount
-}
-
-func (o *outbox) ensureBacklog() *backlog {
-	if o.backlog == nil {
-		o.backlog = new(backlog)
-	}
-	return o.backlog
-}
-
-// getExactlyOnceWindow returns the client's limit of unreleased deliveries.
-func (o *outbox) getExactlyOnceWindow() int {
-	return max(int(o.receiveMaximum)/exactlyOnceWindowDivisor, 1)
-}
-
-// countFreeSlots returns the unused part of the client's Receive Maximum.
-func (o *outbox) countFreeSlots() int {
-	return int(o.receiveMaximum) - len(o.inFlight) + len(o.reservedIDs)
-}
-
-func (o *outbox) isWindowFull() bool {
-	return o.countFreeSlots() <= 0 || o.exactlyOnce.isFull(o.getExactlyOnceWindow()-o.exactlyOnce.countDelayedPubrels())
+	window    window
+	// blockedFilters have refused a frame.
+	blockedFilters []*subscription
 }
 
 // listUnacknowledged is an iterator over the deliveries in flight, in transit, in the backlog and in expired runs,
 // in no order.
 func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
-	for _, sent := range o.inFlight {
+	for _, sent := range o.window.inFlight {
 		if sent.subscription != nil && !yield(&sent.origin) {
 			return
 		}
@@ -162,15 +89,16 @@ func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
 	o.listUndelivered(yield)
 }
 
-// listUndelivered is an iterator over the deliveries in transit, those held at QoS 0, and those in the backlog, in order.
+// listUndelivered is an iterator over the deliveries in transit, those held at QoS 0, and those in the backlog, in
+// order.
 func (o *outbox) listUndelivered(yield func(*origin) bool) {
-	for index := 0; o.transit != nil && index < o.transit.deliveries.Len(); index++ {
-		if !yield(&o.transit.deliveries.GetPointer(index).origin) {
+	for index := 0; o.window.transit != nil && index < o.window.transit.deliveries.Len(); index++ {
+		if !yield(&o.window.transit.deliveries.GetPointer(index).origin) {
 			return
 		}
 	}
-	for index := 0; o.exactlyOnce != nil && index < o.exactlyOnce.heldAtQoS0.Len(); index++ {
-		if !yield(o.exactlyOnce.heldAtQoS0.GetPointer(index)) {
+	for index := 0; o.window.exactlyOnce != nil && index < o.window.exactlyOnce.heldAtQoS0.Len(); index++ {
+		if !yield(o.window.exactlyOnce.heldAtQoS0.GetPointer(index)) {
 			return
 		}
 	}
@@ -181,27 +109,31 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 	}
 }
 
-func (c *connection) copyDelivery(next delivery) *delivery {
-	next.topic = bytes.Clone(next.topic)
-	next.content, next.reference = c.acquireCopy(next.content)
-	return &next
+// hasWaitingMessages implements windowSink.
+func (o *outbox) hasWaitingMessages() bool {
+	return o.isBlocked || o.hasBacklog() || o.backlog.getWithheldBytes() > 0
 }
 
-// queueDelivery copies a delivery to the backlog.
-func (c *connection) queueDelivery(next delivery) {
-	copied, waiting := c.copyDelivery(next), c.outbox.ensureBacklog()
-	waiting.deliveries.Push(copied)
-	waiting.chargeDelivery(copied, 1)
-	c.UpdateUsage()
+// offerTopicMessage returns false if next has to wait behind its cursor.
+func (o *outbox) offerTopicMessage(next *delivery) bool {
+	o.loss.recordOffer(next.content)
+	if next.subscription.holdCount == 0 && (o.queueTopicMessage(next) || (!o.hasBacklog() && o.sendDelivery(next))) {
+		o.endTopicWait(next.subscription)
+		return true
+	}
+	o.isBlocked = true
+	if o.turns != nil {
+		o.turns.isTopicWaiting = true
+	}
+	return false
 }
 
 // resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
-func (c *connection) resumeDeliveries() {
-	o := &c.outbox
-	if c.IsClosed() {
+func (o *outbox) resumeDeliveries() {
+	if o.client.IsClosed() {
 		return
 	}
-	c.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
+	o.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
 	if waiting := o.backlog; waiting != nil {
 		for waiting.deliveries.Len() > 0 {
 			next := waiting.deliveries.Get(0)
@@ -209,12 +141,12 @@ func (c *connection) resumeDeliveries() {
 				next.subscription.withholdDeliveries()
 				continue
 			}
-			if !next.subscription.isRemoved && !c.sendDelivery(next) {
+			if !next.subscription.isRemoved && !o.sendDelivery(next) {
 				break
 			}
 			sent := waiting.deliveries.Pop()
 			waiting.chargeDelivery(sent, -1)
-			c.releaseCopy(sent.reference)
+			o.client.releaseCopy(sent.reference)
 			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
 				source.member.endBacklogWait()
 			}
@@ -222,27 +154,27 @@ func (c *connection) resumeDeliveries() {
 		if (waiting.deliveries.Len() == 0) != (waiting.byteCount == 0) {
 			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
 		}
-		c.continueRetainedScans()
+		waiting.continueRetainedScans()
 		if !o.hasBacklog() && len(waiting.scans)+len(waiting.withheld) == 0 && waiting.awaitedTopic == nil {
 			o.backlog = nil
 		}
 	}
-	c.UpdateUsage()
+	o.client.UpdateUsage()
 	if o.isBlocked && o.hasBacklog() {
-		c.resumeBacklogShares()
+		o.resumeBacklogShares()
 	}
-	if !o.isBlocked || o.hasBacklog() || o.isWindowFull() {
+	if !o.isBlocked || o.hasBacklog() || o.window.isFull() {
 		return
 	}
-	c.server.gateway.Egress.ResumeSubscriber(&c.subscriber)
-	c.startAwaitedTopicTimeout()
-	c.resumeFilters()
-	o.isBlocked = len(c.subscriptions.blockedFilters) > 0
-	c.resumeRemainingMembers()
+	o.client.server.gateway.Egress.ResumeSubscriber(&o.client.subscriber)
+	o.startAwaitedTopicTimeout()
+	o.resumeFilters()
+	o.isBlocked = len(o.blockedFilters) > 0
+	o.resumeRemainingMembers()
 }
 
 // sendDelivery returns false if the client has no room for the message.
-func (c *connection) sendDelivery(next *delivery) bool {
+func (o *outbox) sendDelivery(next *delivery) bool {
 	var content wire.Content
 	if content.Decode(next.content) != nil {
 		return true // Ingress encodes all content, so this is unreachable; a retry would not help.
@@ -250,117 +182,87 @@ func (c *connection) sendDelivery(next *delivery) bool {
 	options := next.subscription.options
 	message := packet.Publish{
 		Topic: escapeTopic(next.topic, next.subscription.filter), Payload: content.Payload,
-		Retain: next.kind == kindRetained || options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0,
+		Retain: next.kind == kindRetained ||
+			(options&packet.OptionRetainAsPublished != 0 && content.Flags&wire.PublishRetain != 0),
 	}
 	message.QoS = min(options.GetQoS(), getPublishedQoS(content.Flags))
 	if next.isAtMostOnce {
 		message.QoS = 0
-	} else if c.outbox.isReservedAtQoS2(next) {
+	} else if o.window.isReservedAtQoS2(next) {
 		message.QoS = 2 // The subscription's QoS may have changed since.
 	}
-	hasArrived := message.QoS == 0 && !c.IsClosed() && c.hasArrivedAtMostOnce(next)
+	hasArrived := message.QoS == 0 && !o.client.IsClosed() && o.hasArrivedAtMostOnce(next)
 	if next.replacesRetained && content.Flags&wire.PublishRetain != 0 && len(content.Payload) > 0 {
 		message.Retain = message.Retain || hasArrived
 	} else if hasArrived {
 		return true
 	}
-	if c.IsClosed() || message.QoS > 0 && c.outbox.isWindowFull() || !c.hasOutputCapacity() {
+	if o.client.IsClosed() || (message.QoS > 0 && o.window.isFull()) || !o.hasOutputCapacity() {
 		return false
 	}
-	if c.isStoppingDeliveries(message.QoS) || !c.releasePassedReservations(next) {
+	if !o.window.admitDelivery(next, message.QoS, content.UnixMicro) {
 		return false
 	}
-	if (message.QoS == 2 && !c.hasDeliverySlot(next)) ||
-		(message.QoS == 1 && c.awaitsTimestampLead(next, content.UnixMicro)) {
-		return false
-	}
-	verdict := c.addProperties(&message, next, &content)
-	packetBytes := message.CountBytes(c.version)
-	isOwn := options&packet.OptionNoLocal != 0 && c.isOwnMessage(verdict.origin, content.Publisher)
-	isDropped := isOwn || verdict.isExpired || packetBytes > int(c.maxPacketBytes)
-	if run := c.outbox.expiredRuns.findOpenRun(next.subscription); run != nil && !isDropped {
-		if !c.sendExpiryNotice(run, next, message.QoS) {
+	verdict := o.addProperties(&message, next, &content)
+	packetBytes := message.CountBytes(o.client.version)
+	isOwn := options&packet.OptionNoLocal != 0 && o.isOwnMessage(verdict.origin, content.Publisher)
+	isDropped := isOwn || verdict.isExpired || packetBytes > int(o.client.maxPacketBytes)
+	if run := o.expiredRuns.findOpenRun(next.subscription); run != nil && !isDropped {
+		if !o.sendExpiryNotice(run, next, message.QoS) {
 			return false
 		}
-		c.addProperties(&message, next, &content) // The notice has reused their buffer.
+		o.addProperties(&message, next, &content) // The notice has reused their buffer.
 	}
 	switch {
-	case isDropped && message.QoS == 2 && !c.releaseReservation(next.computeKey()):
+	case isDropped && message.QoS == 2 && !o.window.releaseReservation(next.computeKey()):
 		return false
 	case isOwn:
 		return true
 	case verdict.isExpired:
-		c.server.statistics.ExpiredDeliveryCount++
-		return c.replaceDelivery(next, wire.GapExpired.String())
-	case packetBytes > int(c.maxPacketBytes):
-		return c.replaceDelivery(next, reasonTooLarge)
-	case message.QoS > 0:
-		message.PacketID, message.Duplicate = c.outbox.addInFlight(next, message.QoS, &c.server.spareMaps)
-		if next.kind == kindShared {
-			next.subscription.member.sentSequence = next.cursorBefore.Sequence
-		}
-		c.updateCrashReset()
-		message.Duplicate = message.Duplicate || c.mayHaveBeenSent(next, content.UnixMicro)
-		c.outbox.sentUntilUnixMicro = max(c.outbox.sentUntilUnixMicro, content.UnixMicro)
+		o.client.server.statistics.ExpiredDeliveryCount++
+		return o.replaceDelivery(next, wire.GapExpired.String())
+	case packetBytes > int(o.client.maxPacketBytes):
+		return o.replaceDelivery(next, reasonTooLarge)
+	case message.QoS > 0 && next.kind == kindShared:
+		next.subscription.member.sentSequence = next.cursorBefore.Sequence
 	}
-	if c.aliases.maxOutboundCount > 0 && packetBytes+aliasPropertyBytes <= int(c.maxPacketBytes) {
-		c.aliases.applyOutbound(&message)
-		c.server.properties, packetBytes = message.Properties, message.CountBytes(c.version)
-	}
-	if message.QoS == 2 || c.outbox.getHeldBytes() > 0 {
-		c.holdDelivery(&message, next.origin)
-	} else {
-		buffer := c.BeginDelivery(packetBytes-len(message.Payload), len(message.Payload))
-		c.FinishDelivery(message.AppendWithoutPayload(buffer, c.version), message.Payload)
-		c.recordWrite(packetBytes, message.QoS, &next.origin)
-		if c.outbox.isWindowFull() {
-			c.FlushDeliveries()
-		}
-	}
-	c.outbox.turns.recordTurn(next.subscription.member)
+	o.window.write(&message, packetBytes, next, content.UnixMicro)
+	o.turns.recordTurn(next.subscription.member)
 	if content.IsPossiblyStale {
-		c.queuePossiblyStaleNotice(next)
+		o.queuePossiblyStaleNotice(next)
 	}
 	if next.kind != kindGapNotice {
-		c.CountDelivery(len(next.content), func() string { return string(next.topic) })
+		o.client.CountDelivery(len(next.content), func() string { return string(next.topic) })
 	}
-	if message.QoS > 0 || c.outbox.transit != nil || c.outbox.exactlyOnce != nil {
-		c.UpdateUsage()
+	if message.QoS > 0 || o.window.transit != nil || o.window.exactlyOnce != nil {
+		o.client.UpdateUsage()
 	}
 	return true
 }
 
 // isOwnMessage also compares the subject, because another subject can find a client ID with the same origin.
-func (c *connection) isOwnMessage(messageOrigin, publisher []byte) bool {
+func (o *outbox) isOwnMessage(messageOrigin, publisher []byte) bool {
 	var ownOrigin [16]byte
-	return messageOrigin != nil && bytes.Equal(messageOrigin, c.appendOrigin(ownOrigin[:0])) && bytes.Equal(publisher, c.GetPublisher())
+	return messageOrigin != nil && bytes.Equal(messageOrigin, o.session.appendOrigin(ownOrigin[:0])) &&
+		bytes.Equal(publisher, o.client.GetPublisher())
 }
 
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
-func (c *connection) hasOutputCapacity() bool {
-	return c.expiredToken == nil && c.hasHoldCapacity() && c.hasTransitCapacity() &&
-		c.CanDeliver(len(c.subscriptions.byID))
+func (o *outbox) hasOutputCapacity() bool {
+	return o.client.expiredToken == nil && o.window.hasCapacity() && o.client.CanDeliver(int(o.subscriptionCount))
 }
 
-// recordWrite follows the write of a delivery.
-func (c *connection) recordWrite(packetBytes int, qos uint8, sent *origin) {
-	c.outbox.writtenBytes += uint64(packetBytes)
-	if qos == 0 {
-		c.addInTransit(sent)
-	}
-}
-
-func (c *connection) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
-	s := c.server
+func (o *outbox) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
+	s := o.client.server
 	properties := s.properties[:0]
 	var serverNames []string
-	if c.sendsPositions && !next.position.IsZero() {
+	if o.client.sendsPositions && !next.position.IsZero() {
 		properties, serverNames = s.appendPosition(properties, next.position), positionPropertyNames
 		if len(content.Publisher) > 0 && isAcceptedProperty(content.Publisher) {
 			properties = properties.AddUser([]byte(propertyPublisher), content.Publisher)
 		}
 	}
-	if c.sendsPositions && next.kind == kindShared {
+	if o.client.sendsPositions && next.kind == kindShared {
 		properties, serverNames = next.subscription.member.appendProperties(properties), memberPropertyNames
 	}
 	if next.subscription.identifier != 0 && !next.position.IsZero() {
@@ -376,102 +278,43 @@ func (c *connection) addProperties(message *packet.Publish, next *delivery, cont
 	return verdict
 }
 
-// replaceDelivery drops a message as MQTT requires. A client that tracks positions gets a notice instead,
-// and loses its session if that is too large for it as well.
-func (c *connection) replaceDelivery(dropped *delivery, reason string) bool {
-	if member := dropped.subscription.member; dropped.kind == kindShared && !dropped.position.IsZero() {
-		if reason == reasonTooLarge {
-			// Another member of the group may accept the message.
-			member.isOversize = true
-			return true
-		}
-		member.hasExpired = true
-	}
-	position := dropped.position
-	switch {
-	case position.IsZero():
-		c.beginSessionLoss(dropped.subscription, "the gap notice exceeds the client's Maximum Packet Size")
-		if dropped.kind == kindShared && !c.session.loss.isSaved {
-			return false
-		}
-		c.completeDelivery(&dropped.origin)
-		return true
-	case !c.sendsPositions, dropped.kind == kindRetained && reason != reasonTooLarge:
-		return true
-	case reason != reasonTooLarge:
-		c.extendExpiredRun(dropped)
-		return true
-	case dropped.kind == kindRetained:
-		position = wire.Position{} // The messages continue after a later one.
-	}
-	notice := makeGapNotice(dropped.origin, string(dropped.topic), reason, position)
-	return c.sendDelivery(&notice)
-}
-
-// makeGapNotice names the position after which the messages continue, unless it is zero as for a filter.
-// Without it, a client of an idle topic would resume before the gap and be told of it again.
-func makeGapNotice(source origin, topic, reason string, position wire.Position) delivery {
-	notice := struct {
-		Type     string `json:"type"`
-		Topic    string `json:"topic"`
-		Reason   string `json:"reason"`
-		Position string `json:"position,omitempty"`
-	}{Type: "gap", Topic: topic, Reason: reason}
-	if !position.IsZero() {
-		notice.Position = position.String()
-	}
-	payload, _ := json.Marshal(notice) // Strings always encode.
-	return delivery{origin: source, topic: []byte(gapTopic), content: (&wire.Content{Flags: wire.PublishAtLeastOnce, Payload: payload}).Append(nil)}
-}
-
-// queueGapNotice returns false if the client is not told by a notice. The cursors must then stay, so
-// that a session that outlives this connection meets the same gap.
-func (c *connection) queueGapNotice(target *subscription, reason wire.GapReason, position wire.Position, spans wire.Spans) bool {
-	if !c.sendsPositions || c.IsClosed() {
-		c.loseSession(packet.NewError(packet.ReasonUnspecified, "the session has ended, because messages of %q were missed (%s)", target.filter, reason))
-		return false
-	}
-	c.queueDelivery(makeGapNotice(target.addPendingGap(spans), target.filter, reason.String(), position))
-	c.server.schedule(0, c.resumeDeliveries)
-	return true
-}
-
-// completeDelivery follows a PUBACK, the release at QoS 2, or the end of the transit at QoS 0.
-func (c *connection) completeDelivery(completed *origin) {
-	c.outbox.expiredRuns.completeRun(completed)
+// completeDelivery implements windowSink.
+func (o *outbox) completeDelivery(completed origin) {
+	o.expiredRuns.completeRun(&completed)
 	if completed.kind == kindGapNotice {
-		completed.subscription.removePendingGap(completed)
-		c.countCursorChange()
+		completed.subscription.removePendingGap(&completed)
+		o.session.countCursorChange()
 	}
 }
 
 // handleAcknowledgment ignores a PUBACK, PUBREC or PUBCOMP that its identifier does not await, which answers
 // a delivery of the previous connection.
-func (c *connection) handleAcknowledgment(request packet.Packet) *packet.Error {
-	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, c.version)
-	sent, found := c.outbox.inFlight[packetID]
+func (o *outbox) handleAcknowledgment(request packet.Packet) *packet.Error {
+	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, o.client.version)
+	sent, found := o.window.inFlight[packetID]
 	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
 		return err
 	}
-	if t := c.outbox.turns; t != nil {
-		t.acknowledgedOrder, t.acknowledgedAt = sent.order, c.server.clock.Now
+	if t := o.turns; t != nil {
+		t.acknowledgedOrder, t.acknowledgedAt = sent.order, o.client.server.clock.Now
 	}
-	if request.Type == packet.TypePubrec && !reason.IsFailure() {
-		sent.stage = stageAwaitsRelease
-		c.outbox.inFlight[packetID] = sent
+	if !o.window.acknowledge(packetID, &sent, reason) {
 		return nil
 	}
-	if request.Type == packet.TypePubcomp && sent.repetitionCount > 0 {
-		c.repeatPubrel(packetID)
-		return nil
-	}
-	delete(c.outbox.inFlight, packetID)
-	c.releaseInFlightMap()
-	c.updateCrashReset()
-	c.completeDelivery(&sent.origin)
+	o.completeDelivery(sent.origin)
 	if sent.kind == kindShared {
 		sent.subscription.member.acknowledge(&sent.origin)
 	}
-	c.session.changeCount = max(c.session.changeCount, 1)
+	o.session.changeCount = max(o.session.changeCount, 1)
 	return nil
+}
+
+// hasArrivedAtMostOnce reports whether a previous connection is known to have delivered the message. A client with
+// positions has asked to miss nothing, and recognizes a repetition.
+func (o *outbox) hasArrivedAtMostOnce(next *delivery) bool {
+	if next.kind == kindRetained {
+		return !o.client.sendsPositions && next.subscription.hasRetainedArrived(next.cursorIndex, next.topic)
+	}
+	arrivedUntil, found := next.subscription.arrivedUntil[next.cursorIndex]
+	return found && next.kind == kindLive && !o.client.sendsPositions && !arrivedUntil.Before(next.cursorAfter)
 }

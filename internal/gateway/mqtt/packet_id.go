@@ -100,132 +100,125 @@ func getIDRangeBit(idBase uint16) uint8 {
 	return 1 << ((idBase - pooledIDCount - 1) / idRangeSize)
 }
 
-// drawIDBase returns 0 if no range is free. The random start separates the topics that own a range in turn.
-func (c *connection) drawIDBase() uint16 {
-	index := bits.TrailingZeros8(^c.subscriptions.usedIDRanges)
-	if index >= idRangeCount {
-		return 0
-	}
-	return uint16(pooledIDCount + 1 + index*idRangeSize + c.server.random.IntN(idRangeSize))
-}
-
 // addInFlight returns the packet identifier of a delivery at QoS 1 or 2, and whether an earlier connection sent it.
-func (o *outbox) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
+func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
 	key := next.computeKey()
-	if packetID, isRepeated = o.reservedIDs[key]; isRepeated {
-		if o.inFlight[packetID].subscription != nil {
+	if packetID, isRepeated = w.reservedIDs[key]; isRepeated {
+		if w.inFlight[packetID].subscription != nil {
 			invariant.Panicf("reserved packetID=%d belongs to another delivery", packetID)
 		}
-		delete(o.reservedIDs, key)
+		delete(w.reservedIDs, key)
 	} else {
 		if base := next.subscription.idBase; base != 0 && next.kind == kindLive && qos == 1 {
 			packetID = base&^(idRangeSize-1) | (base+uint16(next.position.Sequence))&(idRangeSize-1)
 		}
-		if packetID == 0 || o.isInFlight(packetID) {
-			packetID = o.drawPooledID()
+		if packetID == 0 || w.isInFlight(packetID) {
+			packetID = w.drawPooledID()
 		}
 	}
-	if o.inFlight == nil {
-		o.inFlight, o.isInFlightMapSmall = spares.takeMap(), true
+	if w.inFlight == nil {
+		w.inFlight, w.isInFlightMapSmall = spares.takeMap(), true
 	}
-	o.isInFlightMapSmall = o.isInFlightMapSmall && len(o.inFlight) < maxSmallMapEntryCount
-	o.lastOrder++
-	sent := sentDelivery{origin: next.origin, key: key, order: o.lastOrder, stage: stageAwaitsPuback}
+	w.isInFlightMapSmall = w.isInFlightMapSmall && len(w.inFlight) < maxSmallMapEntryCount
+	w.lastOrder++
+	sent := sentDelivery{origin: next.origin, key: key, order: w.lastOrder, stage: stageAwaitsPuback}
 	sent.unixMicro = wire.ReadTimestamp(next.content)
 	if qos == 2 {
 		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
 		if isRepeated {
-			sent.repetitionCount = min(o.inFlight[packetID].repetitionCount+1, maxRepetitionCount)
+			sent.repetitionCount = min(w.inFlight[packetID].repetitionCount+1, maxRepetitionCount)
 		}
 	}
-	o.inFlight[packetID] = sent
+	w.inFlight[packetID] = sent
 	return packetID, isRepeated
 }
 
 // isReservedAtQoS2 reports whether a previous connection sent the delivery at QoS 2 and did not release it.
-func (o *outbox) isReservedAtQoS2(next *delivery) bool {
-	if len(o.reservedIDs) == 0 {
+func (w *window) isReservedAtQoS2(next *delivery) bool {
+	if len(w.reservedIDs) == 0 {
 		return false
 	}
-	packetID, found := o.reservedIDs[next.computeKey()]
-	return found && o.inFlight[packetID].stage != stageAwaitsPuback
+	packetID, found := w.reservedIDs[next.computeKey()]
+	return found && w.inFlight[packetID].stage != stageAwaitsPuback
 }
 
-func (o *outbox) isInFlight(packetID uint16) bool {
-	_, found := o.inFlight[packetID]
+func (w *window) isInFlight(packetID uint16) bool {
+	_, found := w.inFlight[packetID]
 	return found
 }
 
 // listPacketIDs returns the deliveries in flight, in the order in which they were sent.
-func (o *outbox) listPacketIDs() (saved []savedPacketID) {
-	for packetID, sent := range o.inFlight {
+func (w *window) listPacketIDs() (saved []savedPacketID) {
+	for packetID, sent := range w.inFlight {
 		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage, sent.repetitionCount, sent.source})
 	}
 	slices.SortFunc(saved, func(a, b savedPacketID) int {
-		return cmp.Compare(o.inFlight[a.packetID].order, o.inFlight[b.packetID].order)
+		return cmp.Compare(w.inFlight[a.packetID].order, w.inFlight[b.packetID].order)
 	})
 	return saved
 }
 
 // reservePacketIDs continues the identifiers of a stored session.
-func (o *outbox) reservePacketIDs(now time.Duration, stored *sessionRecord) {
+func (w *window) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	if len(stored.packetIDs) == 0 {
 		return
 	}
-	o.inFlight, o.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
-	o.reservedUntil, o.isInFlightMapSmall = now+reservationLifetime, false
+	w.inFlight, w.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
+	w.reservedUntil, w.isInFlightMapSmall = now+reservationLifetime, false
 	// If there are too many, the oldest are the least likely to be repeated.
 	for index, saved := range stored.packetIDs {
-		o.lastOrder++
-		restored := sentDelivery{key: saved.key, order: o.lastOrder, stage: saved.stage, repetitionCount: saved.repetitionCount, source: saved.source}
+		w.lastOrder++
+		restored := sentDelivery{
+			key: saved.key, order: w.lastOrder, stage: saved.stage, repetitionCount: saved.repetitionCount,
+			source: saved.source,
+		}
 		// A filter's gap notices are all equal, so only one keeps its identifier.
-		_, isReserved := o.reservedIDs[saved.key]
+		_, isReserved := w.reservedIDs[saved.key]
 		switch {
 		case saved.stage != stageAwaitsPubcomp && !isReserved && index >= len(stored.packetIDs)-maxReservedIDCount:
-			o.reservedIDs[saved.key] = saved.packetID
+			w.reservedIDs[saved.key] = saved.packetID
 		case saved.stage == stageAwaitsPuback:
 			continue
 		default:
 			restored.stage = stageAwaitsPubcomp
 		}
-		o.inFlight[saved.packetID] = restored
+		w.inFlight[saved.packetID] = restored
 	}
-	if reservations := o.listReservations(stored); reservations != nil {
-		o.ensureExactlyOnceQueue().reservations = reservations
+	if reservations := w.listReservations(stored); reservations != nil {
+		w.ensureExactlyOnceQueue().reservations = reservations
 	}
 }
 
 // trimInFlight runs periodically. It frees old reservations, and the memory of an empty map.
-func (c *connection) trimInFlight() {
-	o, now := &c.outbox, c.server.clock.Now
+func (w *window) trimInFlight() {
+	now := w.client.server.clock.Now
 	switch {
-	case len(o.reservedIDs) == 0:
-		o.reservedIDs = nil
-		if o.exactlyOnce != nil {
-			o.exactlyOnce.reservations = nil
+	case len(w.reservedIDs) == 0:
+		w.reservedIDs = nil
+		if w.exactlyOnce != nil {
+			w.exactlyOnce.reservations = nil
 		}
-	case c.mayRepetitionsFollow():
-		o.reservedUntil = now + reservationLifetime
-	case now >= o.reservedUntil:
-		c.freeReservations()
+	case w.mayRepetitionsFollow():
+		w.reservedUntil = now + reservationLifetime
+	case now >= w.reservedUntil:
+		w.freeReservations()
 	}
-	if len(o.inFlight) == 0 && o.getHeldBytes() == 0 {
-		o.inFlight, o.exactlyOnce = nil, nil
+	if len(w.inFlight) == 0 && w.getHeldBytes() == 0 {
+		w.inFlight, w.exactlyOnce = nil, nil
 	}
 }
 
 // freeReservations releases the identifiers of QoS 2 at the client too, which would otherwise take the next
 // message with such an identifier for a repetition.
-func (c *connection) freeReservations() {
-	o := &c.outbox
-	for _, saved := range o.listPacketIDs() {
+func (w *window) freeReservations() {
+	for _, saved := range w.listPacketIDs() {
 		switch {
-		case o.reservedIDs[saved.key] != saved.packetID:
+		case w.reservedIDs[saved.key] != saved.packetID:
 		case saved.stage == stageAwaitsPuback:
-			delete(o.inFlight, saved.packetID)
+			delete(w.inFlight, saved.packetID)
 		default:
-			c.releaseDelivery(saved.packetID)
+			w.releaseDelivery(saved.packetID)
 		}
 	}
-	o.reservedIDs = nil
+	w.reservedIDs = nil
 }

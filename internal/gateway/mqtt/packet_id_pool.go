@@ -32,7 +32,9 @@ func continuePool(stored *sessionRecord, token uint64) packetIDPool {
 	if stored != nil {
 		inheritedID = stored.lastPooledID
 	}
-	return packetIDPool{lastID: advanceInBlock((inheritedID+idBlockStride)&pooledIDCount, idOffsetStride), inheritedID: inheritedID}
+	return packetIDPool{
+		lastID: advanceInBlock((inheritedID+idBlockStride)&pooledIDCount, idOffsetStride), inheritedID: inheritedID,
+	}
 }
 
 // getSavedID gives an unused block to the next connection, so that failed handshakes use up none.
@@ -44,12 +46,12 @@ func (p *packetIDPool) getSavedID(isReleased bool) uint16 {
 }
 
 // drawPooledID leaves the block only if the reservations of earlier connections have filled it.
-func (o *outbox) drawPooledID() uint16 {
-	p := &o.pool
+func (w *window) drawPooledID() uint16 {
+	p := &w.pool
 	p.isUsed = true
 	for attemptCount := 1; ; attemptCount++ {
 		p.lastID = advanceInBlock(p.lastID, 1)
-		if p.lastID != 0 && !o.isInFlight(p.lastID) {
+		if p.lastID != 0 && !w.isInFlight(p.lastID) {
 			return p.lastID
 		}
 		if attemptCount%idBlockSize == 0 {
@@ -59,7 +61,7 @@ func (o *outbox) drawPooledID() uint16 {
 }
 
 // getLatePubackTimeout returns how long after the close a member's call may end with a PUBACK on another connection.
-func (c *connection) getLatePubackTimeout() time.Duration {
+func (c *client) getLatePubackTimeout() time.Duration {
 	if !c.memberLimits.hasJoined || c.hasDisconnectedNormally {
 		return 0
 	}

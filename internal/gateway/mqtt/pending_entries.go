@@ -26,14 +26,6 @@ func (e *entry) hasTakenEffect() bool {
 	return !lacksCursors
 }
 
-func (c *connection) canSaveEntries(entries []*entry) bool {
-	byteCount := 0
-	for _, next := range entries {
-		byteCount += savedEntryBytes + len(next.Text)
-	}
-	return len(entries) == 0 || (byteCount <= maxPendingEntryBytes && c.writesVersion6())
-}
-
 func appendPendingEntries(buffer []byte, entries []*entry) []byte {
 	buffer = wire.AppendUint16(buffer, uint16(len(entries)))
 	for _, next := range entries {
@@ -53,29 +45,24 @@ func readPendingEntries(r *wire.Reader) (entries []*entry) {
 }
 
 // resumePendingEntries follows the CONNACK.
-func (c *connection) resumePendingEntries() {
-	entries := slices.Clone(c.session.confirmation.entries)
+func (q *requestQueue) resumePendingEntries() {
+	entries := slices.Clone(q.set.session.confirmation.entries)
 	if len(entries) > 0 {
-		c.queueRequest(&request{entries: entries, isResumed: true})
+		q.queueRequest(&request{entries: entries, isResumed: true})
 	}
 }
 
 // completeResumedRequest replaces the answer. If the request has a refusal, the client learns of it by the end of its
 // session, and gets its reason when it subscribes again.
-func (c *connection) completeResumedRequest(completed *request) {
+func (q *requestQueue) completeResumedRequest(completed *request) {
 	for _, next := range completed.entries {
 		if next.reason.IsFailure() {
-			c.endSessionForEntry(next.detail)
+			q.set.outbox.endSessionForEntry(next.detail)
 		}
 	}
 }
 
-func (c *connection) endSessionForEntry(detail string) {
-	err := packet.NewError(packet.ReasonUnspecified, "the session has ended, because a SUBSCRIBE failed: %s", detail)
-	c.endSessionAfterBacklog(lossCause{err: err, isRefusal: true})
-}
-
 // hasResumedRequest accepts a nil receiver.
-func (q *requestQueue) hasResumedRequest() bool {
+func (q *requestPipeline) hasResumedRequest() bool {
 	return q != nil && slices.ContainsFunc(q.batch, func(next *request) bool { return next.isResumed })
 }

@@ -45,47 +45,35 @@ func (s *Server) findPeriodEnd(shard wire.ShardID, period, now time.Duration) ti
 	return (now + offset).Truncate(period) + period - offset
 }
 
-func (c *connection) scheduleSessionSave() {
-	s := c.server
-	s.timers.Add(s.findPeriodEnd(c.session.shard, s.getSaveInterval(), s.clock.Now),
-		c.bindWeakly((*connection).maintainSession))
-}
-
-func (c *connection) maintainSession() {
-	s, state := c.server, &c.session
-	c.checkSessionLease()
-	if c.IsClosed() {
-		return
-	}
-	c.trimInFlight()
-	state.capacity.firstLevel = growthOptional
+// savePeriodically runs at the end of each save interval.
+func (s *session) savePeriodically() {
+	s.capacity.firstLevel = growthOptional
 	switch {
-	case !c.needsPeriodicSave():
-	case state.isWriting || state.hold == nil:
-		c.saveSessionLazily()
+	case !s.needsPeriodicSave():
+	case s.isWriting || s.hold == nil:
+		s.saveLazily()
 	default:
-		state.isWriting, state.waiters = true, append(state.waiters, func(bool) {})
-		c.writeSession(s.proposeInBatch)
+		s.isWriting, s.waiters = true, append(s.waiters, func(bool) {})
+		s.write(s.client.server.proposeInBatch)
 	}
-	c.scheduleSessionSave()
 }
 
-func (c *connection) needsPeriodicSave() bool {
-	s, state := c.server, &c.session
-	hasState := c.getStateLifetime() > 0
-	if hasState && state.changeCount > 0 {
+func (s *session) needsPeriodicSave() bool {
+	server := s.client.server
+	hasState := s.getStateLifetime() > 0
+	if hasState && s.changeCount > 0 {
 		return true
 	}
-	if state.hold == nil {
-		return c.isSessionRenewalDue()
+	if s.hold == nil {
+		return s.isRenewalDue()
 	}
 	// An inherited record may lack its last writes, and a resume would end its session.
-	isInherited := state.version.GetGeneration() != s.gateway.Routes.GetRoute(state.shard).Generation
+	isInherited := s.version.GetGeneration() != server.gateway.Routes.GetRoute(s.shard).Generation
 	// A watermark does not count as a change, because the filter's pin keeps an older cursor valid. A pin that has
 	// lapsed would not, so the cursor is saved as often as the pin is.
-	refreshAt := s.findPeriodEnd(state.shard, windowsPerPinRenewal*s.gateway.Cluster.Retention, state.writtenAt)
-	return !state.hold.isStored() || isInherited || s.clock.Now >= state.followUpAt ||
-		(hasState && s.clock.Now >= refreshAt)
+	refreshAt := server.findPeriodEnd(s.shard, windowsPerPinRenewal*server.gateway.Cluster.Retention, s.writtenAt)
+	return !s.hold.isStored() || isInherited || server.clock.Now >= s.followUpAt ||
+		(hasState && server.clock.Now >= refreshAt)
 }
 
 // hasTransientState reports whether the record needs a further save even if no cursor changes: to free the space of

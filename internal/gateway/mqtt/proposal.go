@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -35,7 +36,8 @@ func (r result) getVersion() wire.RecordVersion { return wire.RecordVersion(r.po
 
 func (r result) isAcknowledged() bool { return r.status == wire.StatusAcknowledged }
 
-// isMemoryRefusal reports whether the broker has refused the command for its memory, and not the shard for one of its limits.
+// isMemoryRefusal reports whether the broker has refused the command for its memory, and not the shard for one of its
+// limits.
 func (r result) isMemoryRefusal() bool {
 	return len(r.value) > 0 && (r.status == wire.StatusSubjectQuota || r.status == wire.StatusMemoryLimit)
 }
@@ -50,7 +52,8 @@ func (r result) describe() string {
 
 // isTransient reports whether the same command can succeed later without any change by the client.
 func (r result) isTransient() bool {
-	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable || r.status == wire.StatusMemoryLimit
+	return r.status == wire.StatusRetry || r.status.IsTransient() || r.status == wire.StatusUnavailable ||
+		r.status == wire.StatusMemoryLimit
 }
 
 // isOutage reports whether the shard has not answered.
@@ -81,7 +84,7 @@ func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, d
 
 // proposeUntilAnswered is propose for a request that must not fail because of an outage. If the shard
 // stays unavailable, it closes the connection before it calls done.
-func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Command, done func(answer result)) {
+func (c *client) proposeUntilAnswered(shard wire.ShardID, command wire.Command, done func(answer result)) {
 	s := c.server
 	deadline := s.clock.Now + outageTimeout
 	var handleAnswer func(answer result)
@@ -92,7 +95,8 @@ func (c *connection) proposeUntilAnswered(shard wire.ShardID, command wire.Comma
 		case s.clock.Now < deadline:
 			s.schedule(maxRetryDelay, func() { s.propose(shard, command.Append(nil), handleAnswer) })
 		default:
-			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "shard %d did not answer for %s: %s", shard, outageTimeout, answer.status))
+			c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "shard %d did not answer for %s: %s", shard,
+				outageTimeout, answer.status))
 			done(answer)
 		}
 	}
@@ -141,3 +145,46 @@ func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire
 
 // ResumeProposals implements ingress.Sink. The proposal waits for its own timer.
 func (p *proposal) ResumeProposals() {}
+
+// Results wait for their tasks, and a link is read regardless. So while they have maxAnswerBytes, a result with more
+// than maxSmallValueBytes is dropped, and its command waits in line to be repeated. A timer would not do: in a storm
+// of sessions with wide filters, most repeated results would be dropped again, each after a copy on every replica.
+const (
+	maxAnswerBytes     = 8 << 20
+	maxSmallValueBytes = 4 << 10
+	// Commands are repeated up to maxRepeatedBytes, which leaves the rest to the further reads of their handshakes.
+	maxRepeatedBytes = maxAnswerBytes / 4
+)
+
+type answerBudget struct {
+	// queuedBytes counts the values of the results in tasks.
+	queuedBytes int
+	// dropped are the proposals that wait in line. Each has a connection, which bounds their number.
+	dropped fifo.Queue[*proposal]
+	// repeatedBytes is the sum of droppedBytes over those that have left it and have no result yet.
+	repeatedBytes int
+}
+
+func (s *Server) dropAnswer(p *proposal, valueBytes int) {
+	p.droppedBytes = valueBytes
+	s.answers.dropped.Push(p)
+}
+
+// repeatDroppedReads follows each decrease of queuedBytes or repeatedBytes.
+func (s *Server) repeatDroppedReads() {
+	budget := &s.answers
+	for budget.dropped.Len() > 0 && budget.queuedBytes+budget.repeatedBytes < maxRepeatedBytes {
+		p := budget.dropped.Pop()
+		budget.repeatedBytes += p.droppedBytes
+		s.schedule(0, p.resend)
+	}
+}
+
+// endRepeatedRead precedes each outcome of a proposal.
+func (s *Server) endRepeatedRead(p *proposal) {
+	if p.droppedBytes > 0 {
+		s.answers.repeatedBytes -= p.droppedBytes
+		p.droppedBytes = 0
+		s.schedule(0, s.repeatDroppedReads)
+	}
+}

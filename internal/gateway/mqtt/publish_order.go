@@ -29,18 +29,17 @@ type unstoredPublish struct {
 }
 
 // mustWaitForTopic reports whether request could be stored out of order with an unresolved publish of its topic.
-func (c *connection) mustWaitForTopic(request *packet.Publish) bool {
-	inbox := &c.inbox
+func (i *inbox) mustWaitForTopic(request *packet.Publish) bool {
 	switch {
-	case inbox.repetitions != nil && inbox.repetitions.topicHashes[xxhash.Sum64(request.Topic)]:
+	case i.repetitions != nil && i.repetitions.topicHashes[xxhash.Sum64(request.Topic)]:
 		return true
-	case c.isNamedPublish(request):
+	case i.isNamedPublish(request):
 		// No shard orders the publishes of two producers.
-		return inbox.own.hasUnresolved(request.Topic)
-	case request.QoS == 2 && c.findReceipt(request.PacketID) != nil && inbox.own.hasUnresolved(request.Topic):
+		return i.own.hasUnresolved(request.Topic)
+	case request.QoS == 2 && i.receipts.find(request.PacketID) != nil && i.own.hasUnresolved(request.Topic):
 		return true
 	}
-	return inbox.named.hasUnresolved(request.Topic)
+	return i.named.hasUnresolved(request.Topic)
 }
 
 func (i *inbox) addRepetition(topic []byte) {
@@ -60,23 +59,24 @@ func (i *inbox) removeRepetition(topic []byte) {
 // queueUnstoredPublish copies a repetition that its shard has not stored. The producer must not be called here.
 func (i *inbox) queueUnstoredPublish(request *producer.Request, ack *pendingAck) {
 	message := producer.Request{
-		Topic: bytes.Clone(request.Topic), Headers: slices.Clone(request.Headers), Payload: bytes.Clone(request.Payload), Flags: request.Flags,
+		Topic: bytes.Clone(request.Topic), Headers: slices.Clone(request.Headers), Payload: bytes.Clone(request.Payload),
+		Flags: request.Flags,
 	}
 	i.repetitions.unstored = append(i.repetitions.unstored, unstoredPublish{message, ack})
 }
 
 // renumberUnstoredPublishes adds them as new publishes. Their receipts need a save that has not begun yet.
-func (c *connection) renumberUnstoredPublishes() {
-	inbox, set := &c.inbox, c.inbox.repetitions
-	if set == nil || len(set.unstored) == 0 || inbox.awaitedSaveCount > 0 || inbox.own.isSending || c.IsClosed() {
+func (i *inbox) renumberUnstoredPublishes() {
+	set := i.repetitions
+	if set == nil || len(set.unstored) == 0 || i.awaitedSaveCount > 0 || i.own.isSending || i.client.IsClosed() {
 		return
 	}
-	for ; len(set.unstored) > 0 && !inbox.own.isFull(); set.unstored = set.unstored[1:] {
+	for ; len(set.unstored) > 0 && !i.own.isFull(); set.unstored = set.unstored[1:] {
 		next := &set.unstored[0]
-		inbox.removeRepetition(next.message.Topic)
-		if !c.addPublish(inbox.own, &next.message, next.ack, next.ack.receipt.digest) {
+		i.removeRepetition(next.message.Topic)
+		if !i.addPublish(i.own, &next.message, next.ack, next.ack.receipt.digest) {
 			invariant.Panicf("the new counter=%d of packetID=%d is in use", next.message.Counter, next.ack.packetID)
 		}
 	}
-	inbox.isSaveBatchOpen = false
+	i.isSaveBatchOpen = false
 }

@@ -1,7 +1,9 @@
 package mqtt
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -17,9 +19,11 @@ var errConnectionEnded = errors.New("the connection has ended")
 
 // publisher retries a client's publishes on its behalf. Its methods accept a nil receiver where noted.
 type publisher struct {
-	connection *connection
-	producer   *producer.Producer
-	id         uint64
+	inbox    *inbox
+	producer *producer.Producer
+	id       uint64
+	// The attempts with a counter up to lastLookupCounter have wire.LookupRetryAgeMillis.
+	lastLookupCounter uint64
 	// timerAt is the earliest scheduled call of handleTimer.
 	timerAt   time.Duration
 	isSending bool
@@ -29,9 +33,9 @@ type publisher struct {
 	isFirstAttemptAnswered bool
 }
 
-func newPublisher(c *connection, id uint64) *publisher {
-	config := producer.Config{MaxBufferedBytes: maxBufferedBytes, HandleOutcome: c.handleOutcome}
-	return &publisher{connection: c, producer: producer.New(config), id: id, timerAt: stream.Never}
+func newPublisher(owner *inbox, id uint64) *publisher {
+	config := producer.Config{MaxBufferedBytes: maxBufferedBytes, HandleOutcome: owner.handleOutcome}
+	return &publisher{inbox: owner, producer: producer.New(config), id: id, timerAt: stream.Never}
 }
 
 // countUnresolved accepts a nil receiver.
@@ -51,43 +55,44 @@ func (p *publisher) hasUnresolved(topic []byte) bool {
 func (p *publisher) isFull() bool { return p != nil && p.producer.IsFull() }
 
 // sendAttempts follows every call of a producer: it sends the attempts and the answers that are due.
-func (c *connection) sendAttempts() {
-	c.renumberUnstoredPublishes()
-	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
-		if next != nil && !next.isSending && c.inbox.awaitedSaveCount == 0 {
+func (i *inbox) sendAttempts() {
+	i.renumberUnstoredPublishes()
+	for _, next := range [...]*publisher{i.own, i.named} {
+		if next != nil && !next.isSending && i.awaitedSaveCount == 0 {
 			next.sendAttempts()
 		}
 	}
-	c.UpdateUsage()
-	c.sendDueAcks()
-	c.ResumeProposals()
-	c.continueClosing()
+	i.client.UpdateUsage()
+	i.sendDueAcks()
+	i.client.ResumeProposals()
+	i.reportOutcomes()
 }
 
 func (p *publisher) sendAttempts() {
-	c, s := p.connection, p.connection.server
+	s := p.inbox.client.server
 	p.isSending = true
 	var attempt wire.Publish
-	// An attempt can be refused at once, which starts a save. TakeAttempt can itself end a publish, so isAbandoning
+	// An attempt can be refused at once, which starts a save. TakeAttempt can itself end a publish, so intake
 	// is read after it.
-	for c.inbox.awaitedSaveCount == 0 && p.producer.TakeAttempt(s.clock.Now, &attempt) && !c.inbox.isAbandoning {
-		if c.inbox.delayedClose.withholdsPublish(attempt.Topic, attempt.Counter) {
+	for p.inbox.awaitedSaveCount == 0 && p.producer.TakeAttempt(s.clock.Now, &attempt) &&
+		p.inbox.intake != intakeAbandoned {
+		if p.inbox.delayedClose.withholdsPublish(attempt.Topic, attempt.Counter) {
 			p.producer.Abandon(s.clock.Now, attempt.Counter, errWithheld)
 			continue
 		}
 		// A result is resolved permanently only once the client has seen it, which only the client knows.
-		if p == c.inbox.named {
+		if p == p.inbox.named {
 			attempt.LowestCounter = 0
 		} else {
-			attempt.LowestCounter = min(attempt.LowestCounter, c.getLowestReceiptCounter())
-			if attempt.Counter <= c.inbox.lastLookupCounter {
+			attempt.LowestCounter = min(attempt.LowestCounter, p.inbox.receipts.getLowestCounter())
+			if attempt.Counter <= p.lastLookupCounter {
 				attempt.RetryAgeMillis = wire.LookupRetryAgeMillis
 			}
 		}
 		tag := ingress.Tag{Counter: attempt.Counter, Attempt: attempt.Attempt}
 		publish := ingress.Publish{
 			Producer: p.id, PublishHeader: attempt.PublishHeader,
-			Topic: attempt.Topic, Publisher: c.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
+			Topic: attempt.Topic, Publisher: p.inbox.client.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
 		}
 		if p.needsWillCheck(attempt.Topic) {
 			p.forwardAfterWillCheck(tag, publish)
@@ -98,40 +103,40 @@ func (p *publisher) sendAttempts() {
 	p.isSending = false
 	if deadline := p.producer.GetDeadline(); deadline < p.timerAt {
 		p.timerAt = deadline
-		s.timers.Add(deadline, c.bindWeakly((*connection).handlePublisherTimers))
+		s.timers.Add(deadline, p.inbox.client.bindWeakly(func(owner *connection) { owner.inbox.handlePublisherTimers() }))
 	}
 }
 
 func (p *publisher) forward(tag ingress.Tag, publish *ingress.Publish) {
-	c, sink := p.connection, ingress.Sink(p)
+	sink := ingress.Sink(p)
 	publish.PublishExtension = p.buildExtension(publish.Flags)
-	if p == c.inbox.own && getPublishedQoS(publish.Flags) == 2 && omitRetryAge(&publish.PublishHeader) {
+	if p == p.inbox.own && getPublishedQoS(publish.Flags) == 2 && omitRetryAge(&publish.PublishHeader) {
 		sink = retrySink{p}
 	}
-	if !c.server.gateway.Ingress.Publish(sink, tag, publish) {
+	if !p.inbox.client.server.gateway.Ingress.Publish(sink, tag, publish) {
 		p.HandleResult(tag, wire.StatusBusy, wire.Position{}, nil)
 	}
 }
 
 func (p *publisher) buildExtension(flags wire.PublishFlags) (extension wire.PublishExtension) {
-	c := p.connection
 	if getPublishedQoS(flags) == 2 {
-		extension.RememberedSeconds = c.getRememberedSeconds()
+		extension.RememberedSeconds = p.inbox.session.getRememberedSeconds()
 	}
-	if p == c.inbox.named {
+	if p == p.inbox.named {
 		// The shard keeps the position of each of these, since only the client knows which it may repeat.
-		extension.RememberedSeconds = min(extension.RememberedSeconds, uint32(c.server.gateway.Cluster.Retention/time.Second))
-		extension.Fence = c.buildFence()
+		extension.RememberedSeconds = min(extension.RememberedSeconds,
+			uint32(p.inbox.client.server.gateway.Cluster.Retention/time.Second))
+		extension.Fence = p.inbox.session.buildFence()
 	} else if extension.RememberedSeconds > 0 {
 		// Its own counter fences the earlier connections. It only has to obey the fence of a later one's lookup.
-		extension.Fence = c.buildFence()
+		extension.Fence = p.inbox.session.buildFence()
 		extension.Fence.FirstCounter = 0
 	}
 	return extension
 }
 
-func (c *connection) handlePublisherTimers() {
-	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+func (i *inbox) handlePublisherTimers() {
+	for _, next := range [...]*publisher{i.own, i.named} {
 		if next != nil {
 			next.handleTimer()
 		}
@@ -139,13 +144,12 @@ func (c *connection) handlePublisherTimers() {
 }
 
 func (p *publisher) handleTimer() {
-	c := p.connection
-	if now := c.server.clock.Now; now >= p.timerAt {
+	if now := p.inbox.client.server.clock.Now; now >= p.timerAt {
 		p.timerAt = stream.Never
-		c.checkSessionLease()
+		p.inbox.session.checkLease()
 		p.producer.Poll(now)
 		p.producer.Trim()
-		c.sendAttempts()
+		p.inbox.sendAttempts()
 	}
 }
 
@@ -157,36 +161,111 @@ func (p *publisher) HandleResult(tag ingress.Tag, status wire.Status, position w
 }
 
 func (p *publisher) applyResult(tag ingress.Tag, status wire.Status, position wire.Position, detail []byte) {
-	c := p.connection
 	// A client that awaits an acknowledgment can wait out an outage, and the producer repeats a busy attempt.
-	if status == wire.StatusUnavailable && c.canAwaitLeader() {
+	if status == wire.StatusUnavailable && p.inbox.canAwaitLeader() {
 		status = wire.StatusBusy
 	}
-	c.CountResult(status)
+	p.inbox.client.CountResult(status)
 	p.isFirstAttemptAnswered = tag.Attempt == 1
-	p.producer.HandleResult(c.server.clock.Now, &wire.PublishResult{Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail})
+	p.producer.HandleResult(p.inbox.client.server.clock.Now, &wire.PublishResult{
+		Counter: tag.Counter, Attempt: tag.Attempt, Status: status, Position: position, Detail: detail,
+	})
 	if status != wire.StatusAcknowledged {
-		c.checkSessionLease()
+		p.inbox.session.checkLease()
 	}
-	c.sendAttempts()
+	p.inbox.sendAttempts()
 }
 
 // ResumeProposals implements ingress.Sink. The producer waits for its own timer.
 func (p *publisher) ResumeProposals() {}
 
 // stopPublishes is abandonPublishes for a caller that must not call a producer.
-func (c *connection) stopPublishes() {
-	c.inbox.isAbandoning = true
-	c.server.schedule(0, c.abandonPublishes)
+func (i *inbox) stopPublishes() {
+	i.intake = intakeAbandoned
+	i.client.server.schedule(0, i.abandonPublishes)
 }
 
 // abandonPublishes gives up the unresolved publishes of a closed connection.
-func (c *connection) abandonPublishes() {
-	for _, next := range [...]*publisher{c.inbox.own, c.inbox.named} {
+func (i *inbox) abandonPublishes() {
+	for _, next := range [...]*publisher{i.own, i.named} {
 		if next != nil {
-			next.producer.AbandonAll(c.server.clock.Now, errConnectionEnded)
+			next.producer.AbandonAll(i.client.server.clock.Now, errConnectionEnded)
 		}
 	}
-	c.UpdateUsage()
-	c.continueClosing()
+	i.client.UpdateUsage()
+	i.reportOutcomes()
+}
+
+// A will fences only the session's own producer: a client may repeat the
+// counters of its producer_id on its next connection. Any other attempt on the will's topic directly follows a read
+// that has found the will pending.
+
+// uncheckedAttempt waits for that read.
+type uncheckedAttempt struct {
+	tag     ingress.Tag
+	publish ingress.Publish
+	takenAt time.Duration
+}
+
+// needsWillCheck reports whether an attempt on topic has to wait for the read, or behind one that does.
+func (p *publisher) needsWillCheck(topic []byte) bool {
+	if !bytes.Equal(topic, p.inbox.will.topic) {
+		return false
+	}
+	// After the timeout, the will may have been published so long ago that its shard has forgotten the fence.
+	mayHaveLapsed := p.inbox.will.hold != nil &&
+		p.inbox.client.server.clock.Now-p.inbox.will.hold.getConfirmedAt() >= wire.HolderTimeout
+	isFenced := p == p.inbox.own && !mayHaveLapsed
+	return len(p.unchecked) > 0 || (p.inbox.will.isDue() && !isFenced)
+}
+
+// forwardAfterWillCheck copies publish.
+func (p *publisher) forwardAfterWillCheck(tag ingress.Tag, publish ingress.Publish) {
+	publish.Topic, publish.Headers, publish.Payload = p.inbox.will.topic, slices.Clone(publish.Headers),
+		bytes.Clone(publish.Payload)
+	p.unchecked = append(p.unchecked, uncheckedAttempt{tag, publish, p.inbox.client.server.clock.Now})
+	if len(p.unchecked) == 1 {
+		p.readWill(true)
+	}
+}
+
+// readWill repeats a read whose answer may have waited through a pause, but only once, so that a starved gateway still
+// publishes.
+func (p *publisher) readWill(canRepeat bool) {
+	s := p.inbox.client.server
+	pausedTime := s.clock.PausedTime
+	s.proposeRecord(p.inbox.will.shard,
+		wire.RecordCommand{Operation: wire.RecordGet, Key: formatWillKey(p.inbox.client.token)}, func(answer result) {
+			switch {
+			case answer.isAcknowledged() && len(answer.value) == 0 && !p.inbox.will.isDiscarded():
+				p.unchecked = nil
+				p.inbox.will.handleEnd()
+				p.inbox.abandonPublishes()
+			case answer.isAcknowledged() && s.clock.PausedTime > pausedTime && canRepeat:
+				p.readWill(false)
+			default:
+				p.finishWillCheck(answer.status)
+			}
+		})
+}
+
+// finishWillCheck forwards the attempts, or fails them as the will's shard, which is their own, has failed the read.
+func (p *publisher) finishWillCheck(status wire.Status) {
+	attempts := p.unchecked
+	// No new attempt may pass those that remain.
+	p.unchecked, p.isSending = nil, true
+	for _, next := range attempts {
+		switch {
+		case p.inbox.intake == intakeAbandoned || !p.hasUnresolved(p.inbox.will.topic):
+		case status == wire.StatusAcknowledged:
+			next.publish.TransitAge = p.inbox.client.server.clock.Now - next.takenAt
+			p.forward(next.tag, &next.publish)
+		case status == wire.StatusUnavailable:
+			p.HandleResult(next.tag, status, wire.Position{}, nil)
+		default:
+			p.HandleResult(next.tag, wire.StatusBusy, wire.Position{}, nil)
+		}
+	}
+	p.isSending = false
+	p.inbox.sendAttempts()
 }

@@ -41,19 +41,20 @@ func computeOutcomeDigest(ack *pendingAck, request *producer.Request) uint64 {
 	return computeQoS1Digest(request.Topic, request.Payload, ack.condition)
 }
 
-// saveRefusal precedes the later attempts. The topic of a forbidden publish has no successor before a token refresh, which saves it.
-func (c *connection) saveRefusal(refused *pendingAck, topic []byte, digest uint64, isForbidden bool) {
-	if c.getStateLifetime() == 0 {
+// saveRefusal precedes the later attempts. The topic of a forbidden publish has no successor before a token refresh,
+// which saves it.
+func (i *inbox) saveRefusal(refused *pendingAck, topic []byte, digest uint64, isForbidden bool) {
+	if i.session.getStateLifetime() == 0 {
 		return
 	}
 	added := &receipt{
-		packetID: refused.packetID, unixMicro: c.server.clock.GetClusterTime().UnixMicro(), digest: digest,
+		packetID: refused.packetID, unixMicro: i.client.server.clock.GetClusterTime().UnixMicro(), digest: digest,
 		topicHash: xxhash.Sum64(topic), refusal: refused.refusal.Reason, isLocal: true,
 	}
-	inbox, refusalCount := &c.inbox, 0
-	hasSuccessor := inbox.own.hasUnresolved(topic) || inbox.named.hasUnresolved(topic)
-	inbox.receipts = append(inbox.receipts, added)
-	for _, next := range inbox.receipts {
+	refusalCount := 0
+	hasSuccessor := i.own.hasUnresolved(topic) || i.named.hasUnresolved(topic)
+	i.receipts = append(i.receipts, added)
+	for _, next := range i.receipts {
 		hasSuccessor = hasSuccessor || next.isUnresolved
 		if next.isRefused() {
 			refusalCount++
@@ -61,38 +62,30 @@ func (c *connection) saveRefusal(refused *pendingAck, topic []byte, digest uint6
 	}
 	// A client has read all but its last maxPendingAckCount answers.
 	if refusalCount > maxPendingAckCount {
-		c.removeReceipt(inbox.receipts[slices.IndexFunc(inbox.receipts, (*receipt).isRefused)])
+		i.receipts.remove(i.receipts[slices.IndexFunc(i.receipts, (*receipt).isRefused)])
 	}
 	if !isForbidden && (refused.qos == 2 || hasSuccessor) {
-		c.saveLocalRefusals()
+		i.saveLocalRefusals()
 	}
-}
-
-func (i *inbox) hasLocalRefusal(topic []byte) bool {
-	if len(i.receipts) == 0 {
-		return false
-	}
-	topicHash := xxhash.Sum64(topic)
-	return slices.ContainsFunc(i.receipts, func(next *receipt) bool { return next.isLocal && next.topicHash == topicHash })
 }
 
 // saveLocalRefusals precedes the attempts of a successor.
-func (c *connection) saveLocalRefusals() {
+func (i *inbox) saveLocalRefusals() {
 	needsSave := false
-	for _, next := range c.inbox.receipts {
+	for _, next := range i.receipts {
 		needsSave, next.isLocal = needsSave || next.isLocal, false
 	}
 	if needsSave {
-		c.holdAttemptsUntilSaved()
+		i.holdAttemptsUntilSaved()
 	}
 }
 
 // findRepeatedRefusal returns the refusal that has the packet identifier and the topic of a repetition, or nil.
-func (c *connection) findRepeatedRefusal(request *packet.Publish) *receipt {
-	if !request.Duplicate || !c.answersRefusals() {
+func (i *inbox) findRepeatedRefusal(request *packet.Publish) *receipt {
+	if !request.Duplicate || !i.client.answersRefusals() {
 		return nil
 	}
-	known := c.findReceipt(request.PacketID)
+	known := i.receipts.find(request.PacketID)
 	if known == nil || !known.isRefused() || known.topicHash != xxhash.Sum64(request.Topic) {
 		return nil
 	}
@@ -100,21 +93,21 @@ func (c *connection) findRepeatedRefusal(request *packet.Publish) *receipt {
 }
 
 // repeatQoS1Refusal reports whether request repeats a refused publish, and then answers it.
-func (c *connection) repeatQoS1Refusal(request *packet.Publish) bool {
-	known, needsSave := c.findReceipt(request.PacketID), false
+func (i *inbox) repeatQoS1Refusal(request *packet.Publish) bool {
+	known, needsSave := i.receipts.find(request.PacketID), false
 	switch {
 	case known == nil || !known.isRefused():
-	case request.Duplicate && c.answersRefusals() &&
+	case request.Duplicate && i.client.answersRefusals() &&
 		known.digest == computeQoS1Digest(request.Topic, request.Payload, findCondition(request)):
-		c.answerFromReceipt(known, request)
+		i.answerFromReceipt(known, request)
 		return true
 	default:
-		c.removeReceipt(known)
+		i.receipts.remove(known)
 		needsSave = !known.isLocal
 	}
 	// A saved refusal must not answer the repetition of a new publish with its packet identifier.
-	if !request.Duplicate && c.dropOldReceipts() || needsSave {
-		c.holdAttemptsUntilSaved()
+	if (!request.Duplicate && i.dropOldReceipts()) || needsSave {
+		i.holdAttemptsUntilSaved()
 	}
 	return false
 }

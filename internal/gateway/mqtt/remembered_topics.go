@@ -17,9 +17,11 @@ import (
 // fill the brokers with such records, so the gateway shortens their life again once the session has the outcomes.
 
 const (
-	// An open connection leaves its latest minRememberedTopicCount topics as they are, so its usual topics cost no more writes.
+	// An open connection leaves its latest minRememberedTopicCount topics as they are, so its usual topics cost no more
+	// writes.
 	minRememberedTopicCount = 64
-	// Beyond maxRememberedTopicCount, which takes a receipt that is never resolved, a further topic's record keeps its long life.
+	// Beyond maxRememberedTopicCount, which takes a receipt that is never resolved, a further topic's record keeps its
+	// long life.
 	maxRememberedTopicCount = 2 * maxPendingAckCount
 )
 
@@ -30,35 +32,55 @@ type rememberedTopic struct {
 	shard   wire.ShardID
 }
 
+// rememberedTopics are the topics whose shards keep a QoS 2 publish for the session's expiry.
+type rememberedTopics struct {
+	topics []rememberedTopic
+	// renewedUntil is the time up to which a save needs no renewRememberedTopics.
+	renewedUntil time.Duration
+}
+
+func (i *inbox) ensureRememberedTopics() *rememberedTopics {
+	if i.remembered == nil {
+		i.remembered = new(rememberedTopics)
+	}
+	return i.remembered
+}
+
 // getRememberedSeconds returns the wire.PublishCommand.RememberedSeconds of a QoS 2 publish.
-func (c *connection) getRememberedSeconds() uint32 {
-	s := c.server
-	if c.getStateLifetime() == 0 {
+func (s *session) getRememberedSeconds() uint32 {
+	server := s.client.server
+	if s.getStateLifetime() == 0 {
 		return 0
 	}
 	// The session can be saved without the outcome until the publish times out.
-	lifetime := c.getStateLifetime() + wire.HolderTimeout + s.getSessionLease() + producer.DefaultTimeout
-	return uint32(min(max(lifetime, s.gateway.Cluster.Retention)/time.Second, math.MaxUint32))
+	lifetime := s.getStateLifetime() + wire.HolderTimeout + server.getSessionLease() + producer.DefaultTimeout
+	return uint32(min(max(lifetime, server.gateway.Cluster.Retention)/time.Second, math.MaxUint32))
 }
 
 // addRememberedTopic precedes the first attempt of a QoS 2 publish.
-func (c *connection) addRememberedTopic(message *producer.Request) {
-	s, inbox := c.server, &c.inbox
-	if time.Duration(c.getRememberedSeconds())*time.Second <= s.gateway.Cluster.Retention {
+func (i *inbox) addRememberedTopic(message *producer.Request) {
+	s := i.client.server
+	if time.Duration(i.session.getRememberedSeconds())*time.Second <= s.gateway.Cluster.Retention {
 		return
 	}
-	added := rememberedTopic{hash: xxhash.Sum64(message.Topic), counter: inbox.lastCounter, shard: s.gateway.Ingress.FindShard(message.Topic)}
-	inbox.rememberedTopics = slices.DeleteFunc(inbox.rememberedTopics, func(next rememberedTopic) bool { return next.hash == added.hash })
-	if len(inbox.rememberedTopics) < maxRememberedTopicCount {
-		inbox.rememberedTopics = append(inbox.rememberedTopics, added)
+	added := rememberedTopic{
+		hash: xxhash.Sum64(message.Topic), counter: i.session.lastCounter,
+		shard: s.gateway.Ingress.FindShard(message.Topic),
+	}
+	remembered := i.ensureRememberedTopics()
+	remembered.topics = slices.DeleteFunc(remembered.topics, func(next rememberedTopic) bool {
+		return next.hash == added.hash
+	})
+	if len(remembered.topics) < maxRememberedTopicCount {
+		remembered.topics = append(remembered.topics, added)
 	}
 }
 
 // renewRememberedTopics accompanies a save of record, which extends the session. The publishes of earlier connections
 // whose outcome it lacks must be remembered for that long too.
-func (c *connection) renewRememberedTopics(record *sessionRecord) {
-	s, state := c.server, &c.session
-	if s.clock.Now < state.rememberedUntil && !state.hasFinalExpiry {
+func (i *inbox) renewRememberedTopics(record *sessionRecord) {
+	s := i.client.server
+	if i.remembered != nil && s.clock.Now < i.remembered.renewedUntil && !i.session.hasFinalExpiry {
 		return
 	}
 	var unresolved []*receipt
@@ -68,14 +90,14 @@ func (c *connection) renewRememberedTopics(record *sessionRecord) {
 			unresolved = append(unresolved, next)
 		}
 	}
-	if len(unresolved) == 0 || c.getRememberedSeconds() == 0 {
+	if len(unresolved) == 0 || i.session.getRememberedSeconds() == 0 {
 		return
 	}
-	state.rememberedUntil = s.clock.Now + producer.DefaultTimeout
+	i.ensureRememberedTopics().renewedUntil = s.clock.Now + producer.DefaultTimeout
 	slices.SortFunc(unresolved, func(a, b *receipt) int { return cmp.Compare(a.topicHash, b.topicHash) })
 	for _, next := range slices.CompactFunc(unresolved, func(a, b *receipt) bool { return a.topicHash == b.topicHash }) {
 		command := wire.SettlePublishesCommand{
-			Producer: record.producer, TopicHash: next.topicHash, RememberedSeconds: c.getRememberedSeconds(),
+			Producer: record.producer, TopicHash: next.topicHash, RememberedSeconds: i.session.getRememberedSeconds(),
 		}
 		s.propose(next.shard, command.Append(nil), func(result) {})
 	}
@@ -93,18 +115,23 @@ func (r *sessionRecord) getSettledCounter() uint64 {
 }
 
 // settleRememberedTopics follows the save of a record with settledCounter. A command that fails only costs memory.
-func (c *connection) settleRememberedTopics(settledCounter uint64, isReleased bool) {
-	excessCount := len(c.inbox.rememberedTopics)
+func (i *inbox) settleRememberedTopics(settledCounter uint64, isReleased bool) {
+	if i.remembered == nil {
+		return
+	}
+	excessCount := len(i.remembered.topics)
 	if !isReleased {
 		excessCount -= minRememberedTopicCount
 	}
-	c.inbox.rememberedTopics = slices.DeleteFunc(c.inbox.rememberedTopics, func(next rememberedTopic) bool {
+	i.remembered.topics = slices.DeleteFunc(i.remembered.topics, func(next rememberedTopic) bool {
 		if excessCount <= 0 || next.counter > settledCounter {
 			return false
 		}
 		excessCount--
-		command := wire.SettlePublishesCommand{Producer: c.session.producer, TopicHash: next.hash, LastCounter: settledCounter}
-		c.server.propose(next.shard, command.Append(nil), func(result) {})
+		command := wire.SettlePublishesCommand{
+			Producer: i.session.producer, TopicHash: next.hash, LastCounter: settledCounter,
+		}
+		i.client.server.propose(next.shard, command.Append(nil), func(result) {})
 		return true
 	})
 }

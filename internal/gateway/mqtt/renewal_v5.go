@@ -16,55 +16,57 @@ const (
 	maxWillRenewalInterval = 10 * time.Second
 )
 
-func computeWillRenewalInterval(keepAlive time.Duration) time.Duration {
+func (w *will) getRenewalInterval() time.Duration {
+	keepAlive := w.session.client.getKeepAlive()
 	if keepAlive == 0 {
 		return maxWillRenewalInterval
 	}
 	return min(max(keepAlive/2, minWillRenewalInterval), maxWillRenewalInterval)
 }
 
-// isSessionRenewalDue takes a session without a hold.
-func (c *connection) isSessionRenewalDue() bool {
-	s, routes := c.server, c.server.gateway.Routes
+// isRenewalDue takes a session without a hold.
+func (s *session) isRenewalDue() bool {
+	server, routes := s.client.server, s.client.server.gateway.Routes
 	// Without notices, only a save finds out about a takeover.
-	mayMissNotices := routes.GetLeader(s.gateway.Ingress.FindShard(formatNoticeTopic(s.gateway.Self.ID))) == nil
-	return s.canHold() || s.clock.Now-c.session.writtenAt >= s.getFollowUpDelay() ||
-		(mayMissNotices && routes.GetLeader(c.session.shard) != nil)
+	mayMissNotices := routes.GetLeader(server.gateway.Ingress.FindShard(formatNoticeTopic(server.gateway.Self.ID))) == nil
+	return server.canHold() || server.clock.Now-s.writtenAt >= server.getFollowUpDelay() ||
+		(mayMissNotices && routes.GetLeader(s.shard) != nil)
 }
 
-// getRenewedWillLease returns the time to live of a will without a hold.
-func (c *connection) getRenewedWillLease() time.Duration {
-	return c.will.renewalInterval + willLeaseSlack + c.getWillDelay()
+// getRenewedLease returns the time to live of a will without a hold.
+func (w *will) getRenewedLease() time.Duration {
+	return w.getRenewalInterval() + willLeaseSlack + w.getDelay()
 }
 
-func (c *connection) scheduleWillRenewal() {
-	if c.will.isPending && c.will.hold == nil && !c.IsClosed() {
-		c.server.schedulePeriodic(c.will.renewalInterval, c.bindWeakly((*connection).renewWill))
+func (w *will) scheduleRenewal() {
+	if w.isPending() && w.hold == nil && !w.session.client.IsClosed() {
+		w.session.client.server.schedulePeriodic(w.getRenewalInterval(),
+			w.session.client.bindWeakly(func(owner *connection) { owner.will.renew() }))
 	}
 }
 
-func (c *connection) renewWill() {
-	if c.IsClosed() || c.will.isDiscarded {
+func (w *will) renew() {
+	if w.session.client.IsClosed() || w.isDiscarded() {
 		return
 	}
-	if c.will.hold == nil {
-		c.will.hold = c.requestHold(c.will.shard)
+	if w.hold == nil {
+		w.hold = w.session.client.requestHold(w.shard)
 	}
 	renewal := willRenewal{
-		server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillTimeToLive(),
-		hold: c.will.hold.getID(), isObsolete: c.IsClosed,
+		server: w.session.client.server, shard: w.shard, token: w.session.client.token, timeToLive: w.getTimeToLive(),
+		hold: w.hold.getID(), isObsolete: w.session.client.IsClosed,
 	}
-	startedAt := c.server.clock.Now
-	renewal.send(c.will.version, func(answer result) {
+	startedAt := w.session.client.server.clock.Now
+	renewal.send(w.version, func(answer result) {
 		switch {
 		case answer.isAcknowledged():
-			c.will.version = answer.getVersion()
-			c.will.hold.recordWrite(startedAt)
-			c.scheduleWillRenewal()
+			w.version = answer.getVersion()
+			w.hold.recordWrite(startedAt)
+			w.scheduleRenewal()
 		case answer.status == wire.StatusConflict:
-			c.handleEndedWill()
+			w.handleEnd()
 		default:
-			c.server.schedule(maxRetryDelay, c.renewWill)
+			w.session.client.server.schedule(maxRetryDelay, w.renew)
 		}
 	})
 }

@@ -33,10 +33,10 @@ type reservation struct {
 }
 
 // listReservations follows reservePacketIDs. A record in the earlier format has no sources, and so gives none.
-func (o *outbox) listReservations(stored *sessionRecord) (reservations []reservation) {
+func (w *window) listReservations(stored *sessionRecord) (reservations []reservation) {
 	var byFilterHash map[uint64]*subscription
 	for _, saved := range stored.packetIDs {
-		if saved.source == nil || o.reservedIDs[saved.key] != saved.packetID {
+		if saved.source == nil || w.reservedIDs[saved.key] != saved.packetID {
 			continue
 		}
 		if byFilterHash == nil {
@@ -52,19 +52,20 @@ func (o *outbox) listReservations(stored *sessionRecord) (reservations []reserva
 
 // releasePassedReservations releases the deliveries of next's topic whose repetition would have preceded next.
 // It returns false if that has to wait.
-func (c *connection) releasePassedReservations(next *delivery) bool {
-	o := &c.outbox
-	if o.exactlyOnce == nil || len(o.exactlyOnce.reservations) == 0 {
+func (w *window) releasePassedReservations(next *delivery) bool {
+	if w.exactlyOnce == nil || len(w.exactlyOnce.reservations) == 0 {
 		return true
 	}
 	topicHash, isWaiting := xxhash.Sum64(next.topic), false
-	o.exactlyOnce.reservations = slices.DeleteFunc(o.exactlyOnce.reservations, func(earlier reservation) bool {
+	w.exactlyOnce.reservations = slices.DeleteFunc(w.exactlyOnce.reservations, func(earlier reservation) bool {
 		// Another subscription to the topic repeats its own copy.
-		isComparable := earlier.subscription == next.subscription || earlier.subscription == nil || earlier.subscription.isRemoved
-		if isWaiting || earlier.source.topicHash != topicHash || !isComparable || !earlier.source.position.Before(next.position) {
+		isComparable := earlier.subscription == next.subscription || earlier.subscription == nil ||
+			earlier.subscription.isRemoved
+		if isWaiting || earlier.source.topicHash != topicHash || !isComparable ||
+			!earlier.source.position.Before(next.position) {
 			return false
 		}
-		isWaiting = !c.releaseReservation(earlier.key)
+		isWaiting = !w.releaseReservation(earlier.key)
 		return !isWaiting
 	})
 	return !isWaiting
@@ -72,48 +73,47 @@ func (c *connection) releasePassedReservations(next *delivery) bool {
 
 // releaseReservation sends the PUBREL of a delivery that is not repeated, if a previous connection sent it at QoS 2.
 // It returns false while this connection has unreleased deliveries, which may be earlier ones of the topic.
-func (c *connection) releaseReservation(key deliveryKey) bool {
-	o := &c.outbox
-	packetID, found := o.reservedIDs[key]
-	if !found || o.inFlight[packetID].stage == stageAwaitsPuback {
+func (w *window) releaseReservation(key deliveryKey) bool {
+	packetID, found := w.reservedIDs[key]
+	if !found || w.inFlight[packetID].stage == stageAwaitsPuback {
 		return true
 	}
-	queue := o.ensureExactlyOnceQueue()
+	queue := w.ensureExactlyOnceQueue()
 	if queue.heldCount+queue.unreleased.Len() > 0 || queue.hasQueuedPubrels() {
 		return false
 	}
-	delete(o.reservedIDs, key)
+	delete(w.reservedIDs, key)
 	// Later deliveries wait for the save too.
 	queue.heldBytes += pubrelBytes
-	c.releaseDelivery(packetID)
-	c.requireSavedSession(func() { c.freeHeldBytes(queue, pubrelBytes) })
+	w.releaseDelivery(packetID)
+	w.session.requireSave(func() { w.freeHeldBytes(queue, pubrelBytes) })
 	return true
 }
 
 // detachRemovedDeliveries gives the unreleased deliveries of removed subscriptions keys that no message has. A later
-// subscription with the same filter would otherwise send its retained message as their repetition, which the client ignores.
-func (c *connection) detachRemovedDeliveries() {
-	o := &c.outbox
-	if o.exactlyOnce == nil {
+// subscription with the same filter would otherwise send its retained message as their repetition, which the client
+// ignores.
+func (w *window) detachRemovedDeliveries() {
+	if w.exactlyOnce == nil {
 		return
 	}
 	replaceKey := func(packetID uint16) deliveryKey {
-		sent := o.inFlight[packetID]
+		sent := w.inFlight[packetID]
 		sent.key = deliveryKey(packetID)
-		o.inFlight[packetID] = sent
+		w.inFlight[packetID] = sent
 		return sent.key
 	}
-	for packetID, sent := range o.inFlight {
+	for packetID, sent := range w.inFlight {
 		if sent.source != nil && sent.subscription != nil && sent.subscription.isRemoved {
 			replaceKey(packetID)
 		}
 	}
-	for index := range o.exactlyOnce.reservations {
-		next := &o.exactlyOnce.reservations[index]
-		if next.subscription != nil && next.subscription.isRemoved && o.reservedIDs[next.key] == next.packetID {
-			delete(o.reservedIDs, next.key)
+	for index := range w.exactlyOnce.reservations {
+		next := &w.exactlyOnce.reservations[index]
+		if next.subscription != nil && next.subscription.isRemoved && w.reservedIDs[next.key] == next.packetID {
+			delete(w.reservedIDs, next.key)
 			next.key = replaceKey(next.packetID)
-			o.reservedIDs[next.key] = next.packetID
+			w.reservedIDs[next.key] = next.packetID
 		}
 	}
 }

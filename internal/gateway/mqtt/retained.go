@@ -15,95 +15,100 @@ type retainedScan struct {
 }
 
 // queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
-func (c *connection) queueRetained(target *subscription, list *wire.RetainedList) {
+func (o *outbox) queueRetained(target *subscription, list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		if position := sessionCursor(message.Position); target.cursors[0].precedes(position) {
+		if position := message.Position; target.cursors[0].Before(position) {
 			target.omittedRetained = new(position)
-		} else if queued := c.findQueuedMessage(target, message.Position); queued != nil && queued.position == message.Position {
-			target.omittedRetained, queued.replacesRetained = new(position), target.repeatsRetained
+		} else if queued := o.findQueuedMessage(target, message.Position); queued != nil &&
+			queued.position == message.Position {
+			target.omittedRetained, queued.replacesRetained = new(position), target.retainedRequest != requestNone
 		} else {
-			c.queueDelivery(delivery{origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position, content: message.Content})
-			c.outbox.backlog.moveLastBefore(queued)
+			o.queueDelivery(delivery{
+				origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position,
+				content: message.Content,
+			})
+			o.backlog.moveLastBefore(queued)
 		}
 	}
 }
 
 // isRetainedOmittedAfter reports whether the live copy of an omitted retained message follows cursors.
-func (s *subscription) isRetainedOmittedAfter(cursors []sessionCursor) bool {
-	return s.omittedRetained != nil && cursors[0].precedes(*s.omittedRetained)
+func (s *subscription) isRetainedOmittedAfter(cursors []wire.Position) bool {
+	return s.omittedRetained != nil && cursors[0].Before(*s.omittedRetained)
 }
 
 // skipGap moves a topic's cursor to end, and reads its retained message again if the gap has taken the live copy.
-func (c *connection) skipGap(target *subscription, end sessionCursor) {
-	wasOmitted := target.isRetainedOmittedAfter(target.cursors)
-	target.cursors[0] = end
-	if wasOmitted && !target.isRetainedOmittedAfter(target.cursors) {
-		c.addRetainedScan(target)
-		c.server.schedule(0, c.resumeDeliveries)
+func (s *subscription) skipGap(end wire.Position) {
+	wasOmitted := s.isRetainedOmittedAfter(s.cursors)
+	s.cursors[0] = end
+	if wasOmitted && !s.isRetainedOmittedAfter(s.cursors) {
+		s.addRetainedScan()
+		s.set.client.server.schedule(0, s.set.outbox.resumeDeliveries)
 	}
 }
 
 // addRetainedScan sends a subscription the retained messages that precede its cursors.
-func (c *connection) addRetainedScan(target *subscription) {
-	hadScan := target.hasRetainedScan
-	target.hasRetainedScan = true
+func (s *subscription) addRetainedScan() {
+	hadScan := s.hasRetainedScan
+	s.hasRetainedScan = true
 	switch {
-	case target.feed != nil:
-		target.feed.Close()
-		c.startSubscription(target)
-	case !hadScan && !filter.HasWildcard(target.filter):
-		target.holdCount++
-		waiting := c.outbox.ensureBacklog()
-		waiting.scans = append(waiting.scans, &retainedScan{target: target})
+	case s.feed != nil:
+		s.feed.Close()
+		s.set.startSubscription(s)
+	case !hadScan && !filter.HasWildcard(s.filter):
+		s.holdCount++
+		waiting := s.set.outbox.ensureBacklog()
+		waiting.scans = append(waiting.scans, &retainedScan{target: s})
 	}
 }
 
-// awaitsRetainedScan reports whether a delivery in the backlog may follow a topic's retained message that is being read, or awaits its SUBACK.
+// awaitsRetainedScan reports whether a delivery in the backlog may follow a topic's retained message that is being
+// read, or awaits its SUBACK.
 func (b *backlog) awaitsRetainedScan(queued *delivery) bool {
 	source := queued.subscription
-	if !source.hasRetainedScan && !source.lacksRetained || source.feed != nil || source.isRemoved || !queued.canBeWithheld() {
+	if (!source.hasRetainedScan && !source.lacksRetained) || source.feed != nil || source.isRemoved ||
+		!queued.canBeWithheld() {
 		return false
 	}
 	return queued.kind == kindLive || b.withheld[withheldKey{source: source}] != nil
 }
 
-func (c *connection) cancelRetainedScan(target *subscription) {
-	if waiting := c.outbox.backlog; waiting != nil && target.hasRetainedScan {
-		waiting.scans = slices.DeleteFunc(waiting.scans, func(scan *retainedScan) bool { return scan.target == target })
+func (s *subscription) cancelRetainedScan() {
+	if waiting := s.set.outbox.backlog; waiting != nil && s.hasRetainedScan {
+		waiting.scans = slices.DeleteFunc(waiting.scans, func(scan *retainedScan) bool { return scan.target == s })
 	}
-	target.hasRetainedScan = false
+	s.hasRetainedScan = false
 }
 
 // continueRetainedScans reads more only while the backlog has room.
-func (c *connection) continueRetainedScans() {
-	waiting := c.outbox.backlog
-	for _, scan := range waiting.scans[:min(len(waiting.scans), maxLookupCount)] {
-		if !scan.isStarted && waiting.acceptsRetained() {
-			c.startRetainedScan(scan)
+func (b *backlog) continueRetainedScans() {
+	for _, scan := range b.scans[:min(len(b.scans), maxLookupCount)] {
+		if !scan.isStarted && b.acceptsRetained() {
+			scan.start()
 		}
 	}
 }
 
-func (c *connection) startRetainedScan(scan *retainedScan) {
-	scan.isStarted = true
-	target, name := scan.target, []byte(scan.target.filter)
-	command := wire.GetRetainedCommand{Topic: name, Owner: c.getTopicOwner()}
-	c.proposeUntilAnswered(c.server.gateway.Ingress.FindShard(name), command, func(answer result) {
+func (r *retainedScan) start() {
+	r.isStarted = true
+	target, c, o := r.target, r.target.set.client, r.target.set.outbox
+	command := wire.GetRetainedCommand{Topic: []byte(target.filter), Owner: c.getTopicOwner()}
+	c.proposeUntilAnswered(c.server.gateway.Ingress.FindShard(command.Topic), command, func(answer result) {
 		var list wire.RetainedList
 		switch {
 		case target.isRemoved || c.IsClosed():
-		case !c.outbox.backlog.acceptsRetained() && len(answer.value) > 0:
+		case !o.backlog.acceptsRetained() && len(answer.value) > 0:
 			// Keeping every message in flight would multiply the limit by maxLookupCount.
-			scan.isStarted = false
+			r.isStarted = false
 		default:
 			target.releaseTopicDeliveries()
 			if list.Decode(answer.value) == nil {
-				c.queueRetained(target, &list)
+				o.queueRetained(target, &list)
 			}
-			c.cancelRetainedScan(target)
+			target.cancelRetainedScan()
 			target.holdCount--
-			c.countCursorChange()
+			o.session.countCursorChange()
 		}
-		c.resumeDeliveries()
+		o.resumeDeliveries()
 	})
 }

@@ -124,7 +124,7 @@ func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *re
 
 // readsInHashOrder applies to a new scan. Only a persistent session stores its progress, and a shard's pages are
 // cheaper in order of name.
-func (c *connection) readsInHashOrder() bool { return c.isPersistent() && c.writesVersion6() }
+func (s *session) readsInHashOrder() bool { return s.isPersistent() && s.writesVersion6() }
 
 func (s *subscription) makeRetainedKey(topic []byte) string {
 	return string(wire.MakeRetainedKey(topic, s.isInHashOrder))
@@ -145,7 +145,7 @@ func (s *subscription) hasRetainedArrived(shard wire.ShardID, topic []byte) bool
 
 // ensureRetainedProgress returns nil if the session stores no progress.
 func (s *subscription) ensureRetainedProgress() *retainedProgress {
-	if !s.connection.isPersistent() {
+	if !s.set.session.isPersistent() {
 		return nil
 	}
 	if s.retainedProgress == nil {
@@ -157,7 +157,7 @@ func (s *subscription) ensureRetainedProgress() *retainedProgress {
 func (s *subscription) addSentTopic(added shardTopic) {
 	s.retainedProgress.sent.Push(added)
 	s.retainedProgress.listedShards.Add(int(added.shard))
-	s.connection.subscriptions.sentTopicBytes += countProgressBytes(added.topic)
+	s.set.sentTopicBytes += countProgressBytes(added.topic)
 }
 
 // recordRetainedDelivery returns the number of a wildcard's retained message, which the caller then sends or queues.
@@ -174,7 +174,8 @@ func (s *subscription) recordRetainedDelivery(shard wire.ShardID, topic []byte) 
 	return number
 }
 
-// recordShardEnd follows a shard's last page. Only the shards with further pages then need a topic's name in the record.
+// recordShardEnd follows a shard's last page. Only the shards with further pages then need a topic's name in the
+// record.
 func (s *subscription) recordShardEnd(shard wire.ShardID) {
 	if p := s.retainedProgress; p != nil && p.listedShards.Contains(int(shard)) {
 		s.endShardProgress(shard)
@@ -185,7 +186,8 @@ func (s *subscription) recordShardEnd(shard wire.ShardID) {
 // page, and a resume would list it again, since it then precedes the cursor.
 func (s *subscription) recordLiveDelivery(shard wire.ShardID, encodedContent []byte) {
 	var content wire.Content
-	if (s.hasRetainedScan || s.retainedProgress != nil) && content.Decode(encodedContent) == nil && content.Flags&wire.PublishRetain != 0 {
+	if (s.hasRetainedScan || s.retainedProgress != nil) && content.Decode(encodedContent) == nil &&
+		content.Flags&wire.PublishRetain != 0 {
 		s.endShardProgress(shard)
 	}
 }
@@ -199,10 +201,9 @@ func (s *subscription) endShardProgress(shard wire.ShardID) {
 
 // resetRetainedProgress precedes a new scan. A delivery of the previous one can then only hold back its progress.
 func (s *subscription) resetRetainedProgress() {
-	set := &s.connection.subscriptions
-	set.progressBytes -= s.retainedProgress.getByteCount()
+	s.set.progressBytes -= s.retainedProgress.getByteCount()
 	for p := s.retainedProgress; p != nil && p.sent.Len() > 0; {
-		set.sentTopicBytes -= countProgressBytes(p.sent.Pop().topic)
+		s.set.sentTopicBytes -= countProgressBytes(p.sent.Pop().topic)
 	}
 	s.retainedProgress = nil
 }
@@ -220,7 +221,7 @@ func (s *subscription) findFirstRetainedNumber(deliveries iter.Seq[*origin]) uin
 
 // listArrivedTopics returns the arrivedTopics to save.
 func (s *subscription) listArrivedTopics() map[wire.ShardID]string {
-	p, endNumber := s.retainedProgress, s.findFirstRetainedNumber(s.connection.outbox.listUndelivered)
+	p, endNumber := s.retainedProgress, s.findFirstRetainedNumber(s.set.outbox.listUndelivered)
 	arrived := make(map[wire.ShardID]string)
 	maps.Copy(arrived, p.arrivedTopics)
 	for index := 0; index < p.sent.Len() && p.firstNumber+uint64(index) < endNumber; index++ {
@@ -233,11 +234,11 @@ func (s *subscription) listArrivedTopics() map[wire.ShardID]string {
 
 // trimRetainedProgress moves the topics before the first unacknowledged one from sent to lastTopics.
 func (s *subscription) trimRetainedProgress() {
-	p, set, endNumber := s.retainedProgress, &s.connection.subscriptions, s.findFirstRetainedNumber(s.connection.outbox.listUnacknowledged)
+	p, endNumber := s.retainedProgress, s.findFirstRetainedNumber(s.set.outbox.listUnacknowledged)
 	for ; p.sent.Len() > 0 && p.firstNumber < endNumber; p.firstNumber++ {
 		acknowledged := p.sent.Pop()
-		set.sentTopicBytes -= countProgressBytes(acknowledged.topic)
-		set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, s.countFreeProgressBytes())
+		s.set.sentTopicBytes -= countProgressBytes(acknowledged.topic)
+		s.set.progressBytes += p.setLastTopic(acknowledged.shard, acknowledged.topic, s.countFreeProgressBytes())
 	}
 	p.trimmedCount = p.sent.Len()
 }

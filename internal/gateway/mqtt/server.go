@@ -6,6 +6,8 @@
 // holds both while their connection is open (holds.go). All connections of a session publish as one producer, each with
 // higher counters than the one before, so a shard refuses the late publishes of a replaced connection.
 //
+// A connection consists of parts with one job each. connection.go lists them, and is the place to start reading.
+//
 // The package is sans-I/O and runs on the driver's goroutine.
 package mqtt
 
@@ -105,13 +107,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 func (s *Server) GetStatistics() Statistics { return s.statistics }
 
 // Accept is the stream.Acceptor for MQTT connections.
-func (s *Server) Accept(conn stream.Conn) stream.Handler {
-	c := &connection{server: s}
-	c.session.openedAt = s.clock.Now - stream.GetRequestAge(conn)
-	c.subscriber.Sink = c
-	s.gateway.Register(&c.Client, conn, c)
-	return c
-}
+func (s *Server) Accept(conn stream.Conn) stream.Handler { return newConnection(s, conn) }
 
 // Poll runs the timers and returns the next deadline. They call the tiers that were polled before this
 // one, so it asks for another Poll after running any.
@@ -149,16 +145,17 @@ func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 	s.timers.Add((s.clock.Now + interval - time.Duration(s.random.Int64N(int64(interval/4)))).Truncate(granularity), task)
 }
 
-// bindWeakly returns a task that calls method unless the session has been released. A long timer needs that, because
-// it would otherwise keep the memory of a closed connection, for which nobody is charged.
-func (c *connection) bindWeakly(method func(c *connection)) func() {
-	s, token := c.server, c.session.token
-	return func() {
-		if target := s.connections[token]; target != nil {
-			method(target)
-		}
-	}
-}
-
 // drawID returns a random value that is not zero.
 func (s *Server) drawID() uint64 { return s.random.Uint64() | 1 }
+
+func (s *Server) scheduleSearch(search func()) {
+	s.searches.Push(search)
+	s.gateway.Network.Schedule(&s.searchJob)
+}
+
+// runNextSearch is the step of a job, since a search can take milliseconds, and those of many connections fall due
+// together.
+func (s *Server) runNextSearch() (hasMoreWork bool) {
+	s.searches.Pop()()
+	return s.searches.Len() > 0
+}

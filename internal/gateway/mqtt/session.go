@@ -28,22 +28,63 @@ const (
 	maxInheritedCounter   = 1 << 63
 )
 
-// session is a connection's side of its session record.
+// recordSource has the state that a session saves.
+type recordSource interface {
+	// buildRecord returns the current state, at the start of each write.
+	buildRecord(isReleased bool) *sessionRecord
+	// handleStoredRecord follows a successful write of a record with settledCounter.
+	handleStoredRecord(settledCounter uint64, isReleased, hasWindowGrown bool)
+	// reduceSubscriptions follows a write that was too large, and takes back what a SUBSCRIBE has added, if it can.
+	reduceSubscriptions(stored recordCapacity) (hasReduced, hasNewSubscriptions bool)
+	// abandonPublishes follows a close after which nothing keeps the publishes before those of the next connection.
+	abandonPublishes()
+}
+
+// ownership is a connection's relation to its session's record. It only increases.
+type ownership uint8
+
+const (
+	recordUnclaimed ownership = iota
+	recordOwned
+	// recordTaken means that a later connection has the record, and has settled the will.
+	recordTaken
+	// recordLost means that the record has expired, or that a re-creation of its shard has lost the claim.
+	recordLost
+)
+
+// continuity says whether the client can still rely on its session.
+type continuity uint8
+
+const (
+	sessionIntact continuity = iota
+	// sessionIncomplete is found by a handshake, and lasts until its CONNACK.
+	sessionIncomplete
+	// sessionEnded cannot be resumed. The client's next connection gets Session Present = 0.
+	sessionEnded
+)
+
+// session is a connection's side of its session record: it owns the record, and writes it for all other parts.
+//
+// Invariants:
+//   - At most one write is in flight. Each is conditional on version, so a replaced connection changes nothing.
+//   - A waiter is called after a write that began after its save, and the waiters keep their order.
+//   - The connection stops publishing leaseMargin before its record can expire (checkLease).
 type session struct {
+	client *client
 	// expiry is how long the session outlives the connection; at 0 it cannot be resumed.
 	expiry time.Duration
-	// endedExpiry is the expiry that a lost session had. Its record stays for that long, to repeat the notice.
+	// endedExpiry is the expiry that an ended session had. Its record stays for that long, to repeat the notice.
 	endedExpiry time.Duration
 	// changeCount counts the cursor changes since the last write began.
 	changeCount int
 
-	key []byte
-	// token names the connection, as the record's owner and in the key of its will.
-	token    uint64
-	producer uint64
-	version  wire.RecordVersion
-	// openedAt precedes the time at which the client sent its CONNECT. An earlier connection may publish until fencedUntil.
-	openedAt, fencedUntil time.Duration
+	source recordSource
+	key    []byte
+	// lastCounter is that of the producer's latest publish.
+	producer, lastCounter uint64
+	version               wire.RecordVersion
+	// An earlier connection may publish until fencedUntil.
+	fencedUntil time.Duration
 	// writtenAt is the start of the last successful write. If that had transient state, another is due at followUpAt.
 	writtenAt, followUpAt time.Duration
 	// hold is nil before the first write, and until the cluster is finalized.
@@ -51,56 +92,32 @@ type session struct {
 	// startUnixMicro is getCursorTime at a monotonic time of 0, or 0 before its first call.
 	startUnixMicro int64
 	// waiters are called after the next write, which starts once no other is in flight.
-	waiters []func(isSaved bool)
-	// loss is set once a gap has ended the session, and pins while pins are being written.
-	loss *sessionLoss
-	pins *pinQueue
-	// lossCause is set by a handshake that resumes an incomplete session. The loss begins after the CONNACK, so that
-	// a handshake that fails leaves the backlog to the next one.
-	lossCause *lossCause
-	// pinnedAt precedes the pin of each subscription that has isPinned.
-	pinnedAt time.Duration
-	// rememberedUntil is the time up to which a save needs no renewRememberedTopics.
-	rememberedUntil time.Duration
-
+	waiters      []func(isSaved bool)
 	confirmation confirmation
 	capacity     recordCapacity
 
-	shard                          wire.ShardID
-	wasPersistent, isLost          bool
-	isOwned, isWriting, isReleased bool
-	// isRecordLost means that isOwned has ended without a later connection, which would have settled the will.
-	isRecordLost bool
-	// hasFinalExpiry means that a DISCONNECT has set expiry, and hasMetOutage that the last write had no answer.
-	hasFinalExpiry, hasMetOutage bool
+	shard      wire.ShardID
+	ownership  ownership
+	continuity continuity
+	// isWriting is set while a write is scheduled or in flight, and hasMetOutage if the last one had no answer.
+	isWriting, hasMetOutage bool
+	// wasPersistent means that the CONNECT had an expiry, and hasFinalExpiry that a DISCONNECT has set one.
+	wasPersistent, hasFinalExpiry bool
 	// hasReadVersion6 means that the claimed record had version6SessionFormat.
 	hasReadVersion6 bool
 }
 
-func (c *connection) isPersistent() bool { return c.session.expiry > 0 }
+func (s *session) isPersistent() bool { return s.expiry > 0 }
 
 // getStateLifetime returns how long the record's state outlives the connection. At 0, nothing waits for a save.
-func (c *connection) getStateLifetime() time.Duration {
-	return max(c.session.expiry, c.session.endedExpiry)
+func (s *session) getStateLifetime() time.Duration {
+	return max(s.expiry, s.endedExpiry)
 }
 
-// getTopicOwner returns the owner that is charged for the topics and the pins that a subscribe creates.
-func (c *connection) getTopicOwner() []byte { return c.AppendPrincipal([]byte("mqtt/")) }
-
-// getRecordOwner returns the owner that is charged for the session and the will. Without tokens, a flood of
-// sessions has a connection for each, so all of them are charged to the zero principal together.
-func (c *connection) getRecordOwner() []byte {
-	if len(c.GetPublisher()) == 0 {
-		return nil
-	}
-	return c.getTopicOwner()
-}
-
-// setSessionExpiry caps the expiry at the gateway's limit.
-func (c *connection) setSessionExpiry(seconds uint32) {
-	if !c.session.isLost {
-		c.session.expiry = min(time.Duration(seconds)*time.Second, c.server.gateway.GetConfig().MaxSessionExpiry)
-		c.resetPins()
+// setExpiry caps the expiry at the gateway's limit.
+func (s *session) setExpiry(seconds uint32) {
+	if s.continuity != sessionEnded {
+		s.expiry = min(time.Duration(seconds)*time.Second, s.client.server.gateway.GetConfig().MaxSessionExpiry)
 	}
 }
 
@@ -110,150 +127,141 @@ func (s *Server) getSessionLease() time.Duration {
 }
 
 // getRecordAge returns an upper bound of the time for which the record's time to live has been running.
-func (c *connection) getRecordAge() time.Duration {
-	return c.server.clock.Now - max(c.session.writtenAt, c.session.hold.getConfirmedAt())
+func (s *session) getRecordAge() time.Duration {
+	return s.client.server.clock.Now - max(s.writtenAt, s.hold.getConfirmedAt())
 }
 
-// checkSessionLease stops a connection whose record may have expired, as after a pause of the gateway.
+// checkLease stops a connection whose record may have expired, as after a pause of the gateway.
 // A later connection would not inherit its producer, so nothing would keep their publishes in order.
-func (c *connection) checkSessionLease() {
-	if age := c.getRecordAge(); c.phase == phaseConnected && age > c.server.getSessionLease()-leaseMargin {
-		c.disconnect(packet.NewError(packet.ReasonServerUnavailable,
+func (s *session) checkLease() {
+	if age := s.getRecordAge(); s.client.phase == phaseConnected && age > s.client.server.getSessionLease()-leaseMargin {
+		s.client.disconnect(packet.NewError(packet.ReasonServerUnavailable,
 			"the session's shard has not confirmed it for %s", age.Round(time.Second)))
-		c.abandonPublishes()
+		s.source.abandonPublishes()
 	}
 }
 
 // countCursorChange notes that the saved cursors are behind.
-func (c *connection) countCursorChange() {
-	c.session.changeCount++
-	if c.session.changeCount == saveDeliveryCount && c.isPersistent() {
+func (s *session) countCursorChange() {
+	s.changeCount++
+	if s.changeCount == saveDeliveryCount && s.isPersistent() {
 		// The delay keeps a fast subscriber from writing its record continuously.
-		c.server.schedule(minSaveInterval, c.saveSessionLazily)
+		s.client.server.schedule(minSaveInterval, s.saveLazily)
 	}
 }
 
-func (c *connection) saveSessionLazily() {
-	if !c.IsClosed() && len(c.session.waiters) == 0 {
-		c.saveSession(func(bool) {})
+func (s *session) saveLazily() {
+	if !s.client.IsClosed() && len(s.waiters) == 0 {
+		s.save(func(bool) {})
 	}
 }
 
-// requireSavedSession calls next once the record has the current state, if that outlives the connection.
+// requireSave calls next once the record has the current state, if that outlives the connection.
 // If it cannot be saved, the connection closes instead. The calls of next keep their order.
-func (c *connection) requireSavedSession(next func()) { c.requireSavedSessionUntil(0, next) }
+func (s *session) requireSave(next func()) { s.requireSaveOrFail(next, nil) }
 
-// requireSavedSessionUntil is requireSavedSession, except that it repeats the save of late publishes until deadline.
-func (c *connection) requireSavedSessionUntil(deadline time.Duration, next func()) {
-	if c.getStateLifetime() == 0 {
+// requireSaveOrFail is requireSave with a function that follows the close. By default, the publishes are abandoned.
+func (s *session) requireSaveOrFail(next, fail func()) {
+	if s.getStateLifetime() == 0 {
 		next()
 		return
 	}
-	canRepeat := func() bool { return c.server.clock.Now < deadline && c.session.isOwned && c.session.hasMetOutage }
-	repeatOrAbandon := func() {
-		if canRepeat() && c.canAwaitLeader() {
-			c.server.schedule(maxRetryDelay, func() { c.requireSavedSessionUntil(deadline, next) })
-		} else {
-			c.abandonPublishes()
-		}
-	}
-	c.saveSession(func(isSaved bool) {
+	s.save(func(isSaved bool) {
 		if isSaved {
 			next()
 			return
 		}
-		c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be saved"))
-		if c.isSkippingPackets && canRepeat() {
-			c.server.schedule(maxSkipDuration, repeatOrAbandon) // A DISCONNECT may still be found.
+		s.client.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session could not be saved"))
+		if fail != nil {
+			fail()
 		} else {
-			repeatOrAbandon()
+			s.source.abandonPublishes()
 		}
 	})
 }
 
-// saveSession starts its write from Poll, so that the requests of one read share it.
-func (c *connection) saveSession(done func(isSaved bool)) {
-	c.session.waiters = append(c.session.waiters, done)
-	if !c.session.isWriting {
-		c.session.isWriting = true
-		c.server.schedule(0, func() { c.writeSession(c.server.proposeRecord) })
+// save starts its write from Poll, so that the requests of one read share it.
+func (s *session) save(done func(isSaved bool)) {
+	s.waiters = append(s.waiters, done)
+	if !s.isWriting {
+		s.isWriting = true
+		s.client.server.schedule(0, func() { s.write(s.client.server.proposeRecord) })
 	}
 }
 
-func (c *connection) writeSession(propose recordProposer) {
-	state := &c.session
-	if !state.isWriting || len(state.waiters) == 0 {
-		invariant.Panicf("session %q is written with isWriting=%t and %d waiters", state.key, state.isWriting, len(state.waiters))
+func (s *session) write(propose recordProposer) {
+	if !s.isWriting || len(s.waiters) == 0 {
+		invariant.Panicf("session %q is written with isWriting=%t and %d waiters", s.key, s.isWriting, len(s.waiters))
 	}
-	waiters := state.waiters
-	state.waiters, state.changeCount = nil, 0
+	waiters := s.waiters
+	s.waiters, s.changeCount = nil, 0
 	finish := func(isSaved bool) {
 		for _, done := range waiters {
 			done(isSaved)
 		}
-		state.isWriting = len(state.waiters) > 0
-		if state.isWriting {
-			c.writeSession(c.server.proposeRecord)
+		s.isWriting = len(s.waiters) > 0
+		if s.isWriting {
+			s.write(s.client.server.proposeRecord)
 		}
 	}
-	if !state.isOwned {
+	if s.ownership != recordOwned {
 		finish(false)
 		return
 	}
-	c.swapSession(state.isReleased, propose, func(answer result) {
-		state.hasMetOutage = answer.isOutage()
+	s.swap(s.client.closing == closingSession, propose, func(answer result) {
+		s.hasMetOutage = answer.isOutage()
 		if answer.status == wire.StatusConflict {
 			stored := decodeSessionRecord(answer.value)
-			if stored != nil && stored.owner == state.token {
+			if stored != nil && stored.owner == s.client.token {
 				// An earlier write that timed out took effect after all.
-				state.version, state.waiters = answer.getVersion(), append(waiters, state.waiters...)
-				state.capacity.storedBytes = int32(len(answer.value))
-				c.writeSession(c.server.proposeRecord)
+				s.version, s.waiters = answer.getVersion(), append(waiters, s.waiters...)
+				s.capacity.storedBytes = int32(len(answer.value))
+				s.write(s.client.server.proposeRecord)
 				return
 			}
-			isLater := stored != nil && stored.producer == state.producer && stored.lastCounter > c.inbox.lastCounter
-			state.isOwned, state.isRecordLost = false, stored == nil || answer.getVersion().IsInherited() && !isLater
-			if state.isRecordLost {
-				c.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session's record has been lost"))
-				c.abandonPublishes()
+			isLater := stored != nil && stored.producer == s.producer && stored.lastCounter > s.lastCounter
+			if stored == nil || (answer.getVersion().IsInherited() && !isLater) {
+				s.ownership = recordLost
+				s.client.disconnect(packet.NewError(packet.ReasonServerUnavailable, "the session's record has been lost"))
+				s.source.abandonPublishes()
 			} else {
-				c.server.closeReplacedConnection(state.token)
+				s.ownership = recordTaken
+				s.client.server.closeReplacedConnection(s.client.token)
 			}
 		}
 		if !answer.isAcknowledged() {
-			state.changeCount++
+			s.changeCount++
 		}
 		finish(answer.isAcknowledged())
 	})
 }
 
-// swapSession writes the current state on the condition that the record is at session.version.
-func (c *connection) swapSession(isReleased bool, propose recordProposer, done func(answer result)) {
-	if !isReleased && c.session.hold == nil {
-		c.session.hold = c.requestHold(c.session.shard)
+// swap writes the current state on the condition that the record is at session.version.
+func (s *session) swap(isReleased bool, propose recordProposer, done func(answer result)) {
+	if !isReleased && s.hold == nil {
+		s.hold = s.client.requestHold(s.shard)
 	}
-	c.swapSessionAtLevel(isReleased, c.session.capacity.firstLevel, propose, done)
+	s.swapAtLevel(isReleased, s.capacity.firstLevel, propose, done)
 }
 
-func (c *connection) swapSessionAtLevel(
+func (s *session) swapAtLevel(
 	isReleased bool, level growthLevel, propose recordProposer, done func(answer result),
 ) {
-	s, state := c.server, &c.session
-	timeToLive, held := c.getStateLifetime()+s.getSessionLease(), state.hold
+	server := s.client.server
+	record, held := s.source.buildRecord(isReleased), s.hold
 	if isReleased {
-		timeToLive, held = c.getReleasedTimeToLive(), nil
+		held = nil
 	}
-	record := c.buildSessionRecord(isReleased)
-	sized := c.encodeAtCapacity(record, level)
+	sized := s.encodeAtCapacity(record, level)
 	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Key: state.key, Owner: c.getRecordOwner(), Expected: state.version,
-		TimeToLiveMillis: uint64(max(timeToLive.Milliseconds(), 1)), Hold: held.getID(), Value: sized.value,
+		Operation: wire.RecordSwap, Key: s.key, Owner: s.client.getRecordOwner(), Expected: s.version,
+		TimeToLiveMillis: uint64(max(record.timeToLive.Milliseconds(), 1)), Hold: held.getID(), Value: sized.value,
 	}
 	// The client of an expired session has to subscribe again too, and only the shard's mark tells it from a new one.
 	switch {
 	case record.needsSubscribe || record.hasSubscriptions():
 		command.WillFlags = wire.RecordMarksExpiry
-	case record.isUnconfirmed && state.version.IsZero():
+	case record.isUnconfirmed && s.version.IsZero():
 		command.WillFlags = wire.RecordChecksMark
 	}
 	if sized.isGrowthOptional {
@@ -262,22 +270,21 @@ func (c *connection) swapSessionAtLevel(
 	if slices.ContainsFunc(record.subscriptions, func(saved *subscription) bool { return len(saved.cursors) > 1 }) {
 		command.WillFlags |= wire.RecordHasWideFilter
 	}
-	c.renewRememberedTopics(record)
-	startedAt, settledCounter := s.clock.Now, record.getSettledCounter()
+	startedAt, settledCounter := server.clock.Now, record.getSettledCounter()
 	followUpAt := stream.Never
 	if record.hasTransientState() {
-		followUpAt = startedAt + s.getFollowUpDelay()
+		followUpAt = startedAt + server.getFollowUpDelay()
 	}
-	propose(state.shard, command, func(answer result) {
+	propose(s.shard, command, func(answer result) {
 		switch answer.status {
 		case wire.StatusAcknowledged:
-			state.version, state.writtenAt, state.followUpAt = answer.getVersion(), startedAt, followUpAt
+			s.version, s.writtenAt, s.followUpAt = answer.getVersion(), startedAt, followUpAt
 			held.recordWrite(startedAt)
-			c.recordStoredSize(sized)
-			c.settleRememberedTopics(settledCounter, isReleased)
+			hasWindowGrown := s.capacity.recordStoredSize(sized)
+			s.source.handleStoredRecord(settledCounter, isReleased, hasWindowGrown)
 		case wire.StatusSubjectQuota, wire.StatusMemoryLimit:
-			if nextLevel, canRepeat := c.reduceGrowth(sized); canRepeat {
-				c.swapSessionAtLevel(isReleased, nextLevel, s.proposeRecord, done)
+			if nextLevel, canRepeat := s.reduceGrowth(sized); canRepeat {
+				s.swapAtLevel(isReleased, nextLevel, server.proposeRecord, done)
 				return
 			}
 		default:
@@ -286,34 +293,59 @@ func (c *connection) swapSessionAtLevel(
 	})
 }
 
-// releaseSession saves the final state. If that fails, the record keeps its earlier one until its lease ends.
-func (c *connection) releaseSession(done func()) {
-	if c.session.isReleased || !c.IsClosed() {
-		invariant.Panicf("session %q is released with isReleased=%t and isClosed=%t",
-			c.session.key, c.session.isReleased, c.IsClosed())
+// buildRecord returns the session's own fields of a record.
+func (s *session) buildRecord(isReleased, hasSubscriptions bool) *sessionRecord {
+	server := s.client.server
+	s.updateConfirmation()
+	isPending := s.confirmation.isPending()
+	// Subscriptions that the record omits end their session: an unconfirmed one, or one whose DISCONNECT has expiry 0.
+	omitsSubscriptions := hasSubscriptions && (isPending || (s.wasPersistent && !s.isPersistent()))
+	hasEnded := s.continuity != sessionIntact || omitsSubscriptions
+	record := &sessionRecord{
+		isExtended: true, isVersion6: s.writesVersion6(), producer: s.producer, lastCounter: s.lastCounter,
+		connectionAge: s.client.getAge(), fenceDuration: max(s.fencedUntil-server.clock.Now, 0),
+		openedAt: s.readOpeningClock(), writtenAtUnixMicro: server.clock.UnixMicro,
+		clusterEpoch: server.clock.GetClusterTime().Epoch, isResumable: s.isPersistent() && !isPending,
+		needsSubscribe: s.confirmation.needsSubscribe() || (hasEnded && s.wasPersistent),
+		isUnconfirmed:  s.getStateLifetime() > 0 && (isPending || hasEnded),
 	}
-	c.session.isReleased = true
-	if c.phase == phaseConnected && !c.isTakenOver {
-		c.renewPins()
+	if record.isResumable {
+		record.pendingEntries = s.confirmation.entries
 	}
-	c.saveDisconnect(func() {
-		c.session.hold.release()
-		done()
-	})
+	if isReleased {
+		record.timeToLive = max(s.getStateLifetime(), leaseMargin, record.fenceDuration)
+	} else {
+		record.owner, record.ownerNode = s.client.token, server.gateway.Self.ID
+		record.timeToLive = s.getStateLifetime() + server.getSessionLease()
+	}
+	return record
 }
 
-// saveDisconnect repeats its save through an outage while the record lacks what only a DISCONNECT has told: the expiry, or that
-// the will is discarded. That needs no deadline, since an unavailable shard gets no new sessions.
-func (c *connection) saveDisconnect(done func()) {
-	c.saveSession(func(bool) {
-		switch state := &c.session; {
-		case !state.isOwned || !state.hasMetOutage:
-		case state.hasFinalExpiry || c.will.isDiscarded && c.will.isPending:
-			c.server.schedule(maxRetryDelay, func() { c.saveDisconnect(done) })
-			return
-		case state.isReleased:
-			c.saveAfterOutage()
-		}
-		done()
-	})
+// lossCause is why a session cannot continue.
+type lossCause struct {
+	// err closes the connection.
+	err *packet.Error
+	// isRefusal means that a token or a limit has refused a subscription, and that no message is missing.
+	isRefusal bool
+}
+
+// endAndDisconnect tells a client at once that its session cannot be continued.
+func (s *session) endAndDisconnect(err *packet.Error) {
+	if !s.client.IsClosed() {
+		s.end(lossCause{err: err})
+		s.client.disconnect(err)
+	}
+}
+
+// end saves at once. Until then the stored cursors precede the gap, so a resume meets it again.
+func (s *session) end(cause lossCause) {
+	if s.continuity == sessionEnded {
+		return
+	}
+	if !cause.isRefusal {
+		s.client.server.statistics.LostSessionCount++
+	}
+	s.continuity = sessionEnded
+	s.endedExpiry, s.expiry = s.expiry, 0
+	s.saveLazily()
 }

@@ -56,29 +56,29 @@ type recordSizes struct {
 	byLevel [growthEssential + 1]int
 }
 
-// measureRecord takes a record whose encoding has encodedBytes.
-func (c *connection) measureRecord(record *sessionRecord, encodedBytes int) recordSizes {
+// measure takes a record whose encoding has encodedBytes.
+func (r *sessionRecord) measure(encodedBytes int) recordSizes {
 	exactlyOnceBytes := 0
-	for _, saved := range record.packetIDs {
+	for _, saved := range r.packetIDs {
 		if saved.stage != stageAwaitsPuback {
 			exactlyOnceBytes += saved.countBytes()
 		}
 	}
 	essentialBytes := encodedBytes
 	for _, detail := range recordDetails {
-		essentialBytes -= detail.countBytes(record)
+		essentialBytes -= detail.countBytes(r)
 	}
-	for _, saved := range record.subscriptions {
+	for _, saved := range r.subscriptions {
 		essentialBytes += saved.countReservedProgressBytes()
 	}
 	sizes := recordSizes{baseBytes: essentialBytes - exactlyOnceBytes}
 	reservedBytes, optionalBytes := essentialBytes, max(essentialBytes, encodedBytes)
 	isAtQoS2 := func(next *subscription) bool { return next.options.GetQoS() == 2 }
-	if exactlyOnceBytes > 0 || slices.ContainsFunc(record.subscriptions, isAtQoS2) {
-		windowCount := len(record.packetIDs)
-		if record.owner != 0 {
+	if exactlyOnceBytes > 0 || slices.ContainsFunc(r.subscriptions, isAtQoS2) {
+		windowCount := len(r.packetIDs)
+		if r.owner != 0 {
 			// The window doubles with each save for as long as the deliveries fill it.
-			windowCount += min(windowCount, c.outbox.getExactlyOnceWindow())
+			windowCount += min(windowCount, r.exactlyOnceWindow)
 		}
 		reservedBytes = max(reservedBytes, sizes.baseBytes+(minWindowCount+spareSlotCount)*deliverySlotBytes)
 		optionalBytes = max(optionalBytes, reservedBytes, sizes.baseBytes+(windowCount+spareSlotCount)*deliverySlotBytes)
@@ -107,10 +107,10 @@ type sizedRecord struct {
 }
 
 // encodeAtCapacity pads or shortens record to the size of level.
-func (c *connection) encodeAtCapacity(record *sessionRecord, level growthLevel) sizedRecord {
-	capacity := &c.session.capacity
-	sized := sizedRecord{value: record.encode(), subscriptionBytes: c.subscriptions.savedBytes}
-	sized.recordSizes = c.measureRecord(record, len(sized.value))
+func (s *session) encodeAtCapacity(record *sessionRecord, level growthLevel) sizedRecord {
+	capacity := &s.capacity
+	sized := sizedRecord{value: record.encode(), subscriptionBytes: record.subscriptionBytes}
+	sized.recordSizes = record.measure(len(sized.value))
 	byteCount := sized.selectSize(level, capacity.storedBytes)
 	if byteCount != len(sized.value) {
 		record.resize(len(sized.value), byteCount)
@@ -122,54 +122,26 @@ func (c *connection) encodeAtCapacity(record *sessionRecord, level growthLevel) 
 }
 
 // recordStoredSize follows a successful write.
-func (c *connection) recordStoredSize(stored sizedRecord) {
-	capacity := &c.session.capacity
-	windowCount := stored.countWindow(len(stored.value))
-	if windowCount > capacity.windowCount && c.outbox.exactlyOnce != nil {
-		c.server.schedule(0, c.resumeDeliveries)
-	}
-	capacity.storedBytes, capacity.subscriptionBytes = int32(len(stored.value)), stored.subscriptionBytes
-	capacity.windowCount = windowCount
+func (c *recordCapacity) recordStoredSize(stored sizedRecord) (hasWindowGrown bool) {
+	previousCount := c.windowCount
+	c.storedBytes, c.subscriptionBytes = int32(len(stored.value)), stored.subscriptionBytes
+	c.windowCount = stored.countWindow(len(stored.value))
+	return c.windowCount > previousCount
 }
 
 // reduceGrowth follows a write that was refused for its size, and returns the level at which to repeat it.
-func (c *connection) reduceGrowth(refused sizedRecord) (level growthLevel, canRepeat bool) {
-	capacity := &c.session.capacity
-	capacity.firstLevel = growthReserved
-	if refused.isGrowthOptional || (capacity.windowCount == 0 && c.requests.limitGrantsToQoS1()) {
+func (s *session) reduceGrowth(refused sizedRecord) (level growthLevel, canRepeat bool) {
+	s.capacity.firstLevel = growthReserved
+	if refused.isGrowthOptional {
+		return growthReserved, true
+	}
+	hasReduced, hasNewSubscriptions := s.source.reduceSubscriptions(s.capacity)
+	if hasReduced {
 		return growthReserved, true
 	}
 	// New subscriptions must not take the space of the deliveries.
-	hasNewSubscriptions := c.subscriptions.savedBytes > capacity.subscriptionBytes
-	if hasNewSubscriptions && c.requests.hasResumedRequest() && c.isPersistent() {
-		// A close would leave the pending entry in the record, and each resume would fail in the same way.
-		c.endSessionForEntry("its shard has no space for the session")
-		return growthReserved, true
-	}
-	isSmaller := refused.selectSize(growthEssential, capacity.storedBytes) < len(refused.value)
+	isSmaller := refused.selectSize(growthEssential, s.capacity.storedBytes) < len(refused.value)
 	return growthEssential, isSmaller && !hasNewSubscriptions
-}
-
-// limitGrantsToQoS1 lowers the QoS that the batch is about to grant (MQTT 3.8.4), and reports whether any entry had
-// QoS 2. It accepts a nil receiver.
-func (q *requestQueue) limitGrantsToQoS1() (hasChanged bool) {
-	if q == nil {
-		return false
-	}
-	for _, granted := range q.applied {
-		if granted.target != nil && granted.Options.GetQoS() == 2 {
-			granted.Options, granted.reason = granted.Options.LimitQoS(1), 1
-			granted.target.options, hasChanged = granted.target.options.LimitQoS(1), true
-		}
-	}
-	return hasChanged
-}
-
-// hasDeliverySlot reports whether the record has space for a QoS 2 delivery. If not, resumeDeliveries follows.
-func (c *connection) hasDeliverySlot(next *delivery) bool {
-	o := &c.outbox
-	return !c.isPersistent() || len(o.inFlight) < int(c.session.capacity.windowCount) ||
-		!o.exactlyOnce.isFull(1) || o.isReservedAtQoS2(next)
 }
 
 // recordDetail is a part of a record without which the next connection repeats more, but misses no message.

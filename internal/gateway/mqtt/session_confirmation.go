@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
@@ -20,98 +19,102 @@ import (
 //   - A confirmed session stores each filter that was read before its confirmation, since a client that resumes does
 //     not repeat its SUBSCRIBE. One without a cursor is stored as a pending entry (pending_entries.go).
 
-// pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
-const pipelinedReadDelay = 20 * time.Millisecond
-
 // maxQueuedPublishDuration is the assumed time in which a library sends the publishes that it has queued offline.
 const maxQueuedPublishDuration = 15 * time.Minute
 
+type confirmationState uint8
+
+const (
+	confirmationDone confirmationState = iota
+	// confirmationAwaitsPacket reports no earlier session.
+	confirmationAwaitsPacket
+	// confirmationAwaitsSubscribe reports an ended session with subscriptions. A publish is no evidence then: a library
+	// can send its queued publishes before it passes the CONNACK to its program.
+	confirmationAwaitsSubscribe
+	// confirmationLeftToSuccessor is a connection without an expiry, which ends the session that it resumes.
+	confirmationLeftToSuccessor
+)
+
 // confirmation is the evidence that a client has handled Session Present = 0.
 type confirmation struct {
-	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
-	pipelinedUntil time.Duration
 	// entries were read before the confirmation, in this order. Each save removes those that have taken effect.
 	entries []*entry
-	// connackBytes is outbox.writtenBytes after the CONNACK.
+	// connackBytes is client.writtenBytes after the CONNACK.
 	connackBytes uint16
-	isPending    bool
-	// needsSubscribe is set if a session with subscriptions has ended. A publish is no evidence then: a library
-	// can send its queued publishes before it passes the CONNACK to its program.
-	needsSubscribe bool
+	state        confirmationState
 	// hasReadConnack is set by a packet that followed the CONNACK, and hasHandledConnack by a SUBSCRIBE or by the end
-	// of that queue.
+	// of the client's queue.
 	hasReadConnack, hasHandledConnack bool
 	// followsIdlePing is set by a PINGREQ whose PINGRESP follows the answers to all publishes, until the next packet.
 	followsIdlePing bool
 }
 
+func (s *confirmation) isPending() bool {
+	return s.state == confirmationAwaitsPacket || s.state == confirmationAwaitsSubscribe
+}
+
+func (s *confirmation) needsSubscribe() bool { return s.state >= confirmationAwaitsSubscribe }
+
 func (s *confirmation) hasEvidence() bool {
-	if s.needsSubscribe {
+	if s.needsSubscribe() {
 		return s.hasReadConnack && s.hasHandledConnack
 	}
 	return s.hasReadConnack || s.hasHandledConnack
 }
 
-// recordConfirmingPacket takes each valid packet after the CONNECT.
-func (c *connection) recordConfirmingPacket(packetType packet.Type) {
-	state := &c.session.confirmation
-	if !state.isPending {
-		return
-	}
+// recordConfirmingPacket takes each valid packet while the confirmation is pending. isAnswered means that no
+// PUBLISH or PUBREL awaits its answer.
+func (s *session) recordConfirmingPacket(packetType packet.Type, mayBePipelined, isAnswered bool) {
+	state := &s.confirmation
 	hadEvidence := state.hasEvidence()
-	state.hasReadConnack = state.hasReadConnack || !c.mayPrecedeConnack(packetType)
+	state.hasReadConnack = state.hasReadConnack || !s.mayPrecedeConnack(packetType, mayBePipelined)
 	// A second PINGREQ in a row shows that the client has read all earlier answers, and has no more publishes queued.
 	// A library that awaits an answer is still in its queue, whatever it sends.
-	isPing, isAnswered := packetType == packet.TypePingreq, c.inbox.acks.Len() == 0 && c.inbox.pendingReleaseCount == 0
+	isPing := packetType == packet.TypePingreq
 	hasLeftQueue := (isPing && state.followsIdlePing) || (packetType == packet.TypeDisconnect && isAnswered) ||
-		c.getAge() > maxQueuedPublishDuration
+		s.client.getAge() > maxQueuedPublishDuration
 	isSubscribe := packetType == packet.TypeSubscribe
 	state.hasHandledConnack = state.hasHandledConnack || isSubscribe || (state.hasReadConnack && hasLeftQueue)
 	state.followsIdlePing = isPing && isAnswered
 	// A SUBSCRIBE has its own save.
 	if !hadEvidence && state.hasEvidence() && !isSubscribe {
-		c.saveSessionLazily()
+		s.saveLazily()
 	}
 }
 
-func (c *connection) mayPrecedeConnack(packetType packet.Type) bool {
-	state := &c.session.confirmation
-	bytesAfterConnack := c.outbox.writtenBytes - uint64(state.connackBytes)
+func (s *session) mayPrecedeConnack(packetType packet.Type, mayBePipelined bool) bool {
+	state := &s.confirmation
+	bytesAfterConnack := s.client.writtenBytes - uint64(state.connackBytes)
 	if (packetType == packet.TypePuback || packetType == packet.TypePubrec) && bytesAfterConnack > 0 {
 		return false
 	}
-	hasConnackArrived := uint64(c.Conn.CountUnacknowledgedBytes()) <= bytesAfterConnack
-	return c.server.clock.Now < state.pipelinedUntil || !hasConnackArrived
-}
-
-// limitPipelinedInput follows each HandleData.
-func (c *connection) limitPipelinedInput() {
-	if state := &c.session.confirmation; state.pipelinedUntil == stream.Never && c.CanRead() {
-		state.pipelinedUntil = c.server.clock.Now + pipelinedReadDelay
-	}
+	hasConnackArrived := uint64(s.client.Conn.CountUnacknowledgedBytes()) <= bytesAfterConnack
+	return mayBePipelined || !hasConnackArrived
 }
 
 // updateConfirmation precedes each save.
-func (c *connection) updateConfirmation() {
-	state := &c.session.confirmation
+func (s *session) updateConfirmation() {
+	state := &s.confirmation
 	if state.entries = slices.DeleteFunc(state.entries, (*entry).hasTakenEffect); len(state.entries) == 0 {
 		state.entries = nil
 	}
-	if state.isPending && state.hasEvidence() && c.canSaveEntries(state.entries) {
-		state.isPending, state.needsSubscribe = false, false
+	if state.isPending() && state.hasEvidence() && s.canSaveEntries(state.entries) {
+		state.state = confirmationDone
 	}
 }
 
-// dropPendingRequests frees the requests of a closed connection, whose release can take as long as an outage.
-func (c *connection) dropPendingRequests() {
-	c.updateConfirmation()
-	if state := &c.session.confirmation; state.isPending && len(state.entries) > 0 {
+// dropUnconfirmedEntries follows the close, since the release can take as long as an outage.
+func (s *session) dropUnconfirmedEntries() {
+	s.updateConfirmation()
+	if state := &s.confirmation; state.isPending() && len(state.entries) > 0 {
 		state.entries, state.hasReadConnack, state.hasHandledConnack = nil, false, false
 	}
-	if q := c.requests; q != nil {
-		q.waiting, q.batch, q.lookups, q.applied = nil, nil, nil, nil
+}
+
+func (s *session) canSaveEntries(entries []*entry) bool {
+	byteCount := 0
+	for _, next := range entries {
+		byteCount += savedEntryBytes + len(next.Text)
 	}
-	if deferred := c.subscriptions.deferred; deferred != nil {
-		*deferred = deferredRequests{}
-	}
+	return len(entries) == 0 || (byteCount <= maxPendingEntryBytes && s.writesVersion6())
 }

@@ -75,52 +75,12 @@ type sessionRecord struct {
 	pendingEntries []*entry
 	// paddingBytes is only written (session_capacity.go). Before version 6, that needs a subscription.
 	paddingBytes int
-}
 
-func (c *connection) buildSessionRecord(isReleased bool) *sessionRecord {
-	record := &sessionRecord{isExtended: true, producer: c.session.producer, lastCounter: c.inbox.lastCounter}
-	record.isVersion6 = c.writesVersion6()
-	c.updateConfirmation()
-	state, isPending := &c.session, c.session.confirmation.isPending
-	// Subscriptions that the record omits end their session: an unconfirmed one, or one whose DISCONNECT has expiry 0.
-	omitsSubscriptions := c.subscriptions.countSubscriptions() > 0 &&
-		(isPending || (state.wasPersistent && !c.isPersistent()))
-	hasEnded := state.isLost || state.lossCause != nil || omitsSubscriptions
-	record.needsSubscribe = state.confirmation.needsSubscribe || (hasEnded && state.wasPersistent)
-	if c.getStateLifetime() > 0 {
-		record.isUnconfirmed = isPending || hasEnded
-		record.receipts, record.isResumable = c.inbox.receipts, c.isPersistent() && !isPending
-	}
-	// The next connection could not tell these from the other receipts, or does not need them.
-	record.receipts = slices.DeleteFunc(slices.Clone(record.receipts), func(next *receipt) bool {
-		isMarked := record.isUnconfirmed || next.isInherited
-		return (next.isOrphaned && !isMarked) || next.isLocal
-	})
-	if !isReleased {
-		record.owner, record.ownerNode = c.session.token, c.server.gateway.Self.ID
-	}
-	record.connectionAge, record.fenceDuration = c.getAge(), max(c.session.fencedUntil-c.server.clock.Now, 0)
-	record.openedAt = c.readOpeningClock()
-	if isReleased && c.getReleasedTimeToLive() > c.session.expiry {
-		record.expiry = c.session.expiry
-	}
-	record.earlierWills, record.writtenAtUnixMicro = c.will.earlier, c.server.clock.UnixMicro
-	record.timestampLeadMicro, record.clusterEpoch = c.outbox.timestampLeadMicro, c.server.clock.GetClusterTime().Epoch
-	if c.will.isPending {
-		record.willToken, record.willShard = c.session.token, c.will.shard
-		if !c.will.isDiscarded && !c.isWillRefused() {
-			record.isWillImmediate, record.isWillDelayed = c.getWillDelay() == 0, c.getWillDelay() > 0
-		}
-	}
-	record.lastPooledID = c.outbox.pool.getSavedID(isReleased)
-	if record.isResumable {
-		c.settleTransit()
-		record.subscriptions, record.pendingEntries = c.listAcknowledgedCursors(), c.session.confirmation.entries
-		record.packetIDs = c.outbox.listPacketIDs()
-		record.sentUntilUnixMicro, record.isSentUntilEstimated = c.outbox.sentUntilUnixMicro, c.outbox.isSentUntilEstimated
-		c.recordClocks(record)
-	}
-	return record
+	// These are terms of a write, and are not encoded. subscriptionBytes is subscriptionSet.savedBytes, and
+	// exactlyOnceWindow is the client's limit of unreleased deliveries.
+	timeToLive        time.Duration
+	subscriptionBytes int32
+	exactlyOnceWindow int
 }
 
 // hasSubscriptions includes those that are pending.
@@ -149,7 +109,8 @@ func (r *sessionRecord) encode() []byte {
 		buffer = wire.AppendUint64(buffer, field)
 	}
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, uint16(r.willShard)), r.isWillDelayed)
-	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.lastPooledID), uint64(r.sentUntilUnixMicro))
+	buffer = wire.AppendUint64(wire.AppendUint16(wire.AppendBool(buffer, r.isResumable), r.lastPooledID),
+		uint64(r.sentUntilUnixMicro))
 	buffer = wire.AppendUint16(buffer, uint16(len(r.packetIDs)))
 	for _, saved := range r.packetIDs {
 		buffer = wire.AppendUint16(wire.AppendUint64(buffer, uint64(saved.key)), saved.packetID)
@@ -159,9 +120,10 @@ func (r *sessionRecord) encode() []byte {
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
 	for index, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
-		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained), uint32(len(saved.cursors)))
+		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained),
+			uint32(len(saved.cursors)))
 		for _, cursor := range saved.cursors {
-			buffer = wire.AppendPosition(buffer, wire.Position(cursor))
+			buffer = wire.AppendPosition(buffer, cursor)
 		}
 		if r.isVersion6 {
 			buffer = wire.AppendBool(buffer, saved.isInHashOrder)
@@ -172,13 +134,15 @@ func (r *sessionRecord) encode() []byte {
 			arrivedTopics = padTopicList(arrivedTopics, r.paddingBytes)
 		}
 		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
-		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer, uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
+		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer,
+			uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
-			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), wire.Position(saved.arrivedUntil[cursorIndex]))
+			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
 		}
 	}
 	for _, saved := range r.receipts {
-		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter), uint64(saved.unixMicro))
+		buffer = wire.AppendUint64(wire.AppendUint64(wire.AppendUint16(buffer, saved.packetID), saved.counter),
+			uint64(saved.unixMicro))
 		buffer = wire.AppendBool(buffer, saved.isPublished)
 		buffer = wire.AppendPosition(wire.AppendUint64(buffer, saved.digest), saved.position)
 		buffer = wire.AppendUint64(wire.AppendBool(append(buffer, byte(saved.refusal)), saved.isInherited), saved.topicHash)
@@ -208,10 +172,13 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 
 func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.isExtended, r.isUnconfirmed, r.needsSubscribe = true, reader.ReadBool(), reader.ReadBool()
-	r.connectionAge, r.fenceDuration, r.expiry = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64())
+	r.connectionAge, r.fenceDuration, r.expiry = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()),
+		time.Duration(reader.ReadUint64())
 	r.writtenAtUnixMicro = int64(reader.ReadUint64())
 	for range reader.ReadUint8() {
-		r.earlierWills = append(r.earlierWills, willReference{token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16())})
+		r.earlierWills = append(r.earlierWills, willReference{
+			token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16()),
+		})
 	}
 	for range reader.ReadUint8() {
 		r.clockReadings = append(r.clockReadings, readClockReading(reader))
@@ -232,7 +199,8 @@ func (r *sessionRecord) appendDeliveryExtension(buffer []byte) []byte {
 	for _, saved := range r.packetIDs {
 		buffer = wire.AppendBool(append(buffer, saved.repetitionCount), saved.source != nil)
 		if source := saved.source; source != nil {
-			buffer = wire.AppendPosition(wire.AppendUint64(wire.AppendUint64(buffer, source.filterHash), source.topicHash), source.position)
+			buffer = wire.AppendPosition(wire.AppendUint64(wire.AppendUint64(buffer, source.filterHash), source.topicHash),
+				source.position)
 		}
 	}
 	return buffer
@@ -242,7 +210,9 @@ func (r *sessionRecord) readDeliveryExtension(reader *wire.Reader) {
 	for index := range r.packetIDs {
 		r.packetIDs[index].repetitionCount = reader.ReadUint8()
 		if reader.ReadBool() {
-			r.packetIDs[index].source = &deliverySource{filterHash: reader.ReadUint64(), topicHash: reader.ReadUint64(), position: reader.ReadPosition()}
+			r.packetIDs[index].source = &deliverySource{
+				filterHash: reader.ReadUint64(), topicHash: reader.ReadUint64(), position: reader.ReadPosition(),
+			}
 		}
 	}
 }
@@ -267,9 +237,11 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	default:
 		return nil
 	}
-	record.owner, record.ownerNode, record.producer, record.lastCounter = r.ReadUint64(), wire.NodeID(r.ReadUint64()), r.ReadUint64(), r.ReadUint64()
+	record.owner, record.ownerNode, record.producer, record.lastCounter = r.ReadUint64(), wire.NodeID(r.ReadUint64()),
+		r.ReadUint64(), r.ReadUint64()
 	record.willToken, record.willShard, record.isWillDelayed = r.ReadUint64(), wire.ShardID(r.ReadUint16()), r.ReadBool()
-	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(), int64(r.ReadUint64())
+	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(),
+		int64(r.ReadUint64())
 	for range r.ReadUint16() {
 		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
 		if format >= sessionFormat {
@@ -282,10 +254,11 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	}
 	for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
 		saved := &subscription{
-			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(), idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
+			filter: r.ReadString(), options: packet.Options(r.ReadUint8()), identifier: r.ReadUint32(),
+			idBase: r.ReadUint16(), lacksRetained: r.ReadBool(),
 		}
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
-			saved.cursors = append(saved.cursors, sessionCursor(r.ReadPosition()))
+			saved.cursors = append(saved.cursors, r.ReadPosition())
 		}
 		saved.isInHashOrder = record.isVersion6 && r.ReadBool()
 		if record.isExtended {
@@ -295,7 +268,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
 				if index, value := wire.ShardID(r.ReadUint16()), r.ReadPosition(); !saved.gapReceipts.decodeArrival(index, value) {
-					saved.setArrivedUntil(index, sessionCursor(value))
+					saved.setArrivedUntil(index, value)
 				}
 			}
 		} else {
@@ -304,7 +277,9 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		record.subscriptions = append(record.subscriptions, saved)
 	}
 	for r.HasMore() {
-		saved := &receipt{packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool()}
+		saved := &receipt{
+			packetID: r.ReadUint16(), counter: r.ReadUint64(), unixMicro: int64(r.ReadUint64()), isPublished: r.ReadBool(),
+		}
 		if record.isExtended {
 			saved.digest, saved.position, saved.refusal = r.ReadUint64(), r.ReadPosition(), packet.Reason(r.ReadUint8())
 			saved.isInherited, saved.topicHash = r.ReadBool(), r.ReadUint64()

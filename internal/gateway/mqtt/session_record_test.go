@@ -60,9 +60,9 @@ func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
 
 func testResizedRecord(t *testing.T, isVersion6 bool) {
 	makeRecord := func() *sessionRecord {
-		saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2)}
+		saved := &subscription{filter: "+", cursors: make([]wire.Position, 2)}
 		saved.gapReceipts = gapReceipts{1: {value: wire.MakeGapReceipt(7)}}
-		saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})
+		saved.setArrivedUntil(0, wire.Position{Epoch: 1, Sequence: 2})
 		saved.ensureOmittedMessages(0)[wire.Position{Epoch: 1, Sequence: 2}] = wire.ShardCursor{}
 		saved.retainedProgress = decodeRetainedProgress(
 			wire.RetainedProgress(nil).Add(0, "a"), wire.RetainedProgress(nil).Add(1, "b"))
@@ -72,7 +72,7 @@ func testResizedRecord(t *testing.T, isVersion6 bool) {
 		}}
 	}
 	whole := makeRecord().encode()
-	minBytes := new(connection).measureRecord(makeRecord(), len(whole)).byLevel[growthEssential]
+	minBytes := makeRecord().measure(len(whole)).byLevel[growthEssential]
 	for byteCount := minBytes; byteCount < len(whole)+10; byteCount++ {
 		record := makeRecord()
 		record.resize(len(whole), byteCount)
@@ -90,7 +90,7 @@ func testResizedRecord(t *testing.T, isVersion6 bool) {
 
 func TestUnconfirmedRecordOfThePreviousReleaseKeepsItsSubscriptions(t *testing.T) {
 	for _, hasEnded := range []bool{false, true} {
-		saved := &subscription{filter: "a", options: 1 | optionReportedAbsent, cursors: make([]sessionCursor, 1)}
+		saved := &subscription{filter: "a", options: 1 | optionReportedAbsent, cursors: make([]wire.Position, 1)}
 		written := &sessionRecord{isUnconfirmed: true, needsSubscribe: hasEnded, subscriptions: []*subscription{saved}}
 		record := decodeSessionRecord(written.encode())
 		record.convertFromVersion5(4)
@@ -103,10 +103,10 @@ func TestUnconfirmedRecordOfThePreviousReleaseKeepsItsSubscriptions(t *testing.T
 
 func TestRetainedProgressInHashOrderFitsItsReservation(t *testing.T) {
 	const shardCount = 1024
-	saved := &subscription{filter: "+", cursors: make([]sessionCursor, shardCount), lacksRetained: true}
+	saved := &subscription{filter: "+", cursors: make([]wire.Position, shardCount), lacksRetained: true}
 	saved.isInHashOrder = true
 	record := &sessionRecord{isVersion6: true, subscriptions: []*subscription{saved}}
-	reservedBytes := new(connection).measureRecord(record, len(record.encode())).byLevel[growthEssential]
+	reservedBytes := record.measure(len(record.encode())).byLevel[growthEssential]
 	var lastTopics wire.RetainedProgress
 	for shard := range wire.ShardID(shardCount) {
 		lastTopics = lastTopics.Add(shard, saved.makeRetainedKey(make([]byte, 1000)))
@@ -118,8 +118,10 @@ func TestRetainedProgressInHashOrderFitsItsReservation(t *testing.T) {
 }
 
 func FuzzSessionRecord(f *testing.F) {
-	saved := &subscription{filter: "+", cursors: make([]sessionCursor, 2), gapReceipts: gapReceipts{1: {value: wire.MakeGapReceipt(7)}}}
-	saved.setArrivedUntil(0, sessionCursor{Epoch: 1, Sequence: 2})
+	saved := &subscription{
+		filter: "+", cursors: make([]wire.Position, 2), gapReceipts: gapReceipts{1: {value: wire.MakeGapReceipt(7)}},
+	}
+	saved.setArrivedUntil(0, wire.Position{Epoch: 1, Sequence: 2})
 	f.Add((&sessionRecord{subscriptions: []*subscription{saved}}).encode())
 	f.Add((&sessionRecord{
 		isVersion6: true, paddingBytes: 3, pendingEntries: []*entry{{identifier: 1}}, receipts: []*receipt{{shard: 2}},

@@ -15,8 +15,8 @@ import (
 const optionReportedAbsent packet.Options = 1 << 7
 
 // writesVersion6 is also true for a gateway that learns of the finalization from a record, before its routes do.
-func (c *connection) writesVersion6() bool {
-	return c.session.hasReadVersion6 || c.server.gateway.Routes.GetFinalizedVersion() >= wire.Version6
+func (s *session) writesVersion6() bool {
+	return s.hasReadVersion6 || s.client.server.gateway.Routes.GetFinalizedVersion() >= wire.Version6
 }
 
 // convertFromVersion5 completes a record in an earlier format.
@@ -40,7 +40,7 @@ func (s *subscription) countFreeProgressBytes() int32 {
 	if s.isInHashOrder {
 		return math.MaxInt32
 	}
-	return maxBytesWithProgress - s.connection.subscriptions.savedBytes - s.connection.subscriptions.progressBytes
+	return maxBytesWithProgress - s.set.savedBytes - s.set.progressBytes
 }
 
 // padTopicList appends byteCount bytes that every reader ignores: empty topics of a shard that does not exist, of which

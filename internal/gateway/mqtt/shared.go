@@ -36,22 +36,18 @@ func splitShared(text string) (name, pattern string) {
 	return name, pattern
 }
 
-// checkShared refuses the options that a shared subscription cannot have. A message that another member
-// may get after a failure cannot be delivered exactly once, so the QoS is 1 at most.
-func (c *connection) checkShared(requested *entry) *packet.Error {
-	requested.Options = requested.Options.LimitQoS(1)
-	requested.reason = packet.Reason(requested.Options.GetQoS())
-	if requested.Options&packet.OptionNoLocal != 0 {
-		return packet.NewError(packet.ReasonInvalidFilter, "shared subscription %.256q has the option No Local", requested.Text)
+func (c *client) selectMemberCloseReason() group.CloseReason {
+	if c.hasDisconnectedNormally {
+		return group.Disconnected
 	}
-	return nil
+	return c.GetMemberCloseReason()
 }
 
 // sharedMember is the group.Sink of a shared subscription.
 type sharedMember struct {
 	*group.Member
 	subscription *subscription
-	connection   *connection
+	outbox       *outbox
 	// patternCheck is set while the SUBACK waits for it.
 	patternCheck *patternCheck
 	// bufferedBytes is the member's part of subscriptionSet.memberBytes.
@@ -68,28 +64,29 @@ type sharedMember struct {
 	isWaiting bool
 }
 
-func (c *connection) joinGroup(joined *subscription) *packet.Error {
+func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
 	name, pattern := splitShared(joined.filter)
-	sink := &sharedMember{subscription: joined, connection: c}
-	if c.outbox.turns == nil {
-		c.outbox.turns = new(memberTurns)
+	sink := &sharedMember{subscription: joined, outbox: s.outbox}
+	if s.outbox.turns == nil {
+		s.outbox.turns = new(memberTurns)
 	}
 	// A SUBSCRIBE adds its subscription after the join, so one that is listed already comes from a stored session.
-	isResumed := slices.Contains(c.subscriptions.byID, joined)
-	member, refusal := c.JoinGroup(sink, group.JoinRequest{
-		Filter: pattern, Name: name, Client: xxhash.Sum64(c.session.key), StartsAtEnd: true, LacksRecall: true,
-		Timeout: time.Duration(c.memberLimits.timeoutMillis) * time.Millisecond, MaxAttemptCount: c.memberLimits.maxAttemptCount,
-		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed, Concurrency: int(c.memberLimits.concurrency),
+	isResumed := slices.Contains(s.byID, joined)
+	member, refusal := s.client.JoinGroup(sink, group.JoinRequest{
+		Filter: pattern, Name: name, Client: xxhash.Sum64(s.session.key), StartsAtEnd: true, LacksRecall: true,
+		Timeout:           time.Duration(s.client.memberLimits.timeoutMillis) * time.Millisecond,
+		MaxAttemptCount:   s.client.memberLimits.maxAttemptCount,
+		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed, Concurrency: int(s.client.memberLimits.concurrency),
 	})
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
-		c.memberLimits.hasJoined = true
-		if c.memberLimits.areRetriesDisabled {
+		s.client.memberLimits.hasJoined = true
+		if s.client.memberLimits.areRetriesDisabled {
 			member.DisableRetries()
 		}
 	} else if refusal.Status.IsTransient() {
 		// No client repeats a refused SUBSCRIBE.
-		c.disconnect(translateRefusal(refusal))
+		s.client.disconnect(translateRefusal(refusal))
 	}
 	return translateRefusal(refusal)
 }
@@ -99,24 +96,25 @@ func (m *sharedMember) ConfirmJoin() {
 	if m.patternCheck != nil {
 		m.patternCheck.isJoined = true
 	} else if s := m.subscription; s.handleConfirmation != nil {
-		m.connection.server.schedule(0, s.handleConfirmation)
+		m.outbox.client.server.schedule(0, s.handleConfirmation)
 		s.handleConfirmation = nil
 	}
 }
 
 // DeliverGroupMessage implements group.Sink.
 func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Outcome {
-	c, s := m.connection, m.subscription
-	source := origin{subscription: s, kind: kindShared, cursorBefore: sessionCursor{Sequence: message.Sequence}}
+	s := m.subscription
+	source := origin{subscription: s, kind: kindShared, cursorBefore: wire.Position{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
-	case s.holdCount > 0 || s.handleConfirmation != nil || c.outbox.hasBacklog() && !m.precedesOrdinaryDeliveries() || c.IsClosed():
+	case s.holdCount > 0 || s.handleConfirmation != nil || (m.outbox.hasBacklog() && !m.precedesOrdinaryDeliveries()) ||
+		m.outbox.client.IsClosed():
 		return m.block()
 	case message.Gap == wire.GapNone:
-	case c.sendsPositions:
+	case m.outbox.client.sendsPositions:
 		next = makeGapNotice(source, s.filter, message.Gap.String(), wire.Position{})
 	default:
-		if c.beginSessionLoss(s, message.Gap.String()); !c.session.loss.isSaved {
+		if m.outbox.beginSessionLoss(s, message.Gap.String()); !m.outbox.loss.isSaved {
 			return m.block()
 		}
 		return group.Completed
@@ -124,7 +122,7 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	m.message = message
 	m.sentSequence = 0
 	m.isOversize, m.hasExpired = false, false
-	isSent := c.sendDelivery(&next)
+	isSent := m.outbox.sendDelivery(&next)
 	m.message = nil
 	if isSent && m.hasExpired {
 		m.RecordExpiredMessage(message.Topic)
@@ -146,11 +144,12 @@ func (m *sharedMember) RecallShards(wire.ShardList) {}
 
 // ReportOversizeMessage implements group.Sink.
 func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Position) {
-	if c := m.connection; c.sendsPositions && !c.IsClosed() {
+	if m.outbox.client.sendsPositions && !m.outbox.client.IsClosed() {
 		// The notice has no sequence, so its PUBACK acknowledges nothing in the group.
-		c.queueDelivery(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge, position))
+		m.outbox.queueDelivery(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge,
+			position))
 		m.waitForBacklog()
-		c.server.schedule(0, c.resumeDeliveries)
+		m.outbox.client.server.schedule(0, m.outbox.resumeDeliveries)
 	}
 }
 
@@ -158,14 +157,6 @@ func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Positio
 func (m *sharedMember) acknowledge(acknowledged *origin) {
 	m.Acknowledge(acknowledged.cursorBefore.Sequence, acknowledged.cursorBefore.Sequence)
 	m.resumeInTurn()
-}
-
-// expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
-// acknowledged its previous packet. A delayed acknowledgment would limit a shard to one message per 40 ms.
-func (c *connection) expediteAcknowledgments() {
-	if c.memberLimits.hasJoined && !c.memberLimits.areRetriesDisabled && len(c.outbox.inFlight) > 0 {
-		stream.AcknowledgeInput(c.Conn)
-	}
 }
 
 // requestRetry counts a failed attempt for a kindShared delivery. Its PUBACK then has no effect.
@@ -182,7 +173,7 @@ func (m *sharedMember) appendProperties(properties packet.Properties) packet.Pro
 	if m.message == nil {
 		return properties
 	}
-	s := m.connection.server
+	s := m.outbox.client.server
 	s.text = strconv.AppendUint(s.text[:0], uint64(m.message.Shard), 10)
 	properties = properties.AddUser([]byte(propertyShard), s.text)
 	s.text = wire.AppendPositionText(s.text[:0], m.message.Token)
@@ -198,25 +189,25 @@ func (m *sharedMember) HandleGroupFailure(status wire.Status, detail string) {
 		reason = packet.ReasonQuotaExceeded
 	} else {
 		// The client's next PUBACK then fails, so it does not run the deliveries that wait in its socket.
-		stream.ResetOnClose(m.connection.Conn)
+		stream.ResetOnClose(m.outbox.client.Conn)
 	}
-	m.connection.disconnect(&packet.Error{Reason: reason, Detail: detail})
+	m.outbox.client.disconnect(&packet.Error{Reason: reason, Detail: detail})
 }
 
 // UpdateUsage implements group.Sink.
 func (m *sharedMember) UpdateUsage() {
-	if m.connection.IsClosed() {
+	if m.outbox.client.IsClosed() {
 		// After an UNSUBSCRIBE the connection no longer lists the member, which waits for its last PUBACKs.
-		m.connection.server.schedule(0, func() { m.Close(m.connection.selectMemberCloseReason(), nil) })
+		m.outbox.client.server.schedule(0, func() { m.Close(m.outbox.client.selectMemberCloseReason(), nil) })
 		return
 	}
 	m.setBufferedBytes(m.CountBufferedBytes())
 }
 
 func (m *sharedMember) setBufferedBytes(byteCount int) {
-	m.connection.subscriptions.memberBytes += int32(byteCount) - m.bufferedBytes
+	m.subscription.set.memberBytes += int32(byteCount) - m.bufferedBytes
 	m.bufferedBytes = int32(byteCount)
-	m.connection.UpdateUsage()
+	m.outbox.client.UpdateUsage()
 }
 
 // leave follows an UNSUBSCRIBE. The client still acknowledges what it has received, so nothing is repeated.
@@ -225,15 +216,8 @@ func (m *sharedMember) leave() {
 	m.Drain(func() { m.setBufferedBytes(0) })
 }
 
-func (c *connection) selectMemberCloseReason() group.CloseReason {
-	if c.hasDisconnectedNormally {
-		return group.Disconnected
-	}
-	return c.GetMemberCloseReason()
-}
-
-func (c *connection) listMembers() (members []*group.Member) {
-	for _, listed := range c.subscriptions.byID {
+func (s *subscriptionSet) listMembers() (members []*group.Member) {
+	for _, listed := range s.byID {
 		if listed != nil && listed.member != nil {
 			members = append(members, listed.member.Member)
 		}

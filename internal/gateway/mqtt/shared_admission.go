@@ -6,8 +6,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A member asks the brokers for its filter only once it has shards, which is after its SUBACK. If they refused the filter's
-// pattern then, the session would keep a subscription that closes each resume. So a plain feed of that filter asks first.
+// A member asks the brokers for its filter only once it has shards, which is after its SUBACK. If they refused the
+// filter's pattern then, the session would keep a subscription that closes each resume. So a plain feed of that filter
+// asks first.
 
 // patternCheck is the filterfeed.Sink of that feed.
 type patternCheck struct {
@@ -19,14 +20,16 @@ type patternCheck struct {
 
 // startPatternCheck follows the join of a new subscription.
 func (m *sharedMember) startPatternCheck() {
-	c := m.connection
 	_, pattern := splitShared(m.subscription.filter)
 	if !filter.HasCost(pattern) {
 		return
 	}
-	check, request := &patternCheck{member: m}, wire.SubscribeFilter{Start: wire.StartNext, Partition: wire.AllShards, Filter: []byte(pattern)}
+	check, request := &patternCheck{member: m}, wire.SubscribeFilter{
+		Start: wire.StartNext, Partition: wire.AllShards, Filter: []byte(pattern),
+	}
 	// At the node's limit of feeds, the member goes without a check.
-	if check.feed, _ = c.server.gateway.Filters.Subscribe(check, string(c.AppendPrincipal(nil)), &request); check.feed != nil {
+	if check.feed, _ = m.outbox.client.server.gateway.Filters.Subscribe(check,
+		string(m.outbox.client.AppendPrincipal(nil)), &request); check.feed != nil {
 		m.patternCheck = check
 	}
 }
@@ -44,7 +47,7 @@ func (*patternCheck) HandleFilterMessage(wire.FilterMessage) bool { return true 
 // HandleFilterProgress implements filterfeed.Sink.
 func (p *patternCheck) HandleFilterProgress(wire.FilterProgress) bool {
 	// The feed must stay open until the call of its confirmation has returned.
-	p.member.connection.server.schedule(0, func() {
+	p.member.outbox.client.server.schedule(0, func() {
 		if p.member.patternCheck != p {
 			return
 		}

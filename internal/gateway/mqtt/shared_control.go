@@ -37,10 +37,12 @@ type memberLimits struct {
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
 func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_ memberLimits, err error) {
-	timeout, maxAttemptCount := min(max(keepAlive, wire.DefaultGroupTimeout), wire.MaxGroupTimeout), wire.DefaultMaxAttemptCount
+	timeout, maxAttemptCount := min(max(keepAlive, wire.DefaultGroupTimeout), wire.MaxGroupTimeout),
+		wire.DefaultMaxAttemptCount
 	if text, found := properties.FindUser(propertyGroupTimeout); found {
 		if timeout, err = time.ParseDuration(string(text)); err != nil {
-			return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected a duration such as 90s", propertyGroupTimeout, text)
+			return memberLimits{},
+				fmt.Errorf("user property %s is %.64q, expected a duration such as 90s", propertyGroupTimeout, text)
 		}
 	}
 	if text, found := properties.FindUser(propertyMaxAttempts); found {
@@ -58,47 +60,48 @@ func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_
 	}
 	retriesText, areRetriesDisabled := properties.FindUser(propertyGroupRetries)
 	if areRetriesDisabled && string(retriesText) != disableRetriesText {
-		return memberLimits{}, fmt.Errorf("user property %s is %.64q, expected %q", propertyGroupRetries, retriesText, disableRetriesText)
+		return memberLimits{},
+			fmt.Errorf("user property %s is %.64q, expected %q", propertyGroupRetries, retriesText, disableRetriesText)
 	}
-	limits := memberLimits{timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount), areRetriesDisabled: areRetriesDisabled}
+	limits := memberLimits{
+		timeoutMillis: uint32(timeout.Milliseconds()), maxAttemptCount: uint16(maxAttemptCount),
+		areRetriesDisabled: areRetriesDisabled,
+	}
 	limits.concurrency = uint16(concurrency)
 	return limits, wire.ValidateGroupLimits(timeout, maxAttemptCount)
 }
 
-// handleRetryRequest handles a publish to retryTopic.
-func (c *connection) handleRetryRequest(request *packet.Publish) *packet.Error {
-	if string(request.Payload) == disableRetriesText {
-		c.memberLimits.areRetriesDisabled = true
-		for _, member := range c.listMembers() {
-			member.DisableRetries()
-		}
-	} else if err := c.retryDelivery(string(request.Payload)); err != nil {
-		return err
+// handleRetryRequest takes the payload of a publish to retryTopic.
+func (s *subscriptionSet) handleRetryRequest(text string) *packet.Error {
+	if text != disableRetriesText {
+		return s.retryDelivery(text)
 	}
-	if ack := c.server.takeAck(request); ack != nil {
-		ack.isDue = true
-		c.inbox.acks.Push(ack)
-		c.sendDueAcks()
+	s.client.memberLimits.areRetriesDisabled = true
+	for _, member := range s.listMembers() {
+		member.DisableRetries()
 	}
 	return nil
 }
 
 // retryDelivery closes the connection for an invalid request, since the PUBACK that follows it would acknowledge
 // the failed message.
-func (c *connection) retryDelivery(text string) *packet.Error {
+func (s *subscriptionSet) retryDelivery(text string) *packet.Error {
 	packetID, delay, isValid := parseRetryRequest(text)
-	switch sent := c.outbox.inFlight[packetID]; {
+	switch sent := s.outbox.window.inFlight[packetID]; {
 	case !isValid:
 		return packet.NewError(packet.ReasonImplementationError,
-			"the payload of %s is %.64q, expected %q, or a packet identifier and an optional delay of up to %s, such as \"17 5s\"",
+			"the payload of %s is %.64q, expected %q, or a packet identifier and an optional delay of up to %s, "+
+				"such as \"17 5s\"",
 			retryTopic, text, disableRetriesText, wire.MaxGroupRetryDelay)
 	case sent.subscription == nil:
 		// The identifier is from the previous connection, whose deliveries are repeated anyway.
 	case sent.kind != kindShared:
-		return packet.NewError(packet.ReasonImplementationError, "delivery %d cannot be repeated, because its subscription is not shared", packetID)
-	case c.memberLimits.areRetriesDisabled:
 		return packet.NewError(packet.ReasonImplementationError,
-			"delivery %d cannot be repeated, because the connection has published %q to %s", packetID, disableRetriesText, retryTopic)
+			"delivery %d cannot be repeated, because its subscription is not shared", packetID)
+	case s.client.memberLimits.areRetriesDisabled:
+		return packet.NewError(packet.ReasonImplementationError,
+			"delivery %d cannot be repeated, because the connection has published %q to %s",
+			packetID, disableRetriesText, retryTopic)
 	default:
 		sent.subscription.member.requestRetry(&sent.origin, delay)
 	}

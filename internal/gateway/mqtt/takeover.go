@@ -1,11 +1,11 @@
 package mqtt
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
-	"github.com/hivelane/hivelane/internal/gateway/egress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -21,7 +21,8 @@ const (
 	slowReadDuration    = releaseTimeout / 2
 	unknownAge          = time.Duration(-1)
 	// unlinkedReleaseTimeout applies instead if this gateway has lost its link with the previous one. That one is probably
-	// hung, and its clients have used up most of failover.MaxPause. If only the link is broken, this still suffices to save.
+	// hung, and its clients have used up most of failover.MaxPause. If only the link is broken, this still suffices to
+	// save.
 	unlinkedReleaseTimeout = disconnectReadDelay + 10*time.Millisecond
 	// disconnectReadDelay lets a replaced connection with a will read a DISCONNECT that the next CONNECT overtook.
 	disconnectReadDelay = 20 * time.Millisecond
@@ -39,7 +40,7 @@ const (
 func (h *handshake) claimSession(current result, stored *sessionRecord) {
 	version := current.getVersion()
 	if h.session.hasReadVersion6 = stored != nil && stored.isVersion6; stored != nil && !stored.isVersion6 {
-		stored.convertFromVersion5(h.server.gateway.Cluster.ShardCount)
+		stored.convertFromVersion5(h.client.server.gateway.Cluster.ShardCount)
 	}
 	if stored != nil && version.IsInherited() {
 		// Other shards remember the counters of those connections, and would take a reuse for a duplicate.
@@ -52,14 +53,13 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		}
 	}
 	h.adoptSession(stored, version.IsInherited())
+	subscriptionBytes := h.owner.adoptRecord(stored, h.kept)
 	h.session.version = version
-	h.session.capacity = recordCapacity{
-		storedBytes: int32(len(current.value)), subscriptionBytes: h.subscriptions.savedBytes,
-	}
-	h.swapSession(false, h.server.proposeRecord, func(answer result) {
+	h.session.capacity = recordCapacity{storedBytes: int32(len(current.value)), subscriptionBytes: subscriptionBytes}
+	h.session.swap(false, h.client.server.proposeRecord, func(answer result) {
 		if answer.status == wire.StatusConflict {
 			// Only a mark conflicts with a creation that finds no record.
-			h.hasExpiryMark = h.hasExpiryMark || version.IsZero() && answer.getVersion().IsZero()
+			h.hasExpiryMark = h.hasExpiryMark || (version.IsZero() && answer.getVersion().IsZero())
 			h.prepareTakeover(answer, unknownAge)
 			return
 		}
@@ -67,13 +67,13 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 			h.abort("store the session", answer.status)
 			return
 		}
-		h.session.isOwned = true
-		if stored == nil && h.getAge() > maxConnectAge {
+		h.session.ownership = recordOwned
+		if stored == nil && h.client.getAge() > maxConnectAge {
 			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
 			return
 		}
 		if stored != nil && stored.owner != h.noticedOwner {
-			h.server.sendTakeoverNotice(stored, func() {})
+			h.client.server.sendTakeoverNotice(stored, func() {})
 		}
 		h.storeWill()
 	})
@@ -84,10 +84,10 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	stored := decodeSessionRecord(current.value)
 	switch {
-	case h.IsClosed():
+	case h.client.IsClosed():
 		h.abort("claim the session", wire.StatusRetry)
 		return
-	case h.getAge() > maxConnectAge:
+	case h.client.getAge() > maxConnectAge:
 		h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
 		return
 	case stored == nil:
@@ -104,14 +104,14 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 		h.abort("claim the session from a later connection", wire.StatusConflict)
 		return
 	case h.awaitsClockReading(stored):
-		h.server.schedule(releaseTimeout/2, func() { h.readSession(true) })
+		h.client.server.schedule(releaseTimeout/2, func() { h.readSession(true) })
 		return
 	}
 	h.predecessor = stored.getConnectionID()
 	if h.needsRelease(stored) && h.awaitRelease(stored) {
 		return
 	}
-	h.shiftProvisionalCursors(stored)
+	h.session.shiftProvisionalCursors(stored)
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
 	stored.isResumable = stored.isResumable && !isExpired
 	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current, stored) })
@@ -119,7 +119,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 
 // readSession continues with prepareTakeover. Only a cluster with an extended record can read its age.
 func (h *handshake) readSession(readsAge bool) {
-	s, command := h.server, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}
+	s, command := h.client.server, wire.RecordCommand{Operation: wire.RecordGet, Key: h.session.key}
 	if readsAge {
 		command.Operation = wire.RecordGetWithAge
 	}
@@ -144,12 +144,13 @@ func (h *handshake) readSession(readsAge bool) {
 // needsRelease reports whether the owner of stored knows something that the record may lack: its latest
 // cursors, the session's confirmation, or that it has received a DISCONNECT and must not have its will published.
 func (h *handshake) needsRelease(stored *sessionRecord) bool {
-	return stored.owner != 0 && (stored.willToken != 0 || !h.cleanStart && (stored.isResumable || h.isPersistent()))
+	return stored.owner != 0 &&
+		(stored.willToken != 0 || (!h.cleanStart && (stored.isResumable || h.session.isPersistent())))
 }
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.
 func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
-	s, owner := h.server, stored.owner
+	s, owner := h.client.server, stored.owner
 	if owner != h.noticedOwner {
 		h.noticedOwner, h.noticedAt, h.releasableSince = owner, s.clock.Now, stream.Never
 		s.sendTakeoverNotice(stored, func() {
@@ -170,140 +171,133 @@ func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
 	return true
 }
 
-// adoptSession continues the producer of stored, and its state too if the client may resume it.
+// adoptSession continues the producer of stored, which may be nil, and decides what else the connection keeps.
 func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
-	h.session.producer, h.inbox.lastCounter = h.server.drawID(), 0
+	s := h.session
+	s.producer, s.lastCounter = h.client.server.drawID(), 0
 	if stored != nil && stored.lastCounter < maxInheritedCounter {
-		h.session.producer, h.inbox.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
+		s.producer, s.lastCounter = stored.producer, stored.lastCounter|(countersPerConnection-1)
 		h.inheritFence(stored)
 	}
-	h.inbox.lastCounter++
+	s.lastCounter++
 
-	h.subscriptions, h.inbox.receipts, h.outbox = subscriptionSet{}, nil, outbox{receiveMaximum: h.outbox.receiveMaximum}
-	h.outbox.pool = continuePool(stored, h.session.token)
-	h.outbox.timestampLeadMicro = h.server.measureTimestampLead(h.server.clock.UnixMicro)
-	isContinued := stored != nil && !h.cleanStart && h.session.producer == stored.producer
 	hasEnded := h.hasExpiryMark
 	if stored != nil {
 		hasEnded = stored.needsSubscribe || isInherited || stored.hasSubscriptions()
 	}
-	h.isSessionPresent, h.session.lossCause = false, nil
-	if isContinued && stored.isResumable {
-		h.isSessionPresent, h.session.lossCause = h.checkResumedSession(stored, isInherited)
+	h.kept, h.lossCause, s.continuity, s.confirmation = continueNothing, nil, sessionIntact, confirmation{}
+	if stored != nil && !h.cleanStart && s.producer == stored.producer {
+		h.kept, h.lossCause = h.checkResumedSession(stored, isInherited)
 	}
-	state := &h.session.confirmation
-	state.isPending, state.entries = h.isPersistent() && !h.cleanStart && !h.isSessionPresent, nil
-	// A connection without an expiry ends the session that it resumes, and passes that on to the next one.
-	state.needsSubscribe = hasEnded && !h.cleanStart && (state.isPending || !h.isPersistent())
-	if isContinued {
-		h.inbox.receipts = stored.receipts
-		for _, adopted := range stored.receipts {
-			adopted.isOrphaned = adopted.isOrphaned || !h.isSessionPresent
-		}
+	if h.lossCause != nil {
+		s.continuity = sessionIncomplete
 	}
-	if h.isSessionPresent {
-		state.entries = stored.pendingEntries
-		h.outbox.sentUntilUnixMicro, h.outbox.isSentUntilEstimated = h.server.computeSentUntil(stored)
-		h.outbox.lacksFinalSave = stored.owner != 0
-		h.savedAtUnixMicro = stored.writtenAtUnixMicro
-		for _, resumed := range stored.subscriptions {
-			resumed.sentUntilUnixMicro = h.outbox.sentUntilUnixMicro
-			resumed.firstShard, _ = h.server.findFirstShard(resumed.filter)
-			h.addSubscription(resumed)
-		}
-		h.outbox.reservePacketIDs(h.server.clock.Now, stored)
+	if h.kept == continueSession {
+		s.confirmation.entries, h.savedAtUnixMicro = stored.pendingEntries, stored.writtenAtUnixMicro
 	}
-}
-
-// formatNoticeTopic returns the reserved topic on which a gateway learns of takeovers.
-func formatNoticeTopic(node wire.NodeID) []byte {
-	return []byte(wire.TakeoverTopicPrefix + node.String())
-}
-
-// sendTakeoverNotice asks the owner of a session to close. If the notice is lost, the owner finds out
-// by its keepalives. It calls done once the notice is stored or its first attempt has failed.
-func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 	switch {
-	case stored.owner == 0:
-		done()
-	case stored.ownerNode == s.gateway.Self.ID:
-		s.closeReplacedConnection(stored.owner)
-		done()
+	case h.cleanStart:
+	case !s.isPersistent() && hasEnded:
+		s.confirmation.state = confirmationLeftToSuccessor
+	case !s.isPersistent() || h.kept == continueSession:
+	case hasEnded:
+		s.confirmation.state = confirmationAwaitsSubscribe
 	default:
-		content := wire.Content{UnixMicro: s.clock.UnixMicro, Publisher: []byte(noticePublisher), Payload: wire.AppendUint64(nil, stored.owner)}
-		notice := wire.PublishCommand{
-			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
-			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
-		}
-		deadline := s.clock.Now + s.getFollowUpDelay() + s.getSaveInterval()
-		s.proposeNotice(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), deadline, done)
+		s.confirmation.state = confirmationAwaitsPacket
 	}
 }
 
-// proposeNotice repeats a failed notice until deadline, by which the owner has found out otherwise.
-func (s *Server) proposeNotice(shard wire.ShardID, command []byte, deadline time.Duration, done func()) {
-	s.propose(shard, command, func(answer result) {
-		done()
-		if !answer.isAcknowledged() && s.clock.Now < deadline {
-			s.schedulePeriodic(noticeRetryInterval, func() { s.proposeNotice(shard, command, deadline, func() {}) })
-		}
+// checkResumedSession removes the subscriptions of stored that the token does not permit. cause is set if the session
+// must end after its backlog. Its reason code is a transient one, after which stock clients reconnect.
+func (h *handshake) checkResumedSession(stored *sessionRecord, isInherited bool) (kept continuation, cause *lossCause) {
+	if !stored.isResumable {
+		return continueReceipts, nil
+	}
+	var refusal *packet.Error
+	isForbidden := func(filter string) bool {
+		next := h.client.checkFilter(filter)
+		refusal = cmp.Or(refusal, next)
+		return next != nil
+	}
+	stored.subscriptions = slices.DeleteFunc(stored.subscriptions, func(saved *subscription) bool {
+		return isForbidden(saved.filter)
+	})
+	stored.pendingEntries = slices.DeleteFunc(stored.pendingEntries, func(saved *entry) bool {
+		return !saved.isUnsubscribe && isForbidden(saved.Text)
+	})
+	var detail string
+	switch {
+	case (stored.isUnconfirmed || refusal != nil) && len(stored.subscriptions) == 0:
+		return continueReceipts, nil
+	case isInherited:
+		detail = "its shard was re-created, and may lack its last changes"
+	case stored.isUnconfirmed:
+		detail = "an earlier connection found it incomplete"
+	case refusal != nil:
+		detail = refusal.Detail
+	default:
+		return continueSession, nil
+	}
+	err := packet.NewError(packet.ReasonUnspecified, "the session has ended: %s", detail)
+	return continueSession, &lossCause{err: err, isRefusal: refusal != nil && !isInherited}
+}
+
+// A resume cancels the delayed will of the previous connection. If its handshake fails, the client is still offline,
+// so that will is cancelled only once the new one is stored. Until then, the record refers to both.
+
+// maxEarlierWillCount limits those references, to which each gateway that dies in a handshake adds one.
+const maxEarlierWillCount = 4
+
+// willReference locates the will of a connection.
+type willReference struct {
+	token uint64
+	shard wire.ShardID
+}
+
+// settleStoredWills ends the wills of stored, except those that it leaves in will.earlier, and then calls next.
+// That precedes the claim, which overwrites the only reference to them.
+func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding bool, next func()) {
+	var due, cancelled []willReference
+	delayed := slices.Clone(stored.earlierWills)
+	switch latest := (willReference{stored.willToken, stored.willShard}); {
+	case latest.token == 0:
+	case stored.isWillImmediate:
+		due = append(due, latest)
+	case stored.isWillDelayed:
+		delayed = append(delayed, latest)
+	default:
+		cancelled = append(cancelled, latest)
+	}
+	if isSessionEnding {
+		// A delayed will is due when its session ends (MQTT-3.1.2-8).
+		due, delayed = slices.Concat(delayed, due), nil
+	}
+	keptCount := min(len(delayed), maxEarlierWillCount)
+	h.will.earlier, h.will.replacesEarlier = delayed[len(delayed)-keptCount:], h.will.replacesEarlier ||
+		keptCount < len(delayed)
+	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:len(delayed)-keptCount]), false, next) })
+}
+
+// cancelEarlierWills is the last step before the CONNACK.
+func (h *handshake) cancelEarlierWills(next func()) {
+	h.will.replacesEarlier = h.will.replacesEarlier || len(h.will.earlier) > 0
+	h.endWills(h.will.earlier, false, func() {
+		h.will.earlier = nil
+		next()
 	})
 }
 
-func (s *Server) closeReplacedConnection(token uint64) {
-	c := s.connections[token]
-	if c == nil || c.isTakenOver {
+// endWills publishes or cancels wills in order, and then calls next. It aborts the handshake instead if one fails.
+func (h *handshake) endWills(wills []willReference, isDue bool, next func()) {
+	if len(wills) == 0 {
+		next()
 		return
 	}
-	c.isTakenOver = true
-	if c.will.isPending {
-		s.schedule(disconnectReadDelay, c.closeAfterTakeover)
-	} else {
-		c.closeAfterTakeover()
-	}
-	// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
-	s.schedule(releaseTimeout/2, c.abandonPublishes)
+	h.will.endWill(wills[0].shard, wills[0].token, isDue, func(status wire.Status) {
+		if status == wire.StatusAcknowledged {
+			h.endWills(wills[1:], isDue, next)
+		} else {
+			h.abort("settle the previous will", status)
+		}
+	})
 }
-
-func (c *connection) closeAfterTakeover() {
-	if !c.IsClosed() {
-		c.server.statistics.TakeoverCount++
-		c.disconnect(packet.NewError(packet.ReasonSessionTakenOver, "another connection uses the same client ID"))
-	}
-}
-
-// noticeSink receives the takeover notices for this gateway.
-type noticeSink struct {
-	server     *Server
-	subscriber egress.Subscriber
-}
-
-func (s *Server) subscribeToNotices() {
-	if s.notices.subscriber.CountSubscriptions() == 0 {
-		s.notices.server, s.notices.subscriber.Sink = s, &s.notices
-		// Only a malformed request fails.
-		_ = s.gateway.Egress.Subscribe(&s.notices.subscriber, &wire.Subscribe{Start: wire.StartEarliest, Topic: formatNoticeTopic(s.gateway.Self.ID)})
-	}
-}
-
-// DeliverMessage implements egress.Sink.
-func (n *noticeSink) DeliverMessage(_ *egress.Subscription, _ uint64, encoded []byte) bool {
-	var content wire.Content
-	if content.Decode(encoded) == nil {
-		r := wire.NewReader(content.Payload)
-		n.server.closeReplacedConnection(r.ReadUint64())
-	}
-	return true
-}
-
-// ConfirmSubscription implements egress.Sink.
-func (*noticeSink) ConfirmSubscription(*egress.Subscription) {}
-
-// ReportGap implements egress.Sink.
-func (*noticeSink) ReportGap(*egress.Subscription, wire.GapReason) {}
-
-// FailSubscription implements egress.Sink. The next CONNECT subscribes again.
-func (*noticeSink) FailSubscription(*egress.Subscription, wire.Status, string) {}
-
-// AppendPrincipal implements egress.Sink. The gateway's own topic is charged to nobody.
-func (*noticeSink) AppendPrincipal(buffer []byte) []byte { return buffer }

@@ -35,15 +35,15 @@ type throttle struct {
 	isWaiting     bool
 }
 
-// throttlePublishes reports whether the connection is at a rate limit or may not buffer packetBytes, and then
-// resumes it later. A refusal would lose the publish, which the client does not repeat.
-func (c *connection) throttlePublishes(packetBytes int) bool {
-	delay := c.GetPublishDelay()
+// throttlePublishes reports whether the connection is at a rate limit or may not add packetBytes to bufferedBytes, and
+// then resumes it later. A refusal would lose the publish, which the client does not repeat.
+func (d *decoder) throttlePublishes(bufferedBytes, packetBytes int) bool {
+	delay := d.client.GetPublishDelay()
 	// The queued deliveries do not count, since the acknowledgments that free them are behind this publish.
-	if !c.CanExtendBuffer(c.inbox.own.countBufferedBytes()+c.inbox.named.countBufferedBytes(), packetBytes) {
+	if !d.client.CanExtendBuffer(bufferedBytes, packetBytes) {
 		delay = max(delay, memoryRetryDelay)
 	}
-	switch state := c.inbox.throttle; {
+	switch state := d.throttle; {
 	case state != nil && state.isWaiting:
 		return true
 	case delay == 0:
@@ -52,91 +52,80 @@ func (c *connection) throttlePublishes(packetBytes int) bool {
 		}
 		return false
 	}
-	if c.inbox.throttle == nil {
-		c.inbox.throttle = &throttle{resumedAt: -backlogEndDelay}
+	if d.throttle == nil {
+		d.throttle = &throttle{resumedAt: -backlogEndDelay}
 	}
-	s, state := c.server, c.inbox.throttle
+	s, state := d.client.server, d.throttle
 	// MQTT.js awaits a PINGRESP for half of its keepalive, which is a third of the idle timeout.
-	interval := min(cmp.Or(c.GetIdleTimeout()/4, maxPingSearchInterval), maxPingSearchInterval)
+	interval := min(cmp.Or(d.client.GetIdleTimeout()/4, maxPingSearchInterval), maxPingSearchInterval)
 	if s.clock.Now-state.resumedAt >= backlogEndDelay {
 		state.nextSearchAt, state.searchDelay, state.searchedBytes = s.clock.Now+interval, interval, 0
 	}
 	state.isWaiting = true
 	s.schedule(max(min(delay, state.nextSearchAt-s.clock.Now), minThrottleDelay), func() {
 		if s.clock.Now < state.nextSearchAt {
-			c.endThrottleWait()
+			d.endThrottleWait()
 			return
 		}
-		s.scheduleSearch(func() { c.searchBacklog(interval) })
+		s.scheduleSearch(func() { d.searchBacklog(interval) })
 	})
 	return true
 }
 
-func (c *connection) endThrottleWait() {
-	c.inbox.throttle.isWaiting, c.inbox.throttle.resumedAt = false, c.server.clock.Now
-	c.ResumeProposals()
-}
-
-func (s *Server) scheduleSearch(search func()) {
-	s.searches.Push(search)
-	s.gateway.Network.Schedule(&s.searchJob)
-}
-
-// runNextSearch is the step of a job, since a search can take milliseconds, and those of many connections fall due together.
-func (s *Server) runNextSearch() (hasMoreWork bool) {
-	s.searches.Pop()()
-	return s.searches.Len() > 0
+func (d *decoder) endThrottleWait() {
+	d.throttle.isWaiting, d.throttle.resumedAt = false, d.client.server.clock.Now
+	d.client.ResumeProposals()
 }
 
 // searchBacklog ends a wait. The next search is due within interval.
-func (c *connection) searchBacklog(interval time.Duration) {
-	if state := c.inbox.throttle; !c.IsClosed() {
-		backlogBytes := c.answerWaitingPings()
+func (d *decoder) searchBacklog(interval time.Duration) {
+	if state := d.throttle; !d.client.IsClosed() {
+		backlogBytes := d.answerWaitingPings()
 		if backlogBytes >= state.searchedBytes+minWindowBytes {
 			state.searchDelay = 0 // The next TCP window is one round trip away.
 		}
 		state.searchedBytes, state.searchDelay = backlogBytes, min(2*max(state.searchDelay, minThrottleDelay), interval)
-		state.nextSearchAt = c.server.clock.Now + state.searchDelay
+		state.nextSearchAt = d.client.server.clock.Now + state.searchDelay
 	}
-	c.endThrottleWait()
+	d.endThrottleWait()
 }
 
 // answerWaitingPings answers the PINGREQs behind the backlog. Their client would otherwise reconnect, and the takeover
 // would drop that backlog. An unsolicited PINGRESP would reset a client that has closed its socket or never reads.
-func (c *connection) answerWaitingPings() (backlogBytes int) {
-	state, pingCount := c.inbox.throttle, 0
-	backlog := c.readBacklog(c.GetIdleTimeout() > 0)
-	for data := backlog; len(data) > 0; {
-		request, packetBytes, _ := packet.Split(data, c.server.maxPacketBytes) // HandleData reports the error.
-		if packetBytes == 0 {
-			break
-		}
-		if data = data[packetBytes:]; request.Type == packet.TypePingreq {
+func (d *decoder) answerWaitingPings() (backlogBytes int) {
+	state, pingCount := d.throttle, 0
+	backlog := d.readBacklog(d.client.GetIdleTimeout() > 0)
+	for request := range d.client.server.splitPackets(backlog) {
+		if request.Type == packet.TypePingreq {
 			pingCount++
 		}
 	}
 	// A client has one PINGREQ at a time, so one answer per search suffices, and bounds the output.
 	if pingCount > state.answeredPingCount {
 		state.answeredPingCount++
-		c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
+		d.client.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
 	}
 	return len(backlog)
 }
 
 // readBacklog returns the unhandled input of a paused connection. With readsSocket, it first reads what memory allows.
-func (c *connection) readBacklog(readsSocket bool) []byte {
+func (d *decoder) readBacklog(readsSocket bool) []byte {
 	maxBytes := 0
-	if readsSocket && c.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
+	if readsSocket && d.client.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
 		maxBytes = maxReadAheadBytes
 	}
-	return stream.ReadAhead(c.Conn, maxBytes)
+	return stream.ReadAhead(d.client.Conn, maxBytes)
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.
-func (c *connection) handlePing() {
-	if state := c.inbox.throttle; state != nil && state.answeredPingCount > 0 {
-		state.answeredPingCount--
-		return
+func (d *decoder) handlePing(body []byte) *packet.Error {
+	if len(body) > 0 {
+		return packet.NewError(packet.ReasonMalformed, "PINGREQ has a body of %d bytes, expected none", len(body))
 	}
-	c.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
+	if state := d.throttle; state != nil && state.answeredPingCount > 0 {
+		state.answeredPingCount--
+		return nil
+	}
+	d.client.sendAnswer(&packet.Answer{Type: packet.TypePingresp}, "", stream.Deferred)
+	return nil
 }

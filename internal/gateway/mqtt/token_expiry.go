@@ -1,8 +1,6 @@
 package mqtt
 
-import (
-	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
-)
+import "github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 
 // A packet is judged by the token that was valid at its arrival. If packets still wait when the token expires, as for a
 // rate limit, the deliveries stop, and the input that has arrived by then is handled in order. A refresh in that input
@@ -16,58 +14,49 @@ type expiredToken struct {
 	isMeasured   bool
 }
 
-// DeferExpiry implements gateway.ExpiryDeferrer.
-func (c *connection) DeferExpiry(detail string) bool {
-	if c.expiredToken == nil && c.phase == phaseConnected && c.hasUnreadPacket {
+// deferExpiry returns false if no input waits, so that the connection can close at once.
+func (d *decoder) deferExpiry(detail string, handler packetHandler) bool {
+	if d.client.expiredToken == nil && d.client.phase == phaseConnected && d.state == inputWaiting {
 		state := &expiredToken{cause: &packet.Error{Reason: packet.ReasonNotAuthorized, Detail: detail}}
-		c.expiredToken = state
-		c.server.scheduleSearch(func() { c.measureArrivedInput(state) })
+		d.client.expiredToken = state
+		d.client.server.scheduleSearch(func() { d.measureArrivedInput(state, handler) })
 	}
-	return c.expiredToken != nil
+	return d.client.expiredToken != nil
 }
 
-func (c *connection) measureArrivedInput(state *expiredToken) {
-	if c.expiredToken != state || c.IsClosed() {
+func (d *decoder) measureArrivedInput(state *expiredToken, handler packetHandler) {
+	if d.client.expiredToken != state || d.client.IsClosed() {
 		return
 	}
-	c.PauseProposals()
-	state.arrivedBytes, state.isMeasured = len(c.readBacklog(true)), true
-	c.ResumeProposals()
-	if !c.IsVerifyingToken() {
-		c.closeIfArrivedInputIsHandled()
+	d.client.PauseProposals()
+	state.arrivedBytes, state.isMeasured = len(d.readBacklog(true)), true
+	d.client.ResumeProposals()
+	if !d.client.IsVerifyingToken() {
+		d.closeIfArrivedInputIsHandled(handler)
 	}
 }
 
 // handleArrivedInput is handlePackets for a connection with an expired token.
-func (c *connection) handleArrivedInput(data []byte) (consumedBytes int) {
-	state := c.expiredToken
+func (d *decoder) handleArrivedInput(data []byte, handler packetHandler) (consumedBytes int) {
+	state := d.client.expiredToken
 	if !state.isMeasured {
-		c.PauseProposals()
+		d.client.PauseProposals()
 		return 0
 	}
-	consumedBytes = c.handlePackets(data[:min(len(data), state.arrivedBytes)])
+	consumedBytes = d.handlePackets(data[:min(len(data), state.arrivedBytes)], handler)
 	state.arrivedBytes -= consumedBytes
-	if c.expiredToken == state && c.CanRead() {
+	if d.client.expiredToken == state && d.client.CanRead() {
 		state.arrivedBytes = 0 // Any rest is a packet that was incomplete at the expiry.
-		c.PauseProposals()
+		d.client.PauseProposals()
 	}
-	if !c.IsVerifyingToken() {
-		c.closeIfArrivedInputIsHandled()
+	if !d.client.IsVerifyingToken() {
+		d.closeIfArrivedInputIsHandled(handler)
 	}
 	return consumedBytes
 }
 
-func (c *connection) closeIfArrivedInputIsHandled() {
-	if state := c.expiredToken; state != nil && state.isMeasured && state.arrivedBytes == 0 {
-		c.closeAfterOutcomes(state.cause)
-	}
-}
-
-// endTokenExpiry follows a successful refresh.
-func (c *connection) endTokenExpiry() {
-	if c.expiredToken != nil {
-		c.expiredToken = nil
-		c.ResumeProposals()
-		c.server.schedule(0, c.resumeDeliveries)
+func (d *decoder) closeIfArrivedInputIsHandled(handler packetHandler) {
+	if state := d.client.expiredToken; state != nil && state.isMeasured && state.arrivedBytes == 0 {
+		handler.closeAfterOutcomes(state.cause)
 	}
 }

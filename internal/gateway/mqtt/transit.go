@@ -33,64 +33,63 @@ type transitDelivery struct {
 func (t *transit) hasDeliveries() bool { return t != nil && t.deliveries.Len() > 0 }
 
 // addInTransit follows the write of a QoS 0 delivery.
-func (c *connection) addInTransit(sent *origin) {
-	o := &c.outbox
-	if !c.isPersistent() {
-		c.completeDelivery(sent)
+func (w *window) addInTransit(sent *origin) {
+	if !w.session.isPersistent() {
+		w.sink.completeDelivery(*sent)
 		return
 	}
-	if o.transit == nil {
-		o.transit = &transit{checkAtCount: minTransitCheckCount}
+	if w.transit == nil {
+		w.transit = &transit{checkAtCount: minTransitCheckCount}
 	}
-	o.transit.deliveries.Push(transitDelivery{*sent, o.writtenBytes})
-	if o.transit.deliveries.Len() >= o.transit.checkAtCount {
-		c.confirmTransit()
+	w.transit.deliveries.Push(transitDelivery{*sent, w.client.writtenBytes})
+	if w.transit.deliveries.Len() >= w.transit.checkAtCount {
+		w.confirmTransit()
 	}
 }
 
 // confirmTransit completes the deliveries whose last byte has been acknowledged.
-func (c *connection) confirmTransit() {
-	if writtenBytes := c.outbox.writtenBytes; c.outbox.transit != nil {
-		c.completeTransit(writtenBytes - min(uint64(c.Conn.CountUnacknowledgedBytes()), writtenBytes))
+func (w *window) confirmTransit() {
+	if writtenBytes := w.client.writtenBytes; w.transit != nil {
+		w.completeTransit(writtenBytes - min(uint64(w.client.Conn.CountUnacknowledgedBytes()), writtenBytes))
 	}
 }
 
 // completeTransit completes the deliveries within the connection's first receivedBytes.
-func (c *connection) completeTransit(receivedBytes uint64) {
-	t := c.outbox.transit
+func (w *window) completeTransit(receivedBytes uint64) {
+	t := w.transit
 	if t == nil {
 		return
 	}
 	for t.deliveries.Len() > 0 && t.deliveries.Get(0).endBytes <= receivedBytes {
 		confirmed := t.deliveries.Pop()
-		c.completeDelivery(&confirmed.origin)
+		w.sink.completeDelivery(confirmed.origin)
 	}
 	t.checkAtCount = max(2*t.deliveries.Len(), minTransitCheckCount)
 }
 
 // hasTransitCapacity starts a timer that resumes the deliveries if it returns false.
-func (c *connection) hasTransitCapacity() bool {
-	t := c.outbox.transit
+func (w *window) hasTransitCapacity() bool {
+	t := w.transit
 	if t == nil || t.deliveries.Len() < maxTransitCount {
 		return true
 	}
 	if !t.hasTimer {
 		t.hasTimer = true
-		c.server.schedule(transitPollInterval, func() {
+		w.client.server.schedule(transitPollInterval, func() {
 			t.hasTimer = false
-			c.confirmTransit()
-			c.resumeDeliveries()
+			w.confirmTransit()
+			w.sink.resumeDeliveries()
 		})
 	}
 	return false
 }
 
 // settleTransit precedes a save, and asks for another one if deliveries are still in transit.
-func (c *connection) settleTransit() {
-	c.confirmTransit()
-	if c.outbox.transit.hasDeliveries() {
-		c.session.changeCount++
+func (w *window) settleTransit() {
+	w.confirmTransit()
+	if w.transit.hasDeliveries() {
+		w.session.changeCount++
 	} else {
-		c.outbox.transit = nil
+		w.transit = nil
 	}
 }

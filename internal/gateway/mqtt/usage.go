@@ -7,33 +7,48 @@ const (
 	trackedDeliveryBytes = 96
 	// pendingEntryBytes estimates one filter of a request that is not answered yet.
 	pendingEntryBytes = 320
-	// freeIDBytes estimates what a removed subscription leaves in the tables of subscriptionSet, and receiptBytes one receipt.
+	// freeIDBytes estimates what a removed subscription leaves in the tables of subscriptionSet, and receiptBytes one
+	// receipt.
 	freeIDBytes  = 80
 	receiptBytes = 64
 )
 
 // MeasureUsage implements gateway.Protocol. A closed connection keeps only its unresolved publishes.
 func (c *connection) MeasureUsage() gateway.Usage {
-	set, o, shardCount := &c.subscriptions, &c.outbox, c.server.gateway.Cluster.ShardCount
+	shardCount := c.client.server.gateway.Cluster.ShardCount
 	usage := gateway.Usage{
-		SubscriptionCount: set.countSubscriptions(),
-		CursorCount:       int(set.filterCursorCount) + int(set.memberCount)*gateway.CountMemberCursors(shardCount),
+		SubscriptionCount: c.subscriptions.countSubscriptions(),
+		CursorCount: int(c.subscriptions.filterCursorCount) +
+			int(c.subscriptions.memberCount)*gateway.CountMemberCursors(shardCount),
 		// The names and cursors are kept once here, and once at egress or in a save.
-		SubscriptionBytes: 2*int(set.savedBytes) + c.aliases.nameBytes + len(set.freeIDs)*freeIDBytes + len(c.inbox.receipts)*receiptBytes + cap(c.inbox.receipts)*8,
-		MessageBytes:      c.inbox.own.countBufferedBytes() + c.inbox.named.countBufferedBytes(),
+		SubscriptionBytes: 2*int(c.subscriptions.savedBytes) +
+			len(c.subscriptions.freeIDs)*freeIDBytes + c.inbox.receipts.countBytes(),
+		MessageBytes: c.inbox.countBufferedBytes(),
 	}
-	if c.IsClosed() {
+	if c.client.aliases != nil {
+		usage.SubscriptionBytes += c.client.aliases.nameBytes
+	}
+	if c.client.IsClosed() {
 		return usage
 	}
-	usage.MessageBytes += o.getBacklogBytes() + o.backlog.getWithheldBytes() + o.getHeldBytes() - int(o.countedCopyBytes) + len(o.inFlight)*trackedDeliveryBytes
-	usage.MessageBytes += set.deferred.countEntries()*pendingEntryBytes + int(set.memberBytes) + int(set.sentTopicBytes)
-	if q := c.requests; q != nil {
+	usage.MessageBytes += c.outbox.getBacklogBytes() + c.outbox.backlog.getWithheldBytes() +
+		c.outbox.window.getHeldBytes() - int(c.client.countedCopyBytes) + len(c.outbox.window.inFlight)*trackedDeliveryBytes
+	usage.MessageBytes += c.requests.deferred.countEntries()*pendingEntryBytes + int(c.subscriptions.memberBytes) +
+		int(c.subscriptions.sentTopicBytes)
+	if q := c.requests.pipeline; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
 	}
-	if o.transit != nil {
-		usage.MessageBytes += o.transit.deliveries.Len() * trackedDeliveryBytes
+	if c.outbox.window.transit != nil {
+		usage.MessageBytes += c.outbox.window.transit.deliveries.Len() * trackedDeliveryBytes
 	}
 	return usage
+}
+
+// measureClosedBytes implements publishCloser.
+func (c *connection) measureClosedBytes() int {
+	usage := c.MeasureUsage()
+	return closedConnectionBytes + usage.MessageBytes + usage.SubscriptionBytes +
+		usage.SubscriptionCount*closedSubscriptionBytes + len(c.outbox.window.inFlight)*trackedDeliveryBytes
 }
 
 // countBufferedBytes accepts a nil receiver.
@@ -52,7 +67,9 @@ func (c *connection) GetProtocolName() string { return "mqtt" }
 
 // estimateUsage returns what a new subscription adds to MeasureUsage.
 func estimateUsage(created *subscription, shardCount int) gateway.Usage {
-	usage := gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: 2 * int(countSavedBytes(created.filter, len(created.cursors)))}
+	usage := gateway.Usage{
+		SubscriptionCount: 1, SubscriptionBytes: 2 * int(countSavedBytes(created.filter, len(created.cursors))),
+	}
 	if isShared(created.filter) {
 		usage.CursorCount = gateway.CountMemberCursors(shardCount)
 	} else if readsAllShards(created.filter) {

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -22,37 +19,104 @@ const (
 	maxWillWait = 5 * time.Second
 )
 
+// willRecord is what the will's shard may have.
+type willRecord uint8
+
+const (
+	// willAbsent is a connection without a will, or one whose will has been published, cancelled or refused.
+	willAbsent willRecord = iota
+	// willPending may exist, and be published when the gateway no longer holds it.
+	willPending
+	// willDelayed only waits for its delay.
+	willDelayed
+)
+
+// willVerdict is what the client's last packets mean for its will. It only increases.
+type willVerdict uint8
+
+const (
+	willStands willVerdict = iota
+	// willReplacesPublish stands even if a DISCONNECT follows, since a close has dropped a publish to its topic.
+	willReplacesPublish
+	// willCancelling must not be published. It becomes willDiscarded once the shard knows that, or after outageTimeout.
+	willCancelling
+	willDiscarded
+)
+
 // will is a connection's side of its will record. The shard publishes it when its time to live ends, so the
 // gateway keeps only the topic, to check it against a refreshed token.
+//
+// Invariants:
+//   - The session's record refers to the will unless it is willAbsent, so the next connection can settle it.
+//   - A connection settles its will only if no later one has claimed the session.
+//   - A cancellation leaves an empty record unless isCreatedOnce, so no late copy of the creation revives the will.
 type will struct {
-	topic []byte
-	shard wire.ShardID
-	// isPending is set while the record may exist and be published.
-	isPending bool
-	// isDiscarded is set once the will must not be published, and isCancelling until the shard knows that.
-	isDiscarded, isCancelling bool
-	// isDelayed is set once the will only waits for its delay.
-	isDelayed bool
+	session *session
+	topic   []byte
+	shard   wire.ShardID
+	record  willRecord
+	verdict willVerdict
 	// isCreatedOnce means that no copy of the creation is on its way.
 	isCreatedOnce bool
 	// isUnsettled means that an outage has kept the closed connection from ending or scheduling the will.
 	isUnsettled bool
 	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
 	replacesEarlier bool
-	// replacesPublish is set once a close has dropped a publish to topic. The will then stands even if a DISCONNECT follows.
-	replacesPublish bool
 	// earlier are the delayed wills that the handshake has yet to cancel.
 	earlier []willReference
 	version wire.RecordVersion
 	delay   time.Duration
-	// hold is nil until the cluster is finalized. Until then, the will is renewed after each renewalInterval.
-	hold            *hold
-	renewalInterval time.Duration
+	// hold is nil until the cluster is finalized. Until then, the will is renewed periodically.
+	hold *hold
+}
+
+func (w *will) isPending() bool { return w.record != willAbsent }
+
+func (w *will) isDiscarded() bool { return w.verdict >= willCancelling }
+
+// isDue reports whether the end of the connection publishes the will, at once or after its delay.
+func (w *will) isDue() bool { return w.isPending() && !w.isDiscarded() }
+
+// addToRecord tells the session's next connection what to do with the will.
+func (w *will) addToRecord(record *sessionRecord) {
+	record.earlierWills = w.earlier
+	if w.isPending() {
+		record.willToken, record.willShard = w.session.client.token, w.shard
+	}
+	if w.isDue() && !w.isRefused() {
+		record.isWillImmediate, record.isWillDelayed = w.getDelay() == 0, w.getDelay() > 0
+	}
+}
+
+// getReleasedTimeToLive returns how long the session's released record must refer to the will.
+func (w *will) getReleasedTimeToLive() (timeToLive time.Duration) {
+	if w.isPending() {
+		// The will's shard counts no time while it has no leader.
+		timeToLive = w.getDelay() + leaseMargin
+	}
+	if c := w.session.client; w.isUnsettled && c.phase == phaseConnected {
+		timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
+	}
+	if w.record == willPending {
+		timeToLive = max(timeToLive, w.getLease())
+	}
+	return timeToLive
 }
 
 func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
 
-func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration) (*wire.Content, *packet.Error) {
+// isRefused reports whether the will must be cancelled because its handshake has failed.
+func (w *will) isRefused() bool { return w.session.client.phase == phaseRefused && !w.replacesEarlier }
+
+// getPostponedDelay is getDelay in a storm. The will is still due when its session ends.
+func (w *will) getPostponedDelay() time.Duration {
+	if w.getDelay() == 0 {
+		return 0
+	}
+	return min(w.delay+willPostponement, w.session.getStateLifetime())
+}
+
+func (w *will) parseWill(request *packet.Publish) (*wire.Content, *packet.Error) {
 	if err := validateTopic(request); err != nil {
 		return nil, err
 	}
@@ -63,121 +127,45 @@ func (c *connection) parseWill(request *packet.Publish, keepAlive time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	c.will = will{
-		topic: bytes.Clone(request.Topic), shard: c.server.gateway.Ingress.FindShard(request.Topic), isPending: true,
-		delay:           time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second,
-		renewalInterval: computeWillRenewalInterval(keepAlive),
-	}
-	return &wire.Content{Flags: c.server.getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
+	w.record, w.topic = willPending, bytes.Clone(request.Topic)
+	w.shard = w.session.client.server.gateway.Ingress.FindShard(request.Topic)
+	w.delay = time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second
+	return &wire.Content{Flags: w.session.client.server.getPublishFlags(request), Headers: headers,
+		Payload: bytes.Clone(request.Payload)}, nil
 }
 
-// admitWill calls next if the connection has no will, or its token permits the will and has the rate for it. A will
-// gets that rate before any waiting publish. minDelay is the backoff, which bounds the timers of a flood.
-func (h *handshake) admitWill(minDelay time.Duration, next func()) {
-	if h.willContent == nil {
-		next()
-		return
-	}
-	if delay := h.GetWillDelay(); delay > 0 && h.getAge()+delay < maxWillWait {
-		h.server.schedule(max(delay, minDelay), func() {
-			if h.IsClosed() || stream.HasPeerClosed(h.Conn) {
-				h.abort("admit the will", wire.StatusRetry)
-			} else {
-				h.admitWill(min(2*minDelay+time.Millisecond, maxRetryDelay), next)
-			}
-		})
-		return
-	}
-	refusal := h.CheckWill(h.will.topic, len(h.willContent.Payload), len(h.willContent.Headers))
-	if refusal == nil {
-		next()
-		return
-	}
-	failure := translateRefusal(refusal)
-	if refusal.Status == wire.StatusRateLimit {
-		// The reason is transient, because stock clients stop at a refusing CONNACK.
-		failure.Reason = packet.ReasonServerUnavailable
-	}
-	h.disconnect(failure)
-	h.abort("admit the will", refusal.Status)
-}
-
-// checkWillPermission returns nil unless the connection has a will that its current token does not permit.
-func (c *connection) checkWillPermission() *packet.Error {
-	if !c.will.isPending || c.CanPublish(c.will.topic) {
+// checkPermission returns nil unless the connection has a will that its current token does not permit.
+func (w *will) checkPermission() *packet.Error {
+	if !w.isPending() || w.session.client.CanPublish(w.topic) {
 		return nil
 	}
-	return packet.NewError(packet.ReasonNotAuthorized, "the token does not permit the will on topic %.256q", c.will.topic)
+	return packet.NewError(packet.ReasonNotAuthorized, "the token does not permit the will on topic %.256q", w.topic)
 }
 
-// getWillDelay returns the time from the end of the connection to the will, which is due when the session expires.
+// getDelay returns the time from the end of the connection to the will, which is due when the session expires.
 // A session that the gateway has ended keeps its delay, since its client is expected to reconnect at once.
-func (c *connection) getWillDelay() time.Duration { return min(c.will.delay, c.getStateLifetime()) }
+func (w *will) getDelay() time.Duration { return min(w.delay, w.session.getStateLifetime()) }
 
-// getWillTimeToLive returns the value for the writes of an open connection.
-func (c *connection) getWillTimeToLive() time.Duration {
-	if c.will.hold == nil {
-		return c.getRenewedWillLease()
+// getTimeToLive returns the value for the writes of an open connection.
+func (w *will) getTimeToLive() time.Duration {
+	if w.hold == nil {
+		return w.getRenewedLease()
 	}
-	return c.getPostponedWillDelay()
+	return w.getPostponedDelay()
 }
 
-// getWillLease returns the time after which a will is published if the gateway does nothing more for it.
-func (c *connection) getWillLease() time.Duration {
-	if c.will.hold == nil {
-		return c.getRenewedWillLease()
+// getLease returns the time after which a will is published if the gateway does nothing more for it.
+func (w *will) getLease() time.Duration {
+	if w.hold == nil {
+		return w.getRenewedLease()
 	}
-	return wire.HolderTimeout + willLeaseSlack + c.getPostponedWillDelay()
+	return wire.HolderTimeout + willLeaseSlack + w.getPostponedDelay()
 }
 
-// storeWill follows the claim of the session, so a later connection always finds the will. If that one
-// has cancelled it already, the creation conflicts.
-func (h *handshake) storeWill() {
-	content := h.willContent
-	if content == nil {
-		h.activate()
-		return
-	}
-	if h.server.clock.Now-h.session.writtenAt > leaseSlack {
-		// After such a pause the record may have expired, and this will would publish that of the next session.
-		h.will.isPending = false
-		h.abort("store the will", wire.StatusTooOld)
-		return
-	}
-	if h.version == packet.Version5 && (h.isPersistent() || h.sendsPositions) {
-		content.Headers = h.appendOriginHeader(content.Headers)
-	}
-	content.UnixMicro, content.Publisher = h.server.clock.UnixMicro, h.GetPublisher()
-	content.StartExpiry(h.server.clock.GetClusterTime(), h.server.gateway.Routes.GetFinalizedVersion())
-	h.will.hold = h.requestHold(h.will.shard)
-	startedAt := h.server.clock.Now
-	command := wire.RecordCommand{
-		Operation: wire.RecordSwap, Key: formatWillKey(h.session.token), Owner: h.getRecordOwner(),
-		TimeToLiveMillis: uint64(h.getWillTimeToLive().Milliseconds()), Hold: h.will.hold.getID(),
-		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
-	}
-	// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
-	fence := wire.WillFence{
-		Producer: h.session.producer, Counter: h.inbox.lastCounter | (countersPerConnection - 1),
-		Session: h.BindProducer(xxhash.Sum64String(h.clientID)),
-	}
-	command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
-	h.server.proposeRecord(h.will.shard, command, func(answer result) {
-		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
-		h.will.isPending = h.will.isPending && (answer.isAcknowledged() || answer.hasUnansweredCopy)
-		if answer.isAcknowledged() {
-			h.will.hold.recordWrite(startedAt)
-			h.activate()
-		} else {
-			h.abort("store the will", answer.status)
-		}
-	})
-}
-
-// handleEndedWill closes a connection whose will is no longer pending on its shard.
-func (c *connection) handleEndedWill() {
-	if !c.will.isDiscarded {
-		c.disconnect(packet.NewError(packet.ReasonUnspecified,
+// handleEnd closes a connection whose will is no longer pending on its shard.
+func (w *will) handleEnd() {
+	if !w.isDiscarded() {
+		w.session.client.disconnect(packet.NewError(packet.ReasonUnspecified,
 			"the will was published or cancelled while the connection was open"))
 	}
 }
@@ -195,7 +183,10 @@ type willRenewal struct {
 
 // send follows changes of the version. It ends with a conflict if the will is no longer pending.
 func (r willRenewal) send(version wire.RecordVersion, done func(answer result)) {
-	command := wire.RecordCommand{Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version, TimeToLiveMillis: uint64(r.timeToLive.Milliseconds())}
+	command := wire.RecordCommand{
+		Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version,
+		TimeToLiveMillis: uint64(r.timeToLive.Milliseconds()),
+	}
 	command.Hold = r.hold
 	r.server.proposeRecord(r.shard, command, func(answer result) {
 		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
@@ -207,8 +198,8 @@ func (r willRenewal) send(version wire.RecordVersion, done func(answer result)) 
 }
 
 // endWill publishes or cancels a will now. A will that has ended already counts as acknowledged.
-func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
-	s := c.server
+func (w *will) endWill(shard wire.ShardID, token uint64, isDue bool, done func(status wire.Status)) {
+	s := w.session.client.server
 	finish := func(answer result) {
 		if answer.status == wire.StatusConflict {
 			answer.status = wire.StatusAcknowledged
@@ -218,111 +209,86 @@ func (c *connection) endWill(shard wire.ShardID, token uint64, isDue bool, done 
 	if isDue {
 		willRenewal{server: s, shard: shard, token: token}.send(wire.RecordVersion{}, func(answer result) {
 			if answer.status == wire.StatusConflict && answer.position.IsZero() {
-				c.endWill(shard, token, false, done) // The will has not been created yet.
+				w.endWill(shard, token, false, done) // The will has not been created yet.
 			} else {
 				finish(answer)
 			}
 		})
 		return
 	}
-	s.proposeRecord(shard, c.buildWillCancellation(token), finish)
+	s.proposeRecord(shard, w.buildWillCancellation(token), finish)
 }
 
-// buildWillCancellation writes an empty record which, unlike a deletion, also stops a creation that is still on its way.
-func (c *connection) buildWillCancellation(token uint64) wire.RecordCommand {
+// buildWillCancellation writes an empty record which, unlike a deletion, also stops a creation that is still on its
+// way.
+func (w *will) buildWillCancellation(token uint64) wire.RecordCommand {
 	return wire.RecordCommand{
-		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: c.getRecordOwner(), TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
+		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: w.session.client.getRecordOwner(),
+		TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
 	}
 }
 
 // buildWillDeletion needs will.isCreatedOnce. Clients that share a will topic would otherwise fill its shard with the
 // empty records of short connections.
-func (c *connection) buildWillDeletion() wire.RecordCommand {
-	return wire.RecordCommand{Operation: wire.RecordDelete, Key: formatWillKey(c.session.token)}
+func (w *will) buildWillDeletion() wire.RecordCommand {
+	return wire.RecordCommand{Operation: wire.RecordDelete, Key: formatWillKey(w.session.client.token)}
 }
 
-// settleWill ends or schedules the will of a closed connection.
-func (c *connection) settleWill(done func()) {
+// settle ends or schedules the will of a closed connection.
+func (w *will) settle(done func()) {
 	switch {
-	case !c.will.isPending || !c.session.isOwned && !c.session.isRecordLost || c.will.isDiscarded:
+	case !w.isDue() || w.session.ownership == recordUnclaimed || w.session.ownership == recordTaken:
 		done()
-	case c.isWillRefused():
-		c.cancelWill(c.server.clock.Now+c.getWillLease(), done)
+	case w.isRefused():
+		w.cancel(w.session.client.server.clock.Now+w.getLease(), done)
 	default:
 		scheduled := scheduledWill{
-			willReference: willReference{c.session.token, c.will.shard},
-			scheduledAt:   c.server.clock.Now, postponedDelay: c.getPostponedWillDelay(),
+			willReference: willReference{w.session.client.token, w.shard},
+			scheduledAt:   w.session.client.server.clock.Now, postponedDelay: w.getPostponedDelay(),
 		}
-		if c.server.isInStorm() {
-			c.will.delay = scheduled.postponedDelay
+		if w.session.client.server.isInStorm() {
+			w.delay = scheduled.postponedDelay
 		}
-		renewal := willRenewal{server: c.server, shard: c.will.shard, token: c.session.token, timeToLive: c.getWillDelay()}
-		renewal.send(c.will.version, func(answer result) {
-			c.will.isDelayed = renewal.timeToLive > 0
-			c.will.isPending = c.will.isDelayed || !answer.isAcknowledged()
-			c.will.isUnsettled = answer.isOutage()
+		renewal := willRenewal{
+			server: w.session.client.server, shard: w.shard, token: w.session.client.token, timeToLive: w.getDelay(),
+		}
+		renewal.send(w.version, func(answer result) {
+			if renewal.timeToLive > 0 {
+				w.record = willDelayed
+			} else if answer.isAcknowledged() {
+				w.record = willAbsent
+			}
+			w.isUnsettled = answer.isOutage()
 			if answer.isAcknowledged() && scheduled.postponedDelay > renewal.timeToLive {
 				scheduled.version = answer.getVersion()
-				c.server.watchScheduledWill(scheduled)
+				w.session.client.server.watchScheduledWill(scheduled)
 			}
-			if !c.will.isPending && c.will.isCreatedOnce {
+			if !w.isPending() && w.isCreatedOnce {
 				// The published will has left an empty record, which only a late copy of its creation needs.
-				c.server.proposeRecord(c.will.shard, c.buildWillDeletion(), func(result) {})
+				w.session.client.server.proposeRecord(w.shard, w.buildWillDeletion(), func(result) {})
 			}
 			done()
 		})
 	}
 }
 
-// discardWill cancels the will at once. The gateway may die during the connection's last publishes.
-func (c *connection) discardWill() {
-	if !c.will.isPending || c.will.isDiscarded {
-		return
+// cancel calls done once the will is cancelled, or at deadline.
+func (w *will) cancel(deadline time.Duration, done func()) {
+	s, command := w.session.client.server, w.buildWillCancellation(w.session.client.token)
+	if w.isCreatedOnce {
+		command = w.buildWillDeletion()
 	}
-	c.will.isDiscarded, c.will.isCancelling = true, true
-	// A drain waits for the cancellation, even while the connection is neither open nor closing.
-	c.server.statistics.ClosingCount++
-	c.server.schedule(slowCancellationDelay, func() {
-		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
-		if c.will.isCancelling {
-			c.saveDisconnect(func() {})
+	s.proposeRecord(w.shard, command, func(answer result) {
+		if w.record = willPending; answer.isAcknowledged() {
+			w.record = willAbsent
 		}
-	})
-	c.cancelWill(c.server.clock.Now+outageTimeout, func() {
-		c.will.isCancelling = false
-		c.server.statistics.ClosingCount--
-		if c.IsClosed() {
-			c.Conn.Close()
-		}
-		c.continueClosing()
-	})
-}
-
-// closeAfterWillCancellation follows a DISCONNECT. The close is its only acknowledgment, so a gateway's death after
-// it must not publish the will.
-func (c *connection) closeAfterWillCancellation() {
-	if c.will.isCancelling {
-		c.server.schedule(willLeaseSlack, c.bindWeakly(func(c *connection) { c.Conn.Close() }))
-	} else {
-		c.Conn.Close()
-	}
-}
-
-// cancelWill calls done once the will is cancelled, or at deadline.
-func (c *connection) cancelWill(deadline time.Duration, done func()) {
-	s, command := c.server, c.buildWillCancellation(c.session.token)
-	if c.will.isCreatedOnce {
-		command = c.buildWillDeletion()
-	}
-	s.proposeRecord(c.will.shard, command, func(answer result) {
-		c.will.isPending = !answer.isAcknowledged()
-		if c.will.isPending && s.clock.Now < deadline {
-			s.schedule(maxRetryDelay, func() { c.cancelWill(deadline, done) })
+		if w.isPending() && s.clock.Now < deadline {
+			s.schedule(maxRetryDelay, func() { w.cancel(deadline, done) })
 			return
 		}
-		if c.will.isUnsettled = answer.isOutage(); c.will.isUnsettled {
-			s.repeatWillCancellation(c.will.shard, command, c.will.hold)
-			c.will.hold = nil
+		if w.isUnsettled = answer.isOutage(); w.isUnsettled {
+			s.repeatWillCancellation(w.shard, command, w.hold)
+			w.hold = nil
 		}
 		done()
 	})

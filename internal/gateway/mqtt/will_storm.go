@@ -39,14 +39,6 @@ type scheduledWill struct {
 	scheduledAt, postponedDelay time.Duration
 }
 
-// getPostponedWillDelay is getWillDelay in a storm. The will is still due when its session ends.
-func (c *connection) getPostponedWillDelay() time.Duration {
-	if c.getWillDelay() == 0 {
-		return 0
-	}
-	return min(c.will.delay+willPostponement, c.getStateLifetime())
-}
-
 func (s *Server) isInStorm() bool { return s.clock.Now < s.storm.endsAt }
 
 // countConnectionLoss follows the update of Statistics.ConnectionCount.

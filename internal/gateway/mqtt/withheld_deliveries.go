@@ -6,9 +6,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A repeated wildcard SUBSCRIBE reads the retained messages at cursors that have passed its queued live messages. So those
-// leave the backlog until their shard's last page. The pages then have its room, and an unavailable shard delays no other.
-// A topic's messages do the same if they reach the head of the backlog before its retained message is queued.
+// A repeated wildcard SUBSCRIBE reads the retained messages at cursors that have passed its queued live messages. So
+// those leave the backlog until their shard's last page. The pages then have its room, and an unavailable shard delays
+// no other. A topic's messages do the same if they reach the head of the backlog before its retained message is queued.
 
 type withheldKey struct {
 	source *subscription
@@ -29,18 +29,18 @@ func (b *backlog) getWithheldBytes() int {
 	return b.withheldBytes
 }
 
-// isAtWithheldLimit bounds withheldBytes, to which each SUBSCRIBE can add a backlog. At the limit, messages that the client
-// has no room for wait behind their cursors, so that no further backlog forms. It accepts a nil receiver.
+// isAtWithheldLimit bounds withheldBytes, to which each SUBSCRIBE can add a backlog. At the limit, messages that the
+// client has no room for wait behind their cursors, so that no further backlog forms. It accepts a nil receiver.
 func (b *backlog) isAtWithheldLimit() bool { return b.getWithheldBytes() >= maxSharedBacklogBytes }
 
 // canBeWithheld includes a topic's gap notices, which have a position among its messages.
 func (d *delivery) canBeWithheld() bool {
-	return d.kind == kindLive || d.kind == kindGapNotice && d.subscription.feed == nil
+	return d.kind == kindLive || (d.kind == kindGapNotice && d.subscription.feed == nil)
 }
 
 // withholdDeliveries needs a backlog.
 func (s *subscription) withholdDeliveries() {
-	b := s.connection.outbox.backlog
+	b := s.set.outbox.backlog
 	if s.backlogBytes == 0 {
 		return
 	}
@@ -58,15 +58,16 @@ func (s *subscription) withholdDeliveries() {
 			b.withheld[key] = &withheldShard{byTopic: make(map[string][]*delivery)}
 		}
 		withheld, topic := b.withheld[key], string(next.topic)
-		withheld.deliveries, withheld.byTopic[topic] = append(withheld.deliveries, next), append(withheld.byTopic[topic], next)
+		withheld.deliveries, withheld.byTopic[topic] = append(withheld.deliveries, next),
+			append(withheld.byTopic[topic], next)
 		b.chargeDelivery(next, -1)
 		b.withheldBytes += next.countBytes()
 	}
 }
 
 // mergeWithheldDeliveries returns false if retained precedes all withheld messages of its topic, and is to be sent.
-func (c *connection) mergeWithheldDeliveries(retained *delivery) bool {
-	b := c.outbox.backlog
+func (o *outbox) mergeWithheldDeliveries(retained *delivery) bool {
+	b := o.backlog
 	if b.getWithheldBytes() == 0 {
 		return false
 	}
@@ -81,11 +82,11 @@ func (c *connection) mergeWithheldDeliveries(retained *delivery) bool {
 			continue
 		case retained.position != earlier.position:
 			// A gap has taken its live copy.
-			copied := c.copyDelivery(*retained)
+			copied := o.copyDelivery(*retained)
 			withheld.deliveries = slices.Insert(withheld.deliveries, slices.Index(withheld.deliveries, earlier)+1, copied)
 			withheld.byTopic[topic] = slices.Insert(withheld.byTopic[topic], index+1, copied)
 			b.withheldBytes += copied.countBytes()
-			c.UpdateUsage()
+			o.client.UpdateUsage()
 		case earlier.kind == kindLive:
 			earlier.recordLiveCopy()
 		}
@@ -96,8 +97,8 @@ func (c *connection) mergeWithheldDeliveries(retained *delivery) bool {
 
 // releaseWithheldDeliveries returns those of shard to the backlog, and reports whether it had any.
 func (s *subscription) releaseWithheldDeliveries(shard wire.ShardID) bool {
-	c, key := s.connection, withheldKey{s, shard}
-	b := c.outbox.backlog
+	key := withheldKey{s, shard}
+	b := s.set.outbox.backlog
 	if b == nil || b.withheld[key] == nil {
 		return false
 	}
@@ -107,13 +108,13 @@ func (s *subscription) releaseWithheldDeliveries(shard wire.ShardID) bool {
 		b.chargeDelivery(next, 1)
 	}
 	delete(b.withheld, key)
-	c.server.schedule(0, c.resumeDeliveries)
+	s.set.client.server.schedule(0, s.set.outbox.resumeDeliveries)
 	return true
 }
 
 // releaseTopicDeliveries precedes queueRetained, which searches only the backlog. It does nothing for a filter.
 func (s *subscription) releaseTopicDeliveries() {
-	if b := s.connection.outbox.backlog; s.feed == nil && b != nil && b.withheld[withheldKey{source: s}] != nil {
+	if b := s.set.outbox.backlog; s.feed == nil && b != nil && b.withheld[withheldKey{source: s}] != nil {
 		// A gap notice that has been queued since must stay behind the others.
 		s.withholdDeliveries()
 		s.releaseWithheldDeliveries(0)

@@ -1,0 +1,107 @@
+package mqtt
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// listAcknowledgedCursors returns copies of the subscriptions, whose cursors precede every message and
+// gap notice that the client has yet to acknowledge.
+func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
+	copies := make([]*subscription, len(s.byID))
+	for id, original := range s.byID {
+		// A filter without its first cursors would resume at the oldest stored messages.
+		if original == nil || original.handleConfirmation != nil {
+			continue
+		}
+		cursors := slices.Clone(original.cursors)
+		original.pendingGaps.rewindCursors(cursors)
+		copies[id] = &subscription{
+			filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase,
+			cursors: cursors,
+		}
+		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
+		copies[id].isInHashOrder = original.isInHashOrder
+	}
+	for unacknowledged := range s.outbox.listUnacknowledged {
+		switch source := unacknowledged.subscription; {
+		case source.isRemoved:
+		case unacknowledged.kind == kindRetained:
+			copies[source.id].lacksRetained = true
+		case unacknowledged.kind == kindLive:
+			cursor := findCursor(copies[source.id].cursors, unacknowledged.cursorIndex)
+			if unacknowledged.cursorBefore.Before(*cursor) {
+				*cursor = unacknowledged.cursorBefore
+			}
+		}
+	}
+	for id, saved := range copies {
+		if saved != nil && s.byID[id].isRetainedOmittedAfter(saved.cursors) {
+			saved.lacksRetained = true
+		}
+	}
+	s.recordArrivals(copies)
+	for id, saved := range copies {
+		if saved != nil {
+			s.byID[id].saveRetainedProgress(saved)
+			saved.gapReceipts = s.byID[id].gapReceipts.selectValid(saved.cursors)
+		}
+	}
+	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
+}
+
+// A resumed session reads again from its saved cursors, but must not repeat a QoS 0 message (MQTT 4.3.1). After a
+// gateway's death, it cannot know which of those after the last save have arrived. It then repeats them, to lose none.
+
+// recordArrivals sets arrivedUntil, retainedRequest and omittedMessages in copies, the subscriptions to save, which are
+// indexed by ID and may be nil.
+func (s *subscriptionSet) recordArrivals(copies []*subscription) {
+	type cursorKey struct {
+		source *subscription
+		index  wire.ShardID
+	}
+	firstUndelivered := map[cursorKey]wire.Position{}
+	for undelivered := range s.outbox.listUndelivered {
+		// The deliveries of one cursor are listed in order.
+		key := cursorKey{undelivered.subscription, undelivered.cursorIndex}
+		if _, found := firstUndelivered[key]; !found && undelivered.kind == kindLive {
+			firstUndelivered[key] = undelivered.cursorBefore
+		}
+		if source := undelivered.subscription; undelivered.kind == kindRetained && !source.isRemoved {
+			copies[source.id].retainedRequest = source.retainedRequest
+		}
+	}
+	for id, saved := range copies {
+		if saved == nil {
+			continue
+		}
+		source := s.byID[id]
+		for shard, arrivedUntil := range source.listCursors {
+			if first, found := firstUndelivered[cursorKey{source, shard}]; found {
+				arrivedUntil = first
+			}
+			ownArrivedUntil := arrivedUntil
+			if inherited := source.arrivedUntil[shard]; arrivedUntil.Before(inherited) {
+				arrivedUntil = inherited
+			}
+			if findCursor(saved.cursors, shard).Before(arrivedUntil) {
+				saved.setArrivedUntil(shard, arrivedUntil)
+			}
+			if source.lacksRetained || source.hasRetainedScan ||
+				source.isRetainedOmittedAfter([]wire.Position{ownArrivedUntil}) {
+				saved.retainedRequest = source.retainedRequest
+			}
+			if len(source.omittedMessages) > 0 {
+				source.saveOmittedMessages(saved, shard, ownArrivedUntil)
+			}
+		}
+	}
+}
+
+func (s *subscription) setArrivedUntil(cursorIndex wire.ShardID, cursor wire.Position) {
+	if s.arrivedUntil == nil {
+		s.arrivedUntil = make(map[wire.ShardID]wire.Position)
+	}
+	s.arrivedUntil[cursorIndex] = cursor
+}
