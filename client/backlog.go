@@ -88,7 +88,7 @@ func (t *backlogTracker) listQueues() []*receiveQueue {
 // selectLagTimestamp returns the time since which message has waited for s. A retained message can be of any age
 // without the subscriber being behind.
 func (s *Subscription) selectLagTimestamp(message *Message) (unixMicro int64) {
-	if message.IsRetained {
+	if message.IsRetained || s.isLatestOnly {
 		return max(message.Timestamp.UnixMicro(), s.openedUnixMicro)
 	}
 	return message.Timestamp.UnixMicro()

@@ -27,7 +27,8 @@ func (q *eventQueue) pushEvent(event *clientcore.Event) {
 	}
 	last := q.chunks.GetPointer(q.chunks.Len() - 1)
 	span, hasSpan := event.Span, event.Span != wire.Span{}
-	buffer := wire.AppendPosition(wire.AppendBool(append(*last, byte(event.Kind)), hasSpan), event.Position)
+	buffer := wire.AppendBool(wire.AppendBool(append(*last, byte(event.Kind)), hasSpan), event.NeedsAcknowledgment)
+	buffer = wire.AppendPosition(buffer, event.Position)
 	if hasSpan {
 		buffer = wire.AppendUint32(wire.AppendUint16(buffer, uint16(span.Shard)), uint32(span.Generation))
 		buffer = wire.AppendUint64(wire.AppendUint64(buffer, span.StartOffset), span.EndOffset)
@@ -76,7 +77,7 @@ func (q *eventQueue) findFirstContent() []byte {
 func decodeEvent(chunk []byte) (event clientcore.Event, rest []byte) {
 	r := wire.NewReader(chunk)
 	kind, hasSpan := clientcore.EventKind(r.ReadUint8()), r.ReadBool()
-	event = clientcore.Event{Kind: kind, Position: r.ReadPosition()}
+	event = clientcore.Event{Kind: kind, NeedsAcknowledgment: r.ReadBool(), Position: r.ReadPosition()}
 	if hasSpan {
 		event.Span = wire.Span{Shard: wire.ShardID(r.ReadUint16()), Generation: wire.Generation(r.ReadUint32()), StartOffset: r.ReadUint64(), EndOffset: r.ReadUint64()}
 	}

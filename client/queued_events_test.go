@@ -14,6 +14,7 @@ func TestEventQueueKeepsEveryField(t *testing.T) {
 		{Kind: clientcore.EventMessage, Position: Position{Epoch: 1, Sequence: 2}, Topic: []byte{}, Content: bytes.Repeat([]byte("a"), eventChunkBytes)},
 		{Kind: clientcore.EventMessage, Topic: []byte("b"), Content: []byte("c"), Span: wire.Span{Shard: 3, Generation: 4, StartOffset: 5, EndOffset: 6}},
 		{Kind: clientcore.EventGap, Reason: wire.GapLost, IsBeforeSubscribe: true, Previous: Position{Epoch: 7, Sequence: 8}, Topic: []byte{}, Content: []byte("d")},
+		{Kind: clientcore.EventProgress, NeedsAcknowledgment: true, Topic: []byte{}, Content: []byte("e")},
 		{Kind: clientcore.EventSubscriptionEnded, Err: ErrClosed, Topic: []byte{}, Content: []byte{}},
 	}
 	var queue eventQueue

@@ -25,6 +25,8 @@ type delivery struct {
 	unixMicro int64
 	// isSilent is set for progress, which the application does not see.
 	isSilent bool
+	// needsAcknowledgment is that field of the clientcore.Event.
+	needsAcknowledgment bool
 }
 
 func (d *delivery) getSize() int {
@@ -50,6 +52,7 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 		defer s.queue.isReceiving.Store(false)
 		defer s.queue.finishTaken()
 		s.progress.advance(s.queue.interrupted.span, s.queue.interrupted.spans)
+		s.acknowledge(&s.queue.interrupted)
 		s.queue.interrupted = delivery{}
 		for {
 			item, hasDrained, err := s.queue.take(ctx)
@@ -69,6 +72,7 @@ func (s *Subscription) ReceiveMessages(ctx context.Context) iter.Seq2[Message, e
 				return
 			}
 			s.progress.advance(item.span, item.spans)
+			s.acknowledge(&item)
 		}
 	}
 }

@@ -27,11 +27,13 @@ type subscribeSettings struct {
 	reportsClose       bool
 	reportsRestarts    bool
 	requestsSuccessors bool
+	isLatestOnly       bool
 
 	// isFilter is set by the options that only a filter has.
 	isFilter           bool
 	partition          wire.Partition
 	cursors            []Cursor
+	hasCursorOption    bool
 	checkpoint         string
 	checkpointInterval time.Duration
 	// err is an invalid argument of an option.
@@ -89,7 +91,10 @@ func WithPartition(index, count int) SubscribeOption {
 // those of all the parts of one partitioning resume any part of another. Topics that no cursor
 // covers start with their oldest stored message.
 func WithCursor(cursors ...Cursor) SubscribeOption {
-	return func(s *subscribeSettings) { s.setStart(wire.StartEarliest); s.isFilter, s.cursors = true, cursors }
+	return func(s *subscribeSettings) {
+		s.setStart(wire.StartEarliest)
+		s.isFilter, s.cursors, s.hasCursorOption = true, cursors, true
+	}
 }
 
 // WithCheckpoint resumes a filter from the cursor that the cluster stores for name, the filter and
@@ -120,6 +125,9 @@ func resolveSubscribeOptions(topic string, options []SubscribeOption) (*subscrib
 	}
 	for _, option := range options {
 		option(s)
+	}
+	if s.isLatestOnly && s.err == nil {
+		s.err = s.resolveLatestOnly()
 	}
 	switch {
 	case s.err != nil:

@@ -25,6 +25,7 @@ type Subscription struct {
 	reportsClose bool
 	// reportsRestarts passes on the gaps with wire.GapRestart, which may be what ends a History.
 	reportsRestarts bool
+	isLatestOnly    bool
 	// openedUnixMicro is the time of the call of Subscribe.
 	openedUnixMicro int64
 	// progress is nil unless topic is a filter.
@@ -77,6 +78,10 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 		}
 	} else {
 		s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
+	}
+	if err == nil && settings.isLatestOnly {
+		s.isLatestOnly = true
+		s.state.RequestLatestOnly()
 	}
 	c.pollAndUnlock()
 	if err != nil {
@@ -133,7 +138,7 @@ func (s *Subscription) dispatchEvent(event *clientcore.Event, names *nameCache) 
 	if s.isClosed.Load() {
 		return
 	}
-	item := delivery{message: Message{Topic: s.topic}}
+	item := delivery{message: Message{Topic: s.topic}, needsAcknowledgment: event.NeedsAcknowledgment}
 	isQueued := s.handler == nil
 	switch event.Kind {
 	case clientcore.EventMessage:
@@ -190,6 +195,7 @@ func (s *Subscription) callHandler(item *delivery) {
 		s.handler(item.message, item.err)
 	}
 	s.progress.advance(item.span, item.spans)
+	s.acknowledge(item)
 }
 
 // applyQueueState passes on a change of the queue's state. Reading it under Conn.mutex orders concurrent updates.

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
@@ -17,8 +20,12 @@ func newRetentionCommand() *cobra.Command {
 		Use:   "retention",
 		Short: "Keep some topics' messages for less than the cluster's window",
 		Long: `A rule keeps the messages of the topics that match its filter for less than the cluster's --retention.
-If several rules match a topic, the shortest applies. Each subcommand prints the resulting rules.`,
+If several rules match a topic, the shortest applies. Each subcommand prints the resulting rules.
+
+With --mqtt-delivery latest, an MQTT subscriber that is slow or was offline gets only the newest message of those
+topics, and their expiry ends no session. Shared subscriptions, QoS 2 and the SDK still get every message.`,
 		Example: `  hivelane retention set 'trip/+/location' 30s
+  hivelane retention set 'trip/+/location' 30s --mqtt-delivery latest
   hivelane retention list
   hivelane retention unset 'trip/+/location'`,
 		Args: cobra.NoArgs,
@@ -34,7 +41,7 @@ If several rules match a topic, the shortest applies. Each subcommand prints the
 	return command
 }
 
-func buildRetentionQuery(arguments []string) (url.Values, error) {
+func buildRetentionQuery(arguments []string, mqttDelivery string) (url.Values, error) {
 	query := url.Values{}
 	if len(arguments) > 0 {
 		if err := filter.Validate(arguments[0]); err != nil {
@@ -46,21 +53,35 @@ func buildRetentionQuery(arguments []string) (url.Values, error) {
 		if retention, err := time.ParseDuration(arguments[1]); err != nil || retention <= 0 {
 			return nil, newUsageError("DURATION is %q, expected a positive duration such as 30s", arguments[1])
 		}
+		if _, err := wire.ParseDelivery(mqttDelivery); err != nil {
+			return nil, newUsageError("--mqtt-delivery %w", err)
+		}
 		query.Set("retention", arguments[1])
+		query.Set("mqtt_delivery", mqttDelivery)
 	}
 	return query, nil
 }
 
 func addRetentionAction(method string, command *cobra.Command) *cobra.Command {
 	adminFlags, asJSON := addAdminFlags(command), addJSONFlag(command)
+	mqttDelivery := wire.DeliveryAll
+	if method == http.MethodPut {
+		command.Flags().StringVar(&mqttDelivery, "mqtt-delivery", mqttDelivery,
+			"the `MODE` of MQTT subscriptions: all, or latest for only each topic's newest message")
+	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		query, err := buildRetentionQuery(arguments)
+		query, err := buildRetentionQuery(arguments, mqttDelivery)
 		if err != nil {
 			return err
 		}
 		var response catalog.RetentionResponse
 		if err := adminFlags.call(command.Context(), method, catalog.RetentionPath+"?"+query.Encode(), nil, &response); err != nil {
 			return err
+		}
+		// A node of the previous release ignores the parameter.
+		isStored := func(rule wire.RetentionRule) bool { return rule.Filter == arguments[0] && rule.IsMQTTLatestOnly }
+		if mqttDelivery == wire.DeliveryLatest && !slices.ContainsFunc(response.Rules, isStored) {
+			return errors.New("the rule was set without --mqtt-delivery latest, which needs `hivelane upgrade finalize`")
 		}
 		if method == http.MethodDelete && !response.Changed {
 			fmt.Fprintf(command.ErrOrStderr(), "No rule has the filter %q.\n", arguments[0])
@@ -73,10 +94,14 @@ func addRetentionAction(method string, command *cobra.Command) *cobra.Command {
 func printRetentionRules(command *cobra.Command, response *catalog.RetentionResponse, asJSON bool) (err error) {
 	output := command.OutOrStdout()
 	for _, rule := range response.Rules {
+		object, suffix := map[string]any{"filter": rule.Filter, "retention_s": rule.Retention.Seconds()}, ""
+		if rule.IsMQTTLatestOnly {
+			object["mqtt_delivery"], suffix = wire.DeliveryLatest, " --mqtt-delivery "+wire.DeliveryLatest
+		}
 		if asJSON {
-			err = printJSON(output, map[string]any{"filter": rule.Filter, "retention_s": rule.Retention.Seconds()})
+			err = printJSON(output, object)
 		} else {
-			_, err = fmt.Fprintf(output, "%-8s %q\n", rule.Retention, rule.Filter)
+			_, err = fmt.Fprintf(output, "%-8s %q%s\n", rule.Retention, rule.Filter, suffix)
 		}
 		if err != nil {
 			return err

@@ -27,6 +27,7 @@ type subOptions struct {
 	json             *bool
 	after            []string
 	earliest, latest bool
+	latestOnly       bool
 	count            int64
 	withTopic        bool
 	partition        string
@@ -55,6 +56,7 @@ With --group, all members share the topics of one filter, and each topic stays i
 not acknowledged goes to another member. Both --checkpoint and --group need --exec.`,
 		Example: `  hivelane sub trip/42
   hivelane sub trip/42 trip/43 --after trip/42=17:3 --json
+  hivelane sub 'trip/+/location' --latest-only --with-topic
   hivelane sub 'city/7/+/location' --partition 0/8 --checkpoint dispatch --exec ./handle.py
   hivelane sub 'trip/+/request' --group dispatch --exec ./handle.py`,
 		Args: cobra.MinimumNArgs(1),
@@ -64,6 +66,8 @@ not acknowledged goes to another member. Both --checkpoint and --group need --ex
 	flags.StringArrayVar(&options.after, "after", nil, "resume after `[TOPIC=]POSITION`, or after a filter's cursor; repeat it for several topics")
 	flags.BoolVar(&options.earliest, "earliest", false, "start with the oldest stored message")
 	flags.BoolVar(&options.latest, "latest", false, "start with the newest stored message")
+	flags.BoolVar(&options.latestOnly, "latest-only", false,
+		"print only each topic's newest message, and skip those for which the link or --exec is too slow")
 	flags.Int64Var(&options.count, "count", 0, "exit after `N` messages (default: never)")
 	flags.BoolVar(&options.withTopic, "with-topic", false, "print the topic and a space before each payload")
 	flags.StringVar(&options.partition, "partition", "", "receive only part `INDEX/COUNT` of a filter's topics; INDEX starts at 0")
@@ -120,6 +124,8 @@ func (o *subOptions) validateFlags(flags *pflag.FlagSet) error {
 		return newUsageError("--exec is empty, expected a shell command")
 	case flags.Changed("checkpoint") && o.checkpoint == "":
 		return newUsageError("--checkpoint is empty, expected a name")
+	case o.latestOnly && (flags.Changed("group") || o.checkpoint != ""):
+		return newUsageError("--latest-only skips messages, which --group and --checkpoint never do")
 	case o.checkpoint != "" && o.exec == "":
 		return newMissingExecError("--checkpoint")
 	case flags.Changed("batch-size") && o.exec == "":
@@ -187,6 +193,9 @@ func (o *subOptions) buildSharedOptions() (options []client.SubscribeOption, err
 	case o.checkpoint != "":
 		// A message counts as processed only once the command of --exec has acknowledged it.
 		options = append(options, client.WithCheckpoint(o.checkpoint), client.WithCheckpointInterval(0))
+	}
+	if o.latestOnly {
+		options = append(options, client.WithLatestOnly())
 	}
 	if o.partition != "" {
 		indexText, countText, _ := strings.Cut(o.partition, "/")

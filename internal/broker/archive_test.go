@@ -98,7 +98,7 @@ func TestResumeReadsTheArchiveOfEachLaterGeneration(t *testing.T) {
 
 	survivor := f.brokers[0].broker
 	end := wire.ShardCursor{Generation: 1, Offset: survivor.findState(0, 1).GetEndOffset()}
-	result := survivor.scanShard(&wire.Scan{Cursor: end, AcceptLoss: true, Filter: []byte("#")}, nil)
+	result := survivor.scanShard(&scanRequest{Scan: wire.Scan{Cursor: end, AcceptLoss: true, Filter: []byte("#")}})
 	if result.Range.Generation != 2 || result.Gap != wire.GapLost || len(result.Messages) == 0 {
 		t.Fatalf("the scan has the range %+v and the gap %q, expected a loss and the message of generation 2", result.Range, result.Gap)
 	}

@@ -89,8 +89,7 @@ func (b *Broker) registerFilterHandlers() {
 	b.filters.scans.job = stream.Job{Class: stream.CatchUp, RunStep: b.runScanStep}
 	b.links.Handle(wire.TypeUpdateFilterFeed, b.handleUpdateFilterFeed)
 	b.links.Handle(wire.TypeChargedFilterFeed, b.handleChargedFilterFeed)
-	b.links.Handle(wire.TypeScan, b.handleScan)
-	b.links.Handle(wire.TypeOrderedScan, b.handleOrderedScan)
+	b.registerScanHandlers()
 }
 
 func (f *filterFeed) countBytes() int64 { return int64(filterFeedBytes + 2*len(f.filter)) }

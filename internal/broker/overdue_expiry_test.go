@@ -48,7 +48,8 @@ func TestRetentionRuleExpiresMessagesDuringAnOutage(t *testing.T) {
 		}
 		for _, expected := range []bool{true, false} {
 			f.run(wire.MinRuleRetention * 4 / 5)
-			scan := f.brokers[0].broker.scanShard(&wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte("#")}, nil)
+			request := wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte("#")}
+			scan := f.brokers[0].broker.scanShard(&scanRequest{Scan: request})
 			for topic, expected := range map[string]bool{"old": expected, "kept": true} {
 				if isFetched, isScanned := f.isMessageServed(1, topic), bytes.Contains(scan.Messages, []byte(topic)); isFetched != expected || isScanned != expected {
 					t.Fatalf("killedCount=%d: %q has isFetched=%t and isScanned=%t, expected %t", killedCount, topic, isFetched, isScanned, expected)

@@ -107,7 +107,7 @@ func (f *fixture) isMessageServed(node wire.NodeID, topic string) bool {
 func (f *fixture) checkPurgeOnBroker3() {
 	f.t.Helper()
 	request := &wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte("old/#")}
-	scan := f.brokers[2].broker.scanShard(request, nil)
+	scan := f.brokers[2].broker.scanShard(&scanRequest{Scan: *request})
 	if isFetched := f.isMessageServed(3, "old"); isFetched || len(scan.Messages) > 0 {
 		f.t.Fatalf("the purged message is served: isFetched=%t, and a scan has %d bytes", isFetched, len(scan.Messages))
 	}

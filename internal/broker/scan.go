@@ -19,12 +19,12 @@ const (
 	worthwhileSkipBytes = 2 << 10
 )
 
-func makeSelector(request *wire.Scan) topic.Selector {
+func makeSelector(request *scanRequest) topic.Selector {
 	return topic.Selector{Filter: request.Filter, GroupID: request.GroupID, Key: request.Topic.Key}
 }
 
 // scanShard serves what survived of an earlier generation before it reports the loss of the rest.
-func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
+func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
 	selector := makeSelector(request)
@@ -60,7 +60,7 @@ func (b *Broker) scanShard(request *wire.Scan, limit *wire.ScanAgeLimit) wire.Sc
 	switch {
 	case !hasState || cursor.Generation > s.generation:
 	case cursor.Generation == s.generation:
-		return s.scanCurrentState(cursor, request, limit)
+		return s.scanCurrentState(cursor, request, request.limit)
 	case cursor.Generation != 0 && s.state.AwaitsRestartHistory():
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	case cursor.Generation == 0 || request.AcceptLoss:
@@ -84,8 +84,11 @@ func addRestart(result wire.ScanResult) wire.ScanResult {
 
 // scanCurrentState reports no loss before backfill has given up, since backfill also asks former
 // members, which are in no route.
-func (s *shard) scanCurrentState(cursor wire.ShardCursor, request *wire.Scan, limit *wire.ScanAgeLimit) wire.ScanResult {
-	if s.lacksAnyPurge() {
+func (s *shard) scanCurrentState(
+	cursor wire.ShardCursor, request *scanRequest, limit *wire.ScanAgeLimit,
+) wire.ScanResult {
+	end := wire.ShardCursor{Generation: s.generation, Offset: s.state.GetEndOffset()}
+	if s.lacksAnyPurge() || end.Compare(request.minEnd) < 0 {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
 	var limiter *ageLimiter
@@ -110,6 +113,7 @@ var scanStatuses = [...]wire.FetchStatus{
 type scanMatches struct {
 	state    *topic.Shard
 	selector topic.Selector
+	latest   latestSelection
 	frames   []byte
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
@@ -132,7 +136,7 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case m.isComplete:
 	case message.IsErasedRange():
 		m.addErasedRange(message)
-	case !m.selector.Matches(message.Topic):
+	case !m.selector.Matches(message.Topic), m.latest.omitsMessage(m.state, message):
 	case message.Removal == wire.GapNone && message.Offset < m.overdue.findEndOffset(message.Topic):
 		m.span.EndOffset = message.Offset
 		m.isComplete, m.isAtOverdueMatch = true, true
@@ -153,11 +157,11 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 // addErasedRange counts the range as a removed match if one is in it or follows it. Its notice thus stands for all
 // matches that are removed so far, which check tells the reader's later scans.
 func (m *scanMatches) addErasedRange(erased *topic.Message) {
-	if m.hasErasedRange || m.check.IsComplete() {
+	if m.hasErasedRange || m.check.IsComplete() || m.latest.coversFilter {
 		return
 	}
 	m.hasErasedRange = true
-	reason, check := m.state.FindRemovedMatch(m.selector, erased.Offset, int(m.check.NextSlot))
+	reason, check := m.state.FindRemovedMatch(m.latest.excludeFrom(m.selector), erased.Offset, int(m.check.NextSlot))
 	if reason != wire.GapNone {
 		m.addRemoval(erased.EndOffset, reason)
 	}
@@ -194,7 +198,7 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 		// The excess lets a reader catch up with a topic that is being published to.
 		return m.state.Scan(offset, 2*int(rangeBytes), acceptLoss, m.addMessage)
 	}
-	finder, stepBytes := m.state.NewMatchFinder(m.selector, offset), maxScanStepBytes
+	finder, stepBytes := m.state.NewMatchFinder(m.selector, m.latest.filters, offset), maxScanStepBytes
 	if finder != nil {
 		stepBytes = minScanStepBytes
 	}
@@ -221,20 +225,25 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 	return result
 }
 
-func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan) wire.ScanResult {
+func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *scanRequest) wire.ScanResult {
 	return b.scanWithLimiter(state, cursor, request, nil, nil)
 }
 
-func (b *Broker) scanWithLimiter(state *topic.Shard, cursor wire.ShardCursor, request *wire.Scan, limiter *ageLimiter, overdue overdueRanges) wire.ScanResult {
+func (b *Broker) scanWithLimiter(
+	state *topic.Shard, cursor wire.ShardCursor, request *scanRequest, limiter *ageLimiter, overdue overdueRanges,
+) wire.ScanResult {
 	selector, expiry := makeSelector(request), wire.GapNone
-	if cursor.Offset < state.GetStartOffset() && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
+	latest := b.makeLatestSelection(request)
+	mayHaveExpired := cursor.Offset < state.GetStartOffset() && !latest.coversFilter
+	if mayHaveExpired && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
 		var check wire.RemovalCheck
-		if expiry, check = state.FindExpiredMatch(selector, cursor.Offset, request.Check); check.IsPending() {
+		expiry, check = state.FindExpiredMatch(latest.excludeFrom(selector), cursor.Offset, request.Check)
+		if check.IsPending() {
 			return wire.ScanResult{Status: wire.FetchServed, Check: check, Range: wire.MakeEmptySpan(request.Shard, cursor)}
 		}
 	}
 	matches := scanMatches{
-		state: state, selector: selector, frames: b.filters.frames[:0], overdue: overdue,
+		state: state, selector: selector, latest: latest, frames: b.filters.frames[:0], overdue: overdue,
 		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
 		check: state.ResumeRemovalCheck(request.Filter, request.Check),
 	}

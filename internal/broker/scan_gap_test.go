@@ -30,7 +30,7 @@ func (s purgedShard) advanceTime(now time.Duration) {
 }
 
 func (s purgedShard) scanFrom(offset uint64, selector topic.Selector, check wire.RemovalCheck) wire.ScanResult {
-	request := wire.Scan{Filter: selector.Filter, GroupID: selector.GroupID, Check: check}
+	request := scanRequest{Scan: wire.Scan{Filter: selector.Filter, GroupID: selector.GroupID, Check: check}}
 	return (&Broker{cluster: wire.Cluster{ShardCount: 1}}).scanState(s.Shard, wire.ShardCursor{Generation: 1, Offset: offset}, &request)
 }
 
@@ -129,7 +129,7 @@ func TestSearchForARemovedMatchEndsWhileARuleAdvances(t *testing.T) {
 		if step < 2*samplesPerRetention {
 			continue
 		}
-		result := new(Broker).scanState(state.Shard, request.Cursor, &request)
+		result := new(Broker).scanState(state.Shard, request.Cursor, &scanRequest{Scan: request})
 		if result.Status != wire.FetchServed || result.Gap != wire.GapNone {
 			t.Fatalf("the scan gives %+v, expected no gap", result)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // scanQueue makes scans a job, so that replication and live messages wait for at most one per iteration. It answers
@@ -19,32 +20,57 @@ type scanQueue struct {
 
 type queuedScan struct {
 	peer    link.Session
-	request *wire.Scan
-	// limit is nil unless the request is a wire.OrderedScan.
+	request *scanRequest
+}
+
+// scanRequest is a wire.Scan with the fields of the frames that wrap it.
+type scanRequest struct {
+	wire.Scan
+	// limit is nil without a wire.OrderedScan.
 	limit *wire.ScanAgeLimit
+	// latestOnly and minEnd are zero without a wire.LatestScan.
+	latestOnly filter.List
+	minEnd     wire.ShardCursor
 }
 
-func (b *Broker) handleScan(peer link.Session, body []byte) error {
-	request := new(wire.Scan)
-	if err := request.Decode(bytes.Clone(body)); err != nil {
+// decode retains the frame's body.
+func (r *scanRequest) decode(frame wire.RawFrame) error {
+	if frame.Type == wire.TypeLatestScan {
+		var latest wire.LatestScan
+		if err := latest.Decode(frame.Body); err != nil {
+			return err
+		}
+		r.latestOnly, r.minEnd, frame = latest.Filters, latest.MinEnd, latest.Request
+	}
+	switch frame.Type {
+	case wire.TypeScan:
+		return r.Decode(frame.Body)
+	case wire.TypeOrderedScan:
+		var ordered wire.OrderedScan
+		err := ordered.Decode(frame.Body)
+		r.Scan, r.limit = ordered.Scan, &ordered.Limit
 		return err
 	}
-	return b.queueScan(queuedScan{peer: peer, request: request})
+	return fmt.Errorf("%w latest-only scan: its request has type %d, expected a scan", wire.ErrMalformed, frame.Type)
 }
 
-func (b *Broker) handleOrderedScan(peer link.Session, body []byte) error {
-	request := new(wire.OrderedScan)
-	if err := request.Decode(bytes.Clone(body)); err != nil {
+func (b *Broker) registerScanHandlers() {
+	for _, frameType := range []wire.Type{wire.TypeScan, wire.TypeOrderedScan, wire.TypeLatestScan} {
+		b.links.Handle(frameType, func(peer link.Session, body []byte) error {
+			return b.queueScan(peer, wire.RawFrame{Type: frameType, Body: bytes.Clone(body)})
+		})
+	}
+}
+
+func (b *Broker) queueScan(peer link.Session, frame wire.RawFrame) error {
+	request := new(scanRequest)
+	if err := request.decode(frame); err != nil {
 		return err
 	}
-	return b.queueScan(queuedScan{peer: peer, request: &request.Scan, limit: &request.Limit})
-}
-
-func (b *Broker) queueScan(scan queuedScan) error {
-	if id := scan.request.Shard; int(id) >= len(b.shards) {
+	if id := request.Shard; int(id) >= len(b.shards) {
 		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, id, len(b.shards))
 	}
-	b.filters.scans.waiting.Push(scan)
+	b.filters.scans.waiting.Push(queuedScan{peer, request})
 	b.network.Schedule(&b.filters.scans.job)
 	return nil
 }
@@ -55,7 +81,7 @@ func (b *Broker) runScanStep() (hasMoreWork bool) {
 		b.statistics.FetchCount++
 		result := wire.ScanResult{Status: wire.FetchUnavailable}
 		if scan.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-			result = b.scanShard(scan.request, scan.limit)
+			result = b.scanShard(scan.request)
 		}
 		scan.peer.Commit(result.Append(scan.peer.Buffer(len(result.Messages))), stream.Immediate)
 	}

@@ -173,7 +173,7 @@ func (h *gapHistory) publishMessage(name []byte) {
 // checkScan takes a random prefix of one result, as a sink that becomes full does.
 func (h *gapHistory) checkScan() {
 	h.checkQuietOffset()
-	result := h.broker.scanState(h.drawShard(), h.request.Cursor, &h.request)
+	result := h.broker.scanState(h.drawShard(), h.request.Cursor, &scanRequest{Scan: h.request})
 	if result.Status != wire.FetchServed {
 		return
 	}

@@ -45,7 +45,7 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 		{"#", offsets[4], wire.GapNone, state.GetEndOffset()},
 	} {
 		cursor := wire.ShardCursor{Generation: 1, Offset: test.offset}
-		result := new(Broker).scanState(state, cursor, &wire.Scan{Filter: []byte(test.pattern)})
+		result := new(Broker).scanState(state, cursor, &scanRequest{Scan: wire.Scan{Filter: []byte(test.pattern)}})
 		if result.Gap != test.expectedGap || result.Range.EndOffset != test.expectedEndOffset || len(result.Messages) == 0 {
 			t.Errorf("the scan of %q from offset %d gives %+v, expected messages up to offset %d after the gap %q",
 				test.pattern, test.offset, result, test.expectedEndOffset, test.expectedGap)
@@ -57,7 +57,7 @@ func TestScanOfErasedMessagesHasAGapOnlyForAMissedMatch(t *testing.T) {
 func scanAll(t *testing.T, state *topic.Shard, pattern string, betweenScans func()) (resultCount, gapCount int) {
 	request := wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte(pattern)}
 	for ; request.Cursor.Offset < state.GetEndOffset(); resultCount++ {
-		result := new(Broker).scanState(state, request.Cursor, &request)
+		result := new(Broker).scanState(state, request.Cursor, &scanRequest{Scan: request})
 		if result.Status != wire.FetchServed || result.Range.GetEnd() == request.Cursor && result.Check == request.Check {
 			t.Fatalf("the scan %+v gives %+v, expected progress", request, result)
 		}
@@ -132,7 +132,8 @@ func TestScanOfANarrowFilterSkipsOtherTraffic(t *testing.T) {
 			state.publish(fmt.Sprint("phone/", 10+index, "/in"), 1000)
 		}
 	}
-	result := new(Broker).scanState(state.Shard, wire.ShardCursor{Generation: 1}, &wire.Scan{Filter: []byte("phone/7/#")})
+	request := &scanRequest{Scan: wire.Scan{Filter: []byte("phone/7/#")}}
+	result := new(Broker).scanState(state.Shard, wire.ShardCursor{Generation: 1}, request)
 	messageCount := bytes.Count(result.Messages, []byte("phone/7/in"))
 	if messageCount != 10 || result.Range.EndOffset != state.GetEndOffset() {
 		t.Errorf("one scan has %d messages up to offset %d, expected 10 up to %d",

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// RetentionPath lists the retention rules for GET. PUT ?filter=FILTER&retention=DURATION sets one, and
-// DELETE ?filter=FILTER unsets it. All answer with a RetentionResponse.
+// RetentionPath lists the retention rules for GET. PUT ?filter=FILTER&retention=DURATION[&mqtt_delivery=MODE] sets
+// one, and DELETE ?filter=FILTER unsets it. All answer with a RetentionResponse.
 const RetentionPath = PathPrefix + "retention"
 
 // RetentionResponse has the rules after a request.
@@ -45,6 +46,10 @@ func parseRetentionRule(method string, r *http.Request) (rule wire.RetentionRule
 		text := r.URL.Query().Get("retention")
 		if rule.Retention, err = time.ParseDuration(text); err != nil || rule.Retention <= 0 {
 			return rule, fmt.Errorf("retention is %.100q, expected a positive duration such as 30s", text)
+		}
+		rule.IsMQTTLatestOnly, err = wire.ParseDelivery(cmp.Or(r.URL.Query().Get("mqtt_delivery"), wire.DeliveryAll))
+		if err != nil {
+			return rule, fmt.Errorf("mqtt_delivery %w", err)
 		}
 	}
 	return rule, filter.Validate(rule.Filter)

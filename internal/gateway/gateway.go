@@ -45,6 +45,8 @@ type Dependencies struct {
 	Filters *filterfeed.Feeds
 	Groups  *group.Groups
 	Logger  *slog.Logger
+	// ListRetentionRules returns the cluster's current rules. It is nil on a node without a catalog.
+	ListRetentionRules func() []wire.RetentionRule
 }
 
 // Statistics are a Gateway's counters, over all protocols.
@@ -75,6 +77,8 @@ type Statistics struct {
 	PublishCount, RefusedPublishCount, PublishedBytes, DeliveryCount, DeliveredBytes uint64
 	// RetainedReadCount, HistoryReadCount and EventStreamCount count those requests, including refused ones.
 	RetainedReadCount, HistoryReadCount, EventStreamCount uint64
+	// SkippedMessageCount counts the messages that latest-only subscriptions have replaced by a newer one.
+	SkippedMessageCount uint64
 	// ResultCounts has the answers of ingress to the clients' publish attempts, by wire.Status.
 	ResultCounts [256]uint64
 }

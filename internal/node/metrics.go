@@ -260,6 +260,8 @@ func (w metricWriter) writeSubscriberMetrics(s *statistics, lag *subscriberLag) 
 		float64(s.gateway.RetainedReadCount))
 	w.writeCounter("history_reads_total", "Requests for the history of one topic.", float64(s.gateway.HistoryReadCount))
 	w.writeCounter("event_streams_total", "Requests for Server-Sent Events.", float64(s.gateway.EventStreamCount))
+	w.writeCounter("skipped_messages_total", "Messages that latest-only subscriptions replaced by a newer one.",
+		float64(s.gateway.SkippedMessageCount))
 	w.writeGauge("subscriptions", "Open subscriptions of clients.", float64(s.gateway.SubscriptionCount))
 	w.writeGauge("lagging_subscriptions", "Subscriptions that are at least a second behind.", float64(lag.subscriptionCount))
 	w.writeGauge("subscriber_lag_seconds", "Age of the oldest message that a connected subscriber has not handled.", lag.getMaximum().Seconds())

@@ -94,6 +94,8 @@ type Welcome struct {
 	Machine uint64
 	// AcceptsRetainedReads permits ReadRetained and FindHistory.
 	AcceptsRetainedReads bool
+	// AcceptsLatestOnly permits SubscribeLatest.
+	AcceptsLatestOnly bool
 }
 
 // Append appends the frame.
@@ -104,7 +106,7 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(buffer, f.IsIsolated), f.AcceptsRunningCalls)
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
 	buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine)
-	return EndFrame(AppendBool(buffer, f.AcceptsRetainedReads), start)
+	return EndFrame(AppendBool(AppendBool(buffer, f.AcceptsRetainedReads), f.AcceptsLatestOnly), start)
 }
 
 // Decode parses the frame's body.
@@ -122,6 +124,7 @@ func (f *Welcome) Decode(body []byte) error {
 		f.Machine = r.ReadUint64()
 	}
 	f.AcceptsRetainedReads = r.HasMore() && r.ReadBool()
+	f.AcceptsLatestOnly = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 

@@ -15,6 +15,9 @@ const (
 type RetentionRule struct {
 	Filter    string        `json:"filter"`
 	Retention time.Duration `json:"retention"`
+	// IsMQTTLatestOnly makes the topics latest-only for MQTT subscriptions, apart from shared ones and those at QoS 2. It
+	// needs Version6. Only gateways use it, so no command has it.
+	IsMQTTLatestOnly bool `json:"mqtt_latest_only,omitzero"`
 }
 
 // RetentionPolicy is the set of a cluster's rules. Of those that match a topic, the shortest applies.

@@ -22,6 +22,7 @@ var (
 		&Hello{}, &Welcome{}, &Pong{}, &Failure{}, &RefreshToken{}, &Publish{}, &PublishResult{},
 		&Subscribe{}, &Unsubscribe{}, &Subscribed{}, &Message{}, &Gap{}, &SubscribeFailure{},
 		&ReadRetained{}, &ReadResult{}, &FindHistory{},
+		&SubscribeLatest{}, &LatestAcknowledgment{}, &LatestScan{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &PurgeList{},
@@ -34,7 +35,7 @@ var (
 	// Random values of these are invalid or lose a field, so only FuzzDecoders uses them.
 	restrictedFrames = []codec{
 		&GroupEvent{}, &GroupCredit{}, &GroupResult{}, &Ping{}, &Finalized{},
-		&InheritanceRequest{}, &InheritanceReply{},
+		&InheritanceRequest{}, &InheritanceReply{}, &LatestMessage{},
 	}
 	restrictedStructures = []codec{&InheritCommand{}, &RetentionPolicy{}}
 )

@@ -24,10 +24,13 @@ type Selector struct {
 	GroupID []byte
 	// Key, unless it is wire.WholeShardKey, selects only the topics with that key, and their redeliveries.
 	Key wire.TopicKey
+	// Excluded selects topics that count as no match.
+	Excluded filter.List
 }
 
 func (s Selector) equals(other Selector) bool {
-	return bytes.Equal(s.Filter, other.Filter) && bytes.Equal(s.GroupID, other.GroupID) && s.Key == other.Key
+	return bytes.Equal(s.Filter, other.Filter) && bytes.Equal(s.GroupID, other.GroupID) && s.Key == other.Key &&
+		s.Excluded.Equal(other.Excluded)
 }
 
 // Matches reports whether the reader receives the messages of the topic name.
@@ -36,7 +39,8 @@ func (s Selector) Matches(name []byte) bool {
 	if s.Key != wire.WholeShardKey && s.Key != wire.ComputeTopicKey(topic) {
 		return false
 	}
-	return filter.Match(s.Filter, name) && (groupID == nil || bytes.Equal(groupID, s.GroupID))
+	return filter.Match(s.Filter, name) && (groupID == nil || bytes.Equal(groupID, s.GroupID)) &&
+		!s.Excluded.Matches(name)
 }
 
 // skipErased returns the end of the erased range that has the byte at offset, or offset if there is none.

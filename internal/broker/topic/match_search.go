@@ -19,6 +19,8 @@ const (
 	maxMatchingTopicCount = 64
 	// maxQuietCandidateCount is lower, since one frame opens a feed on all of a broker's shards.
 	maxQuietCandidateCount = 8
+	// maxWalkedTopicCount limits the walk over all topics for a reader of each one's newest message.
+	maxWalkedTopicCount = 4096
 )
 
 // FilterQuery is a valid filter with the hashes by which any shard finds its topics.
@@ -67,27 +69,33 @@ func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, i
 func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, isComplete bool) {
 	var candidates [maxCandidateCount]int
 	query := NewFilterQuery(selector.Filter)
-	isUnmatched := func(slot int) bool {
-		record := s.topics.get(slot)
-		isBehind := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset
-		return isBehind || !selector.Matches(s.topics.getName(slot, record))
-	}
 	slots, isComplete := s.topics.listCandidates(&query, candidates[:0])
 	switch {
 	case isComplete:
-		slots = slices.DeleteFunc(slots, isUnmatched)
+		slots = slices.DeleteFunc(slots, func(slot int) bool { return !s.hasMatchFrom(slot, selector, offset) })
 	case selector.Key != wire.WholeShardKey && s.topics.used.Count() <= maxRemovalVisitCount:
 		// No index has the keys. Without this search, each blocked topic of a group would read the whole stream.
-		slots = candidates[:0]
-		for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
-			if !isUnmatched(slot) {
-				slots = append(slots, slot)
-			}
-		}
+		slots = s.walkMatchingSlots(selector, offset)
 	default:
 		return nil, false
 	}
 	return slices.Clone(slots), len(slots) <= maxMatchingTopicCount
+}
+
+// walkMatchingSlots is listMatchingSlots without the index and without a limit.
+func (s *Shard) walkMatchingSlots(selector Selector, offset uint64) (slots []int) {
+	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
+		if s.hasMatchFrom(slot, selector, offset) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+func (s *Shard) hasMatchFrom(slot int, selector Selector, offset uint64) bool {
+	record := s.topics.get(slot)
+	isBehind := record.chain.Sequence == 0 || record.chain.GetHeadOffset() < offset
+	return !isBehind && selector.Matches(s.topics.getName(slot, record))
 }
 
 // FindQuietOffset returns an offset from which no message has matched query, for any reader: no stored message, and no
@@ -113,6 +121,8 @@ func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
 type MatchFinder struct {
 	shard  *Shard
 	topics []matchingTopic
+	// headOffsets is ascending, and has the newest messages of the latest-only topics, which are not in topics.
+	headOffsets []uint64
 }
 
 type matchingTopic struct {
@@ -123,18 +133,31 @@ type matchingTopic struct {
 	nextOffset uint64
 }
 
-// NewMatchFinder returns a finder for the offsets from offset on, or nil if selector has too many topics there.
-func (s *Shard) NewMatchFinder(selector Selector, offset uint64) *MatchFinder {
+// NewMatchFinder returns a finder for the offsets from offset on, or nil if selector has too many topics there. Of a
+// topic that matches latestOnly, only the newest message counts, and only while it is not removed.
+func (s *Shard) NewMatchFinder(selector Selector, latestOnly filter.List, offset uint64) *MatchFinder {
 	slots, isComplete := s.listMatchingSlots(selector, offset)
+	if !isComplete && len(latestOnly) > 0 && s.topics.used.Count() <= maxWalkedTopicCount {
+		slots, isComplete = s.walkMatchingSlots(selector, offset), true
+	}
 	if !isComplete {
 		return nil
 	}
-	finder := &MatchFinder{shard: s, topics: make([]matchingTopic, len(slots))}
-	for index, slot := range slots {
-		topic := &finder.topics[index]
-		topic.record = s.topics.get(slot)
-		topic.removedOffset, _ = s.removals.findRemovedOffset(s.topics.getName(slot, topic.record))
+	finder := &MatchFinder{shard: s}
+	for _, slot := range slots {
+		record := s.topics.get(slot)
+		name := s.topics.getName(slot, record)
+		switch removedOffset, _ := s.removals.findRemovedOffset(name); {
+		case !latestOnly.Matches(name):
+			finder.topics = append(finder.topics, matchingTopic{record: record, removedOffset: removedOffset})
+		case record.chain.GetHeadOffset() >= removedOffset:
+			finder.headOffsets = append(finder.headOffsets, record.chain.GetHeadOffset())
+		}
 	}
+	if len(finder.topics) > maxMatchingTopicCount {
+		return nil
+	}
+	slices.Sort(finder.headOffsets)
 	return finder
 }
 
@@ -142,6 +165,9 @@ func (s *Shard) NewMatchFinder(selector Selector, offset uint64) *MatchFinder {
 // within the retention window and does not fall between calls. Once skipsRemoved is set, removed matches do not count.
 func (f *MatchFinder) SkipToMatch(offset uint64, skipsRemoved bool) uint64 {
 	matchOffset := f.shard.GetEndOffset()
+	if index, _ := slices.BinarySearch(f.headOffsets, offset); index < len(f.headOffsets) {
+		matchOffset = f.headOffsets[index]
+	}
 	for index := range f.topics {
 		topic := &f.topics[index]
 		if topic.nextOffset <= offset {

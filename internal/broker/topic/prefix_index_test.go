@@ -41,7 +41,7 @@ func TestMatchFinderFindsTheFirstStoredMatch(t *testing.T) {
 				expected = min(expected, message.Offset)
 			}
 		})
-		finder := f.NewMatchFinder(topic.Selector{Filter: pattern, GroupID: []byte(groupID)}, f.GetStartOffset())
+		finder := f.NewMatchFinder(topic.Selector{Filter: pattern, GroupID: []byte(groupID)}, nil, f.GetStartOffset())
 		if finder == nil && len(pattern) > 1 {
 			t.Fatalf("%q has no finder among %d topics, expected one", pattern, f.CountTopics())
 		}

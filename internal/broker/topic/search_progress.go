@@ -56,6 +56,7 @@ func (s *Shard) continueSearch(selector Selector, offset uint64, firstSlot int, 
 		// This replica does not see the erasure of what it lacks.
 	default:
 		selector.Filter, selector.GroupID = bytes.Clone(selector.Filter), bytes.Clone(selector.GroupID)
+		selector.Excluded = selector.Excluded.Clone()
 		progress := searchProgress{
 			selector: selector, offset: offset, nextSlot: int(nextSlot), matchOffset: min(matchOffset, known.matchOffset),
 		}

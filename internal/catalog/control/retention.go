@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,8 @@ func (s *State) checkRetentionRule(rule wire.RetentionRule, rules []wire.Retenti
 		return err
 	case rule.Retention < wire.MinRuleRetention || rule.Retention > s.Cluster.Retention:
 		return fmt.Errorf("retention is %s, expected %s to %s, the cluster's --retention", rule.Retention, wire.MinRuleRetention, s.Cluster.Retention)
+	case rule.IsMQTTLatestOnly && s.GetFinalizedVersion() < wire.Version6:
+		return errors.New("--mqtt-delivery latest needs `hivelane upgrade finalize`")
 	case len(rules) > wire.MaxRetentionRuleCount:
 		return fmt.Errorf("the cluster has %d retention rules, which is the limit", wire.MaxRetentionRuleCount)
 	}

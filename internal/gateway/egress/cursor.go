@@ -43,6 +43,9 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 			}
 		}
 	}
+	if s.subscriber.SkipsToNewest {
+		skipToNewest(s)
+	}
 	for turnBytes := 0; turnBytes < maxTurnBytes; {
 		content, found := e.findMessage(s)
 		if !found {
@@ -81,6 +84,13 @@ func (e *Egress) resolveStart(s *Subscription) {
 	}
 	if s.cursor == newest || s.start == wire.StartAfter && s.cursor.Before(newest) {
 		confirmSubscription(s)
+	}
+}
+
+func skipToNewest(s *Subscription) {
+	newest := s.topic.getNewestPosition()
+	if s.isConfirmed && s.cursor.Epoch == newest.Epoch && s.cursor.Sequence < newest.Sequence {
+		s.cursor.Sequence = newest.Sequence - 1
 	}
 }
 

@@ -2,9 +2,9 @@
 //
 // Each subscribed topic has one feed of live messages, from a broker or from a relay, and each
 // subscription is only a cursor. A cursor moves to the next sequence number or over a reported gap,
-// and in no other way. Whatever a subscription misses, because it resumed, because its sink was full or
-// because the feed broke, it reads from a bounded cache or fetches from a replica. No message is
-// therefore queued per subscriber, and losing any state here costs only time.
+// and in no other way, unless its Subscriber has SkipsToNewest. Whatever a subscription misses, because it
+// resumed, because its sink was full or because the feed broke, it reads from a bounded cache or fetches from a
+// replica. No message is therefore queued per subscriber, and losing any state here costs only time.
 //
 // Topics with few subscribers are delivered as their messages arrive. Hot topics and catch-up are
 // jobs of the driver. The package is sans-I/O and runs on the driver's goroutine.

@@ -35,6 +35,8 @@ type Sink interface {
 // be copied, or used again after RemoveSubscriber.
 type Subscriber struct {
 	Sink Sink
+	// SkipsToNewest moves a cursor that is behind to just before the newest message of its epoch, without a gap.
+	SkipsToNewest bool
 	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
 	isBlocked bool
 	isRemoved bool
@@ -129,6 +131,9 @@ func (s *Subscription) GetTopic() string { return s.topic.name }
 
 // GetCursor returns the position after which the next message is delivered, once confirmed.
 func (s *Subscription) GetCursor() wire.Position { return s.cursor }
+
+// GetNewestPosition returns the latest position of the topic that this node knows to be committed.
+func (s *Subscription) GetNewestPosition() wire.Position { return s.topic.getNewestPosition() }
 
 // Subscribe adds a subscription, which may be confirmed and served before the call returns. The
 // caller has checked the topic name, the permission and its limit. An error means a malformed request.

@@ -37,9 +37,9 @@ const (
 type scan struct {
 	subscription *Subscription
 	shardIndex   int
-	// requested and check are those of the outstanding request.
-	requested wire.ShardCursor
-	check     wire.RemovalCheck
+	// requested, minEnd and check are those of the outstanding request.
+	requested, minEnd wire.ShardCursor
+	check             wire.RemovalCheck
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
@@ -177,7 +177,7 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 			continue
 		}
 		sc.requested = s.cursors[sc.shardIndex].get()
-		sc.check = s.getRemovalCheck(sc.shardIndex)
+		sc.check, sc.minEnd = s.getRemovalCheck(sc.shardIndex), s.latest.getMinEnd(sc.shardIndex)
 		request := wire.Scan{
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
 			Filter: []byte(s.feed.filter), Check: sc.check, GroupID: []byte(s.groupID),
@@ -185,13 +185,15 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		if s.topicRead != nil {
 			request.Topic = s.topicRead.request.ScannedTopic
 		}
-		buffer := queue.peer.Buffer(len(request.Filter))
+		var frame link.Frame = &request
 		if limit := s.buildAgeLimit(sc.shardIndex); limit != nil {
-			buffer = (&wire.OrderedScan{Limit: *limit, Scan: request}).Append(buffer)
-		} else {
-			buffer = request.Append(buffer)
+			frame = &wire.OrderedScan{Limit: *limit, Scan: request}
 		}
-		queue.peer.Commit(buffer, stream.Immediate)
+		if s.latest != nil {
+			wrapped := wire.ParseRawFrame(frame.Append(nil))
+			frame = &wire.LatestScan{Filters: s.latest.filters, MinEnd: sc.minEnd, Request: wrapped}
+		}
+		queue.peer.Commit(frame.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
 		feeds.statistics.ScanCount++
@@ -348,7 +350,8 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	s, index := sc.subscription, sc.shardIndex
 	// A live span or the sink may have moved or stopped the cursor, which makes the result obsolete.
 	cursor := &s.cursors[index]
-	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check
+	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check &&
+		s.latest.getMinEnd(index) == sc.minEnd
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:
@@ -403,7 +406,7 @@ func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
 	}
 	for frames := result.Messages; len(frames) > 0; {
 		frames, _ = decodeNextMessage(frames, &t.message) // handleScanResult has validated them.
-		if !s.deliverMessage(index, &t.message) {
+		if (s.latest != nil && s.mayBeOutdated(index, &t.message, true)) || !s.deliverMessage(index, &t.message) {
 			return
 		}
 		rest.StartOffset = t.message.Span.EndOffset

@@ -56,9 +56,11 @@ func (o *scanOrder) getDeferredTime(index int) time.Duration {
 
 func (o *scanOrder) isDeferred(index int) bool { return o.getDeferredTime(index) > o.cutoff }
 
-// startOrdering leaves out a selection, whose shards must not delay each other, and a single shard.
+// startOrdering leaves out a selection, whose shards must not delay each other, a single shard, and a latest-only
+// subscription, which needs no old message.
 func (s *Subscription) startOrdering() {
-	if s.order.cutoff == noCutoff && s.feed.selectionID == 0 && len(s.cursors) > 1 {
+	isLatestOnly := s.latest != nil && s.latest.coversFilter
+	if s.order.cutoff == noCutoff && s.feed.selectionID == 0 && len(s.cursors) > 1 && !isLatestOnly {
 		s.order.cutoff = initialCutoff
 	}
 }

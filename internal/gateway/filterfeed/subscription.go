@@ -97,6 +97,8 @@ type Subscription struct {
 	earliest *earliestLoad
 	// startup is nil once no shard is held.
 	startup *startup
+	// latest is nil unless some of the topics are latest-only.
+	latest *latestSelection
 	// gapBatch is nil unless a gap waits for its notice.
 	gapBatch *gapBatch
 	// delayedShards has the indexes of the shards whose notice has waited in vain for other shards.
@@ -406,7 +408,11 @@ func (s *Subscription) advanceCursor(span wire.Span) {
 
 // receiveMessage takes a live message that the feed has recorded.
 func (s *Subscription) receiveMessage(message *wire.FilterMessage) {
-	if s.isConfirmed && !s.deliverMessage(s.feed.partition.GetShardIndex(message.Span.Shard), message) {
+	if !s.isConfirmed {
+		return
+	}
+	index := s.feed.partition.GetShardIndex(message.Span.Shard)
+	if (s.latest != nil && s.mayBeOutdated(index, message, false)) || !s.deliverMessage(index, message) {
 		s.catchUpTo(message.Span)
 	}
 }

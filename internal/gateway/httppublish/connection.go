@@ -226,7 +226,7 @@ func (c *connection) HandleDrain() {
 	if c.flushTimer != nil {
 		c.closeConnection()
 	} else if c.stream != nil {
-		c.server.Gateway.Egress.ResumeSubscriber(&c.stream.subscriber)
+		c.stream.resume()
 	}
 }
 

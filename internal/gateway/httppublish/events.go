@@ -38,7 +38,7 @@ func (r *request) parseEventsQuery(query url.Values) *failure {
 		}
 		r.events.Start, r.events.After = wire.StartAfter, position
 	}
-	return nil
+	return r.parseDelivery(query)
 }
 
 // eventFormat answers GET /subscribe/TOPIC with Server-Sent Events. Each event has the cursor as its ID, and one JSON
@@ -46,14 +46,22 @@ func (r *request) parseEventsQuery(query url.Values) *failure {
 type eventFormat struct{ *messageStream }
 
 func (c *connection) startEventStream() {
+	if c.request.isLatestOnly {
+		c.startLatestEvents()
+		return
+	}
+	format := c.newEventStream()
+	format.subscribe(format, &c.request.events)
+}
+
+func (c *connection) newEventStream() eventFormat {
 	// The reconnect must be free to reach another gateway.
 	c.isClosing, c.isEventStream = true, true
 	// The request is complete, and only the driver's own Conn shares large events between connections.
 	c.Conn = c.socket.Conn
 	// Only a read shows that the client has left.
 	c.ResumeProposals()
-	format := eventFormat{c.newStream()}
-	format.subscribe(format, &c.request.events)
+	return eventFormat{c.newStream()}
 }
 
 // beginResponse sends an ID before any message. Without it, a reconnect would skip the messages in between.

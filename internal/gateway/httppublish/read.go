@@ -41,7 +41,7 @@ var readEndpoints = []*readEndpoint{
 		(*request).parseHistoryQuery, (*gateway.Client).CheckHistoryRead, (*connection).startHistory,
 	},
 	{
-		"/subscribe/", []string{"after", tokenParameter},
+		"/subscribe/", []string{"after", "delivery", tokenParameter},
 		(*request).parseEventsQuery, (*gateway.Client).CheckEventStream, (*connection).startEventStream,
 	},
 }

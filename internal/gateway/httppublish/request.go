@@ -49,6 +49,8 @@ type request struct {
 	read    *readEndpoint
 	history subscription.HistoryQuery
 	events  wire.Subscribe
+	// isLatestOnly applies to events.
+	isLatestOnly bool
 	// isEventSource means that the client asks for Server-Sent Events, as a browser does.
 	isEventSource bool
 	// allowedOrigin is set if a page may read the response.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/latest"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -37,9 +38,11 @@ type streamFormat interface {
 // status code. It has ended once connection.stream is not this one, and then ignores all calls.
 type messageStream struct {
 	subscriber egress.Subscriber
-	connection *connection
-	format     streamFormat
-	topic      string
+	// latestReader, unless it is nil, replaces subscriber.
+	latestReader *latest.TopicReader
+	connection   *connection
+	format       streamFormat
+	topic        string
 	// cursor is zero while the stream is unconfirmed.
 	cursor wire.Position
 
@@ -61,17 +64,42 @@ func (c *connection) newStream() (s *messageStream) {
 	return c.stream
 }
 
-// subscribe may end the stream before it returns.
-func (s *messageStream) subscribe(format streamFormat, request *wire.Subscribe) {
+// admit starts the timeout of the confirmation, or answers the request if the gateway is full.
+func (s *messageStream) admit(format streamFormat) (isAdmitted bool) {
 	c := s.connection
-	s.format, request.Topic = format, []byte(s.topic)
+	s.format = format
 	if refusal := c.CheckUsage(gateway.Usage{}); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
-		return
+		return false
 	}
 	s.timer = time.AfterFunc(streamCheckInterval, func() { c.server.Post(s.checkProgress) })
-	if err := c.server.Gateway.Egress.Subscribe(&s.subscriber, request); err != nil {
+	return true
+}
+
+// subscribe may end the stream before it returns.
+func (s *messageStream) subscribe(format streamFormat, request *wire.Subscribe) {
+	if request.Topic = []byte(s.topic); !s.admit(format) {
+		return
+	}
+	if err := s.connection.server.Gateway.Egress.Subscribe(&s.subscriber, request); err != nil {
 		s.fail(newFailure(http.StatusBadRequest, "%v", err))
+	}
+}
+
+// resume continues once the send queue is empty.
+func (s *messageStream) resume() {
+	if s.latestReader != nil {
+		s.latestReader.Resume()
+	} else {
+		s.connection.server.Gateway.Egress.ResumeSubscriber(&s.subscriber)
+	}
+}
+
+func (s *messageStream) unsubscribe() {
+	if s.latestReader != nil {
+		s.latestReader.Close()
+	} else {
+		s.connection.server.Gateway.Egress.RemoveSubscriber(&s.subscriber)
 	}
 }
 
@@ -82,7 +110,7 @@ func (c *connection) endStream() {
 	s := c.stream
 	if c.stream = nil; s != nil && s.timer != nil {
 		s.timer.Stop()
-		c.server.Post(func() { c.server.Gateway.Egress.RemoveSubscriber(&s.subscriber) })
+		c.server.Post(s.unsubscribe)
 	}
 }
 
@@ -139,8 +167,12 @@ func (s *messageStream) getTopic() string { return s.topic }
 
 // ConfirmSubscription implements egress.Sink.
 func (s *messageStream) ConfirmSubscription(subscription *egress.Subscription) {
+	s.confirm(subscription.GetCursor())
+}
+
+func (s *messageStream) confirm(cursor wire.Position) {
 	if !s.hasEnded() {
-		s.cursor = subscription.GetCursor()
+		s.cursor = cursor
 		s.format.beginResponse(s.cursor)
 	}
 }
@@ -157,8 +189,12 @@ func (s *messageStream) DeliverMessage(_ *egress.Subscription, sequence uint64, 
 
 // ReportGap implements egress.Sink.
 func (s *messageStream) ReportGap(subscription *egress.Subscription, reason wire.GapReason) {
+	s.reportGap(reason, subscription.GetCursor())
+}
+
+func (s *messageStream) reportGap(reason wire.GapReason, next wire.Position) {
 	if after := s.cursor; !s.hasEnded() {
-		s.cursor = subscription.GetCursor()
+		s.cursor = next
 		s.format.writeGap(reason, after, s.cursor)
 	}
 }
@@ -185,6 +221,9 @@ func (c *connection) GetSubscriber() *egress.Subscriber {
 }
 
 // AppendBacklogs implements gateway.SubscriptionSource. Nothing waits beyond egress.
-func (*connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.SubscriptionInfo {
+func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.SubscriptionInfo {
+	if c.stream != nil && c.stream.latestReader != nil {
+		return append(list, gateway.SubscriptionInfo{Filter: c.stream.topic})
+	}
 	return list
 }

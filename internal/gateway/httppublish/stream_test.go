@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -218,6 +219,29 @@ func TestEventStream(t *testing.T) {
 	dialGateway(t, second, nil).openEvents(formatGet("/subscribe/other", "Accept: "+eventStreamType)).
 		expectEvents("error", "EOF")
 	plain.expectResponse("", http.StatusServiceUnavailable, 0)
+}
+
+func TestLatestOnlyEventStream(t *testing.T) {
+	t.Parallel()
+	gateway := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4}).Nodes[0]
+	publisher, path := dialGateway(t, gateway, nil), "/subscribe/location?delivery=latest"
+	publisher.publishTexts("location", "a", "b")
+	reader := dialGateway(t, gateway, nil)
+	events := reader.openEvents(formatGet(path)).expectEvents("subscribed", "b")
+	publisher.publishTexts("location", "c")
+	events.expectEvents("c")
+
+	// These exceed the buffers of both sockets, and the client reads none of them.
+	publisher.publishTexts("location", slices.Repeat([]string{strings.Repeat("x", 200<<10)}, 100)...)
+	publisher.publishTexts("location", "d")
+	dialGateway(t, gateway, nil).openEvents(formatGet(path, "Last-Event-ID: "+events.lastID)).
+		expectEvents("subscribed", "d")
+	go func() { _, _ = io.Copy(io.Discard, reader.conn) }() // It ends with the connection.
+	waitForMetric(t, gateway, "skipped_messages_total", func(count float64) bool { return count > 150 })
+
+	for _, query := range []string{"delivery=newest", "delivery=latest&after=earliest"} {
+		dialGateway(t, gateway, nil).expectStatus(formatGet("/subscribe/location?"+query), http.StatusBadRequest)
+	}
 }
 
 func TestStreamsPassProxiesWithoutDelay(t *testing.T) {

@@ -43,6 +43,8 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 	for _, id := range c.filters.listIDs() {
 		if sink := c.filters.byID[id]; sink.group != nil {
 			list = append(list, gateway.DescribeMember(sink.group.member))
+		} else if sink.subscription == nil {
+			list = append(list, gateway.SubscriptionInfo{Filter: sink.pattern})
 		} else {
 			list = append(list, c.gateway.DescribeFilter(sink.pattern, sink.subscription))
 		}

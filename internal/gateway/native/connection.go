@@ -125,6 +125,10 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 			return c.handleJoinGroup(body)
 		}
 		return c.handleSubscribeFilter(body)
+	case wire.TypeSubscribeLatest:
+		return c.handleSubscribeLatest(body)
+	case wire.TypeLatestAcknowledgment:
+		return c.handleLatestAcknowledgment(body)
 	case wire.TypeGroupAcknowledgment:
 		return c.handleGroupAcknowledgment(body)
 	case wire.TypeGroupResult:
@@ -193,6 +197,7 @@ func (c *connection) sendWelcome() {
 		ShardKeys:  g.Cluster.ShardKeys,
 		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil, ClusterTime: g.Clock.GetClusterTime(),
 		Machine: xxhash.Sum64String(cmp.Or(g.Self.Machine, g.Self.Name)) | 1, AcceptsRetainedReads: true,
+		AcceptsLatestOnly: true,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()

@@ -21,7 +21,7 @@ const (
 	filterQueueShareCount = 768
 )
 
-// filterSet exists once a connection has used a filter.
+// filterSet exists once a connection has used a filter, a group or a latest-only subscription.
 type filterSet struct {
 	byID map[uint32]*filterSink
 	// blocked wait for the send queue to drain.
@@ -34,6 +34,8 @@ type filterSet struct {
 	memberBytes       int
 	runningCalls      group.RunningCallBudget
 	groupRequestCount uint8
+	// latestTopicCount is the part of byID that has a latest.TopicReader, and windowBytes the memory of its windows.
+	latestTopicCount, windowBytes int
 }
 
 func (c *connection) getFilters() *filterSet {
@@ -48,13 +50,23 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	if err := request.Decode(body); err != nil {
 		return err
 	}
+	if c.isIDInUse(request.ID) {
+		return fmt.Errorf("subscription ID %d is in use", request.ID)
+	}
+	entry := new(filterSink)
+	if c.openFilter(entry, entry, &request) && c.acceptsMergedGaps {
+		entry.subscription.SendGapReceipts()
+	}
+	return nil
+}
+
+// openFilter fills entry and adds it to the filterSet, or answers a request that it refuses.
+func (c *connection) openFilter(entry *filterSink, sink filterfeed.Sink, request *wire.SubscribeFilter) (isOpen bool) {
 	// The request costs work for every shard.
 	c.Yield()
 	filters := c.getFilters()
-	if filters.byID[request.ID] != nil || c.subscriber.FindSubscription(request.ID) != nil || c.headLookups[request.ID] != nil {
-		return fmt.Errorf("subscription ID %d is in use", request.ID)
-	}
-	refusal := c.CheckFilter(request.Filter, len(filters.byID), len(filters.byID)+c.subscriber.CountSubscriptions())
+	filterCount := len(filters.byID) - filters.latestTopicCount
+	refusal := c.CheckFilter(request.Filter, filterCount, len(filters.byID)+c.subscriber.CountSubscriptions())
 	usage := gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Filter)}
 	// Subscribe reports an invalid partition.
 	if shardCount := c.gateway.Cluster.ShardCount; refusal == nil && request.Partition.Validate(shardCount) == nil {
@@ -63,20 +75,17 @@ func (c *connection) handleSubscribeFilter(body []byte) error {
 	}
 	if refusal != nil {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
-		return nil
+		return false
 	}
-	sink := &filterSink{connection: c, id: request.ID, pattern: string(request.Filter), cursorCount: usage.CursorCount}
-	subscription, failure := c.gateway.Filters.Subscribe(sink, string(c.AppendPrincipal(nil)), &request)
+	entry.connection, entry.id, entry.pattern, entry.cursorCount = c, request.ID, string(request.Filter), usage.CursorCount
+	subscription, failure := c.gateway.Filters.Subscribe(sink, string(c.AppendPrincipal(nil)), request)
 	if failure != nil {
 		c.sendSubscribeFailure(request.ID, failure.Status, failure.Detail)
-	} else {
-		sink.subscription, filters.byID[request.ID] = subscription, sink
-		sink.addUsage(1)
-		if c.acceptsMergedGaps {
-			subscription.SendGapReceipts()
-		}
+		return false
 	}
-	return nil
+	entry.subscription, filters.byID[request.ID] = subscription, entry
+	entry.addUsage(1)
+	return true
 }
 
 func (c *connection) handleSaveCheckpoint(body []byte) error {
@@ -110,10 +119,26 @@ func (c *connection) handleSaveCheckpoint(body []byte) error {
 
 // The methods of filterSet accept a nil receiver.
 
+func (f *filterSet) findEntry(id uint32) *filterSink {
+	if f == nil {
+		return nil
+	}
+	return f.byID[id]
+}
+
+func (f *filterSet) countLatestTopics() int {
+	if f == nil {
+		return 0
+	}
+	return f.latestTopicCount
+}
+
 func (f *filterSet) unsubscribe(id uint32) {
 	if f != nil && f.byID[id] != nil {
 		if sink := f.byID[id]; sink.group != nil {
 			sink.group.close()
+		} else if sink.latest != nil {
+			sink.latest.close()
 		} else {
 			sink.subscription.Close()
 		}
@@ -137,8 +162,9 @@ func (f *filterSet) unsubscribeAll() {
 
 func (f *filterSet) revoke(identity *auth.Identity) {
 	for _, id := range f.listIDs() {
-		if sink := f.byID[id]; !identity.CanFilter([]byte(sink.pattern)) || sink.group != nil && !identity.CanJoinGroup([]byte(sink.group.name)) {
-			sink.HandleFilterFailure(&filterfeed.RequestError{Status: wire.StatusForbidden, Detail: "the new token does not permit the filter or its group"})
+		if sink := f.byID[id]; !sink.isPermitted(identity) {
+			detail := fmt.Sprintf("the new token does not permit subscribing to %q, or its group", sink.pattern)
+			sink.HandleFilterFailure(&filterfeed.RequestError{Status: wire.StatusForbidden, Detail: detail})
 		}
 	}
 }
@@ -151,6 +177,9 @@ func (f *filterSet) resume() {
 	for range f.blocked.Len() {
 		if sink := f.blocked.Pop(); sink.group != nil {
 			sink.group.resume()
+		} else if sink.latest != nil {
+			sink.latest.isBlocked = false
+			sink.latest.resume()
 		} else {
 			sink.subscription.Resume()
 		}
@@ -160,12 +189,20 @@ func (f *filterSet) resume() {
 // filterSink writes the frames of one filter subscription.
 type filterSink struct {
 	connection *connection
-	// Exactly one of subscription and group is set.
+	// A member has only group, and a latest-only topic only latest. A filter has subscription, and may have latest.
 	subscription *filterfeed.Subscription
 	group        *memberSink
+	latest       *latestSink
 	id           uint32
 	pattern      string
 	cursorCount  int
+}
+
+func (k *filterSink) isPermitted(identity *auth.Identity) bool {
+	if k.latest != nil && k.latest.reader != nil {
+		return identity.CanSubscribe([]byte(k.pattern))
+	}
+	return identity.CanFilter([]byte(k.pattern)) && (k.group == nil || identity.CanJoinGroup([]byte(k.group.name)))
 }
 
 func (k *filterSink) addUsage(sign int) {

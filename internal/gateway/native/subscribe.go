@@ -20,16 +20,21 @@ func (c *connection) handleSubscribe(body []byte) error {
 	case isIDInUse:
 		c.rejectSubscribe(request.ID, fmt.Errorf("subscription ID %d is in use", request.ID))
 	case request.Start == wire.StartLatest:
-		c.startHeadLookup(&request)
+		c.startHeadLookup(&request, c.subscribeAtHead)
 	default:
 		c.subscribeTopic(&request)
 	}
 	return nil
 }
 
+func (c *connection) isIDInUse(id uint32) bool {
+	return c.filters.findEntry(id) != nil || c.subscriber.FindSubscription(id) != nil || c.headLookups[id] != nil
+}
+
 // admitSubscribe answers a request that it refuses.
 func (c *connection) admitSubscribe(request *wire.Subscribe) bool {
-	refusal := c.CheckSubscribe(request.Topic, c.subscriber.CountSubscriptions()+len(c.headLookups))
+	topicCount := c.subscriber.CountSubscriptions() + len(c.headLookups) + c.filters.countLatestTopics()
+	refusal := c.CheckSubscribe(request.Topic, topicCount)
 	if refusal == nil {
 		refusal = c.CheckUsage(gateway.Usage{SubscriptionCount: 1, SubscriptionBytes: len(request.Topic)})
 	}
@@ -37,6 +42,11 @@ func (c *connection) admitSubscribe(request *wire.Subscribe) bool {
 		c.sendSubscribeFailure(request.ID, refusal.Status, refusal.Detail)
 	}
 	return refusal == nil
+}
+
+func (c *connection) subscribeAtHead(request *wire.Subscribe, head wire.Position) {
+	request.After = head
+	c.subscribeTopic(request)
 }
 
 func (c *connection) subscribeTopic(request *wire.Subscribe) {

@@ -48,6 +48,8 @@ type Config struct {
 	Gateway    gateway.Config
 	// MaxDrainDuration is that of group.Config.
 	MaxDrainDuration time.Duration
+	// ListRetentionRules is that of gateway.Dependencies.
+	ListRetentionRules func() []wire.RetentionRule
 }
 
 // Engine is one node. A tier is nil if the node lacks its role. Only the driver's goroutine may use it.
@@ -120,6 +122,7 @@ func New(config Config) *Engine {
 		Clock: clock, Network: config.Network, Self: config.Self, Cluster: config.Cluster, Logger: logger,
 		Links: e.Links, Health: e.Health, Routes: e.Routes, Quotas: quota.NewTable(clock, e.Links),
 		Ingress: e.Ingress, Egress: e.Egress, Filters: e.Filters, Groups: e.Groups,
+		ListRetentionRules: config.ListRetentionRules,
 	}, config.Gateway)
 	// The gateway hands work to the other tiers, so it runs first.
 	e.tiers = slices.Insert(e.tiers, 0, stream.Machine(e.Gateway))

@@ -62,10 +62,11 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
-	// machine, acceptsRunningCalls and acceptsRetainedReads are those fields of the welcome.
+	// machine, acceptsRunningCalls, acceptsRetainedReads and acceptsLatestOnly are those fields of the welcome.
 	machine              uint64
 	acceptsRunningCalls  bool
 	acceptsRetainedReads bool
+	acceptsLatestOnly    bool
 	// isStandby marks standbyState.connection.
 	isStandby bool
 	// isHelloTokenReplaced means that a refusal of the handshake does not apply to the current token.
@@ -235,7 +236,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 		return fmt.Errorf("unexpected welcome frame with %d shards", welcome.ShardCount)
 	}
 	c.machine, c.acceptsRunningCalls = welcome.Machine, welcome.AcceptsRunningCalls
-	c.acceptsRetainedReads = welcome.AcceptsRetainedReads
+	c.acceptsRetainedReads, c.acceptsLatestOnly = welcome.AcceptsRetainedReads, welcome.AcceptsLatestOnly
 	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now

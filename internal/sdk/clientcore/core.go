@@ -99,6 +99,8 @@ type Event struct {
 	Reason wire.GapReason
 	// IsBeforeSubscribe marks the EventGap of a wire.ProgressExpiredSuccessors.
 	IsBeforeSubscribe bool
+	// NeedsAcknowledgment marks an EventMessage or EventProgress for which the caller must call AcknowledgeEvent.
+	NeedsAcknowledgment bool
 	// Context is the value given with the publish or the subscription.
 	Context  any
 	Position wire.Position

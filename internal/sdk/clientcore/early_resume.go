@@ -12,13 +12,13 @@ import (
 // maxEarlyResumeCount bounds the work that is wasted on a server that the client does not use after all.
 const maxEarlyResumeCount = 16
 
-// resumeEarly leaves out filters and groups, whose requests depend on the welcome.
+// resumeEarly leaves out filters, groups and latest-only subscriptions, whose requests depend on the welcome.
 func (c *Connection) resumeEarly() {
 	if c.core.egress != nil || c.core.subscriptions.count > maxEarlyResumeCount {
 		return
 	}
 	for _, s := range c.core.subscriptions.list() {
-		if s.isConfirmed && !s.isPaused && s.filter == nil && s.group == nil {
+		if s.isConfirmed && !s.isPaused && s.filter == nil && s.group == nil && s.latest == nil {
 			c.control = s.appendTopicSubscribe(c.control)
 			c.earlyIDs = append(c.earlyIDs, s.id)
 		}

@@ -23,6 +23,8 @@ type Subscription struct {
 	filter *filterState
 	// group replaces it in a member of a consumer group.
 	group *groupState
+	// latest is nil unless the subscription is latest-only.
+	latest *latestState
 	// id changes whenever the subscription is closed on a live connection, so that frames still in
 	// transit are dropped. It is 0 once the subscription has ended.
 	id           uint32
@@ -123,6 +125,10 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 			buffer = s.group.appendJoin(buffer, s.id)
 			continue
 		}
+		if s.latest != nil {
+			buffer = c.appendLatestSubscribe(buffer, s)
+			continue
+		}
 		if s.filter != nil {
 			buffer = s.filter.appendSubscribe(buffer, s, c.egress)
 			continue
@@ -178,6 +184,9 @@ func (c *Core) handleSubscriptionFrame(now time.Duration, frameType wire.Type, b
 	c.markAnswered(s)
 	if frameType == wire.TypeSubscribeFailure {
 		return c.handleSubscribeFailure(now, s, body)
+	}
+	if s.latest != nil {
+		return c.handleLatestFrame(s, frameType, body)
 	}
 	if s.filter != nil {
 		return c.handleFilterFrame(now, s, frameType, body)

@@ -40,6 +40,9 @@ func (c *FilterCursor) get(shard wire.ShardID) wire.ShardCursor {
 // HasShard reports whether shard, which must be in the partition, has a cursor.
 func (c *FilterCursor) HasShard(shard wire.ShardID) bool { return c.get(shard).Generation != 0 }
 
+// HasPassed reports whether the cursor of span's shard is at or after its end.
+func (c *FilterCursor) HasPassed(span wire.Span) bool { return c.Check(span, true) == Duplicate }
+
 // Check classifies a span. Only a gap notice, or a shard's first span, may start after the cursor.
 func (c *FilterCursor) Check(span wire.Span, isGap bool) Verdict {
 	switch cursor := c.get(span.Shard); {

@@ -63,30 +63,33 @@ type Result struct {
 // Run simulates config and returns its first failure, a panic included. logOutput, if not nil,
 // receives the faults, the clients' events and the nodes' logs; it does not change the run.
 func Run(config Config, logOutput io.Writer) (Result, error) {
-	return runScenario(config, logOutput, func(s *Simulation) {
-		if !config.FaultsDuringStart {
-			s.waitUntilRepaired()
-		}
-		if config.IsUpgrading {
-			s.scheduleFinalization(s.world.DrawDuration(config.FaultPhase))
-		}
-		if config.MQTT.ClientCount > 0 {
-			s.startMQTTClients()
-		}
-		s.startWorkload()
-		for range config.ShutdownCount {
-			s.restartCluster()
-		}
-		if config.DiskFaultInterval > 0 {
-			s.scheduleDiskFaults()
-		}
-		s.runFaults()
-		s.checkLiveness()
-		if s.mqtt != nil {
-			s.checkMQTTClients()
-		}
-		s.waitUntilUpgraded()
-	})
+	return runScenario(config, logOutput, (*Simulation).runWorkloads)
+}
+
+func (s *Simulation) runWorkloads() {
+	config := &s.config
+	if !config.FaultsDuringStart {
+		s.waitUntilRepaired()
+	}
+	if config.IsUpgrading {
+		s.scheduleFinalization(s.world.DrawDuration(config.FaultPhase))
+	}
+	if config.MQTT.ClientCount > 0 {
+		s.startMQTTClients()
+	}
+	s.startWorkload()
+	for range config.ShutdownCount {
+		s.restartCluster()
+	}
+	if config.DiskFaultInterval > 0 {
+		s.scheduleDiskFaults()
+	}
+	s.runFaults()
+	s.checkLiveness()
+	if s.mqtt != nil {
+		s.checkMQTTClients()
+	}
+	s.waitUntilUpgraded()
 }
 
 // stopSignal unwinds a scenario after a failure.

@@ -31,9 +31,13 @@ func scaleDown[T int | uint64](count T) T {
 func TestSeeds(t *testing.T) { runSeeds(t, *seedCount, DrawConfig) }
 
 func runSeeds(t *testing.T, runCount uint64, drawConfig func(seed uint64) Config) {
+	runSeedsWith(t, runCount, (*Simulation).runWorkloads, drawConfig)
+}
+
+func runSeedsWith(t *testing.T, runCount uint64, scenario func(s *Simulation), drawConfig func(seed uint64) Config) {
 	if *replaySeed != 0 {
 		config := drawConfig(*replaySeed)
-		_, err := Run(config, os.Stdout)
+		_, err := runScenario(config, os.Stdout, scenario)
 		if t.Logf("%+v", config); err != nil {
 			t.Fatal(err)
 		}
@@ -50,7 +54,7 @@ func runSeeds(t *testing.T, runCount uint64, drawConfig func(seed uint64) Config
 					return
 				}
 				seed := *firstSeed + index**seedStep
-				result, err := Run(drawConfig(seed), nil)
+				result, err := runScenario(drawConfig(seed), nil, scenario)
 				if err != nil {
 					failureCount.Add(1)
 					t.Errorf("seed %d: %v\nreplay: go test ./internal/testing/sim -run '^%s$' -v -seed %d", seed, err, t.Name(), seed)

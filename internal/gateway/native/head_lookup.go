@@ -7,15 +7,16 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// headLookup delays a subscription with wire.StartLatest until its topic's head has been read through the log.
-// The head of a feed can lack messages that were acknowledged before the request.
+// headLookup delays a subscription that starts at the newest message until its topic's head has been read through the
+// log. The head of a feed can lack messages that were acknowledged before the request.
 type headLookup struct {
 	connection *connection
 	request    wire.Subscribe
+	open       func(request *wire.Subscribe, head wire.Position)
 }
 
-func (c *connection) startHeadLookup(request *wire.Subscribe) {
-	lookup := &headLookup{connection: c, request: *request}
+func (c *connection) startHeadLookup(request *wire.Subscribe, open func(*wire.Subscribe, wire.Position)) {
+	lookup := &headLookup{connection: c, request: *request, open: open}
 	lookup.request.Topic = bytes.Clone(request.Topic)
 	if c.headLookups == nil {
 		c.headLookups = make(map[uint32]*headLookup)
@@ -42,10 +43,9 @@ func (l *headLookup) HandleResult(_ ingress.Tag, status wire.Status, head wire.P
 	c.UpdateUsage()
 	switch status {
 	case wire.StatusAcknowledged:
-		l.request.After = head
 		// The token may have been replaced meanwhile.
 		if c.admitSubscribe(&l.request) {
-			c.subscribeTopic(&l.request)
+			l.open(&l.request, head)
 		}
 	case wire.StatusUnavailable:
 		// Any other subscription also waits for its shard.

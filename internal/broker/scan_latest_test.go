@@ -1,0 +1,87 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// scanLatest reads a shard from its start as a gateway does. It returns the messages as TOPIC:SEQUENCE.
+func (s purgedShard) scanLatest(t *testing.T, pattern, selected string) (messages []string, gapCount, resultCount int) {
+	b := &Broker{cluster: wire.Cluster{ShardCount: 1}, shards: make([]*shard, 1)}
+	request := scanRequest{latestOnly: filter.List{[]byte(selected)}}
+	request.Filter, request.Cursor = []byte(pattern), wire.ShardCursor{Generation: 1}
+	for ; request.Cursor.Offset < s.GetEndOffset(); resultCount++ {
+		result := b.scanState(s.Shard, request.Cursor, &request)
+		if result.Status != wire.FetchServed || result.Range.GetEnd() == request.Cursor {
+			t.Fatalf("the scan %+v gives %+v, expected progress", request, result)
+		}
+		if result.Gap != wire.GapNone {
+			gapCount++
+		}
+		for frames := result.Messages; len(frames) > 0; {
+			_, body, frameBytes, err := wire.SplitFrame(frames, wire.MaxPeerBodyBytes)
+			var message wire.FilterMessage
+			if err != nil || message.Decode(body) != nil {
+				t.Fatalf("the result %+v has a malformed message", result)
+			}
+			messages = append(messages, fmt.Sprintf("%s:%d", message.Topic, message.Position.Sequence))
+			frames = frames[frameBytes:]
+		}
+		request.Cursor, request.Check = result.Range.GetEnd(), result.Check
+	}
+	return messages, gapCount, resultCount
+}
+
+func TestLatestScanHasOnlyTheNewestMessageOfSelectedTopics(t *testing.T) {
+	// With more topics than a MatchFinder takes, the scan reads the stream.
+	for _, otherCount := range []int{0, 300, 5000} {
+		state := newPurgedShard()
+		for index := range otherCount {
+			state.publish(fmt.Sprintf("trip/other/%d", index), 1)
+		}
+		for range 2 {
+			for range 3000 {
+				state.publish("trip/1/location", 200)
+			}
+			state.publish("trip/1/event", 10)
+			state.publish("trip/2/location", 10)
+		}
+		for pattern, expected := range map[string][]string{
+			"trip/1/#":        {"trip/1/event:1", "trip/1/location:6000", "trip/1/event:2"},
+			"trip/+/location": {"trip/1/location:6000", "trip/2/location:2"},
+			"+/+/location":    {"trip/1/location:6000", "trip/2/location:2"},
+		} {
+			messages, gapCount, resultCount := state.scanLatest(t, pattern, "+/+/location")
+			if !slices.Equal(messages, expected) || gapCount > 0 || (otherCount < 5000 && resultCount > 1) {
+				t.Errorf("beside %d topics, the scan of %q has %v and %d gaps in %d results, expected %v and none",
+					otherCount, pattern, messages, gapCount, resultCount, expected)
+			}
+		}
+	}
+}
+
+func TestLatestScanReportsRemovalsOnlyOfOtherTopics(t *testing.T) {
+	for name, remove := range map[string]func(purgedShard){
+		"purge before the erasure": func(s purgedShard) { s.Apply(0, (&wire.PurgeCommand{Filter: []byte("#")}).Append(nil)) },
+		"purge":                    func(s purgedShard) { s.purgeAndErase("#") },
+		"expiry":                   func(s purgedShard) { s.advanceTime(70 * time.Second) },
+	} {
+		state := newPurgedShard()
+		for _, topic := range []string{"trip/1/location", "trip/2/location", "trip/2/event", "trip/1/location"} {
+			state.publish(topic, 10)
+		}
+		remove(state)
+		for pattern, expectedGapCount := range map[string]int{"trip/+/location": 0, "trip/1/#": 0, "trip/2/#": 1} {
+			messages, gapCount, _ := state.scanLatest(t, pattern, "trip/+/location")
+			if gapCount != expectedGapCount || messages != nil {
+				t.Errorf("after the %s, the scan of %q has %v and %d gaps, expected no message and %d",
+					name, pattern, messages, gapCount, expectedGapCount)
+			}
+		}
+	}
+}
