@@ -163,14 +163,6 @@ func publishJSONLine(
 	return conn.PublishAsync(ctx, pending.topic, message.Payload, pending.resolve, options...)
 }
 
-type failureRecord struct {
-	Outcome string `json:"outcome"`
-	Topic   string `json:"topic"`
-	// Position is that of the retained message, after a conflict.
-	Position string `json:"position,omitempty"`
-	Error    string `json:"error"`
-}
-
 type outcomePrinter struct {
 	options     *pubOptions
 	topic       string
@@ -193,12 +185,9 @@ func (p *outcomePrinter) print(outcome *pendingLine) {
 		p.printFailure(outcome)
 	case p.options.quiet:
 	case *p.options.json:
-		line := append(p.output.AvailableBuffer(), `{"outcome":"acknowledged"`...)
-		line = jsonline.AppendLocation(line, outcome.topic, outcome.position)
-		if p.options.condition != "" {
-			line = jsonline.AppendString(append(line, `,"expected_retained":`...), p.options.condition)
-		}
-		_, _ = p.output.Write(append(line, "}\n"...))
+		line := p.output.AvailableBuffer()
+		line = jsonline.AppendAcknowledgment(line, outcome.topic, outcome.position, p.options.condition)
+		_, _ = p.output.Write(append(line, '\n'))
 	default:
 		_, _ = p.output.Write(append(wire.AppendPositionText(p.output.AvailableBuffer(), outcome.position), '\n'))
 	}
@@ -213,11 +202,11 @@ func (p *outcomePrinter) printFailure(line *pendingLine) {
 		p.refusedCount++
 	}
 	if *p.options.json {
-		record := &failureRecord{Outcome: outcome, Topic: line.topic, Error: err.Error()}
+		record := &jsonline.Failure{Outcome: outcome, Topic: line.topic, Error: err.Error()}
 		if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && !conflict.Current.IsZero() {
 			record.Position = conflict.Current.String()
 		}
-		_ = printJSON(p.output, record)
+		_, _ = p.output.Write(append(record.Append(p.output.AvailableBuffer()), '\n'))
 	} else if p.refusedCount+p.unknownCount <= maxReportedFailureCount {
 		fmt.Fprintf(p.diagnostics, "line %d: %v\n", line.number, err)
 	}

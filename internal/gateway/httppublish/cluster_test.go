@@ -30,6 +30,12 @@ func TestMain(m *testing.M) { devclustertest.Main(m) }
 
 func getWebAddress(node *devcluster.Node) string { return strings.Split(node.WebSocketURL, "/")[2] }
 
+type outcomeLine struct {
+	Outcome, Position, Error string
+	Sequence                 uint64
+	mayBeDuplicate           bool
+}
+
 // rawClient sends requests on exactly one connection.
 type rawClient struct {
 	t      *testing.T

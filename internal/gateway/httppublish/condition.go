@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // preconditionFields are those of RFC 9110 section 13.1, and of WebDAV. A client that sends one takes a 200 as proof
@@ -20,7 +21,7 @@ func formatEntityTag(position wire.Position) string { return `"` + position.Stri
 // precondition gets 400, since 412 would tell the client that another publish has won.
 func (r *request) parseCondition() *failure {
 	for _, name := range preconditionFields {
-		for _, value := range r.header.Values(name) {
+		for _, value := range r.header[name] {
 			expected, _ := wire.ParsePosition(strings.Trim(value, `"`)) // The comparison below checks the syntax.
 			isSupported := (name == "If-Match" && !expected.IsZero() && value == formatEntityTag(expected)) ||
 				(name == "If-None-Match" && value == "*")
@@ -40,12 +41,11 @@ func (r *request) parseCondition() *failure {
 
 func (r *request) isConditional() bool { return r.flags&wire.PublishConditional != 0 }
 
-func (c *connection) sendConflict(current wire.Position, mayBeDuplicate bool) {
-	line := &outcomeLine{
-		Outcome: "refused", Topic: c.request.topic, Error: wire.DescribeConflict(current), mayBeDuplicate: mayBeDuplicate,
-	}
+func (c *connection) sendConflict(current wire.Position, deduplication field) {
+	line := &jsonline.Failure{Outcome: "refused", Topic: c.request.topic, Error: wire.DescribeConflict(current)}
+	entityTag := field{name: "ETag"}
 	if !current.IsZero() {
-		line.Position, line.entityTag = current.String(), formatEntityTag(current)
+		line.Position, entityTag.value = current.String(), formatEntityTag(current)
 	}
-	c.sendResponse(http.StatusPreconditionFailed, line)
+	c.sendResponse(http.StatusPreconditionFailed, line, entityTag, deduplication)
 }

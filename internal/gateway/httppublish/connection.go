@@ -30,9 +30,12 @@ type Server struct {
 	// AllowedOrigins lists the web pages that may send requests, or has "*".
 	AllowedOrigins []string
 
-	// line is the scratch space of a history, and empty between calls.
+	// line is the scratch space of a body, and empty between calls.
 	line   []byte
 	events eventCache
+	// date is the field Date of dateUnixSeconds.
+	date            string
+	dateUnixSeconds int64
 }
 
 type connection struct {
@@ -52,6 +55,8 @@ type connection struct {
 	// request is nil until its header is complete. publish is set from its admission to its outcome.
 	request *request
 	publish *publish
+	// publishTimer serves all publishes of the connection, and is nil before the first.
+	publishTimer *time.Timer
 	// stream is set while a subscription produces the response.
 	stream *messageStream
 	// isClosing means that the connection ends after the next response.
@@ -120,10 +125,11 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 		c.startRead()
 		return requestBytes
 	}
-	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(c.request.buildMessageHeaders())); refusal != nil {
+	headers := c.request.buildMessageHeaders()
+	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(headers)); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
 	} else {
-		c.startPublish(payload)
+		c.startPublish(headers, payload)
 	}
 	return requestBytes
 }
@@ -156,7 +162,7 @@ func (c *connection) beginRequest(data []byte) (isUpgrade bool) {
 	}
 	if r.method == http.MethodOptions {
 		c.isClosing = true
-		c.sendResponse(http.StatusNoContent, nil)
+		c.writeResponse(http.StatusNoContent, "", nil)
 		return false
 	}
 	c.authenticateRequest()
@@ -166,7 +172,7 @@ func (c *connection) beginRequest(data []byte) (isUpgrade bool) {
 // checkRequest refuses every page by default, also one from loopback or from the request's own host, which DNS
 // rebinding can produce. Browsers send Origin with each POST.
 func (s *Server) checkRequest(r *request) *failure {
-	if origins := r.header.Values("Origin"); len(origins) > 0 {
+	if origins := r.header["Origin"]; len(origins) > 0 {
 		if !eventloop.IsOriginListed(s.AllowedOrigins, origins[0]) {
 			return newFailure(http.StatusForbidden, "origin %.100q is not listed in --websocket-origin", origins[0])
 		}

@@ -99,10 +99,8 @@ func (e eventFormat) handleSilence() {
 // sendReconnect replaces a transient failure, since EventSource stops permanently at any status besides 200.
 func (c *connection) sendReconnect(failure *failure) {
 	c.isClosing = true
-	header := c.request.buildResponseHeader(http.StatusOK)
-	header.Set("Content-Type", eventStreamType)
 	body := appendNoticeData([]byte(retryField), jsonline.NewError(c.request.topic, failure.detail))
-	c.writeResponse(http.StatusOK, header, body)
+	c.writeResponse(http.StatusOK, eventStreamType, body)
 }
 
 func appendID(event []byte, position wire.Position) []byte {

@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // publishTimeout outlasts several failovers, and is below the timeouts of common HTTP clients and proxies.
@@ -24,22 +25,30 @@ type publish struct {
 	// attempt is the latest one. isBlocked is set from backpressure until ResumeProposals.
 	attempt              wire.Publish
 	isBlocked, isSending bool
-	timer                *time.Timer
 }
 
-func (c *connection) startPublish(payload []byte) {
+func (c *connection) startPublish(headers wire.Headers, payload []byte) {
 	p := &publish{connection: c}
 	p.producer = producer.New(producer.Config{Timeout: publishTimeout, HandleOutcome: p.handleOutcome})
 	message := producer.Request{
-		Topic: []byte(c.request.topic), Headers: c.request.buildMessageHeaders(), Payload: payload, Flags: c.request.flags,
+		Topic: []byte(c.request.topic), Headers: headers, Payload: payload, Flags: c.request.flags,
 	}
 	p.producerID = c.identifyMessage(&message)
 	p.heldBytes = len(message.Headers) + len(payload)
 	c.publish = p
 	c.UpdateUsage()
 	_, _ = p.producer.Add(p.getTime(), &message) // An empty producer accepts any request.
-	p.timer = time.AfterFunc(publishTimeout, func() { c.server.Post(p.sendAttempts) })
+	if c.publishTimer == nil {
+		c.publishTimer = time.AfterFunc(publishTimeout, func() { c.server.Post(c.pollPublish) })
+	}
 	p.sendAttempts()
+}
+
+// pollPublish may have been posted for an earlier publish, which does no harm.
+func (c *connection) pollPublish() {
+	if c.publish != nil {
+		c.publish.sendAttempts()
+	}
 }
 
 func (p *publish) getTime() time.Duration { return p.connection.server.Gateway.Clock.Now }
@@ -65,7 +74,7 @@ func (p *publish) sendAttempts() {
 		}
 	}
 	if !p.isResolved() {
-		p.timer.Reset(max(p.producer.GetDeadline()-p.getTime(), time.Millisecond))
+		p.connection.publishTimer.Reset(max(p.producer.GetDeadline()-p.getTime(), time.Millisecond))
 	}
 }
 
@@ -94,25 +103,18 @@ func (p *publish) abandon(cause string) { p.producer.AbandonAll(p.getTime(), err
 
 func (p *publish) handleOutcome(outcome producer.Outcome) {
 	c := p.connection
-	p.timer.Stop()
+	c.publishTimer.Stop()
 	c.publish = nil
-	mayBeDuplicate := string(outcome.Detail) == wire.IncompleteDeduplication
+	deduplication := field{name: deduplicationHeader}
+	if string(outcome.Detail) == wire.IncompleteDeduplication {
+		deduplication.value = wire.IncompleteDeduplication
+	}
 	if outcome.Kind == producer.Acknowledged {
-		line := &outcomeLine{
-			Outcome: "acknowledged", Topic: c.request.topic, Position: outcome.Position.String(),
-			Sequence: outcome.Position.Sequence, mayBeDuplicate: mayBeDuplicate,
-		}
-		if c.request.isConditional() {
-			line.ExpectedRetained = wire.FormatCondition(c.request.expectedRetained)
-		}
-		if c.request.flags&wire.PublishRetain != 0 && len(outcome.Request.Payload) > 0 {
-			line.entityTag = formatEntityTag(outcome.Position)
-		}
-		c.sendResponse(http.StatusOK, line)
+		c.sendAcknowledgment(&outcome, deduplication)
 		return
 	}
 	if outcome.Status == wire.StatusConditionFailed {
-		c.sendConflict(outcome.Position, mayBeDuplicate)
+		c.sendConflict(outcome.Position, deduplication)
 		return
 	}
 	// The shard has another message for the key, so it has accepted no earlier attempt either.
@@ -126,8 +128,22 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 		failure = newFailure(http.StatusServiceUnavailable, "%v", outcome.Err)
 	}
 	if outcome.Kind == producer.Unknown {
-		c.sendResponse(http.StatusGatewayTimeout, &outcomeLine{Outcome: "unknown", Topic: c.request.topic, Error: failure.detail})
+		line := &jsonline.Failure{Outcome: "unknown", Topic: c.request.topic, Error: failure.detail}
+		c.sendResponse(http.StatusGatewayTimeout, line)
 		return
 	}
 	c.sendFailure(failure)
+}
+
+func (c *connection) sendAcknowledgment(outcome *producer.Outcome, deduplication field) {
+	r, condition, entityTag := c.request, "", field{name: "ETag"}
+	if r.isConditional() {
+		condition = wire.FormatCondition(r.expectedRetained)
+	}
+	if r.flags&wire.PublishRetain != 0 && len(outcome.Request.Payload) > 0 {
+		entityTag.value = formatEntityTag(outcome.Position)
+	}
+	line := append(jsonline.AppendAcknowledgment(c.server.line, r.topic, outcome.Position, condition), '\n')
+	c.server.line = line[:0]
+	c.writeResponse(http.StatusOK, jsonType, line, entityTag, deduplication)
 }

@@ -71,7 +71,7 @@ func parseHeader(data []byte, scannedBytes int) (*request, *failure) {
 	return &request{
 		method: parsed.Method, host: parsed.Host, url: parsed.URL, header: parsed.Header, bodyBytes: parsed.ContentLength,
 		headerBytes: headerBytes, nextLineOffset: headerBytes, isLast: parsed.Close || !isHTTP11, isHTTP11: isHTTP11,
-		expectsContinue: isHTTP11 && strings.EqualFold(parsed.Header.Get("Expect"), "100-continue"),
+		expectsContinue: isHTTP11 && expectsContinue(parsed),
 	}, nil
 }
 
@@ -93,7 +93,7 @@ func (r *request) buildMessageHeaders() (headers wire.Headers) {
 		headers = headers.Add(wire.MessageExpiryHeader, r.expirySeconds)
 	}
 	for _, field := range forwardedFields {
-		for _, value := range r.header.Values(field.fieldName) {
+		for _, value := range r.header[field.fieldName] {
 			headers = headers.Add(field.headerName, value)
 		}
 	}
@@ -102,7 +102,8 @@ func (r *request) buildMessageHeaders() (headers wire.Headers) {
 
 // parseOperation sets the fields that describe the publish or the read.
 func (r *request) parseOperation(maxPayloadBytes int) *failure {
-	if scheme, token, _ := strings.Cut(r.header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	scheme, token, _ := strings.Cut(getField(r.header, "Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") {
 		r.token = strings.TrimSpace(token)
 	}
 	for _, endpoint := range readEndpoints {
@@ -115,6 +116,9 @@ func (r *request) parseOperation(maxPayloadBytes int) *failure {
 
 // parseQuery refuses an unknown parameter, since it may be the rest of a topic with an unescaped question mark.
 func (r *request) parseQuery() *failure {
+	if r.url.RawQuery == "" {
+		return nil
+	}
 	query, err := url.ParseQuery(r.url.RawQuery)
 	isValid := err == nil
 	for name, values := range query {
@@ -161,7 +165,7 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 	if queryFailure != nil {
 		return queryFailure
 	}
-	for _, encoding := range r.header.Values("Content-Encoding") {
+	for _, encoding := range r.header["Content-Encoding"] {
 		if encoding != "" && !strings.EqualFold(encoding, "identity") {
 			return newFailure(http.StatusUnsupportedMediaType,
 				"Content-Encoding is %.20q, expected none: subscribers get the body unchanged", encoding)
@@ -170,11 +174,11 @@ func (r *request) parsePublish(maxPayloadBytes int) *failure {
 	if failure := r.parseCondition(); failure != nil {
 		return failure
 	}
-	keys := r.header.Values("Idempotency-Key")
+	keys := r.header["Idempotency-Key"]
 	if len(keys) > 1 || len(keys) == 1 && (keys[0] == "" || len(keys[0]) > maxKeyBytes) {
 		return newFailure(http.StatusBadRequest, "Idempotency-Key must occur once, with 1 to %d bytes", maxKeyBytes)
 	}
-	r.idempotencyKey = r.header.Get("Idempotency-Key")
+	r.idempotencyKey = getField(r.header, "Idempotency-Key")
 	if r.bodyBytes > int64(maxPayloadBytes) {
 		return newSizeFailure(maxPayloadBytes)
 	}

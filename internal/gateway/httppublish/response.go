@@ -1,35 +1,26 @@
 package httppublish
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
+	"strconv"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
-// outcomeLine is the line that `hivelane pub --json` prints.
-type outcomeLine struct {
-	Outcome  string `json:"outcome"`
-	Topic    string `json:"topic"`
-	Position string `json:"position,omitempty"`
-	Sequence uint64 `json:"sequence,omitempty"`
-	Error    string `json:"error,omitempty"`
-	// ExpectedRetained echoes the condition of an acknowledged publish. A gateway of the previous release ignores one.
-	ExpectedRetained string `json:"expected_retained,omitempty"`
-	// entityTag, unless empty, is the response's ETag.
-	entityTag string
-	// mayBeDuplicate adds deduplicationHeader to the response.
-	mayBeDuplicate bool
-}
-
-// deduplicationHeader says that the shard may have lost an earlier request with the same Idempotency-Key.
-const deduplicationHeader = "Hivelane-Deduplication"
+const (
+	jsonType = "application/json"
+	// deduplicationHeader says that the shard may have lost an earlier request with the same Idempotency-Key.
+	deduplicationHeader = "Hivelane-Deduplication"
+	// usualHeaderBytes is a hint for the size of the buffer.
+	usualHeaderBytes = 256
+)
 
 // failure is the reason for which a request had no effect.
 type failure struct {
@@ -59,53 +50,37 @@ func (c *connection) sendFailure(failure *failure) {
 		c.sendReconnect(failure)
 		return
 	}
-	c.sendResponse(failure.statusCode, &outcomeLine{Outcome: "refused", Topic: c.request.topic, Error: failure.detail})
+	line := &jsonline.Failure{Outcome: "refused", Topic: c.request.topic, Error: failure.detail}
+	c.sendResponse(failure.statusCode, line)
 }
 
-// sendResponse ends the request in progress. line is nil for a CORS preflight request.
-func (c *connection) sendResponse(statusCode int, line *outcomeLine) {
-	var body bytes.Buffer
-	header := c.request.buildResponseHeader(statusCode)
-	if line != nil {
-		_ = json.NewEncoder(&body).Encode(line) // Strings and integers always encode.
-		if line.mayBeDuplicate {
-			header.Set(deduplicationHeader, wire.IncompleteDeduplication)
-		}
-		if line.entityTag != "" {
-			header.Set("ETag", line.entityTag)
-		}
-	}
-	c.writeResponse(statusCode, header, body.Bytes())
+// sendResponse ends the request in progress with a line that is no acknowledgment.
+func (c *connection) sendResponse(statusCode int, line *jsonline.Failure, fields ...field) {
+	c.writeResponse(statusCode, jsonType, append(line.Append(nil), '\n'), fields...)
 }
 
 // writeResponse ends the request in progress. It does not retain body.
-func (c *connection) writeResponse(statusCode int, header http.Header, body []byte) {
-	response := http.Response{
-		StatusCode: statusCode, ProtoMajor: 1, ProtoMinor: 1, Header: header,
-		Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)), Close: c.isClosing,
-		Request: &http.Request{Method: c.request.method},
+func (c *connection) writeResponse(statusCode int, contentType string, body []byte, fields ...field) {
+	r := c.request
+	output := c.appendHeader(c.Conn.Buffer(usualHeaderBytes+len(body)), statusCode, contentType, fields...)
+	if statusCode != http.StatusNoContent {
+		output = append(strconv.AppendInt(append(output, "Content-Length: "...), int64(len(body)), 10), lineEnd...)
 	}
-	output := bytes.NewBuffer(c.Conn.Buffer(len(body) + len(c.request.allowedOrigin)))
-	_ = response.Write(output) // A write to memory cannot fail.
-	c.Conn.Commit(output.Bytes(), stream.Normal)
-	c.finishResponse(c.request.read != nil && statusCode == http.StatusOK && !c.request.isEventSource)
+	if output = append(output, lineEnd...); r.method != http.MethodHead {
+		output = append(output, body...)
+	}
+	c.Conn.Commit(output, stream.Normal)
+	c.finishResponse(r.read != nil && statusCode == http.StatusOK && !r.isEventSource)
 }
 
 // writeStreamHeader begins a response of unknown length. Unless it is chunked, it must end with the connection.
 func (c *connection) writeStreamHeader(contentType string, isChunked bool) {
-	header := c.request.buildResponseHeader(http.StatusOK)
-	header.Set("Content-Type", contentType)
 	// By default, nginx holds a response until its buffer is full.
-	header.Set("X-Accel-Buffering", "no")
+	output := c.appendHeader(c.Conn.Buffer(usualHeaderBytes), http.StatusOK, contentType, field{"X-Accel-Buffering", "no"})
 	if isChunked {
-		header.Set("Transfer-Encoding", "chunked")
+		output = appendFields(output, field{"Transfer-Encoding", "chunked"})
 	}
-	if c.isClosing {
-		header.Set("Connection", "close")
-	}
-	output := bytes.NewBuffer(append(c.Conn.Buffer(len(c.request.allowedOrigin)), "HTTP/1.1 200 OK\r\n"...))
-	_ = header.Write(output) // A write to memory cannot fail.
-	c.Conn.Commit(append(output.Bytes(), lineEnd...), stream.Normal)
+	c.Conn.Commit(append(output, lineEnd...), stream.Normal)
 }
 
 // finishResponse ends the request in progress. A close discards what the kernel does not accept at once, so it waits
@@ -123,31 +98,59 @@ func (c *connection) finishResponse(mayBeLarge bool) {
 	}
 }
 
-func (r *request) buildResponseHeader(statusCode int) http.Header {
-	header := http.Header{"Content-Type": {"application/json"}, "X-Content-Type-Options": {"nosniff"}}
-	header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+// appendHeader appends the status line and the fields, except for those that frame the body.
+func (c *connection) appendHeader(output []byte, statusCode int, contentType string, fields ...field) []byte {
+	r := c.request
+	output = append(strconv.AppendInt(append(output, "HTTP/1.1 "...), int64(statusCode), 10), ' ')
+	output = append(append(output, http.StatusText(statusCode)...), lineEnd...)
+	output = appendFields(output,
+		field{"Content-Type", contentType}, field{"X-Content-Type-Options", "nosniff"}, field{"Date", c.server.formatDate()})
+	if c.isClosing {
+		output = appendFields(output, field{"Connection", "close"})
+	}
 	if r.allowedOrigin != "" {
-		header.Set("Access-Control-Allow-Origin", r.allowedOrigin)
-		header.Set("Access-Control-Expose-Headers", "ETag, "+deduplicationHeader+", "+possiblyStaleHeader)
+		output = appendFields(output, field{"Access-Control-Allow-Origin", r.allowedOrigin},
+			field{"Access-Control-Expose-Headers", "ETag, " + deduplicationHeader + ", " + possiblyStaleHeader})
 	}
 	allowedMethods := "POST, OPTIONS"
 	if r.read != nil {
-		allowedMethods = "GET, OPTIONS"
-		header.Set("Cache-Control", "no-store")
+		allowedMethods, output = "GET, OPTIONS", appendFields(output, field{"Cache-Control", "no-store"})
 	}
 	switch statusCode {
 	case http.StatusNoContent:
-		header.Set("Access-Control-Allow-Headers",
-			"Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Traceparent, Tracestate")
-		header.Set("Access-Control-Max-Age", "600")
+		output = appendFields(output, field{"Access-Control-Max-Age", "600"}, field{
+			"Access-Control-Allow-Headers",
+			"Authorization, Content-Type, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Traceparent, Tracestate",
+		})
 	case http.StatusUnauthorized:
-		header.Set("WWW-Authenticate", "Bearer")
+		output = appendFields(output, field{"WWW-Authenticate", "Bearer"})
 	case http.StatusMethodNotAllowed:
-		header.Set("Allow", allowedMethods)
+		output = appendFields(output, field{"Allow", allowedMethods})
 	case http.StatusUnsupportedMediaType:
-		header.Set("Accept-Encoding", "identity")
+		output = appendFields(output, field{"Accept-Encoding", "identity"})
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		header.Set("Retry-After", "1")
+		output = appendFields(output, field{"Retry-After", "1"})
 	}
-	return header
+	return appendFields(output, fields...)
+}
+
+// field belongs to a response. One with an empty value is omitted.
+type field struct{ name, value string }
+
+func appendFields(output []byte, fields ...field) []byte {
+	for _, f := range fields {
+		// Two values come from clients. Their parsers pass no line break, and this check keeps it so.
+		if f.value != "" && httpguts.ValidHeaderFieldValue(f.value) {
+			output = append(append(append(append(output, f.name...), ": "...), f.value...), lineEnd...)
+		}
+	}
+	return output
+}
+
+// formatDate formats each second once.
+func (s *Server) formatDate() string {
+	if now := time.UnixMicro(s.Gateway.Clock.UnixMicro); now.Unix() != s.dateUnixSeconds {
+		s.dateUnixSeconds, s.date = now.Unix(), now.UTC().Format(http.TimeFormat)
+	}
+	return s.date
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/jsonline"
 )
 
 // possiblyStaleHeader reports wire.Content.IsPossiblyStale.
@@ -19,22 +20,20 @@ func (c *connection) startRetainedRead() {
 
 func (c *connection) sendRetained(position wire.Position, encodedContent []byte) {
 	if position.IsZero() {
-		c.sendResponse(http.StatusNotFound, &outcomeLine{
+		c.sendResponse(http.StatusNotFound, &jsonline.Failure{
 			Outcome: "not_found", Topic: c.request.topic, Error: "the topic has no retained message",
 		})
 		return
 	}
 	var content wire.Content
 	_ = content.Decode(encodedContent) // A shard retains only valid content.
-	header := c.request.buildResponseHeader(http.StatusOK)
-	header.Set("Content-Type", selectContentType(content.Headers))
-	header.Set("ETag", formatEntityTag(position))
-	// The publisher chooses the payload and its type, so a browser must not run it as a page of this origin.
-	header.Set("Content-Security-Policy", "sandbox; default-src 'none'")
+	staleness := field{name: possiblyStaleHeader}
 	if content.IsPossiblyStale {
-		header.Set(possiblyStaleHeader, "true")
+		staleness.value = "true"
 	}
-	c.writeResponse(http.StatusOK, header, content.Payload)
+	// The publisher chooses the payload and its type, so a browser must not run it as a page of this origin.
+	c.writeResponse(http.StatusOK, selectContentType(content.Headers), content.Payload, staleness,
+		field{"ETag", formatEntityTag(position)}, field{"Content-Security-Policy", "sandbox; default-src 'none'"})
 }
 
 // selectContentType ignores a header that is no valid media type, since a publisher can store any bytes.

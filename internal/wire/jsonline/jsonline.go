@@ -1,4 +1,4 @@
-// Package jsonline defines the lines of `hivelane sub --json`, which the other commands and the HTTP reads share.
+// Package jsonline defines the lines of `hivelane sub --json` and `pub --json`, which other commands and HTTP share.
 // A line is one JSON object without a line break, whatever the message contains.
 //
 // The lines that are written once per message are appended directly, because reflection in encoding/json would cost
@@ -17,8 +17,8 @@ import (
 
 type text interface{ string | []byte }
 
-// AppendString appends value, which is valid UTF-8.
-func AppendString[Text text](line []byte, value Text) []byte {
+// appendString appends value, which is valid UTF-8.
+func appendString[Text text](line []byte, value Text) []byte {
 	const hexDigits = "0123456789abcdef"
 	line, start := append(line, '"'), 0
 	for index := range len(value) {
@@ -33,9 +33,9 @@ func AppendString[Text text](line []byte, value Text) []byte {
 	return append(append(line, value[start:]...), '"')
 }
 
-// AppendLocation appends the members topic, position and sequence, each after a comma.
-func AppendLocation(line []byte, topic string, position wire.Position) []byte {
-	line = append(AppendString(append(line, `,"topic":`...), topic), `,"position":"`...)
+// appendLocation appends the members topic, position and sequence, each after a comma.
+func appendLocation(line []byte, topic string, position wire.Position) []byte {
+	line = append(appendString(append(line, `,"topic":`...), topic), `,"position":"`...)
 	return strconv.AppendUint(append(wire.AppendPositionText(line, position), `","sequence":`...), position.Sequence, 10)
 }
 
@@ -52,10 +52,10 @@ type Message[Text text] struct {
 
 // Append appends the line.
 func (m *Message[Text]) Append(line []byte) []byte {
-	line = AppendLocation(append(line, `{"type":"message"`...), m.Topic, m.Position)
+	line = appendLocation(append(line, `{"type":"message"`...), m.Topic, m.Position)
 	line = append(m.Timestamp.UTC().AppendFormat(append(line, `,"timestamp":"`...), time.RFC3339Nano), '"')
 	if utf8.Valid(m.Payload) {
-		line = AppendString(append(line, `,"payload":`...), m.Payload)
+		line = appendString(append(line, `,"payload":`...), m.Payload)
 	} else {
 		line = append(base64.StdEncoding.AppendEncode(append(line, `,"payload_base64":"`...), m.Payload), '"')
 	}
@@ -66,7 +66,7 @@ func (m *Message[Text]) Append(line []byte) []byte {
 		line = append(line, `,"possibly_stale":true`...)
 	}
 	if len(m.Publisher) > 0 {
-		line = AppendString(append(line, `,"publisher":`...), m.Publisher)
+		line = appendString(append(line, `,"publisher":`...), m.Publisher)
 	}
 	if m.Headers != nil {
 		line = appendHeaders(line, m.Headers)
@@ -98,7 +98,7 @@ func appendHeaders[Text text](line []byte, headers iter.Seq2[Text, Text]) []byte
 			hasBinaryHeader = true
 			continue
 		}
-		line = AppendString(append(AppendString(append(line, prefix...), name), ','), value)
+		line = appendString(append(appendString(append(line, prefix...), name), ','), value)
 		prefix, suffix = `],[`, `]]`
 	}
 	line = append(line, suffix...)

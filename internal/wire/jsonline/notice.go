@@ -54,11 +54,13 @@ func NewError(topic, detail string) *Notice {
 }
 
 // Append appends the line.
-func (n *Notice) Append(line []byte) []byte {
+func (n *Notice) Append(line []byte) []byte { return appendByReflection(line, n) }
+
+func appendByReflection(line []byte, value any) []byte {
 	output := bytes.NewBuffer(line)
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(n) // Strings, integers and the times of a clock always encode.
+	_ = encoder.Encode(value) // Strings, integers and the times of a clock always encode.
 	return bytes.TrimSuffix(output.Bytes(), []byte{'\n'})
 }
 
