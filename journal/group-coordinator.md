@@ -68,6 +68,9 @@ With 1,000 groups on saturated CPUs, the first version paused for 2.5 and 3.2 s.
 The last cut the clients' CPU time from 89% to 65% of a core. The pause stayed within the noise, from 1.7 to 5.5 s: it follows how many members the surviving gateways get. Each member still has a feed of its own on every broker.
 
 The simulator's model (`group_model_test.go`) fails four scenarios if owners ignore the listed calls, and one without the standby connection.
+It missed one silent loss, in which a late acknowledgment of a batch moved a shard's cursor past another topic's unread messages. A scenario with steady traffic found that in 0 of 100 seeds
+with the fix undone, since a worker then always has deliveries beside its call. With bursts, and workers that leave before they have joined again, it does in 39 of 100.
+The model of removals finds RTY-1 in 20 of 20 seeds of the earlier code.
 
 ## Wrong guesses
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
-	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -131,8 +130,6 @@ func TestEvictedGroupGetsANoticeAlthoughItsLeasesRemain(t *testing.T) {
 	h.startWorker().closeMember(group.Left)
 	h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
 	h.startWorker().closeMember(group.Left)
-	eviction := wire.GroupCommand{Operation: wire.GroupEvict, GroupID: workGroupID}
-	homeShard := wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount)
-	h.runOnGateway(func() { h.gateway.Ingress.Propose(h, ingress.Tag{}, homeShard, eviction.Append(nil)) })
+	h.runOnGateway(func() { h.proposeToCoordinator(wire.GroupEvict) })
 	h.startWorker().expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")
 }

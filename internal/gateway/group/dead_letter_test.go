@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -92,19 +93,40 @@ func (h *harness) startSharedSubscription() *worker {
 	return w
 }
 
+// A lease is evicted within the window, and leaves its cursor. A coordinator refuses new groups instead, until the
+// messages before the group's cursors have expired.
 func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
-	h := newHarnessWithMemoryLimit(t, time.Hour, wire.MinPeerProtocolVersion, 4<<20)
-	h.publish(0, "older")
-	h.startSharedSubscription().closeMember(group.Left)
-	for round := 0; round < 80 && h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0; round++ {
-		h.abandonGroups(10)
+	const retention = time.Hour
+	for name, idleDuration := range map[string]time.Duration{"within the window": 0, "after it": 2 * retention} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarnessWithMemoryLimit(t, retention, 0, 4<<20)
+			h.publish(0, "older")
+			h.startSharedSubscription().closeMember(group.Left)
+			h.runFor(idleDuration)
+			isStored := func() bool { return h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0 || h.hasCoordinator() }
+			isRefused := false
+			for count := 0; count < 10_000 && isStored() && !isRefused; count++ {
+				r := h.startJoinAtEnd(fmt.Sprint("abandoned", count), false)
+				r.runFor(settleDuration)
+				r.closeMember(group.Left)
+				isRefused = r.result == wire.StatusSubjectQuota.String() && h.gateway.Groups.HasCoordinators()
+			}
+			h.runFor(10 * time.Second)
+			h.checkEqual("the group is stored", isStored(), h.gateway.Groups.HasCoordinators() && idleDuration == 0)
+			h.publish(0, "next")
+			w := h.startWorker()
+			h.runFor(time.Second)
+			if w.received[0].Gap != wire.GapNone {
+				w.finishBatch(wire.GroupAcknowledged, w.takeBatch()...)
+			}
+			w.expectBatch("next#1")
+		})
 	}
-	h.checkEqual("leases", h.countRecords(wire.GroupLeasePrefix+workGroupID), 0)
-	h.publish(0, "next")
-	w := h.startWorker()
-	h.runFor(time.Second)
-	w.finishBatch(wire.GroupAcknowledged, w.takeBatch()...)
-	w.expectBatch("next#1")
+}
+
+func (h *harness) hasCoordinator() bool {
+	state, _ := h.broker.FindLedState(wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount))
+	return state.GetGroups().Contains(workGroupID)
 }
 
 func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {

@@ -55,6 +55,15 @@ func TestPausedGatewayDoesNotUndoADeletion(t *testing.T) {
 	}
 }
 
+// deleteGroupOfLaterJoin follows a deletion. A join that a coordinator has confirmed only since is ordered after it,
+// and has created a new group.
+func (r *joinRecorder) deleteGroupOfLaterJoin(wasConfirmed bool) {
+	if !wasConfirmed && r.result == "confirmed" && r.gateway.Groups.HasCoordinators() {
+		r.closeMember(group.Left)
+		r.checkEqual("error", r.deleteGroup(), nil)
+	}
+}
+
 // The gateway is paused after each of the first steps of a join, which creates the group and acquires its leases.
 func TestPausedJoinDoesNotUndoADeletion(t *testing.T) {
 	for delay := time.Duration(0); delay < 5*time.Millisecond; delay += 100 * time.Microsecond {
@@ -62,15 +71,12 @@ func TestPausedJoinDoesNotUndoADeletion(t *testing.T) {
 			h := newHarness(t, 0, 0)
 			paused := h.addGateway()
 			h.publish(3, "stored")
-			paused.process.Call(func() {
-				_, _ = paused.gateway.Groups.Join(&worker{harness: paused, mayFail: true}, group.JoinRequest{
-					Filter: "job/+", Name: "work", Principal: "service", StartsAtEnd: true,
-					Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
-				})
-			})
-			h.world.RunUntil(time.Second, func() bool { return h.countRecords(wire.GroupMembersPrefix) > 0 })
+			join := paused.startJoinAtEnd("work", false)
+			h.waitUntilGroupIsStored()
 			h.runFor(delay)
+			wasConfirmed := join.result != ""
 			h.checkEqual("error", h.deleteGroupDuringPause(paused), nil)
+			join.deleteGroupOfLaterJoin(wasConfirmed)
 			h.checkEqual("records", h.countGroupRecords(), 0)
 			h.startWorker().expectBatch("stored#1")
 		})
@@ -85,22 +91,19 @@ func deleteGroupDuringSlowJoin(t *testing.T, delay time.Duration) int {
 	for shard := range shardCount {
 		h.publish(shard, "stored")
 	}
-	slow.process.Call(func() {
-		_, _ = slow.gateway.Groups.Join(&worker{harness: slow, mayFail: true}, group.JoinRequest{
-			Filter: "job/+", Name: "work", Principal: "service", StartsAtEnd: true,
-			Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
-		})
-	})
-	h.world.RunUntil(time.Second, func() bool { return h.countRecords(wire.GroupMembersPrefix) > 0 })
+	join := slow.startJoinAtEnd("work", false)
+	h.waitUntilGroupIsStored()
 	h.runFor(delay)
 	slow.process.Output = simnet.Bottleneck{BytesPerSecond: 100, PacketBytes: 16}
 	err := h.deleteGroup()
+	wasConfirmed := join.result != ""
 	if err != nil && strings.Contains(err.Error(), "connected members") {
 		return 0 // A renewal of the heartbeat has arrived in time.
 	}
 	h.checkEqual("error", err, nil)
 	slow.process.Output = simnet.Bottleneck{}
 	h.runFor(40 * time.Second)
+	join.deleteGroupOfLaterJoin(wasConfirmed)
 	recordCount := h.countGroupRecords()
 	w := h.startWorker()
 	w.grantCredit(shardCount, shardCount)
@@ -122,18 +125,36 @@ func TestDelayedCreationLeavesNoRecordAfterADeletion(t *testing.T) {
 func TestCreationOutlastsAConcurrentDeletion(t *testing.T) {
 	for delay := time.Duration(0); delay < 2*time.Millisecond; delay += 100 * time.Microsecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
+			h := newHarness(t, 0, 0)
 			h.publish(3, "stored")
-			h.world.Schedule(delay, func() {
-				for shard := range wire.ShardID(shardCount) {
-					for _, prefix := range []string{wire.GroupLeasePrefix, wire.GroupNamePrefix} {
-						deletion := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Key: []byte(prefix + group.ComputeID("job/+", "work"))}
-						h.process.Call(func() { h.gateway.Ingress.Propose(h, ingress.Tag{}, shard, deletion.Append(nil)) })
-					}
-				}
-			})
+			sendDeletion, expectedRecordCount := h.sendLeaseDeletions, shardCount+2
+			if h.gateway.Groups.HasCoordinators() {
+				sendDeletion, expectedRecordCount = func() { h.proposeToCoordinator(wire.GroupDelete) }, 1
+			}
+			h.world.Schedule(delay, func() { h.process.Call(sendDeletion) })
 			h.startWorker().expectBatch("stored#1")
-			h.checkEqual("records", h.countGroupRecords(), shardCount+2)
+			h.checkEqual("records", h.countGroupRecords(), expectedRecordCount)
 		})
 	}
+}
+
+func (h *harness) sendLeaseDeletions() {
+	for shard := range wire.ShardID(shardCount) {
+		for _, prefix := range []string{wire.GroupLeasePrefix, wire.GroupNamePrefix} {
+			deletion := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Key: []byte(prefix + workGroupID)}
+			h.gateway.Ingress.Propose(h, ingress.Tag{}, shard, deletion.Append(nil))
+		}
+	}
+}
+
+func (h *harness) proposeToCoordinator(operation wire.GroupOperation) {
+	command := wire.GroupCommand{Operation: operation, GroupID: workGroupID}
+	homeShard := wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount)
+	h.gateway.Ingress.Propose(h, ingress.Tag{}, homeShard, command.Append(nil))
+}
+
+// waitUntilGroupIsStored returns at the first write of a creation.
+func (h *harness) waitUntilGroupIsStored() {
+	isStored := func() bool { return h.countRecords(wire.GroupMembersPrefix)+h.countCoordinatedGroups() > 0 }
+	h.checkEqual("the group is stored", h.world.RunUntil(time.Second, isStored), true)
 }

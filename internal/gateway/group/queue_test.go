@@ -2,7 +2,6 @@ package group_test
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -53,19 +52,39 @@ func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
-	h := newHarness(t, 0, wire.MinPeerProtocolVersion)
-	h.runOnGateway(func() { h.gateway.Gateway.SetMemoryLimit(32 << 20) })
-	first, second := h.joinGroup("job/+", "first"), h.joinGroup("job/+", "second")
-	first.grantCredit(1, shardCount)
-	second.grantCredit(1, shardCount)
-	for shard := range 6 {
-		h.publish(shard, "running", "next", strings.Repeat("x", 1<<20))
-		h.runFor(time.Second)
+	causes := []string{"calls"}
+	if defaultVersion >= wire.Version6 {
+		causes = append(causes, "notices")
 	}
-	h.checkEqual("MiB of both members", strconv.Itoa((first.member.CountBufferedBytes()+second.member.CountBufferedBytes())>>20), 4)
-	first.closeMember(group.Left)
-	h.runFor(time.Second)
-	h.checkEqual("MiB of the remaining member", strconv.Itoa(second.member.CountBufferedBytes()>>20), 3)
+	for _, stalledBy := range causes {
+		t.Run(stalledBy, func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			h.runOnGateway(func() { h.gateway.Gateway.SetMemoryLimit(32 << 20) })
+			// A resumed member of a group that does not exist gets a notice.
+			isResumed := stalledBy == "notices"
+			first, second := h.startJoinAtEnd("first", isResumed), h.startJoinAtEnd("second", isResumed)
+			h.runFor(time.Second)
+			first.grantCredit(1, shardCount)
+			second.grantCredit(1, shardCount)
+			for shard := range 6 {
+				h.publish(shard, "running", "next", strings.Repeat("x", 1<<20))
+				h.runFor(time.Second)
+			}
+			expectedMiB := []int{4, 3}
+			if stalledBy == "calls" && h.gateway.Groups.HasCoordinators() {
+				expectedMiB = []int{0, 0} // Each topic reads its messages again after its call.
+			}
+			totalBytes := first.member.CountBufferedBytes() + second.member.CountBufferedBytes()
+			h.checkEqual("MiB of both members", totalBytes>>20, expectedMiB[0])
+			first.closeMember(group.Left)
+			h.runFor(time.Second)
+			h.checkEqual("MiB of the remaining member", second.member.CountBufferedBytes()>>20, expectedMiB[1])
+			if isResumed {
+				second.finishBatch(wire.GroupAcknowledged, second.expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")...)
+			}
+			h.checkEqual("messages of the remaining member", len(second.acknowledgeAll()), 18)
+		})
+	}
 }
 
 func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {

@@ -200,3 +200,60 @@ func TestGroupReplacesAPausedWorker(t *testing.T) {
 		g.expect(failover.MaxPause, 100)
 	})
 }
+
+func TestGroupOfSDKAndMQTTWorkersRepeatsNoSuccessInADeploy(t *testing.T) {
+	testGroup(t, nil, func(s *Simulation, g *groupService) {
+		g.maxHandlingTime = 10 * time.Millisecond
+		g.drawHandler = func() groupHandler {
+			return groupHandler{
+				usesMQTT: s.random.IntN(3) > 0, concurrency: chooseOne(s.random, 1, 4, 64),
+				requestsRetry: true, failureProbability: 0.02,
+			}
+		}
+		for range 3 {
+			g.replaceWorkers(500 * time.Millisecond)
+		}
+		if g.finish(); g.repeatedSuccessCount > 0 {
+			s.abortf("%d messages have succeeded again, expected none", g.repeatedSuccessCount)
+		}
+	})
+}
+
+// The gateways end their members during batch calls. Those workers report the calls late, and leave. Their successors
+// start together, so that a shard is released before its first owner has read it. The traffic comes in bursts, so that
+// a call can have all of a worker's deliveries.
+func TestGroupSkipsNothingAfterLateAcknowledgmentsOfBatchesInADeploy(t *testing.T) {
+	first, last := *firstScenarioSeed, *firstScenarioSeed+3*(*scenarioSeedCount)-1
+	testScenarioSeeds(t, first, last, func(config *Config) { config.ShardCount = 4 }, func(s *Simulation) {
+		g := newGroupService(s)
+		g.timeout, g.maxHandlingTime = wire.DefaultGroupTimeout, 10*time.Millisecond
+		g.drawHandler = func() groupHandler {
+			return groupHandler{
+				batchSize: 100, concurrency: chooseOne(s.random, 1, 1, 4), minHandlingTime: 50 * time.Millisecond,
+				requestsRetry: true, failureProbability: 0.1, maxFailureCount: 3, retryDelay: 2 * time.Second,
+			}
+		}
+		g.startConfirmedWorker()
+		for range 30 {
+			for range 2 {
+				s.runFor(300 * time.Millisecond)
+				for range 40 {
+					g.publish(fmt.Sprint("job/", s.random.IntN(groupTopicCount/2)))
+				}
+			}
+			s.runFor(s.world.DrawDuration(3 * 50 * time.Millisecond))
+			for _, gateway := range s.selectNodes(wire.RoleEgress) {
+				gateway.process.Call(gateway.engine.Groups.InterruptMembers)
+			}
+			s.runFor(chooseOne(s.random, time.Millisecond, time.Millisecond, 20*time.Millisecond))
+			for _, w := range slices.Clone(g.workers) {
+				w.stop()
+			}
+			s.runFor(300 * time.Millisecond)
+			for range 2 + s.random.IntN(2) {
+				g.startWorker()
+			}
+		}
+		g.finish()
+	})
+}

@@ -13,7 +13,10 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-const groupName = "dispatch"
+const (
+	groupName       = "dispatch"
+	groupTopicCount = 40
+)
 
 // groupService is a consumer group with its workload. It checks the order and the fencing tokens of each delivery.
 type groupService struct {
@@ -21,8 +24,9 @@ type groupService struct {
 	workers []*groupWorker
 	// maxHandlingTime bounds one call of a worker's handler, and timeout is the members' limit for it.
 	maxHandlingTime, timeout time.Duration
-	// handler is that of the next workers.
-	handler groupHandler
+	// handler is that of the next workers, unless drawHandler is set.
+	handler     groupHandler
+	drawHandler func() groupHandler
 	// Every call fails that has the first message of poisonTopic, or starts while isDependencyDown.
 	poisonTopic      string
 	isDependencyDown bool
@@ -40,6 +44,8 @@ type groupService struct {
 	gapCounts            map[wire.ShardID]int
 	poisonAttempts       []uint16
 	groupModel
+	// removals is nil in a scenario with other causes of gaps. A notice then excuses every message of its shards.
+	removals *removalModel
 }
 
 type shardToken struct {
@@ -67,7 +73,8 @@ func (g *groupService) isPoison(key topicPosition) bool {
 // recordStart checks a message that w passes to its handler.
 func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 	s, key := g.sim, getMessageKey(message)
-	if holder := g.tokenHolders[shardToken{message.Shard, message.Token}]; holder != nil && holder != w {
+	holder := g.tokenHolders[shardToken{message.Shard, message.Token}]
+	if holder != nil && holder != w && !message.Token.IsZero() {
 		s.failf("two workers have the fencing token %s of shard %d", message.Token, message.Shard)
 	}
 	g.tokenHolders[shardToken{message.Shard, message.Token}] = w
@@ -75,7 +82,7 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 		g.poisonAttempts = append(g.poisonAttempts, message.Attempt)
 	}
 	if message.Gap == wire.GapNone {
-		g.checkOrder(key, message.Shard, w)
+		g.checkOrder(key, w)
 		g.checkCallStart(w, message)
 		return
 	}
@@ -86,14 +93,18 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 	for shard := 0; message.Gap == wire.GapNoCheckpoint && shard < s.config.ShardCount; shard++ {
 		g.gapCounts[wire.ShardID(shard)]++
 	}
-	if !s.mayHaveGap(message.Gap) {
-		s.failf("the group got a gap (%s) on shard %d without a cause", message.Gap, message.Shard)
-	}
+	g.checkNoticeCause(message)
 }
 
 func (g *groupService) recordEnd(message *wire.GroupMessage, hasFailed bool) {
 	switch _, found := g.finishedAt[getMessageKey(message)]; {
 	case hasFailed:
+	case message.Gap != wire.GapNone:
+		for shard := range message.GetGapShards().All {
+			if g.removals != nil {
+				g.removals.noticedAt[shard] = g.sim.world.Now()
+			}
+		}
 	case found:
 		g.repeatedSuccessCount++
 	default:
@@ -102,18 +113,25 @@ func (g *groupService) recordEnd(message *wire.GroupMessage, hasFailed bool) {
 }
 
 // checkOrder fails unless a handler has succeeded with the topic's previous message, or has it in the same call.
-func (g *groupService) checkOrder(key topicPosition, shard wire.ShardID, w *groupWorker) {
+func (g *groupService) checkOrder(key topicPosition, w *groupWorker) {
 	w.batchKeys[key] = true
 	if _, found := g.startedAt[key]; found {
 		g.repetitionCount++
 	} else {
 		g.startedAt[key] = g.sim.world.Now()
 	}
-	previous := key
-	previous.position.Sequence--
-	_, isFinished := g.finishedAt[previous]
-	if previous.position.Sequence > 0 && !isFinished && !w.batchKeys[previous] && !g.isPoison(previous) && g.gapCounts[shard] == 0 {
-		g.sim.failf("%v is delivered before its predecessor is handled", key)
+	for previous := key; previous.position.Sequence > 1; {
+		previous.position.Sequence--
+		if _, isFinished := g.finishedAt[previous]; isFinished || w.batchKeys[previous] || g.isPoison(previous) {
+			return
+		}
+		if !g.isLossNoticed(previous) {
+			g.sim.failf("%v is delivered before %v is handled or has a gap notice", key, previous)
+		}
+		if g.removals == nil || g.removals.skipped[previous] {
+			return
+		}
+		g.removals.skipped[previous] = true
 	}
 }
 
@@ -133,7 +151,7 @@ func (g *groupService) startPublishing(drawInterval func() time.Duration) {
 	var publishNext func()
 	publishNext = func() {
 		if g.isPublishing {
-			g.publish(fmt.Sprint("job/", g.sim.random.IntN(40)))
+			g.publish(fmt.Sprint("job/", g.sim.random.IntN(groupTopicCount)))
 			g.sim.world.Schedule(drawInterval(), publishNext)
 		}
 	}
@@ -143,7 +161,7 @@ func (g *groupService) startPublishing(drawInterval func() time.Duration) {
 func (g *groupService) findUnhandled() (key topicPosition, found bool) {
 	for _, key := range g.acknowledged {
 		_, isFinished := g.finishedAt[key]
-		if !isFinished && !g.isPoison(key) && g.gapCounts[g.sim.findShard([]byte(key.topic))] == 0 {
+		if !isFinished && !g.isPoison(key) && !g.isLossNoticed(key) {
 			return key, true
 		}
 	}
@@ -323,6 +341,18 @@ func drawGroupHandler(s *Simulation) groupHandler {
 }
 
 func runGroupScenario(s *Simulation) {
+	runGroupScenarioWithHandlers(s, func() groupHandler { return drawGroupHandler(s) })
+}
+
+func runMixedGroupScenario(s *Simulation) {
+	runGroupScenarioWithHandlers(s, func() groupHandler {
+		handler := drawGroupHandler(s)
+		handler.usesMQTT, handler.retryDelay = s.random.IntN(2) == 0, chooseOne(s.random, 0, 3*time.Second)
+		return handler
+	})
+}
+
+func runGroupScenarioWithHandlers(s *Simulation, drawHandler func() groupHandler) {
 	s.waitUntilRepaired()
 	g := newGroupService(s)
 	g.timeout, g.permitsOverlaps = wire.DefaultGroupTimeout, true
@@ -335,7 +365,7 @@ func runGroupScenario(s *Simulation) {
 		}
 		s.world.Schedule(s.world.DrawDuration(time.Second), changeWorkers)
 		if len(g.workers) < 1+s.random.IntN(5) {
-			g.startWorkerWithHandler(drawGroupHandler(s))
+			g.startWorkerWithHandler(drawHandler())
 			return
 		}
 		switch w := chooseOne(s.random, g.workers...); s.random.IntN(4) {
@@ -358,13 +388,17 @@ func runGroupScenario(s *Simulation) {
 
 var groupSeedCount = flag.Uint64("group-seeds", scaleDown[uint64](20), "number of seeds of TestGroupsUnderFaults; -run selects one to replay")
 
-func TestGroupsUnderFaults(t *testing.T) {
+func TestGroupsUnderFaults(t *testing.T) { testGroupSeeds(t, runGroupScenario) }
+
+func TestGroupsWithMQTTMembersUnderFaults(t *testing.T) { testGroupSeeds(t, runMixedGroupScenario) }
+
+func testGroupSeeds(t *testing.T, scenario func(s *Simulation)) {
 	for seed := range *groupSeedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			config := DrawConfig(seed)
 			config.FaultsDuringStart = false
-			if _, err := runScenario(config, nil, runGroupScenario); err != nil {
+			if _, err := runScenario(config, nil, scenario); err != nil {
 				t.Error(err)
 			}
 		})

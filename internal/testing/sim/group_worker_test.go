@@ -21,6 +21,12 @@ type groupHandler struct {
 	requestsRetry bool
 	// failureProbability is 1 for a broken worker.
 	failureProbability float64
+	// maxFailureCount, unless it is 0, ends the random failures of a message before it becomes a dead letter.
+	maxFailureCount uint16
+	// retryDelay is what a retry asks for, or 0 for the backoff.
+	retryDelay time.Duration
+	// usesMQTT joins by $share, without batches and assignments.
+	usesMQTT bool
 	// tracksAssignment checks each message against the calls of an assignment handler.
 	tracksAssignment bool
 }
@@ -32,6 +38,8 @@ type groupWorker struct {
 	service                    *groupService
 	state                      *clientcore.Subscription
 	handledCount, runningCount int
+	// share replaces core and state if usesMQTT.
+	share *shareConnection
 	// batchKeys has the messages of the latest call.
 	batchKeys      map[topicPosition]bool
 	assignedShards map[int]bool
@@ -40,6 +48,9 @@ type groupWorker struct {
 }
 
 func (g *groupService) startWorker(servers ...*node) *groupWorker {
+	if g.drawHandler != nil {
+		return g.startWorkerWithHandler(g.drawHandler(), servers...)
+	}
 	return g.startWorkerWithHandler(g.handler, servers...)
 }
 
@@ -50,6 +61,12 @@ func (g *groupService) startWorkerWithHandler(handler groupHandler, servers ...*
 	w := &groupWorker{client: &client{sim: s, process: process}, groupHandler: handler, service: g}
 	if servers == nil {
 		servers = s.selectNodes(wire.RoleEgress)
+	}
+	g.workers = append(g.workers, w)
+	if w.usesMQTT {
+		w.tracksAssignment = false
+		w.dialShare(chooseOne(s.random, servers...))
+		return w
 	}
 	w.sockets.process, w.process.Machine = w.process, w.client
 	w.core = clientcore.New(clientcore.Config{
@@ -67,7 +84,6 @@ func (g *groupService) startWorkerWithHandler(handler groupHandler, servers ...*
 	}
 	w.core.GrantCredit(w.state, w.batchSize, w.concurrency)
 	w.process.Call(func() {})
-	g.workers = append(g.workers, w)
 	return w
 }
 
@@ -86,6 +102,10 @@ func (g *groupService) forgetWorker(w *groupWorker) {
 func (w *groupWorker) stop() {
 	w.service.forgetWorker(w)
 	w.isStopping = true
+	if w.usesMQTT {
+		w.process.Call(w.share.leave)
+		return
+	}
 	w.process.Call(func() {
 		w.core.DrainMember(w.state)
 		w.startCalls()
@@ -126,43 +146,52 @@ func (w *groupWorker) startCalls() {
 			w.core.FinishBatch(w.process.Clock.Now, w.state, batch, wire.GroupAcknowledged, 0)
 			continue
 		}
-		w.runningCount++
-		w.startCall(batch)
-	}
-}
-
-func (w *groupWorker) startCall(batch *clientcore.GroupBatch) {
-	s, g := w.sim, w.service
-	w.batchKeys = make(map[topicPosition]bool)
-	hasFailed := g.isDependencyDown || w.failureProbability > 0 && s.random.Float64() < w.failureProbability
-	for index := range batch.Messages {
-		g.recordStart(w, &batch.Messages[index])
-		hasFailed = hasFailed || g.isPoison(getMessageKey(&batch.Messages[index]))
-	}
-	if !w.isHung {
-		s.world.Schedule(w.minHandlingTime+s.world.DrawDuration(g.maxHandlingTime), func() {
-			w.process.Call(func() { w.finishCall(batch, hasFailed) })
+		w.startCall(batch.Messages, func(hasFailed bool) {
+			outcome, delay := wire.GroupAcknowledged, time.Duration(0)
+			if hasFailed {
+				outcome, delay = wire.GroupFailed, w.retryDelay
+			}
+			w.core.FinishBatch(w.process.Clock.Now, w.state, batch, outcome, delay)
+			w.startCalls()
 		})
 	}
 }
 
-func (w *groupWorker) finishCall(batch *clientcore.GroupBatch, hasFailed bool) {
-	g, outcome := w.service, wire.GroupFailed
-	for index := range batch.Messages {
-		g.recordEnd(&batch.Messages[index], hasFailed)
-		g.recordCallEnd(w, &batch.Messages[index])
+// startCall calls sendResult when the handler has returned.
+func (w *groupWorker) startCall(messages []wire.GroupMessage, sendResult func(hasFailed bool)) {
+	s, g := w.sim, w.service
+	w.runningCount++
+	w.batchKeys = make(map[topicPosition]bool)
+	isSpared := func(message wire.GroupMessage) bool {
+		return w.maxFailureCount > 0 && message.Attempt > w.maxFailureCount
+	}
+	mayFail := w.failureProbability > 0 && !slices.ContainsFunc(messages, isSpared)
+	hasFailed := g.isDependencyDown || (mayFail && s.random.Float64() < w.failureProbability)
+	for index := range messages {
+		g.recordStart(w, &messages[index])
+		hasFailed = hasFailed || g.isPoison(getMessageKey(&messages[index]))
+	}
+	if !w.isHung {
+		s.world.Schedule(w.minHandlingTime+s.world.DrawDuration(g.maxHandlingTime), func() {
+			w.process.Call(func() { w.finishCall(messages, hasFailed, sendResult) })
+		})
+	}
+}
+
+func (w *groupWorker) finishCall(messages []wire.GroupMessage, hasFailed bool, sendResult func(hasFailed bool)) {
+	for index := range messages {
+		w.service.recordEnd(&messages[index], hasFailed)
+		w.service.recordCallEnd(w, &messages[index])
 	}
 	switch {
 	case !hasFailed:
-		outcome = wire.GroupAcknowledged
-		w.handledCount += len(batch.Messages)
+		w.handledCount += len(messages)
 	case !w.requestsRetry:
 		w.sim.world.Schedule(0, w.crash)
 		return
 	}
 	w.runningCount--
-	w.core.FinishBatch(w.process.Clock.Now, w.state, batch, outcome, 0)
-	w.startCalls()
+	sendResult(hasFailed)
 }
 
 func (w *groupWorker) crash() {
