@@ -368,7 +368,8 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 		check(t, err)
 		return token
 	}
-	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Credentials: directory})
+	// Each of three shards stores every checkpoint, and so applies its limit to all of a subject's.
+	cluster := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 3, Credentials: directory})
 	ann := connectTo(t, cluster, client.WithTLS(tlsConfig), client.WithToken(signToken("ann", "a/#")))
 	bob := connectTo(t, cluster, client.WithTLS(tlsConfig), client.WithToken(signToken("bob", "a/#")))
 	ctx, cancel := context.WithTimeout(t.Context(), clusterTimeout)
@@ -392,9 +393,10 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 		check(t, subscription.SaveCheckpoint(ctx))
 	}
 
-	cursor := mustSubscribe(t, ann, "a/#", client.WithPartition(0, 32)).Cursor()
+	cursor := mustSubscribe(t, ann, "a/#", client.WithPartition(0, 3)).Cursor()
 	saveAs := func(conn *client.Conn, name string) error {
-		named := mustSubscribe(t, conn, "a/#", client.WithPartition(0, 32), client.WithCheckpoint(name), client.WithCheckpointInterval(0))
+		named := mustSubscribe(t, conn, "a/#", client.WithPartition(0, 3),
+			client.WithCheckpoint(name), client.WithCheckpointInterval(0))
 		defer named.Close()
 		return named.SaveCheckpointAt(ctx, cursor)
 	}

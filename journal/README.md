@@ -64,6 +64,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [wildcards](wildcards.md) | Thousands of wide filters in a failover: jobs, the prefix index, small pins and limits | |
 | [shard-keys](shard-keys.md) | One shard for a narrow wildcard, and 100,000 such sessions against exact topics | |
 | [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-coordinator; group-delivery: the delivery window |
+| [checkpoint-homes](checkpoint-homes.md) | All cursors of a checkpoint in one record, on three shards | |
 | [group-coordinator](group-coordinator.md) | A coordinator in one home shard, and order per topic | |
 | [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |

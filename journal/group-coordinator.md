@@ -86,5 +86,4 @@ The model of removals finds RTY-1 in 20 of 20 seeds of the earlier code.
 - Joins are paced only by `grantsPerPoll`. While one subject joins 896 groups, other clients of its gateway wait up to 322 ms, where the released binary has 77 ms (`group_joins_delay_other_clients.py`, limit 500 ms). Without that bound it was 403 ms, and once 1,009 ms on shared CPUs.
 - An idle member costs four log entries per second, where an idle group cost almost none.
 - A group is evicted only once its messages have expired. Before, a shard kept the cursor of an evicted lease in 20 bytes.
-- Checkpoints still have a record on each shard. They have no members, so a failover costs them no lease.
 - The standby connection only keeps the member alive. Taking it as the next connection would save the handshake too.

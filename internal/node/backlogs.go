@@ -19,7 +19,7 @@ type backlogMeasurement struct {
 	consumer *admin.Consumer
 	// cursorKey names the record with the consumer's cursor.
 	cursorKey string
-	// progress replaces it for a group with a coordinator.
+	// progress replaces it for a group with a coordinator, and for the shards that it has of a checkpoint.
 	progress map[wire.ShardID]shardSummary
 	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
@@ -62,6 +62,9 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		}
 		for span := range wire.Spans(value).All() {
 			m.pending.Offset = convertToOffset(span.GetEnd())
+		}
+		if summary, found := m.progress[id]; found {
+			m.pending.Offset = convertToOffset(summary.cursor)
 		}
 		return
 	}

@@ -124,6 +124,10 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 
 // addConsumerRecord adds what record says of a consumer, if anything. byKey is indexed by the keys without their prefixes.
 func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo, shard admin.ShardProgression) {
+	if key, found := strings.CutPrefix(record.Key, wire.CheckpointRecordPrefix); found {
+		addCheckpointRecord(byKey, key, record.Value)
+		return
+	}
 	for _, kind := range consumerRecords {
 		key, found := strings.CutPrefix(record.Key, kind.prefix)
 		if !found {
@@ -144,6 +148,27 @@ func addConsumerRecord(byKey map[string]admin.Consumer, record topic.RecordInfo,
 			consumer.Name, consumer.Filter, consumer.Subject = name.Name, name.Filter, name.Subject
 		}
 		byKey[key] = consumer
+	}
+}
+
+// addCheckpointRecord keeps the longest progress among a checkpoint's homes, since a re-created one lacks cursors.
+func addCheckpointRecord(byKey map[string]admin.Consumer, key string, value []byte) {
+	var record wire.CheckpointRecord
+	if record.Decode(value) != nil {
+		return
+	}
+	progress := encodeProgressSummary(func(yield func(wire.ShardID, wire.ShardProgress) bool) {
+		for _, cursor := range record.Cursors {
+			if !yield(cursor.Shard, wire.ShardProgress{Cursor: cursor.GetEnd()}) {
+				return
+			}
+		}
+	})
+	if listed := byKey[key]; len(progress) > len(listed.Progress) {
+		byKey[key] = admin.Consumer{
+			Type: admin.ConsumerCheckpoint, ID: hex.EncodeToString([]byte(key)), Progress: progress,
+			Name: record.Name.Name, Filter: record.Name.Filter, Subject: record.Name.Subject, CursorShards: listed.CursorShards,
+		}
 	}
 }
 

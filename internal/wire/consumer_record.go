@@ -5,7 +5,7 @@ import "time"
 // A consumer is a consumer group or a checkpoint. The key of each of its records is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
 const (
-	// GroupLeasePrefix and CheckpointPrefix name the record with the consumer's cursor, on every shard.
+	// GroupLeasePrefix and CheckpointPrefix name the record with the consumer's cursor, on every shard, before Version6.
 	GroupLeasePrefix = "group/lease/"
 	CheckpointPrefix = "checkpoint/"
 	// GroupMembersPrefix names a group's membership record, on one shard.

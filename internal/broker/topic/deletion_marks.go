@@ -28,6 +28,14 @@ func (d *deletionMarks) findMark(keyHash uint64) (index int) {
 	return slices.IndexFunc(d.marks, func(mark deletionMark) bool { return mark.keyHash == keyHash })
 }
 
+// findVersion returns a version that no deletion of key follows.
+func (d *deletionMarks) findVersion(key []byte) uint64 {
+	if index := d.findMark(hashMarkedKey(key)); index >= 0 {
+		return d.marks[index].version
+	}
+	return d.droppedVersion
+}
+
 func (d *deletionMarks) addMark(added deletionMark) {
 	if index := d.findMark(added.keyHash); index >= 0 {
 		d.marks = slices.Delete(d.marks, index, index+1)
@@ -46,10 +54,7 @@ func (s *Shard) isValidFence(key []byte, fence wire.RecordVersion) bool {
 	if !fence.IsFence() {
 		return false
 	}
-	oldest, newest := s.makeFence(s.deletions.droppedVersion), s.makeFence(s.records.lastVersion)
-	if index := s.deletions.findMark(hashMarkedKey(key)); index >= 0 {
-		oldest = s.makeFence(s.deletions.marks[index].version)
-	}
+	oldest, newest := s.makeFence(s.deletions.findVersion(key)), s.makeFence(s.records.lastVersion)
 	return fence.Epoch == newest.Epoch && oldest.Sequence <= fence.Sequence && fence.Sequence <= newest.Sequence
 }
 

@@ -165,7 +165,10 @@ func (s *Shard) isUnappliedVersion(version wire.RecordVersion) bool {
 
 func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {
 	switch command.Operation {
-	case wire.RecordPut, wire.RecordSwap:
+	case wire.RecordPut, wire.RecordSwap, wire.RecordChangeCheckpoint:
+		if command.Operation == wire.RecordChangeCheckpoint && wire.IsCheckpointDeletion(command.Value) {
+			return 0
+		}
 		stored := s.records.byKey[string(command.Key)]
 		storedBytes := stored.getUsage().bytes
 		writtenBytes := int64(len(command.Key)+len(command.Owner)+len(command.Value)+len(command.WillTopic)) + entryOverheadBytes

@@ -166,6 +166,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return wire.StatusAcknowledged, wire.ShardCursor{Generation: s.config.Generation}.ConvertToPosition(), nil
 	case wire.RecordPin:
 		return s.applyPin(command.ConvertToPin()), wire.Position{}, nil
+	case wire.RecordChangeCheckpoint:
+		return s.changeCheckpoint(&command)
 	case wire.RecordEvictLease:
 		return s.evictLease(&command), wire.Position{}, nil
 	case wire.RecordGetWithAge:
@@ -249,6 +251,8 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		renewed.request, renewed.expiresAt = command.Request, expiresAt
 		renewed.setHold(command, s.now)
 		s.records.replace(record, &renewed)
+	case s.isObsoleteCursorWrite(command):
+		return wire.StatusConflict
 	case record == nil && s.isConvertedMembership(command.Key):
 		return wire.StatusRateLimit
 	case record == nil && command.WillFlags&wire.RecordChecksMark != 0 && s.expiryMarks.find(command.Key) >= 0:

@@ -20,6 +20,7 @@ func (s *Shard) isKnownKind(kind wire.CommandKind) bool {
 var version6RecordOperations = []wire.RecordOperation{
 	wire.RecordListRetainedByHash,
 	wire.RecordGetOrLoss,
+	wire.RecordChangeCheckpoint,
 	wire.RecordReadRetained,
 	wire.RecordFindHistory,
 }

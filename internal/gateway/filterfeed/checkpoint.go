@@ -1,10 +1,8 @@
 package filterfeed
 
 import (
-	"crypto/sha256"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -13,18 +11,11 @@ const (
 	// checkpointLifetime far exceeds the retention window, so that a service that returns late is told
 	// which shards have a gap.
 	checkpointLifetime = 7 * 24 * time.Hour
-	// maxCheckpointCount limits the checkpoints of one principal. Each takes about 300 bytes on every shard.
+	// maxCheckpointCount limits the checkpoints of one principal on one shard.
 	maxCheckpointCount = 4096
 	// checkpointRetryDelay paces the reads of an unavailable shard.
 	checkpointRetryDelay = 100 * time.Millisecond
 )
-
-// makeCheckpointKey hashes the names, since every shard stores the key. Connections without a token share their names.
-func makeCheckpointKey(principal, filter, name []byte) []byte {
-	subject := fairshare.DecodePrincipal(principal).Subject
-	digest := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, subject), filter), name))
-	return append([]byte(wire.CheckpointPrefix), digest[:]...)
-}
 
 // proposeRecord answers backpressure as StatusBusy, since failures are repeated.
 func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command wire.Command) {
@@ -35,10 +26,11 @@ func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command
 	}
 }
 
-// checkpointLoad reads the stored cursors of a subscription. After the confirmation, each shard starts when its own is read.
+// checkpointLoad reads the stored cursors of a subscription. A shard for which no home has one is asked itself, for its
+// oldest message or its cursor from before wire.Version6. After the confirmation, each starts when it has answered.
 type checkpointLoad struct {
 	subscription *Subscription
-	key          []byte
+	id           checkpointID
 	pendingCount int
 	// precedesConfirmation is set if the client has no cursor yet. Its confirmation has the storedStarts, so that its
 	// first cursor states where it starts.
@@ -112,16 +104,30 @@ func (l *checkpointLoad) start() {
 		l.isOverdue = true
 		l.deliverStarts()
 	})
-	for _, shard := range shards {
-		l.readCursor(shard)
+	if len(shards) == 0 {
+		return
 	}
+	l.readHomes(func(cursors map[wire.ShardID]wire.Span) {
+		for _, shard := range shards {
+			if stored, found := cursors[shard]; found {
+				l.pendingCount--
+				l.useCursor(stored)
+			}
+		}
+		for _, shard := range shards {
+			if _, found := cursors[shard]; !found {
+				l.readCursor(shard)
+			}
+		}
+		l.deliverStarts()
+	})
 }
 
 func (l *checkpointLoad) readCursor(shard wire.ShardID) {
 	if s := l.subscription; !s.isClosed {
 		t := s.feed.tier
 		t.proposeRecord(l, shard, &wire.RecordCommand{
-			Operation: wire.RecordGetOrStart, Key: l.key, Filter: []byte(s.feed.filter),
+			Operation: wire.RecordGetOrStart, Key: l.id.makeKey(wire.CheckpointPrefix), Filter: []byte(s.feed.filter),
 		})
 	}
 }
@@ -143,16 +149,20 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 		value = nil
 	}
 	for stored := range wire.Spans(value).All() {
-		if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
-			l.oldestGeneration = stored.Generation
-		}
-		if s.isConfirmed {
-			l.startShard(stored)
-		} else {
-			l.storedStarts = l.storedStarts.Add(stored)
-		}
+		l.useCursor(stored)
 	}
 	l.deliverStarts()
+}
+
+func (l *checkpointLoad) useCursor(stored wire.Span) {
+	if l.oldestGeneration == 0 || stored.Generation < l.oldestGeneration {
+		l.oldestGeneration = stored.Generation
+	}
+	if l.subscription.isConfirmed {
+		l.startShard(stored)
+	} else {
+		l.storedStarts = l.storedStarts.Add(stored)
+	}
 }
 
 func (l *checkpointLoad) deliverStarts() {

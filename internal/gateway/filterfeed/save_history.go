@@ -18,20 +18,29 @@ const (
 	knownVersionBytes = 96
 )
 
-// SaveHistory has the record versions that one connection knows. The zero value is empty.
+// SaveHistory has the revisions, or before wire.Version6 the record versions, that one connection knows. The zero value
+// is empty.
 type SaveHistory struct {
 	// CursorCount is that of the connection's subscriptions.
 	CursorCount int
 	// IsMemoryScarce reduces the room for spareCheckpointCount checkpoints to that for one.
 	IsMemoryScarce bool
-	// byKey is indexed by a checkpoint's key.
-	byKey       map[string]*knownCheckpoint
-	entryCount  int
-	answerCount uint64
+	checkpoints    map[checkpointID]*knownCheckpoint
+	entryCount     int
+	answerCount    uint64
+}
+
+// cursorSlot names one shard's cursor in one home. homeNumber is 0 before wire.Version6.
+type cursorSlot struct {
+	homeNumber    uint8
+	isForDeletion bool
+	shard         wire.ShardID
 }
 
 type knownCheckpoint struct {
-	versions map[wire.ShardID]knownVersion
+	versions map[cursorSlot]knownVersion
+	// pinRenewalAt is the time from which a save pins the filter.
+	pinRenewalAt time.Duration
 	// keptUntil is 0 unless the last save was deferred.
 	keptUntil time.Duration
 }
@@ -43,61 +52,64 @@ type knownVersion struct {
 	// attempt has read or written version. changeCount is the number of changes that its repetitions have found, or settledChangeCount.
 	attempt     *saveAttempt
 	changeCount uint8
-	// isForDeletion makes every deletion read twice, so that it also finds what a save before it has yet to write.
-	isForDeletion bool
 }
 
 // CountBytes estimates the history's memory.
 func (h *SaveHistory) CountBytes() int { return h.entryCount * knownVersionBytes }
 
-func (h *SaveHistory) findVersion(key []byte, shard wire.ShardID) (known knownVersion, found bool) {
-	if checkpoint := h.byKey[string(key)]; checkpoint != nil {
-		known, found = checkpoint.versions[shard]
+// findVersion returns the zero value if there is none.
+func (h *SaveHistory) findVersion(id checkpointID, slot cursorSlot) (known knownVersion) {
+	if checkpoint := h.checkpoints[id]; checkpoint != nil {
+		known = checkpoint.versions[slot]
 	}
-	return known, found
+	return known
 }
 
 // startAttempt returns the attempt that request repeats, or else a new one.
-func (h *SaveHistory) startAttempt(now time.Duration, key []byte, request *wire.SaveCheckpoint) *saveAttempt {
+func (h *SaveHistory) startAttempt(now time.Duration, id checkpointID, request *wire.SaveCheckpoint) *saveAttempt {
 	cursorsHash := xxhash.Sum64(request.Cursors)
-	if request.Request&wire.NewSaveFlag == 0 {
-		for span := range request.Cursors.All() {
-			if known, found := h.findVersion(key, span.Shard); found && known.attempt.cursorsHash == cursorsHash && now < known.attempt.repeatableUntil {
-				known.attempt.repeatableUntil = 0
-				return known.attempt
+	if request.Request&wire.NewSaveFlag != 0 {
+		return &saveAttempt{cursorsHash: cursorsHash}
+	}
+	for span := range request.Cursors.All() {
+		for homeNumber := range uint8(maxHomeCount + 1) {
+			attempt := h.findVersion(id, cursorSlot{homeNumber: homeNumber, shard: span.Shard}).attempt
+			if attempt != nil && attempt.cursorsHash == cursorsHash && now < attempt.repeatableUntil {
+				attempt.repeatableUntil = 0
+				return attempt
 			}
 		}
 	}
 	return &saveAttempt{cursorsHash: cursorsHash}
 }
 
-func (h *SaveHistory) recordVersion(key []byte, shard wire.ShardID, known knownVersion, keptUntil time.Duration) {
-	if h.byKey == nil {
-		h.byKey = make(map[string]*knownCheckpoint)
+func (h *SaveHistory) recordVersion(id checkpointID, slot cursorSlot, known knownVersion, keptUntil time.Duration) {
+	if h.checkpoints == nil {
+		h.checkpoints = make(map[checkpointID]*knownCheckpoint)
 	}
-	checkpoint := h.byKey[string(key)]
+	checkpoint := h.checkpoints[id]
 	if checkpoint == nil {
-		checkpoint = &knownCheckpoint{versions: make(map[wire.ShardID]knownVersion)}
-		h.byKey[string(key)] = checkpoint
+		checkpoint = &knownCheckpoint{versions: make(map[cursorSlot]knownVersion)}
+		h.checkpoints[id] = checkpoint
 	}
 	h.entryCount -= len(checkpoint.versions)
-	checkpoint.versions[shard], checkpoint.keptUntil = known, keptUntil
+	checkpoint.versions[slot], checkpoint.keptUntil = known, keptUntil
 	h.entryCount += len(checkpoint.versions)
 }
 
 // freeCapacity reports whether the versions of another save may be recorded.
 func (h *SaveHistory) freeCapacity(now time.Duration, shardCount int) bool {
-	limit := h.CursorCount + spareCheckpointCount*shardCount
+	limit := maxHomeCount * (h.CursorCount + spareCheckpointCount*shardCount)
 	if h.IsMemoryScarce {
-		limit = h.CursorCount + 1
+		limit = maxHomeCount*h.CursorCount + 1
 	}
 	if h.entryCount < limit {
 		return true
 	}
-	for key, checkpoint := range h.byKey {
+	for id, checkpoint := range h.checkpoints {
 		if checkpoint.keptUntil <= now {
 			h.entryCount -= len(checkpoint.versions)
-			delete(h.byKey, key)
+			delete(h.checkpoints, id)
 		}
 	}
 	return h.entryCount < limit

@@ -156,7 +156,8 @@ func (feeds *Feeds) subscribe(sink Sink, principal string, request *wire.Subscri
 		}
 	}
 	if len(request.Checkpoint) > 0 {
-		s.checkpoint = &checkpointLoad{subscription: s, key: makeCheckpointKey([]byte(principal), request.Filter, request.Checkpoint)}
+		id := computeCheckpointID([]byte(principal), request.Filter, request.Checkpoint)
+		s.checkpoint = &checkpointLoad{subscription: s, id: id}
 	}
 	if request.Start == wire.StartRetained {
 		s.start = wire.StartNext

@@ -45,7 +45,7 @@ type Consumer struct {
 	LacksCursor bool `json:"lacks_cursor,omitempty"`
 	// CursorShards has the shards that hold a checkpoint's cursor.
 	CursorShards ShardProgression `json:"cursor_shards,omitzero"`
-	// Progress passes the cursors of a group with a coordinator between nodes, in base64. The cluster's list omits it.
+	// Progress passes the cursors of a consumer with a home between nodes, in base64. The cluster's list omits it.
 	Progress string `json:"progress,omitempty"`
 	Backlog
 }
@@ -190,7 +190,7 @@ func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 		merged, found := byID[consumer.ID]
 		lacksCursor := consumer.LacksCursor && (!found || merged.LacksCursor)
 		cursorShards := merged.CursorShards.Merge(consumer.CursorShards)
-		if merged.Name == "" || consumer.Progress != "" {
+		if merged.Name == "" || len(consumer.Progress) > len(merged.Progress) {
 			merged = consumer
 		}
 		merged.LacksCursor, merged.CursorShards = lacksCursor, cursorShards

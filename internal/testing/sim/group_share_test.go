@@ -51,7 +51,9 @@ func (c *shareConnection) send(packet packets.Packet) {
 
 func (c *shareConnection) join() {
 	w := c.worker
-	settings := []packets.User{{Key: "positions", Value: "true"}, {Key: "group_timeout", Value: w.service.timeout.String()}}
+	settings := []packets.User{
+		{Key: "positions", Value: "true"}, {Key: "group_timeout", Value: w.service.timeout.String()},
+	}
 	if w.concurrency > 1 {
 		settings = append(settings, packets.User{Key: "group_concurrency", Value: strconv.Itoa(w.concurrency)})
 	}
