@@ -48,3 +48,9 @@ func (q *Queue[T]) PopBack() T {
 
 // GetPointer is Get for a value that the caller modifies. The pointer is valid until the next Push.
 func (q *Queue[T]) GetPointer(index int) *T { return &q.values[(q.start+index)&(len(q.values)-1)] }
+
+// All is an iterator over the values from the front. The queue must not change meanwhile.
+func (q *Queue[T]) All(yield func(T) bool) {
+	for index := 0; index < q.count && yield(q.Get(index)); index++ {
+	}
+}

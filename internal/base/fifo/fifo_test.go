@@ -2,6 +2,7 @@ package fifo
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -22,5 +23,8 @@ func TestQueueMatchesSlice(t *testing.T) {
 			t.Fatalf("Pop() = %d, expected %d", actual, expected[0])
 		}
 		expected = expected[1:]
+	}
+	if actual := slices.Collect(queue.All); !slices.Equal(actual, expected) {
+		t.Errorf("All yields %v, expected %v", actual, expected)
 	}
 }

@@ -2,38 +2,127 @@ package mqtt
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// backlog holds the deliveries that egress could not repeat cheaply, until the client has room for them.
-// A topic's live messages enter it only behind those of a wildcard. Otherwise they are refused, and wait behind their
-// cursor.
-type backlog struct {
+// A connection's subscriptions share its Receive Maximum and its socket. Each one is an iterator: when the client has
+// room, the outbox takes the next messages of the subscription that has waited longest, until that has none or the room
+// is used up. It then waits for its next turn behind the others.
+//
+//	Subscription  Its next message waits                              Its turn
+//	shared        at its group member                                 resumes the member
+//	wildcard      in its turn, since a feed has no cache to repeat    sends those, and then resumes the feed
+//	topic         behind its cursor. All topics share one turn        resumes egress, and lasts until that has answered
+//
+// Gap notices and retained messages cannot be read again, so they wait in their subscription's turn too, ahead of its
+// next message.
+
+const (
+	// maxBacklogBytes limits the deliveries in the turns. On overflow, filters fall back to cursor reads, and retained
+	// messages are read later.
+	maxBacklogBytes = 256 << 10
+	// backlogShareBytes is what each wildcard, and the retained messages of all topics, can still add. Others could
+	// otherwise keep the backlog full. From maxSharedBacklogBytes on, which a few of the largest messages do not reach,
+	// no share is granted.
+	backlogShareBytes     = maxBacklogBytes / 8
+	maxSharedBacklogBytes = 4 * wire.MaxPayloadBytes
+	// queuedDeliveryBytes is charged for each delivery besides its bytes.
+	queuedDeliveryBytes = 128
+	// topicTurnTimeout bounds the wait for egress, which may have to fetch the message from an unavailable shard.
+	topicTurnTimeout = time.Second
+)
+
+// turn is a subscription that waits for the client to have room. source is nil for that of the topics.
+type turn struct {
+	source     *subscription
 	deliveries fifo.Queue[*delivery]
 	byteCount  int
-	// filterBytes is the part of byteCount from wildcards, topicBytes that of the topics' live messages, and retainedBytes
-	// that of their retained ones.
-	filterBytes, topicBytes, retainedBytes int
-	// awaitedTopic, if set, refuses the wildcards until its next message is sent, or until awaitedUntil if that is not 0.
-	awaitedTopic *subscription
-	awaitedUntil time.Duration
-	scans        []*retainedScan
+}
+
+type turnResult uint8
+
+const (
+	// turnKept stays first, since it could not use any room.
+	turnKept turnResult = iota
+	// turnPassed has more messages, and waits behind the others.
+	turnPassed
+	turnEnded
+)
+
+// backlog is the state of an outbox whose subscriptions wait. The methods that only read it accept a nil receiver.
+//
+// Invariants:
+//   - While there are turns, only the first one sends.
+//   - While there are turns and egress is blocked, topics is one of them.
+type backlog struct {
+	turns  fifo.Queue[*turn]
+	topics *turn
+	// hasSent is set once the first turn has sent a delivery.
+	hasSent bool
+	// topicTurnEndsAt is 0 unless the topics' turn has begun. A call of resumeDeliveries is scheduled for timerAt.
+	topicTurnEndsAt, timerAt time.Duration
+	// byteCount is the sum over the turns, and retainedBytes its part from the topics' retained messages.
+	byteCount, retainedBytes int
+	scans                    []*retainedScan
 	// withheld has the deliveries that wait for a wildcard's retained messages. byteCount excludes their withheldBytes.
 	withheld      map[withheldKey]*withheldShard
 	withheldBytes int
 }
 
-func (o *outbox) hasBacklog() bool { return o.getBacklogBytes() > 0 }
+func (b *backlog) hasTurns() bool { return b != nil && b.turns.Len() > 0 }
 
-func (o *outbox) getBacklogBytes() int {
-	if o.backlog == nil {
+func (b *backlog) getByteCount() int {
+	if b == nil {
 		return 0
 	}
-	return o.backlog.byteCount
+	return b.byteCount
+}
+
+// acceptsRetained reports whether a topic's retained message may be queued.
+func (b *backlog) acceptsRetained() bool {
+	return b.getByteCount() < maxBacklogBytes ||
+		(b.retainedBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes)
+}
+
+// listDeliveries is an iterator over the queued and the withheld deliveries. The live ones of a cursor are either
+// all queued or all withheld, and so in order.
+func (b *backlog) listDeliveries(yield func(*delivery) bool) {
+	if b == nil {
+		return
+	}
+	for waiting := range b.turns.All {
+		for queued := range waiting.deliveries.All {
+			if !yield(queued) {
+				return
+			}
+		}
+	}
+	for _, withheld := range b.withheld {
+		for _, next := range withheld.deliveries {
+			if !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// chargeDelivery counts a delivery that is queued if sign is 1, and one that is removed if sign is -1.
+func (b *backlog) chargeDelivery(queued *delivery, sign int) {
+	byteCount := sign * queued.countBytes()
+	b.byteCount += byteCount
+	queued.subscription.turn.byteCount += byteCount
+	if queued.kind == kindRetained && queued.subscription.feed == nil {
+		b.retainedBytes += byteCount
+	}
+}
+
+func (b *backlog) popDelivery(from *turn) *delivery {
+	b.chargeDelivery(from.deliveries.Get(0), -1)
+	return from.deliveries.Pop()
 }
 
 func (o *outbox) ensureBacklog() *backlog {
@@ -43,170 +132,160 @@ func (o *outbox) ensureBacklog() *backlog {
 	return o.backlog
 }
 
+// requestTurn lets source wait, unless it does already. Blocked topics have waited longer, and source is nil for them.
+func (o *outbox) requestTurn(source *subscription) {
+	b := o.ensureBacklog()
+	if o.isEgressBlocked && b.topics == nil {
+		b.topics = new(turn)
+		b.turns.Push(b.topics)
+	}
+	if source != nil && source.turn == nil {
+		source.turn = &turn{source: source}
+		b.turns.Push(source.turn)
+	}
+}
+
+// hasTurn reports whether the next message of a wildcard or a member may be sent at once.
+func (o *outbox) hasTurn(source *subscription) bool {
+	return !o.backlog.hasTurns() || (o.backlog.turns.Get(0) == source.turn && source.turn.deliveries.Len() == 0)
+}
+
 func (o *outbox) copyDelivery(next delivery) *delivery {
 	next.topic = bytes.Clone(next.topic)
 	next.content, next.reference = o.client.acquireCopy(next.content)
 	return &next
 }
 
-// queueDelivery copies a delivery to the backlog.
-func (o *outbox) queueDelivery(next delivery) {
-	copied, waiting := o.copyDelivery(next), o.ensureBacklog()
-	waiting.deliveries.Push(copied)
-	waiting.chargeDelivery(copied, 1)
+// queueDelivery takes a result of copyDelivery.
+func (o *outbox) queueDelivery(copied *delivery) {
+	o.requestTurn(copied.subscription)
+	copied.subscription.turn.deliveries.Push(copied)
+	o.backlog.chargeDelivery(copied, 1)
 	o.client.UpdateUsage()
 }
 
-// The backlog precedes all other deliveries, and a wildcard can keep it from ever being empty. So each of the
-// connection's other subscriptions can then add a share of its own, and is resumed once that has been sent.
-
-const (
-	// backlogShareBytes is the share of one wildcard, that of the topics' live messages, and that of their retained ones.
-	backlogShareBytes = maxBacklogBytes / 8
-	// From maxSharedBacklogBytes on, no share is granted. A few of the largest messages do not reach it.
-	maxSharedBacklogBytes = 4 * wire.MaxPayloadBytes
-	// awaitedTopicTimeout bounds the wait for backlog.awaitedTopic once the client has room, since its shard may be
-	// unavailable.
-	awaitedTopicTimeout = time.Second
-)
-
-// chargeDelivery counts a delivery that is queued if sign is 1, and one that is removed if sign is -1.
-func (b *backlog) chargeDelivery(queued *delivery, sign int) {
-	byteCount := sign * queued.countBytes()
-	b.byteCount += byteCount
-	queued.subscription.backlogBytes += int32(byteCount)
-	switch {
-	case queued.subscription.feed != nil:
-		b.filterBytes += byteCount
-	case queued.kind == kindLive:
-		b.topicBytes += byteCount
-	case queued.kind == kindRetained:
-		b.retainedBytes += byteCount
+// dropDeliveries frees those of a subscription that is being removed.
+func (o *outbox) dropDeliveries(removed *subscription) {
+	for shard := range removed.listCursors {
+		o.releaseWithheldDeliveries(removed, shard)
+	}
+	for removed.turn != nil && removed.turn.deliveries.Len() > 0 {
+		o.client.releaseCopy(o.backlog.popDelivery(removed.turn).reference)
 	}
 }
 
-// acceptsTopics accepts a nil receiver. Without a wildcard's messages the backlog drains, and a topic waits for that.
-func (b *backlog) acceptsTopics() bool {
-	return b != nil && b.filterBytes > 0 && b.topicBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes &&
-		!b.isAtWithheldLimit()
+// hasBacklogCapacity reports whether a wildcard may offer another frame.
+func (o *outbox) hasBacklogCapacity(source *subscription) bool {
+	byteCount := o.backlog.getByteCount()
+	if o.backlog.getWithheldBytes() >= maxSharedBacklogBytes {
+		// Each SUBSCRIBE can withhold a further backlog, so none may form.
+		return byteCount == 0 && o.hasRoom()
+	}
+	hasShare := byteCount < maxSharedBacklogBytes && (source.turn == nil || source.turn.byteCount < backlogShareBytes)
+	return byteCount < maxBacklogBytes || (hasShare && o.client.CanBuffer(backlogShareBytes))
 }
 
-// queueTopicMessage returns false if the message must be sent at once, or wait behind its cursor. If it cannot have a
-// share for lack of memory, the wildcards wait until it has been sent.
-func (o *outbox) queueTopicMessage(next *delivery) bool {
-	waiting := o.backlog
-	if !waiting.acceptsTopics() || o.client.IsClosed() {
-		return false
+// offerTopicMessage returns false if next has to wait behind its cursor.
+func (o *outbox) offerTopicMessage(next *delivery) (isSent bool) {
+	o.loss.recordOffer(next.content)
+	b, source := o.backlog, next.subscription
+	hasTurn := !b.hasTurns() || (b.turns.Get(0) == b.topics && source.turn == nil)
+	isSent = source.holdCount == 0 && hasTurn && o.sendDelivery(next)
+	o.isEgressBlocked = !isSent
+	if o.backlog.hasTurns() {
+		o.requestTurn(nil)
+		o.endTopicTurn()
 	}
-	if !o.client.server.gateway.HasSpareBuffers(next.countBytes()) {
-		waiting.awaitedTopic = next.subscription
-		return false
-	}
-	o.queueDelivery(*next)
-	return true
+	return isSent
 }
 
-// startAwaitedTopicTimeout follows a resume with an empty backlog. Egress may have to fetch the message again.
-func (o *outbox) startAwaitedTopicTimeout() {
-	waiting := o.backlog
-	if waiting == nil || waiting.awaitedTopic == nil || waiting.awaitedUntil != 0 {
+// endTopicTurn follows each call of egress, which then still finishes its batch.
+func (o *outbox) endTopicTurn() {
+	if s := o.client.server; o.backlog != nil && o.backlog.topicTurnEndsAt > s.clock.Now {
+		o.backlog.topicTurnEndsAt = s.clock.Now
+		s.schedule(0, o.resumeDeliveries)
+	}
+}
+
+// resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
+func (o *outbox) resumeDeliveries() {
+	if o.client.IsClosed() {
 		return
 	}
-	deadline := o.client.server.clock.Now + awaitedTopicTimeout
-	waiting.awaitedUntil = deadline
-	o.client.server.schedule(awaitedTopicTimeout, func() {
-		if waiting.awaitedUntil == deadline {
-			o.endTopicWait(waiting.awaitedTopic)
-		}
-	})
-}
-
-// endTopicWait resumes the wildcards if they wait for target.
-func (o *outbox) endTopicWait(target *subscription) {
-	if waiting := o.backlog; waiting != nil && waiting.awaitedTopic == target {
-		waiting.awaitedTopic, waiting.awaitedUntil = nil, 0
-		o.client.server.schedule(0, o.resumeDeliveries)
-	}
-}
-
-// queueFilterMessage lets the waiting topics join a backlog that begins with next, since the next PUBACK may already
-// end it.
-func (o *outbox) queueFilterMessage(next *delivery) {
-	if o.isBlocked && !o.hasBacklog() {
-		o.client.server.schedule(0, o.resumeDeliveries)
-	}
-	o.queueDelivery(*next)
-}
-
-// acceptsRetained reports whether a topic's retained message may be queued. It accepts a nil receiver.
-func (b *backlog) acceptsRetained() bool {
-	return b == nil || b.byteCount < maxBacklogBytes ||
-		(b.retainedBytes < backlogShareBytes && b.byteCount < maxSharedBacklogBytes)
-}
-
-// hasBacklogCapacity reports whether a wildcard may queue another frame.
-func (s *subscription) hasBacklogCapacity() bool {
-	byteCount := s.set.outbox.getBacklogBytes()
-	if waiting := s.set.outbox.backlog; waiting != nil && waiting.awaitedTopic != nil {
-		return false
-	}
-	if s.set.outbox.backlog.isAtWithheldLimit() {
-		return byteCount == 0 && !s.set.outbox.window.isFull() && s.set.outbox.hasOutputCapacity()
-	}
-	return byteCount < maxBacklogBytes || (s.backlogBytes < backlogShareBytes && byteCount < maxSharedBacklogBytes &&
-		s.set.client.CanBuffer(backlogShareBytes))
-}
-
-// resumeFilters resumes the blocked wildcards that have nothing left in the backlog.
-func (o *outbox) resumeFilters() {
-	o.blockedFilters = slices.DeleteFunc(o.blockedFilters, func(blocked *subscription) bool {
-		canResume := blocked.holdCount == 0 && blocked.backlogBytes == 0 && blocked.hasBacklogCapacity()
-		if canResume {
-			blocked.feed.Resume()
-		}
-		return canResume
-	})
-}
-
-// resumeBacklogShares is the resume of a blocked connection that still has a backlog.
-func (o *outbox) resumeBacklogShares() {
-	if waiting := o.backlog; waiting.topicBytes == 0 && waiting.acceptsTopics() {
-		o.client.server.gateway.Egress.ResumeSubscriber(&o.client.subscriber)
-	}
-	o.resumeFilters()
-}
-
-// findQueuedMessage returns a topic's first live message in the backlog from position on, or nil.
-func (o *outbox) findQueuedMessage(target *subscription, position wire.Position) *delivery {
-	for index := 0; target.backlogBytes > 0 && index < o.backlog.deliveries.Len(); index++ {
-		if queued := o.backlog.deliveries.Get(index); queued.subscription == target && queued.kind == kindLive &&
-			!queued.position.Before(position) {
-			return queued
+	if b := o.backlog; b != nil {
+		o.serveTurns()
+		b.continueRetainedScans()
+		if b.turns.Len()+len(b.scans)+len(b.withheld) == 0 {
+			o.backlog = nil
 		}
 	}
-	return nil
+	o.client.UpdateUsage()
+	if o.isEgressBlocked && !o.backlog.hasTurns() && !o.window.isFull() {
+		o.resumeEgress()
+	}
 }
 
-// moveLastBefore moves the newest delivery before successor, which is in the backlog or nil.
-func (b *backlog) moveLastBefore(successor *delivery) {
-	for index := b.deliveries.Len() - 1; successor != nil && index > 0; index-- {
-		earlier, later := b.deliveries.GetPointer(index-1), b.deliveries.GetPointer(index)
-		if *earlier, *later = *later, *earlier; *later == successor {
+func (o *outbox) resumeEgress() {
+	o.isEgressBlocked = false
+	o.client.server.gateway.Egress.ResumeSubscriber(&o.client.subscriber)
+}
+
+func (o *outbox) serveTurns() {
+	for b := o.backlog; b.turns.Len() > 0; b.hasSent = false {
+		first, owner, serve := b.turns.Get(0), &b.topics, o.serveTopics
+		if first != b.topics {
+			owner, serve = &first.source.turn, o.serveSubscription
+		}
+		switch serve(first) {
+		case turnKept:
 			return
+		case turnPassed:
+			b.turns.Push(b.turns.Pop())
+		case turnEnded:
+			*owner = nil
+			b.turns.Pop()
 		}
+	}
+	if o.backlog.byteCount != 0 {
+		invariant.Panicf("the backlog has no turn and byteCount=%d", o.backlog.byteCount)
 	}
 }
 
-// findAnnouncedStart returns the position in a SUBACK. For a repeated SUBSCRIBE, it precedes the topic's queued
-// messages.
-func (o *outbox) findAnnouncedStart(granted *entry) wire.Position {
-	if !granted.start.IsZero() && o.backlog != nil {
-		if withheld := o.backlog.withheld[withheldKey{source: granted.target}]; withheld != nil {
-			return withheld.deliveries[0].cursorBefore
-		}
-		if queued := o.findQueuedMessage(granted.target, wire.Position{}); queued != nil {
-			return queued.cursorBefore
-		}
+func (o *outbox) serveSubscription(first *turn) turnResult {
+	b := o.backlog
+	for first.deliveries.Len() > 0 && o.sendDelivery(first.deliveries.Get(0)) {
+		o.client.releaseCopy(b.popDelivery(first).reference)
 	}
-	return granted.start
+	switch {
+	case first.deliveries.Len() == 0 && first.source.resumeReads() && first.deliveries.Len() == 0:
+		return turnEnded
+	case b.hasSent, first.source.feed != nil && first.byteCount == 0 && b.byteCount > 0:
+		// The latter is a wildcard that waits for the memory of the others.
+		return turnPassed
+	}
+	return turnKept
+}
+
+// serveTopics keeps the room for egress, which offers the topics' messages in a later round of the driver.
+func (o *outbox) serveTopics(*turn) turnResult {
+	b, s := o.backlog, o.client.server
+	switch {
+	case b.topicTurnEndsAt == 0 && b.turns.Len() == 1:
+		return turnEnded // Nobody else waits, so resumeDeliveries needs no timer.
+	case b.topicTurnEndsAt == 0 && !o.hasRoom():
+		return turnKept
+	case b.topicTurnEndsAt == 0:
+		b.topicTurnEndsAt = s.clock.Now + topicTurnTimeout
+		o.resumeEgress()
+	case s.clock.Now >= b.topicTurnEndsAt:
+		if b.topicTurnEndsAt = 0; o.isEgressBlocked {
+			return turnPassed
+		}
+		return turnEnded
+	}
+	if b.timerAt <= s.clock.Now {
+		b.timerAt = b.topicTurnEndsAt
+		s.timers.Add(b.timerAt, o.resumeDeliveries)
+	}
+	return turnKept
 }

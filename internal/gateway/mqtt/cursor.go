@@ -31,8 +31,8 @@ func (s *session) convertToCursor(span wire.Span) wire.Position {
 func (s *session) convertToSpan(shard wire.ShardID, saved wire.Position) wire.Span {
 	cursor := wire.ConvertToShardCursor(saved)
 	if unixSeconds := int64(saved.Epoch >> provisionalTimeShift); unixSeconds != 0 {
-		if age := s.getCursorTime().Sub(time.Unix(unixSeconds, 0)); age >= provisionalTimeMargin &&
-			age <= wire.MaxProvisionalAge {
+		age := s.getCursorTime().Sub(time.Unix(unixSeconds, 0))
+		if age >= provisionalTimeMargin && age <= wire.MaxProvisionalAge {
 			return wire.MakeProvisionalSpan(shard, cursor.Generation, wire.ConvertToClockMillis(s.client.server.clock.Now-age))
 		}
 	}

@@ -43,8 +43,8 @@ func (s *session) recordClocks(record *sessionRecord) {
 	}
 	record.writtenAtUnixMicro = s.getCursorTime().UnixMicro()
 	for _, node := range s.client.server.gateway.Routes.GetRoute(s.shard).Replicas {
-		if lower, _, found := s.client.server.gateway.Links.GetClockBounds(node); found &&
-			len(record.clockReadings) < maxClockReadingCount {
+		lower, _, found := s.client.server.gateway.Links.GetClockBounds(node)
+		if found && len(record.clockReadings) < maxClockReadingCount {
 			record.clockReadings = append(record.clockReadings, clockReading{node, lower})
 		}
 	}

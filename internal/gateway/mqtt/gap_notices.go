@@ -16,12 +16,16 @@ func (o *outbox) reportGap(target *subscription, reason wire.GapReason, position
 	case o.client.IsClosed():
 		return false
 	case o.client.sendsPositions:
-		o.queueDelivery(makeGapNotice(target.addPendingGap(spans), target.filter, reason.String(), position))
-		o.client.server.schedule(0, o.resumeDeliveries)
+		o.queueNotice(makeGapNotice(target.addPendingGap(spans), target.filter, reason.String(), position))
 	case reason != wire.GapRestart:
 		o.beginSessionLoss(target, reason.String())
 	}
 	return true
+}
+
+func (o *outbox) queueNotice(notice delivery) {
+	o.queueDelivery(o.copyDelivery(notice))
+	o.client.server.schedule(0, o.resumeDeliveries)
 }
 
 // makeGapNotice names the position after which the messages continue, unless it is zero as for a filter.
@@ -141,7 +145,6 @@ func addPossiblyStaleProperty(properties packet.Properties) packet.Properties {
 func (o *outbox) queuePossiblyStaleNotice(sent *delivery) {
 	if o.client.sendsPositions {
 		source := sent.subscription.addPendingGap(wire.Spans{})
-		o.queueDelivery(makeGapNotice(source, string(sent.topic), wire.GapLost.String(), wire.Position{}))
-		o.client.server.schedule(0, o.resumeDeliveries)
+		o.queueNotice(makeGapNotice(source, string(sent.topic), wire.GapLost.String(), wire.Position{}))
 	}
 }

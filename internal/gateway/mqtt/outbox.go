@@ -2,8 +2,8 @@ package mqtt
 
 import (
 	"bytes"
+	"time"
 
-	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -52,25 +52,24 @@ func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + que
 // Invariants:
 //   - A subscription's live messages of one cursor are sent in order, and a retained message precedes the later ones.
 //   - listUnacknowledged has each message that a cursor has passed and that the client may lack.
-//   - After each refusal, isBlocked is set, and resumeDeliveries runs when there may be room.
+//   - No subscription can keep another from being sent (backlog.go).
 type outbox struct {
 	client  *client
 	session *session
-	// backlog is nil while it would be empty.
+	// backlog is nil while only topics wait, or nothing does.
 	backlog *backlog
 	// expiredRuns is nil until a message has expired for a client with positions.
 	expiredRuns *expiredRuns
-	// turns is nil until the connection has a shared subscription.
-	turns *memberTurns
 	// loss is set once the session has begun its final deliveries.
 	loss *sessionLoss
 	// subscriptionCount is the highest that the connection has had, which scales the limit of its send queue.
 	subscriptionCount int32
-	// isBlocked is set once a subscription has been refused a message.
-	isBlocked bool
-	window    window
-	// blockedFilters have refused a frame.
-	blockedFilters []*subscription
+	// isEgressBlocked is set from the refusal of a topic's message until egress is resumed.
+	isEgressBlocked bool
+	// acknowledgedOrder is the sentDelivery.order of the last acknowledgment, which arrived at acknowledgedAt.
+	acknowledgedOrder uint64
+	acknowledgedAt    time.Duration
+	window            window
 }
 
 // listUnacknowledged is an iterator over the deliveries in flight, in transit, in the backlog and in expired runs,
@@ -89,8 +88,8 @@ func (o *outbox) listUnacknowledged(yield func(*origin) bool) {
 	o.listUndelivered(yield)
 }
 
-// listUndelivered is an iterator over the deliveries in transit, those held at QoS 0, and those in the backlog, in
-// order.
+// listUndelivered is an iterator over the deliveries in transit, those held at QoS 0, and those in the backlog. Those
+// of one cursor are in order.
 func (o *outbox) listUndelivered(yield func(*origin) bool) {
 	for index := 0; o.window.transit != nil && index < o.window.transit.deliveries.Len(); index++ {
 		if !yield(&o.window.transit.deliveries.GetPointer(index).origin) {
@@ -111,66 +110,7 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 
 // hasWaitingMessages implements windowSink.
 func (o *outbox) hasWaitingMessages() bool {
-	return o.isBlocked || o.hasBacklog() || o.backlog.getWithheldBytes() > 0
-}
-
-// offerTopicMessage returns false if next has to wait behind its cursor.
-func (o *outbox) offerTopicMessage(next *delivery) bool {
-	o.loss.recordOffer(next.content)
-	if next.subscription.holdCount == 0 && (o.queueTopicMessage(next) || (!o.hasBacklog() && o.sendDelivery(next))) {
-		o.endTopicWait(next.subscription)
-		return true
-	}
-	o.isBlocked = true
-	if o.turns != nil {
-		o.turns.isTopicWaiting = true
-	}
-	return false
-}
-
-// resumeDeliveries continues whatever waited for room. It calls egress, so no egress.Sink method may call it.
-func (o *outbox) resumeDeliveries() {
-	if o.client.IsClosed() {
-		return
-	}
-	o.resumeMembers((*sharedMember).precedesOrdinaryDeliveries)
-	if waiting := o.backlog; waiting != nil {
-		for waiting.deliveries.Len() > 0 {
-			next := waiting.deliveries.Get(0)
-			if waiting.awaitsRetainedScan(next) {
-				next.subscription.withholdDeliveries()
-				continue
-			}
-			if !next.subscription.isRemoved && !o.sendDelivery(next) {
-				break
-			}
-			sent := waiting.deliveries.Pop()
-			waiting.chargeDelivery(sent, -1)
-			o.client.releaseCopy(sent.reference)
-			if source := sent.subscription; source.member != nil && source.backlogBytes == 0 {
-				source.member.endBacklogWait()
-			}
-		}
-		if (waiting.deliveries.Len() == 0) != (waiting.byteCount == 0) {
-			invariant.Panicf("the backlog has %d deliveries and byteCount=%d", waiting.deliveries.Len(), waiting.byteCount)
-		}
-		waiting.continueRetainedScans()
-		if !o.hasBacklog() && len(waiting.scans)+len(waiting.withheld) == 0 && waiting.awaitedTopic == nil {
-			o.backlog = nil
-		}
-	}
-	o.client.UpdateUsage()
-	if o.isBlocked && o.hasBacklog() {
-		o.resumeBacklogShares()
-	}
-	if !o.isBlocked || o.hasBacklog() || o.window.isFull() {
-		return
-	}
-	o.client.server.gateway.Egress.ResumeSubscriber(&o.client.subscriber)
-	o.startAwaitedTopicTimeout()
-	o.resumeFilters()
-	o.isBlocked = len(o.blockedFilters) > 0
-	o.resumeRemainingMembers()
+	return o.isEgressBlocked || o.backlog.hasTurns() || o.backlog.getWithheldBytes() > 0
 }
 
 // sendDelivery returns false if the client has no room for the message.
@@ -227,7 +167,9 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 		next.subscription.member.sentSequence = next.cursorBefore.Sequence
 	}
 	o.window.write(&message, packetBytes, next, content.UnixMicro)
-	o.turns.recordTurn(next.subscription.member)
+	if o.backlog.hasTurns() {
+		o.backlog.hasSent = true
+	}
 	if content.IsPossiblyStale {
 		o.queuePossiblyStaleNotice(next)
 	}
@@ -251,6 +193,9 @@ func (o *outbox) isOwnMessage(messageOrigin, publisher []byte) bool {
 func (o *outbox) hasOutputCapacity() bool {
 	return o.client.expiredToken == nil && o.window.hasCapacity() && o.client.CanDeliver(int(o.subscriptionCount))
 }
+
+// hasRoom reports whether a delivery at any QoS can be written. If not, resumeDeliveries follows.
+func (o *outbox) hasRoom() bool { return !o.window.isFull() && o.hasOutputCapacity() }
 
 func (o *outbox) addProperties(message *packet.Publish, next *delivery, content *wire.Content) (verdict headerVerdict) {
 	s := o.client.server
@@ -295,9 +240,7 @@ func (o *outbox) handleAcknowledgment(request packet.Packet) *packet.Error {
 	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
 		return err
 	}
-	if t := o.turns; t != nil {
-		t.acknowledgedOrder, t.acknowledgedAt = sent.order, o.client.server.clock.Now
-	}
+	o.acknowledgedOrder, o.acknowledgedAt = sent.order, o.client.server.clock.Now
 	if !o.window.acknowledge(packetID, &sent, reason) {
 		return nil
 	}

@@ -37,7 +37,7 @@ type requestPipeline struct {
 }
 
 func (q *requestPipeline) startBatch() {
-	q.batch, q.applied, q.removedCursors, q.retainedBytes = nil, nil, nil, q.set.outbox.getBacklogBytes()
+	q.batch, q.applied, q.removedCursors, q.retainedBytes = nil, nil, nil, q.set.outbox.backlog.getByteCount()
 	for filterCount := 0; len(q.waiting) > 0 && filterCount < maxBatchFilterCount; q.waiting = q.waiting[1:] {
 		q.batch, q.waitingEntryCount = append(q.batch, q.waiting[0]), q.waitingEntryCount-len(q.waiting[0].entries)
 		for _, next := range q.waiting[0].entries {
@@ -174,7 +174,7 @@ func (q *requestPipeline) grantEntry(granted *entry, existing *subscription) *pa
 		existing.resetRetainedProgress()
 		if existing.feed != nil {
 			existing.isInHashOrder = q.set.session.readsInHashOrder()
-			existing.withholdDeliveries()
+			q.set.outbox.backlog.withholdDeliveries(existing)
 		}
 	}
 	q.client.usesNoLocal = q.client.usesNoLocal || granted.Options&packet.OptionNoLocal != 0
@@ -298,7 +298,7 @@ func (q *requestPipeline) sendReasons(answered *request) {
 	for _, next := range answered.entries {
 		answer.Reasons = append(answer.Reasons, next.reason)
 		if q.client.sendsPositions && !next.isUnsubscribe {
-			answer.Properties = q.client.server.appendPosition(answer.Properties, q.set.outbox.findAnnouncedStart(next))
+			answer.Properties = q.client.server.appendPosition(answer.Properties, next.start)
 		}
 	}
 	q.client.sendAnswer(&answer, detail, stream.Normal)
@@ -306,11 +306,10 @@ func (q *requestPipeline) sendReasons(answered *request) {
 
 func (q *requestPipeline) activateEntry(granted *entry) {
 	target := granted.target
-	target.releaseTopicDeliveries()
 	switch {
 	case !granted.needsRetained(), granted.isNew && target.feed != nil:
 	case granted.retained != nil && !granted.head.Before(granted.start) && !target.hasRetainedScan:
-		q.set.outbox.queueRetained(target, granted.retained)
+		target.queueRetained(granted.retained)
 	default:
 		// A repeated filter, a message that was not kept or is being read, or one that a delivery since the lookup may have
 		// replaced.
@@ -322,7 +321,9 @@ func (q *requestPipeline) activateEntry(granted *entry) {
 		q.set.session.countCursorChange()
 	}
 	q.queue.pins.pinSubscription(target)
-	if granted.isNew && !readsAllShards(target.filter) {
+	if readsAllShards(target.filter) {
+		q.set.outbox.requestTurn(target) // It may have been refused a message while it was held.
+	} else if granted.isNew {
 		q.set.startSubscription(target)
 	}
 }

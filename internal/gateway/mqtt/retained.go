@@ -14,20 +14,16 @@ type retainedScan struct {
 	isStarted bool
 }
 
-// queueRetained omits a message that is queued or after the cursor, which arrives as a live one and so in order.
-func (o *outbox) queueRetained(target *subscription, list *wire.RetainedList) {
+// queueRetained omits a message that follows the cursor, which arrives as a live one and so in order.
+func (s *subscription) queueRetained(list *wire.RetainedList) {
 	for _, message := range list.Messages {
-		if position := message.Position; target.cursors[0].Before(position) {
-			target.omittedRetained = new(position)
-		} else if queued := o.findQueuedMessage(target, message.Position); queued != nil &&
-			queued.position == message.Position {
-			target.omittedRetained, queued.replacesRetained = new(position), target.retainedRequest != requestNone
+		if o := s.set.outbox; s.cursors[0].Before(message.Position) {
+			s.omittedRetained = new(message.Position)
 		} else {
-			o.queueDelivery(delivery{
-				origin: origin{subscription: target, kind: kindRetained}, topic: message.Topic, position: message.Position,
+			o.queueDelivery(o.copyDelivery(delivery{
+				origin: origin{subscription: s, kind: kindRetained}, topic: message.Topic, position: message.Position,
 				content: message.Content,
-			})
-			o.backlog.moveLastBefore(queued)
+			}))
 		}
 	}
 }
@@ -62,17 +58,6 @@ func (s *subscription) addRetainedScan() {
 	}
 }
 
-// awaitsRetainedScan reports whether a delivery in the backlog may follow a topic's retained message that is being
-// read, or awaits its SUBACK.
-func (b *backlog) awaitsRetainedScan(queued *delivery) bool {
-	source := queued.subscription
-	if (!source.hasRetainedScan && !source.lacksRetained) || source.feed != nil || source.isRemoved ||
-		!queued.canBeWithheld() {
-		return false
-	}
-	return queued.kind == kindLive || b.withheld[withheldKey{source: source}] != nil
-}
-
 func (s *subscription) cancelRetainedScan() {
 	if waiting := s.set.outbox.backlog; waiting != nil && s.hasRetainedScan {
 		waiting.scans = slices.DeleteFunc(waiting.scans, func(scan *retainedScan) bool { return scan.target == s })
@@ -101,9 +86,8 @@ func (r *retainedScan) start() {
 			// Keeping every message in flight would multiply the limit by maxLookupCount.
 			r.isStarted = false
 		default:
-			target.releaseTopicDeliveries()
 			if list.Decode(answer.value) == nil {
-				o.queueRetained(target, &list)
+				target.queueRetained(&list)
 			}
 			target.cancelRetainedScan()
 			target.holdCount--

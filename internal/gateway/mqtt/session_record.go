@@ -45,7 +45,7 @@ type sessionRecord struct {
 	// clockReadings has lower bounds at the write.
 	writtenAtUnixMicro int64
 	clockReadings      []clockReading
-	// timestampLeadMicro (version 6) is the outbox's value. It refers to the cluster time of clusterEpoch (version 6).
+	// timestampLeadMicro (version 6) is the window's value. It refers to the cluster time of clusterEpoch (version 6).
 	timestampLeadMicro, clusterEpoch int64
 	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
 	earlierWills []willReference

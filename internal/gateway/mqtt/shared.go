@@ -59,17 +59,13 @@ type sharedMember struct {
 	hasExpired bool
 	// sentSequence equals that of message once it awaits a PUBACK.
 	sentSequence uint64
-	// turn is that of the member's last delivery, and isWaiting is set while memberTurns.waiting lists it.
-	turn      uint64
-	isWaiting bool
+	// isRefused is set by each refusal of a message.
+	isRefused bool
 }
 
 func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
 	name, pattern := splitShared(joined.filter)
 	sink := &sharedMember{subscription: joined, outbox: s.outbox}
-	if s.outbox.turns == nil {
-		s.outbox.turns = new(memberTurns)
-	}
 	// A SUBSCRIBE adds its subscription after the join, so one that is listed already comes from a stored session.
 	isResumed := slices.Contains(s.byID, joined)
 	member, refusal := s.client.JoinGroup(sink, group.JoinRequest{
@@ -107,8 +103,9 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	source := origin{subscription: s, kind: kindShared, cursorBefore: wire.Position{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
-	case s.holdCount > 0 || s.handleConfirmation != nil || (m.outbox.hasBacklog() && !m.precedesOrdinaryDeliveries()) ||
-		m.outbox.client.IsClosed():
+	case s.holdCount > 0 || s.handleConfirmation != nil || m.outbox.client.IsClosed():
+		return group.Refused
+	case !m.outbox.hasTurn(s):
 		return m.block()
 	case message.Gap == wire.GapNone:
 	case m.outbox.client.sendsPositions:
@@ -139,6 +136,21 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	return group.Sent
 }
 
+func (m *sharedMember) block() group.Outcome {
+	m.isRefused = true
+	m.outbox.requestTurn(m.subscription)
+	return group.Refused
+}
+
+// resumeInTurn follows a result of the member's delivery, and precedes resumeDeliveries.
+func (m *sharedMember) resumeInTurn() {
+	if m.outbox.isEgressBlocked || m.outbox.backlog.hasTurns() {
+		m.block()
+	} else {
+		m.Resume()
+	}
+}
+
 // RecallShards implements group.Sink. MQTT cannot take back a delivery.
 func (m *sharedMember) RecallShards(wire.ShardList) {}
 
@@ -146,10 +158,8 @@ func (m *sharedMember) RecallShards(wire.ShardList) {}
 func (m *sharedMember) ReportOversizeMessage(topic string, position wire.Position) {
 	if m.outbox.client.sendsPositions && !m.outbox.client.IsClosed() {
 		// The notice has no sequence, so its PUBACK acknowledges nothing in the group.
-		m.outbox.queueDelivery(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge,
+		m.outbox.queueNotice(makeGapNotice(origin{subscription: m.subscription, kind: kindShared}, topic, reasonTooLarge,
 			position))
-		m.waitForBacklog()
-		m.outbox.client.server.schedule(0, m.outbox.resumeDeliveries)
 	}
 }
 
@@ -223,4 +233,23 @@ func (s *subscriptionSet) listMembers() (members []*group.Member) {
 		}
 	}
 	return members
+}
+
+// findQueueProgress implements group.JoinRequest.FindQueueProgress. A worker that has acknowledged a later delivery
+// than the member's oldest has started that one too.
+func (m *sharedMember) findQueueProgress() time.Duration {
+	for _, sent := range m.outbox.window.inFlight {
+		if sent.subscription == m.subscription && sent.order < m.outbox.acknowledgedOrder {
+			return 0
+		}
+	}
+	return m.outbox.acknowledgedAt
+}
+
+// expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
+// acknowledged its previous packet. A delayed acknowledgment would limit a shard to one message per 40 ms.
+func (o *outbox) expediteAcknowledgments() {
+	if o.client.memberLimits.hasJoined && !o.client.memberLimits.areRetriesDisabled && len(o.window.inFlight) > 0 {
+		stream.AcknowledgeInput(o.client.Conn)
+	}
 }

@@ -93,8 +93,8 @@ func (q *requestQueue) handleSubscribe(raw packet.Packet) (isHandled bool, err *
 	if err := decoded.Decode(raw, q.set.client.version); err != nil {
 		return true, err
 	}
-	next, identifier := &request{answerType: raw.Type + 1, packetID: decoded.PacketID},
-		decoded.Properties.GetInteger(packet.SubscriptionID, 0)
+	next := &request{answerType: raw.Type + 1, packetID: decoded.PacketID}
+	identifier := decoded.Properties.GetInteger(packet.SubscriptionID, 0)
 	for _, requested := range decoded.Filters {
 		next.entries = append(next.entries, &entry{
 			Filter: requested, identifier: identifier, isUnsubscribe: raw.Type == packet.TypeUnsubscribe,

@@ -18,8 +18,9 @@ const (
 	requestOwn
 )
 
-// subscription is one entry of a SUBSCRIBE. It reads a topic from egress, a filter with wildcards from its feed, or a
-// shared subscription from its member, and offers each message to the outbox. A session's record has copies of them.
+// subscription is one entry of a SUBSCRIBE, and an iterator over its messages. It reads a topic from egress, a filter
+// with wildcards from its feed, or a shared subscription from its member, and offers each message to the outbox. After
+// a refusal it reads no further until its turn (backlog.go). A session's record has copies of them.
 //
 // Invariants:
 //   - A cursor moves only past a message that the outbox has taken, or past a gap that it has reported.
@@ -41,20 +42,20 @@ type subscription struct {
 	firstShard wire.ShardID
 	// identifier is the client's Subscription Identifier, or 0.
 	identifier uint32
+	// id is the index in subscriptionSet.byID, and the ID at egress.
+	id uint32
 	// cursors follow the messages that were sent or queued. A topic has one. A filter has one for each
 	// shard that it reads, with the generation as its epoch and the offset as its sequence.
 	cursors []wire.Position
 	// topicCursor holds the cursors of a topic, which saves each delivery a cache miss.
 	topicCursor [1]wire.Position
-	// sentUntilUnixMicro is the outbox's value at the resume, or 0. Messages up to it get the DUP flag.
+	// sentUntilUnixMicro is the window's value at the resume, or 0. Messages up to it get the DUP flag.
 	sentUntilUnixMicro int64
 
 	set    *subscriptionSet
 	filter string
-	// id is the index in subscriptionSet.byID, and the ID at egress.
-	id uint32
-	// backlogBytes is the size of its deliveries in the backlog.
-	backlogBytes int32
+	// turn is nil unless the subscription waits for the client to have room.
+	turn *turn
 	// feed is set for a filter.
 	feed *filterfeed.Subscription
 	// member is set for a shared subscription, which has no cursors.
@@ -151,6 +152,7 @@ func (s *subscriptionSet) DeliverMessage(source *egress.Subscription, sequence u
 
 // ReportGap implements egress.Sink.
 func (s *subscriptionSet) ReportGap(source *egress.Subscription, reason wire.GapReason) {
+	s.outbox.endTopicTurn()
 	if target := s.byID[source.GetID()]; s.outbox.reportGap(target, reason, source.GetCursor(), nil) {
 		target.skipGap(source.GetCursor())
 	}
@@ -179,23 +181,43 @@ func (s *subscription) advanceCursor(span wire.Span) {
 	s.gapReceipts.recordSpan(span)
 }
 
-// checkCapacity reports whether a filter's frame can be taken. Unlike a topic, a filter has no cache at
-// egress, so its messages wait in the backlog while the client's window is full.
-func (s *subscription) checkCapacity() bool {
-	if s.holdCount == 0 && !s.set.client.IsClosed() && s.hasBacklogCapacity() {
-		return true
+// resumeReads follows the last delivery of the subscription's turn, and returns false if it needs another turn.
+func (s *subscription) resumeReads() bool {
+	switch o := s.set.outbox; {
+	case s.holdCount > 0:
+	case s.member != nil:
+		if s.member.isRefused = o.window.isFull(); !s.member.isRefused {
+			s.member.Resume()
+		}
+		return !s.member.isRefused
+	case s.feed == nil || s.isRemoved:
+	case !o.hasBacklogCapacity(s):
+		return false
+	default:
+		s.feed.Resume()
 	}
-	s.set.outbox.blockedFilters, s.set.outbox.isBlocked = append(s.set.outbox.blockedFilters, s), true
-	return false
+	return true
+}
+
+// checkCapacity reports whether a filter's frame can be taken. If not, resumeReads follows.
+func (s *subscription) checkCapacity() bool {
+	if s.holdCount > 0 || s.set.client.IsClosed() {
+		return false
+	}
+	hasCapacity := s.set.outbox.hasBacklogCapacity(s)
+	if !hasCapacity {
+		s.set.outbox.requestTurn(s)
+	}
+	return hasCapacity
 }
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
-	s.set.outbox.loss.recordOffer(message.Content)
+	o, span := s.set.outbox, message.Span
+	o.loss.recordOffer(message.Content)
 	if !s.checkCapacity() {
 		return false
 	}
-	span := message.Span
 	before := span.GetStart().ConvertToPosition()
 	next := delivery{
 		origin:      origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before},
@@ -203,18 +225,17 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		topic:       message.Topic, position: message.Position, content: message.Content,
 	}
 	if message.IsRetained() {
-		next.kind, next.cursorBefore = kindRetained, wire.Position{
-			Sequence: s.recordRetainedDelivery(span.Shard, message.Topic),
-		}
+		next.kind = kindRetained
+		next.cursorBefore = wire.Position{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	} else {
 		s.recordLiveDelivery(span.Shard, message.Content)
 		if _, isOmitted := s.omittedMessages[span.Shard][message.Position]; isOmitted {
 			next.recordLiveCopy()
 		}
 	}
-	isWithheld := next.kind == kindRetained && s.set.outbox.mergeWithheldDeliveries(&next)
-	if !isWithheld && (s.set.outbox.hasBacklog() || !s.set.outbox.sendDelivery(&next)) {
-		s.set.outbox.queueFilterMessage(&next)
+	isWithheld := next.kind == kindRetained && o.mergeWithheldDeliveries(&next)
+	if !isWithheld && (!o.hasTurn(s) || !o.sendDelivery(&next)) {
+		o.queueDelivery(o.copyDelivery(next))
 	}
 	s.advanceCursor(span)
 	s.set.session.countCursorChange()
@@ -231,7 +252,7 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 		for span := range progress.Spans.All() {
 			s.recordShardEnd(span.Shard)
 			// With lacksRetained, a SUBSCRIBE is about to start another scan.
-			if !s.lacksRetained && s.releaseWithheldDeliveries(span.Shard) {
+			if !s.lacksRetained && s.set.outbox.releaseWithheldDeliveries(s, span.Shard) {
 				s.endShardProgress(span.Shard)
 			}
 		}

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"cmp"
 	"math/bits"
-	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
@@ -102,9 +101,6 @@ func (s *subscriptionSet) remove(removed *subscription) {
 	s.byID[removed.id], s.freeIDs = nil, append(s.freeIDs, removed.id)
 	s.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
 	s.usedIDRanges &^= getIDRangeBit(removed.idBase)
-	s.outbox.blockedFilters = slices.DeleteFunc(s.outbox.blockedFilters, func(blocked *subscription) bool {
-		return blocked == removed
-	})
 	switch {
 	case removed.member != nil:
 		removed.member.leave()
@@ -117,9 +113,7 @@ func (s *subscriptionSet) remove(removed *subscription) {
 	default:
 		s.client.server.gateway.Egress.Unsubscribe(&s.client.subscriber, removed.id)
 	}
-	for shard := range removed.listCursors {
-		removed.releaseWithheldDeliveries(shard)
-	}
+	s.outbox.dropDeliveries(removed)
 	removed.cancelRetainedScan()
 	removed.resetRetainedProgress()
 	removed.isRemoved, removed.cursors = true, nil

@@ -243,3 +243,42 @@ func TestQuietTopicWaitsOneTurnOfEachBusyTopic(t *testing.T) {
 		}
 	}
 }
+
+// The client acknowledges all that it has received once per round trip.
+func TestSubscriptionsThatAreBehindShareTheWholeWindow(t *testing.T) {
+	t.Parallel()
+	const receiveMaximum, roundTripCount, roundTrip = 20, 30, 20 * time.Millisecond
+	for _, filters := range [][]string{{"a/1", "b/+"}, {"a/+", "b/+"}, {"a/1", "b/+", "$share/g/c/1"}} {
+		t.Run(fmt.Sprint(filters), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			monitor := c.connect(0, "monitor", withReceiveMaximum(receiveMaximum), withUserProperties("group_retries", "off"))
+			sensor, topics := c.connect(1, "sensor"), []string{"a/1", "b/1", "c/1"}[:len(filters)]
+			for _, filter := range filters {
+				monitor.subscribe(filter)
+			}
+			for range receiveMaximum * roundTripCount {
+				for _, topic := range topics {
+					sensor.send(&packets.Publish{Topic: topic, Payload: make([]byte, 200), QoS: 1, PacketID: sensor.takePacketID()})
+				}
+			}
+			c.run(time.Second)
+			counts, totalCount := map[string]int{}, 0
+			for range roundTripCount {
+				for len(monitor.received) > 0 {
+					message := expect[*packets.Publish](monitor)
+					counts[message.Topic]++
+					totalCount++
+					monitor.unsent = append(monitor.unsent, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+				}
+				monitor.process.Call(monitor.flush)
+				c.run(roundTrip)
+			}
+			checkEqual(t, "deliveries", totalCount, receiveMaximum*roundTripCount)
+			for _, topic := range topics {
+				if evenCount := totalCount / len(topics); counts[topic] < evenCount*4/5 {
+					t.Errorf("deliveries = %v, expected about %d for each topic", counts, evenCount)
+				}
+			}
+		})
+	}
+}

@@ -31,7 +31,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	if c.client.IsClosed() {
 		return usage
 	}
-	usage.MessageBytes += c.outbox.getBacklogBytes() + c.outbox.backlog.getWithheldBytes() +
+	usage.MessageBytes += c.outbox.backlog.getByteCount() + c.outbox.backlog.getWithheldBytes() +
 		c.outbox.window.getHeldBytes() - int(c.client.countedCopyBytes) + len(c.outbox.window.inFlight)*trackedDeliveryBytes
 	usage.MessageBytes += c.requests.deferred.countEntries()*pendingEntryBytes + int(c.subscriptions.memberBytes) +
 		int(c.subscriptions.sentTopicBytes)

@@ -11,11 +11,6 @@ import (
 const (
 	// maxInFlightCount limits unacknowledged deliveries if the client's Receive Maximum does not.
 	maxInFlightCount = 4096
-	// maxBacklogBytes limits the backlog. On overflow, filters fall back to cursor reads, and retained
-	// messages are read later.
-	maxBacklogBytes = 256 << 10
-	// queuedDeliveryBytes is charged for each entry of the backlog besides its bytes.
-	queuedDeliveryBytes = 128
 	// reasonTooLarge is the reason of the notice for a message above the client's Maximum Packet Size.
 	reasonTooLarge = "too_large"
 )
