@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/coordinator"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -20,6 +22,9 @@ const (
 	// Groups are under pressure while they take evictionGroupPercent, or a shard has more than evictionGroupCount.
 	evictionGroupPercent = 10
 	evictionGroupCount   = 512
+	heavyOwnerDivisor    = 8
+	// maxEvictionsPerVisit spreads the evictions over the sweeps.
+	maxEvictionsPerVisit = 16
 )
 
 func (b *Broker) exceedsGroupPercent(percent int64) bool {
@@ -73,3 +78,15 @@ func (s *shard) evictAbandonedGroups() {
 		s.propose(s.broker.self, 0, eviction.Append(nil), false)
 	}
 }
+
+// FindLedState returns the state of a shard that this broker leads, or nil. The caller only reads it.
+func (b *Broker) FindLedState(id wire.ShardID) (*topic.Shard, wire.Generation) {
+	if s := b.shards[id]; s != nil && s.group.IsLeader() {
+		return &s.state, s.generation
+	}
+	return nil, 0
+}
+
+// getCursorLifetime returns the time after which all messages before a cursor have expired. The margin covers those
+// that outlive the window by a step of the expiry.
+func (s *shard) getCursorLifetime() time.Duration { return s.broker.cluster.Retention * 5 / 4 }

@@ -18,6 +18,8 @@ const (
 	MaxGroupCallCount = 16 << 10
 	// GroupPageBytes ends the shards of a GroupCommand or a GroupUpdate. The others follow in the next one.
 	GroupPageBytes = 128 << 10
+	// GroupRecordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
+	GroupRecordLifetime = 7 * 24 * time.Hour
 	// GroupRenewalInterval is the time between two renewals of a group's pins and dead letters.
 	GroupRenewalInterval = time.Hour
 )

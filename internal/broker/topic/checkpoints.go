@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -93,11 +92,4 @@ func (s *Shard) storeCursors(
 		return wire.StatusMemoryLimit, conflicts
 	}
 	return s.updateRecord(s.findRecord(command.Key), &write), conflicts
-}
-
-// isObsoleteCursorWrite reports whether a gateway that has not heard of the finalization saves a checkpoint's cursor
-// where a later load may not look.
-func (s *Shard) isObsoleteCursorWrite(command *wire.RecordCommand) bool {
-	return s.version >= wire.Version6 && command.Operation == wire.RecordSwap &&
-		bytes.HasPrefix(command.Key, []byte(wire.CheckpointPrefix))
 }

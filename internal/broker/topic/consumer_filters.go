@@ -92,14 +92,6 @@ func (s *Shard) recordForgottenTopic(name []byte, headOffset uint64) {
 	}
 }
 
-// findLease returns nil unless the group has a lease record with a filter.
-func (s *Shard) findLease(groupID []byte) *keyedRecord {
-	if lease := s.records.byKey[wire.GroupLeasePrefix+string(groupID)]; lease != nil && lease.filter != nil {
-		return lease
-	}
-	return nil
-}
-
 // mayHaveForgottenMatch reports whether a forgotten topic may have had a message for selector from offset on.
 func (s *Shard) mayHaveForgottenMatch(selector Selector, offset uint64) bool {
 	set := &s.records.filters

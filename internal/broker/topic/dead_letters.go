@@ -31,14 +31,6 @@ func (l *Ledger) ChargeDeadLetter(principal fairshare.Principal, byteCount int64
 // GetDeadLetters returns the shard's dead letters. The caller only reads them.
 func (s *Shard) GetDeadLetters() *deadletter.Store { return &s.deadLetters }
 
-// findGroupExpiry returns the log time at which a consumer group's lease on this shard expires, or 0 if it has none.
-func (s *Shard) findGroupExpiry(groupID string) time.Duration {
-	if lease := s.records.byKey[wire.GroupLeasePrefix+groupID]; lease != nil && lease.expiresAt > s.now {
-		return lease.expiresAt
-	}
-	return 0
-}
-
 func (s *Shard) applyDeadLetter(encoded []byte) (wire.Status, wire.Position, []byte) {
 	var command wire.DeadLetterCommand
 	if command.Decode(encoded) != nil {

@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
@@ -42,17 +41,6 @@ func (s *Shard) applyGroup(encoded []byte) (wire.Status, wire.Position, []byte) 
 	}
 	s.history.add(uint64(status), s.groups.GetRevision())
 	return status, position, value
-}
-
-func (s *Shard) findVersion5Membership(groupID string) *keyedRecord {
-	return s.findRecord([]byte(wire.GroupMembersPrefix + groupID))
-}
-
-// isConvertedMembership reports whether key names the membership record of a group that now has a coordinator. A
-// gateway that has not heard of the finalization must not add a member to it.
-func (s *Shard) isConvertedMembership(key []byte) bool {
-	groupID, found := bytes.CutPrefix(key, []byte(wire.GroupMembersPrefix))
-	return found && s.groups.Contains(string(groupID))
 }
 
 // getGroupDeadline is stream.Never while the shard inherits, since the entries may be repeated from the first.

@@ -38,19 +38,3 @@ func (s *Shard) GetRecordValue(key string) []byte {
 	}
 	return nil
 }
-
-// CountLeases returns the number of consumer groups that have a lease record on the shard.
-func (s *Shard) CountLeases() int { return s.records.leaseCount }
-
-// countGroupRecord counts record if it is a group's. sign is 1 for an addition and -1 for a removal.
-func (s *recordSet) countGroupRecord(record *keyedRecord, sign int) {
-	switch {
-	case strings.HasPrefix(record.key, wire.GroupLeasePrefix):
-		s.leaseCount += sign
-		s.ledger.LeaseBytes += int64(sign) * record.getUsage().bytes
-	case strings.HasPrefix(record.key, evictedCursorsPrefix):
-		s.ledger.LeaseBytes += int64(sign) * record.getUsage().bytes
-	case strings.HasPrefix(record.key, wire.GroupMembersPrefix), strings.HasPrefix(record.key, wire.GroupNamePrefix):
-		s.ledger.MembershipBytes += int64(sign) * record.getUsage().bytes
-	}
-}

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -10,16 +9,7 @@ const (
 	// a shard's, the limit is heavyOwnerLeasePercent, which leaves room for the others.
 	maxLeasePercent        = 40
 	heavyOwnerLeasePercent = 32
-	heavyOwnerDivisor      = 8
 )
-
-// FindLedState returns the state of a shard that this broker leads, or nil. The caller only reads it.
-func (b *Broker) FindLedState(id wire.ShardID) (*topic.Shard, wire.Generation) {
-	if s := b.shards[id]; s != nil && s.group.IsLeader() {
-		return &s.state, s.generation
-	}
-	return nil, 0
-}
 
 func (b *Broker) exceedsLeasePercent(percent int64) bool {
 	return b.memory.ledger.LeaseBytes > b.config.MemoryLimitBytes/100*percent

@@ -18,8 +18,6 @@ const (
 	// more than evictionLeaseCount, which is half of what one principal may own.
 	evictionLeasePercent = 10
 	evictionLeaseCount   = 512
-	// maxEvictionsPerVisit spreads the evictions over the sweeps.
-	maxEvictionsPerVisit = 16
 	// A visit takes 1/earlyEvictionDivisor of the records that evictExpired does not select, and at least one.
 	earlyEvictionDivisor = 4
 	// minVacancy outlasts a handover, during which a record has no holder.
@@ -52,10 +50,6 @@ type evictionRequest struct {
 	level  evictionLevel
 	endsAt time.Duration
 }
-
-// getCursorLifetime returns the time after which all messages before a cursor have expired. The margin covers those
-// that outlive the window by a step of the expiry.
-func (s *shard) getCursorLifetime() time.Duration { return s.broker.cluster.Retention * 5 / 4 }
 
 // computeEvictionTime returns the log time from which level selects record, unless it is written again.
 func (s *shard) computeEvictionTime(record topic.RecordInfo, level evictionLevel) time.Duration {

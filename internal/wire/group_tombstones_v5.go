@@ -1,15 +1,10 @@
 package wire
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 const (
 	// GroupTombstonesKey names the GroupTombstones of the groups whose membership records were on the shard.
 	GroupTombstonesKey = "group/tombstones"
-	// GroupRecordLifetime far exceeds the retention window, so that a group that returns late is told of its gap.
-	GroupRecordLifetime = 7 * 24 * time.Hour
 	// A tombstone is a prefix of a group's ID. A collision only gives a new group a needless notice.
 	groupTombstoneBytes = 8
 )
