@@ -45,7 +45,8 @@ type History struct {
 	// Head is the position of the last message at the time of ReadHistory. It is zero if the topic is unknown.
 	Head Position
 	// WindowStart is the start of the topic's retention window, or the end of a later loss of its shard. Older messages
-	// can be gone without a *GapError, since the cluster also forgets idle topics.
+	// can be gone without a *GapError, since the cluster also forgets idle topics. The window moves on
+	// until ReceiveMessages starts.
 	WindowStart time.Time
 
 	conn     *Conn
@@ -122,7 +123,10 @@ func (h *History) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error]
 			return
 		}
 		defer s.Close()
-		if h.progress.MoveCursor(s.StartPosition()); h.progress.IsComplete() {
+		if reason := h.progress.Confirm(s.StartPosition()); reason != wire.GapNone {
+			yield(Message{Topic: h.topic}, &GapError{Topic: h.topic, Reason: reason, Next: s.StartPosition()})
+		}
+		if h.progress.IsComplete() {
 			return
 		}
 		for message, err := range s.ReceiveMessages(ctx) {

@@ -175,3 +175,12 @@ func TestHistoryReadsEarlierGenerations(t *testing.T) {
 	}
 	expectItems(t, history, "a b c lost")
 }
+
+func TestHistoryReportsALossAfterItsHeadWasRead(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: 1})
+	conn, broker := connectTo(t, cluster), cluster.FindNode("broker-0")
+	publishTexts(t, conn, "trip", "a")
+	history := readHistory(t, conn, "trip")
+	check(t, errors.Join(broker.Kill(), broker.Start(), cluster.WaitUntilReady(newClusterContext(t))))
+	expectItems(t, history, "lost")
+}

@@ -20,3 +20,28 @@ The SDK and the HTTP server share that state machine, and HTTP's two streams sha
 
 **Checks.** Chromium follows a topic through the HAProxy configuration in `deploy/` while its gateway is killed twice, the first time before any message.
 A history is read after each of 560 acknowledgments while a broker and two gateways are killed, and across a shutdown and a loss beyond f.
+
+**Almost missed.** A subscription from the oldest stored message reports no gap. So a shard's total loss between the log entry and the subscription gave an empty history. `History.Confirm` now compares the epochs.
+
+**Speed.** The gateway had one CPU, and the client shared another with the only broker, on a busy AMD EPYC VM, without TLS or PGO. Times are seconds, in three runs.
+
+| History | `curl` | `hivelane history --json` | Peak memory of the command |
+|---|---|---|---|
+| 10 messages of 100 B | 0.001 to 0.005 | 0.01 | 19 MB |
+| 10,000 | 0.011 to 0.012 | 0.03 | 26 MB |
+| 100,000 | 0.06 to 0.09 | 0.13 to 0.15 | 34 MB |
+| 1,000,000 | 0.74 to 0.76 | 1.15 to 1.22 | 33 MB |
+| 300 of 1 MiB | 0.50 to 0.53 | 0.78 to 0.82 | 38 MB |
+| The first 10 of 1,000,000 | 0.001 | 0.01 | 19 MB |
+
+A `since` after all of 1,000,000 messages took 1 ms. The gateway's peak memory rose from 40 to 103 MB over all reads. `sub --earliest --json` took 0.95 to 1.01 s for the million.
+In one run each, 64 connections made 47,000 histories/s of 10 messages, 72,000/s of an unknown topic, and 67,000 `GET /retained` misses/s. `pub --from-json` published the million in 4.1 s.
+
+| Server-Sent Events | Result |
+|---|---|
+| A backlog of 1,000,000 messages of 100 B | 0.70 to 0.89 s |
+| 500 messages of 100 B to 1,000 streams, in one run | 1,060,000 events/s |
+| 30 to 10,000 streams | 740,000 events/s; 1.7 KB of the gateway's peak memory per stream |
+| 20 of 1 MB to 200 streams | 1.5 GB/s; the peak rose by 8 MB, since the streams share each event |
+
+A client that read nothing was closed after 90 s, and one that read 16 KB/s was not. No test waits for that.

@@ -24,9 +24,9 @@ The WebSocket listener admits pages from loopback, but a POST is refused for any
 
 | Option | Verdict |
 |---|---|
-| Copy the missing checks | Not built: they would fall behind the standard library's. |
+| **`http.ReadRequest` and the missing checks** | Chosen second. It was first rejected, since the checks would fall behind the standard library's. `FuzzHeaderAgainstServer` now compares them with a real server's. |
 | An `http.Server` that owns the connection | Not built. It keeps a goroutine and buffers per idle connection, and a partial header, outside the memory account. It also accepts `Transfer-Encoding` with `Content-Length` or in HTTP/1.0, and deletes the field before a handler can see it. |
-| **An `http.Server` that reads each complete header from memory** | Chosen. A header takes 10 to 15 µs on one core of a shared machine (`BenchmarkParseHeader`). Those two cases and bare LF remain checks of our own. |
+| An `http.Server` that reads each complete header from memory | Chosen first, and [replaced](#the-cost-of-a-request). A header took 10 to 15 µs on one core of a shared machine (`BenchmarkParseHeader`). Those two cases and bare LF needed checks of our own anyway. |
 
 ## A key with another body
 
@@ -62,6 +62,22 @@ The difference includes the other changes above. It is larger with several proce
 |---|---|---|
 | `GOMAXPROCS=1` | 42 to 44 µs | 60 to 62 µs |
 | Unrestricted, on 32 cores | 45 to 49 µs | 94 to 101 µs |
+
+## The cost of a request
+
+A gateway core served 18,000 to 25,000 publishes/s, half of what MQTT makes with one publish in flight per connection. The profile had the server, its goroutine and its panic first.
+
+`wrk -t1 -c256` sent 100 B to 5,000 topics for 5 s, without TLS or PGO. The gateway had one CPU, and wrk shared another with the only broker. The builds alternated three times, at a load average of 50 to 85.
+
+| Each step adds | Publishes/s | User time, µs | System time, µs | p99, ms |
+|---|---|---|---|---|
+| An `http.Server` per request | 27,400; 27,400; 21,300 | 25.8; 26.0; 31.4 | 10.4; 9.9; 14.8 | 30; 34; 46 |
+| `http.ReadRequest` with a pooled buffer, and a scan in place of a regular expression | 40,800; 34,200; 39,000 | 14.4; 17.5; 16.4 | 9.3; 11.0; 8.9 | 20; 21; 18 |
+| A response that is appended, without `http.Response` or reflection | 47,200; 56,000; 56,800 | 11.5; 10.0; 9.3 | 9.2; 7.5; 7.9 | 14; 10; 10 |
+| One timer per connection, and a search for line ends by `IndexByte` | 50,900; 58,200; 54,500 | 9.8; 8.5; 10.1 | 9.3; 8.2; 7.7 | 12; 12; 14 |
+
+The last step is within the noise. One read and one write per request take 8 to 9 µs, so the limit is about 115,000/s.
+fasthttp's parser was not built: `http.ReadRequest` is 12% of the remaining profile, and a second parser's framing rules would have to be checked again.
 
 ## An upgrade on a reused connection
 

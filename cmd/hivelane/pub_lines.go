@@ -134,7 +134,9 @@ func publishLines(ctx context.Context, input io.Reader, printer *outcomePrinter,
 	}()
 	for batch := q.takeResolved(nil); len(batch) > 0; batch = q.takeResolved(batch) {
 		for _, line := range batch {
-			if !errors.Is(line.err, jsonline.ErrNotice) {
+			if errors.Is(line.err, jsonline.ErrGap) {
+				fmt.Fprintf(printer.diagnostics, "line %d: %v\n", line.number, line.err)
+			} else if !errors.Is(line.err, jsonline.ErrNotice) {
 				printer.print(line)
 			}
 		}

@@ -108,7 +108,9 @@ func (h *historyFormat) finishIfComplete() {
 
 func (h *historyFormat) beginResponse(start wire.Position) {
 	h.writeHeader()
-	h.progress.MoveCursor(start)
+	if reason := h.progress.Confirm(start); reason != wire.GapNone {
+		h.writeNotice(jsonline.NewGap(h.topic, reason, wire.Position{}, start, nil))
+	}
 	h.finishIfComplete()
 }
 

@@ -72,7 +72,20 @@ func (h *History) IsComplete() bool {
 	return !h.cursor.Before(h.end) || (h.limit > 0 && h.messageCount == h.limit)
 }
 
-// MoveCursor processes the confirmation or a gap.
+// Confirm processes the confirmation. It returns the reason of a gap if the head's epoch has ended since the bounds
+// were read, which a subscription from the oldest stored message does not report.
+func (h *History) Confirm(start wire.Position) wire.GapReason {
+	h.cursor = start
+	switch {
+	case h.end.Sequence == 0 || start.Epoch <= h.end.Epoch:
+		return wire.GapNone
+	case wire.GetGeneration(start) == wire.GetGeneration(h.end):
+		return wire.GapExpired
+	}
+	return wire.GapLost
+}
+
+// MoveCursor processes a gap.
 func (h *History) MoveCursor(cursor wire.Position) { h.cursor = cursor }
 
 // AdvanceToMessage processes a message, and reports whether the query selects it.

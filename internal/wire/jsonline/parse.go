@@ -13,8 +13,12 @@ import (
 // MaxLineBytes has room for the largest message, in which each byte can take six, and the headers occur twice.
 const MaxLineBytes = 7 * wire.MaxPayloadBytes
 
-// ErrNotice means that a line is a Notice, or blank.
-var ErrNotice = errors.New("the line has no message")
+var (
+	// ErrNotice means that a line is a Notice, or blank.
+	ErrNotice = errors.New("the line has no message")
+	// ErrGap is the ErrNotice of a gap.
+	ErrGap = fmt.Errorf("%w, but reports a gap in the input", ErrNotice)
+)
 
 // Parsed is what a publish can repeat of a Message.
 type Parsed struct {
@@ -49,8 +53,10 @@ func Parse(line []byte) (Parsed, error) {
 	parsed := Parsed{decoded.Topic, decoded.PayloadBase64, decoded.Retained, decoded.Headers}
 	switch decoded.Type {
 	case "message", "":
-	case "subscribed", "gap", "cursor", "end":
+	case "subscribed", "cursor", "end":
 		return parsed, ErrNotice
+	case "gap":
+		return parsed, ErrGap
 	case "error":
 		return parsed, fmt.Errorf("the read that wrote the input has failed: %.200q", decoded.Error)
 	default:
