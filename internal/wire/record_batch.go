@@ -2,9 +2,13 @@ package wire
 
 import "iter"
 
-// CommandRecordBatch needs Version6. It has any number of RecordSwap commands, which are applied in order. The Value of
-// its Result has a RecordVersion for each: the new one, or zero if the swap has failed for any reason.
+// CommandRecordBatch needs Version6. It has any number of RecordSwap commands and PinCommands of topics, which are
+// applied in order. The Value of its Result has a RecordVersion for each: a swap's new one, SettledPinVersion, or zero
+// if the command has failed for any reason.
 const CommandRecordBatch CommandKind = 35
+
+// SettledPinVersion is the result of a batch's pin that needs no repetition: it is stored, or its topic has no record.
+var SettledPinVersion = Position{Sequence: 1}
 
 // RecordBatch is an encoded CommandRecordBatch.
 type RecordBatch []byte

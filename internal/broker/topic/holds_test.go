@@ -101,3 +101,19 @@ func TestRecordBatchAppliesEachSwapByItself(t *testing.T) {
 	}
 	checkEqual(t, "records", f.listHeldKeys(), "[held/1 held/2 held/3]")
 }
+
+func TestRecordBatchPinsTopics(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	first := f.publish("trip", encodeContent("first"))
+	var batch wire.RecordBatch
+	for _, name := range []string{"trip", "absent", "trip/#"} {
+		batch = batch.Add(wire.PinCommand{Filter: []byte(name), Lifetime: time.Hour}.Append(nil))
+	}
+	_, _, value := f.Apply(f.now, batch)
+	versions := wire.NewReader(value)
+	for _, expected := range []wire.Position{wire.SettledPinVersion, wire.SettledPinVersion, {}} {
+		checkEqual(t, "result of the pin", versions.ReadPosition(), expected)
+	}
+	f.advance(59 * time.Minute)
+	checkEqual(t, "epoch", f.publish("trip", encodeContent("second")).Epoch, first.Epoch)
+}
