@@ -36,6 +36,19 @@ The kernel's OOM killer ends every process of an address space, so that death is
 The process also left a zombie at each restart in a container, and doubled the memory that `ps` shows. Without it, the kill of a broker of 2.3 GB pauses delivery for 330, 332
 and 368 ms instead of 11, 12 and 26, in alternating runs. That is the pause of a power failure, which a cluster must bear anyway.
 
+**The holder returned for MQTT clients.** Its removal had counted only the peers, which have a link timeout. A stock MQTT client has none: it waits for the close, and then 1 s more.
+The restart waited as long. A node with all roles and 9.2 GB was killed, one run each:
+
+| Option | Result |
+|---|---|
+| As before | The phones paused for 2.74 s, and the SDK's clients for 0.91 s |
+| The messages in a memfd that outlives the mapping | Not built. I expected the time to be in freeing the pages, but unmapping alone costs as much. A test program closed its socket after 135 to 159 ms per GB, or 73 to 80 with `MADV_RANDOM`, against 114 to 152. Filling took 1.8 times as long |
+| The supervisor keeps a copy of each client's socket | Not built. Every accept and close would need a message, and one process's file limit would hold for the whole host |
+| The supervisor resets them with `pidfd_getfd`, as for a hung node | Not built. That call is refused for a process that is exiting |
+| **The holder, only for supervised brokers with clients** | 1.28 s and 0.03 s |
+
+The supervisor now reaps a holder that it has adopted. The OOM killer, a kill of the cgroup, a kill by the command line's text and other processors than amd64 still have the long pause.
+
 A second cause appeared only within 30 s of a slow fault: kills then paused delivery for 480 to 890 ms. A follower refused a quarantined candidate for 400 ms.
 My first fix exempted a candidate with a longer log, and the pauses stayed at 512 to 696 ms. With equal logs, the quarantined survivor also refused the
 healthy one, by the tie-break of member IDs. The preference now holds only if a quorum exists without the candidate. In `verify --hosts 4 --cores 2 --seed 3018707894`,

@@ -89,6 +89,8 @@ type Node struct {
 	Loop        eventloop.SharedState
 	WasReady    atomic.Bool
 	StopVerdict atomic.Uint32
+	// MemoryHolderPID is 0 unless the node has called host.StartMemoryHolder.
+	MemoryHolderPID atomic.Uint32
 	// The supervisor writes these. PID is 0 unless Phase is PhaseRunning.
 	Phase, PID                      atomic.Uint32
 	RestartCount, WatchdogKillCount atomic.Uint64
@@ -98,7 +100,6 @@ type Node struct {
 	KillRequestTick atomic.Uint64
 	// AdmittedKillTick is the latest KillRequestTick that the catalog has admitted. The sibling that was asked writes it.
 	AdmittedKillTick atomic.Uint64
-	_                [8]byte
 }
 
 // Create returns an empty table, and the file that children inherit as TableDescriptor.

@@ -180,6 +180,7 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	n.entry.WasReady.Store(false)
 	n.entry.StopVerdict.Store(hoststate.StopRefused)
 	n.entry.PID.Store(0)
+	reapMemoryHolder(int(n.entry.MemoryHolderPID.Swap(0)))
 	switch {
 	case s.table.IsStopping.Load():
 		n.entry.Phase.Store(hoststate.PhaseRestarting)
@@ -255,6 +256,18 @@ func (s *supervisor) drainNodes() {
 		s.logger.Warn("killing the nodes that have not stopped in time", "shutdown_timeout", s.config.Node.ShutdownTimeout)
 	}
 	s.logger.Info("host stopped", "duration", time.Since(start))
+}
+
+// reapMemoryHolder follows the exit of a node. As process 1 of a container, the supervisor has then adopted the node's
+// holder, which would stay a zombie. Otherwise the wait fails at once.
+func reapMemoryHolder(processID int) {
+	if processID != 0 {
+		holder, _ := os.FindProcess(processID) // It never fails on Unix.
+		go func() {
+			_, _ = holder.Wait()
+			_ = holder.Release()
+		}()
+	}
 }
 
 // killChildren returns after every child's exit, so that a successor finds the ports and the data directories free.

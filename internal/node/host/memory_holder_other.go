@@ -1,0 +1,6 @@
+//go:build !(linux && amd64)
+
+package host
+
+// StartMemoryHolder returns 0: the holder exists only for Linux on amd64.
+func StartMemoryHolder() (processID int, err error) { return 0, nil }
