@@ -44,6 +44,9 @@ type codec struct {
 	periodEnd   time.Duration
 	// inputErr is set once the other end has ended its stream or violated the protocol.
 	inputErr error
+	// hasNoBufferedRecord is set once tls has consumed the records that it read during the handshake. From then on,
+	// it gets one record at a time.
+	hasNoBufferedRecord bool
 }
 
 // recordConn is the net.Conn beneath a tls.Conn. During the handshake it forwards to a blocking
@@ -157,10 +160,14 @@ func (k *codec) decrypt(c *conn, data []byte) {
 			var byteCount int
 			byteCount, err = k.tls.Read(buffer[length:])
 			length += byteCount
+			// A further call would only find that out, and allocate.
+			if err == nil && length < len(buffer) && len(k.records.input) == 0 && k.hasNoBufferedRecord {
+				err = errNoInput
+			}
 		}
 		k.deliverPlaintext(c, buffer[:length])
 	}
-	k.records.input = nil
+	k.records.input, k.hasNoBufferedRecord = nil, true
 	if k.inputErr == nil && !errors.Is(err, errNoInput) {
 		k.inputErr = err
 	}
