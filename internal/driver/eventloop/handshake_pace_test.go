@@ -8,7 +8,8 @@ import (
 func TestHandshakePacer(t *testing.T) {
 	const step = 400 * time.Microsecond
 	var pauseCount, cycleCount uint64
-	pacer := handshakePacer{readCollectorCounts: func() (uint64, uint64) { return pauseCount, cycleCount }}
+	monitor := &markingMonitor{readCollectorCounts: func() (uint64, uint64) { return pauseCount, cycleCount }}
+	pacer := handshakePacer{marking: monitor}
 	now := time.Second
 	for _, test := range []struct {
 		name                   string
@@ -34,11 +35,15 @@ func TestHandshakePacer(t *testing.T) {
 			t.Errorf("%s: the pause is %s, expected %s", test.name, pause, test.expectedPause)
 		}
 	}
-	if !pacer.checkMarking(now + maxStepPause) {
+	if !monitor.checkMarking(now + maxStepPause) {
 		t.Error("checkMarking() = false during the cycle, expected true")
 	}
 	pauseCount, cycleCount = 7, 3
-	if pacer.checkMarking(now + 2*maxStepPause) {
+	if monitor.checkMarking(now + 2*maxStepPause) {
 		t.Error("checkMarking() = true after the cycle and without a further step, expected false")
+	}
+	pauseCount++
+	if !monitor.checkMarking(now + 2*maxStepPause + markingCheckInterval) {
+		t.Error("checkMarking() = false in a cycle that no step has started, expected true")
 	}
 }

@@ -96,6 +96,7 @@ type Loop struct {
 	statistics Statistics
 	load       loadMeter
 	stalls     stallRecorder
+	marking    markingMonitor
 	watchers   []watcher // Indexed by descriptor.
 
 	scheduler  *scheduler.Scheduler
@@ -140,7 +141,7 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
-	l.handshakes.pacer.readCollectorCounts = new(collectorProbe).readCounts
+	l.marking.readCollectorCounts, l.handshakes.pacer.marking = new(collectorProbe).readCounts, &l.marking
 	l.scheduler = scheduler.New(&l.clock, l.readTime)
 	l.stalls = stallRecorder{logger: l.logger, statistics: &l.statistics.Stalls, readUsage: readProcessUsage}
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)

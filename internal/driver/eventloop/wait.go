@@ -1,6 +1,9 @@
 package eventloop
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 // minSleep is about the kernel's timer slack.
 const minSleep = 50 * time.Microsecond
@@ -10,7 +13,8 @@ func (l *Loop) waitForEvents(timeout time.Duration) {
 	load := l.load.level
 	switch {
 	case timeout == 0:
-	case l.handshakes.pacer.checkMarking(l.clock.Now):
+	// An idle loop parks anyway, and several processors leave the collector its own.
+	case load != loadIdle && l.marking.checkMarking(l.clock.Now) && runtime.GOMAXPROCS(0) == 1:
 		load, timeout = loadIdle, max(timeout, minMarkingWait)
 	case l.pacedIterationInterval > 0:
 		// Spinning would gain nothing beside the pacer's wait, and a network that queues may need the core.
