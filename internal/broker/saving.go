@@ -132,9 +132,9 @@ func (s *shard) savesMessages() bool {
 	return s.broker.config.Save.Mode == SaveAll || s.broker.isShuttingDown || s.hasLoadedMessages
 }
 
-func (s *shard) buildSaveSummary() *saved.Summary {
+func (s *shard) buildSaveSummary() saved.Summary {
 	b := s.broker
-	summary := &saved.Summary{CompleteAt: b.clock.Now, Header: saved.Header{
+	summary := saved.Summary{CompleteAt: b.clock.Now, Header: saved.Header{
 		Key: s.getSaveKey(), Kind: saved.KindInheritance, Version: s.state.GetVersion(), IsRecreated: s.state.IsRecreated(),
 		TableVersion: b.tableVersion, PurgedVersion: s.limitPurgedVersion(b.tableVersion),
 		StartOffset: s.state.GetStartOffset(),
@@ -281,12 +281,12 @@ func (b *Broker) runSaveStep() (byteCount int) {
 				return byteCount
 			}
 		}
-		v.encoder = &stateEncoder{summary: summary}
+		v.encoder = &stateEncoder{summary: new(summary)}
 		if summary.Kind == saved.KindSnapshot {
 			v.encoder.snapshot = s.state.NewSnapshotWriter()
 		}
 	}
-	partBytes, isDone := v.encoder.encodePart(&s.state)
+	partBytes, isDone := v.encoder.encodePart(&s.state, v.store.TakeBuffer())
 	if isDone {
 		v.store.AppendState(entry, v.encoder.summary, v.encoder.parts)
 		v.finishSave()
@@ -304,13 +304,13 @@ func (v *saver) finishSave() {
 	}
 }
 
-func (e *stateEncoder) encodePart(state *topic.Shard) (partBytes int, isDone bool) {
+func (e *stateEncoder) encodePart(state *topic.Shard, buffer []byte) (partBytes int, isDone bool) {
 	var part []byte
 	if e.snapshot != nil {
-		part, isDone = e.snapshot.AppendPart(nil, saveStepBytes)
+		part, isDone = e.snapshot.AppendPart(buffer, saveStepBytes)
 	} else {
 		var command wire.InheritCommand
-		command, e.nextEntry = state.BuildInheritance(e.nextEntry, saveStepBytes)
+		command, e.nextEntry = state.BuildInheritanceIn(buffer, e.nextEntry, saveStepBytes)
 		part, isDone = command.Entries, command.IsLast
 	}
 	e.parts = append(e.parts, part)
@@ -328,8 +328,9 @@ func (s *shard) saveMessages(entry *saved.Entry) (byteCount int) {
 	}
 	messages := saved.Messages{Key: entry.Key, Offset: offset, PurgeCount: s.state.CountRemovals()}
 	messages.ZeroBytesBefore, messages.ZeroBytesAfter = s.state.CountAdjoiningZeros(offset, length)
-	messages.Data, _ = s.state.AppendRaw(make([]byte, 0, length), offset, int(length))
-	s.broker.saver.store.AppendMessages(entry, &messages)
+	store := s.broker.saver.store
+	messages.Data, _ = s.state.AppendRaw(slices.Grow(store.TakeBuffer(), int(length)), offset, int(length))
+	store.AppendMessages(entry, &messages)
 	return int(length)
 }
 

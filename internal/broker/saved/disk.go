@@ -13,7 +13,8 @@ type Disk interface {
 	// ListFiles returns the sorted names of the files.
 	ListFiles() ([]string, error)
 	ReadFile(name string) ([]byte, error)
-	// WriteFile creates a file durably. After an error or a crash, the file is absent or complete.
+	// WriteFile creates a file durably. After an error or a crash, the file is absent or complete. It does not
+	// retain parts.
 	WriteFile(name string, parts [][]byte) error
 	// RemoveFiles removes files durably. An absent one is no error.
 	RemoveFiles(names []string) error

@@ -60,6 +60,7 @@ type Store struct {
 	// states and messages are the open batches. writtenStates is the batch of the running write.
 	states, messages batch
 	writtenStates    []*Summary
+	spareBuffers     bufferPool
 	isWriting        bool
 	// lastWriteAt is the start of the running write, or the end of the last.
 	lastWriteAt time.Duration
@@ -114,14 +115,14 @@ func (s *Store) HasRoom() bool {
 	return isRetryDue && s.states.byteCount+s.messages.byteCount < batchBytes
 }
 
-// AppendState queues a state. The store retains summary and data.
+// AppendState queues a state. The store retains summary, and takes over the parts of data for TakeBuffer.
 func (s *Store) AppendState(entry *Entry, summary *Summary, data [][]byte) {
 	summary.entry, entry.Queued = entry, summary
 	s.states.states = append(s.states.states, summary)
 	s.states.add(summary.buildRecord(data))
 }
 
-// AppendMessages queues a range, and advances entry.MessageEnd. The store retains messages.Data.
+// AppendMessages queues a range, and advances entry.MessageEnd. The store takes over messages.Data.
 func (s *Store) AppendMessages(entry *Entry, messages *Messages) {
 	entry.MessageEnd = messages.Offset + uint64(len(messages.Data))
 	entry.appendedEnd = entry.MessageEnd
@@ -240,6 +241,8 @@ func (s *Store) startWrite(removed []*file) {
 		}
 		s.finishStates(&states, stateError)
 		s.finishMessages(&messages, messageError)
+		s.spareBuffers.addRecords(states.records)
+		s.spareBuffers.addRecords(messages.records)
 	})
 }
 

@@ -53,6 +53,12 @@ func shiftExpiry(expiresAt, offset time.Duration) time.Duration {
 // BuildInheritance returns the part for a later generation that starts with the entry firstEntry and ends
 // once it has maxBytes. The caller must not call Apply between two parts.
 func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
+	return s.BuildInheritanceIn(nil, firstEntry, maxBytes)
+}
+
+// BuildInheritanceIn is BuildInheritance with buffer, which is empty, as the storage of the part's entries.
+func (s *Shard) BuildInheritanceIn(buffer []byte, firstEntry, maxBytes int) (part wire.InheritCommand, nextEntry int) {
+	part.Entries = buffer
 	messageCount := len(s.retained.messages)
 	firstDeadLetterEntry := messageCount + len(s.records.queue)
 	firstGroupEntry := firstDeadLetterEntry + s.deadLetters.CountLetters()
@@ -68,7 +74,7 @@ func (s *Shard) BuildInheritance(firstEntry, maxBytes int) (part wire.InheritCom
 	firstRestartEntry := entryCount
 	entryCount += s.countRestartEntries()
 	if s.isStopped && firstEntry == 0 {
-		part.Entries = s.appendInheritedRestart(nil)
+		part.Entries = s.appendInheritedRestart(part.Entries)
 	}
 	for nextEntry = firstEntry; nextEntry < entryCount && len(part.Entries) < maxBytes; nextEntry++ {
 		switch slot := nextEntry - firstProducerEntry; {

@@ -35,13 +35,15 @@ type Directory struct {
 	post       func(task func())
 	// sealRequests is closed by Seal.
 	sealRequests chan struct{}
+	// writer serves one file at a time.
+	writer *bufio.Writer
 }
 
 // New returns the Directory within dataDirectory. post runs a task on the event loop.
 func New(dataDirectory string, post func(task func())) *Directory {
 	return &Directory{
 		path: filepath.Join(dataDirectory, Name), operations: make(chan func(), saved.MaxOperationCount), post: post,
-		sealRequests: make(chan struct{}),
+		sealRequests: make(chan struct{}), writer: bufio.NewWriterSize(nil, writeBufferBytes),
 	}
 }
 
@@ -130,7 +132,7 @@ func (d *Directory) WriteFile(name string, parts [][]byte) error {
 		}
 	}
 	temporaryPath, path := filepath.Join(d.path, temporaryName), filepath.Join(d.path, name)
-	if err = writeDurably(temporaryPath, parts); err == nil {
+	if err = d.writeDurably(temporaryPath, parts); err == nil {
 		err = os.Rename(temporaryPath, path)
 	}
 	if err == nil {
@@ -146,12 +148,13 @@ func (d *Directory) WriteFile(name string, parts [][]byte) error {
 	return err
 }
 
-func writeDurably(path string, parts [][]byte) error {
+func (d *Directory) writeDurably(path string, parts [][]byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	writer := bufio.NewWriterSize(file, writeBufferBytes)
+	writer := d.writer
+	writer.Reset(file)
 	for _, part := range parts {
 		_, _ = writer.Write(part) // Flush returns the first error.
 	}
