@@ -12,6 +12,7 @@ The SDK and the HTTP server share that state machine, and HTTP's two streams sha
 | Where the head comes from | A new record operation, whose answer the replica completes after apply | The feed, which lags (HIST-3); `RecordGetRetained`, which creates a topic for each miss |
 | How `since` is found | A binary search on the replica for 2 s earlier, and the reader skips the rest | The search alone: timestamps come from several gateways and are not sorted. The reader alone: one second of a large topic would cost all of it |
 | An unknown topic after a loss | It is subscribed to, and so created, since only archives can have it | An empty answer, which would hide the survivors' messages |
+| MQTT's `after=earliest` | A subscription that ends at its confirmation finds the position for the SUBACK | The start of the head's epoch: an expired message would be a gap, which ends a session without positions |
 | The type of a gap event | The default, as for messages | `event: gap`, which a page with only `onmessage` would never see |
 | A transient failure for `EventSource` | 200 with an `error` line, and a close | 503, at which a browser stops permanently |
 | `Reply` in a handler | It only queues the reply | Waiting, as elsewhere: the handler blocks the reader that would get the acknowledgment |

@@ -72,10 +72,17 @@ func (q *requestPipeline) continueLookups() {
 			Topic: name, Owner: q.client.getTopicOwner(), PinLifetime: q.queue.pins.getPinLifetime(),
 		}
 		next.isPinned = command.PinLifetime > 0
-		q.client.server.propose(q.client.server.gateway.Ingress.FindShard(name), command.Append(nil), func(answer result) {
+		complete := func(answer result) {
 			q.pendingCount--
 			q.completeLookup(next, answer)
 			q.continueLookups()
+		}
+		q.client.server.propose(q.client.server.gateway.Ingress.FindShard(name), command.Append(nil), func(answer result) {
+			if answer.isAcknowledged() && next.after == afterEarliest {
+				q.client.findEarliest(next.Text, complete)
+			} else {
+				complete(answer)
+			}
 		})
 	}
 	if q.pendingCount == 0 {
@@ -204,7 +211,10 @@ func (q *requestPipeline) createSubscription(granted *entry) (*subscription, *pa
 			// The lookup's retained message may have been replaced since, so it is read again.
 			start, granted.retained = removed, nil
 		}
-		created.cursors, created.idBase = append(created.topicCursor[:0], cmp.Or(granted.after, start)), q.set.drawIDBase()
+		if start = cmp.Or(granted.after, start); start == afterEarliest {
+			start = granted.head
+		}
+		created.cursors, created.idBase = append(created.topicCursor[:0], start), q.set.drawIDBase()
 	}
 	refusal := translateRefusal(q.client.CheckSubscriptionLimit(q.set.countSubscriptions()))
 	if refusal == nil {

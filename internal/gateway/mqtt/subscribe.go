@@ -39,7 +39,8 @@ type entry struct {
 	// isDeferred is set once the entry is in deferredRequests.byFilter.
 	isDeferred bool
 
-	// head and retained are the answer of a topic's lookup. retained is nil if it was not kept.
+	// head and retained are the answer of a topic's lookup. retained is nil if it was not kept. With afterEarliest, head
+	// precedes the oldest stored message instead.
 	head     wire.Position
 	retained *wire.RetainedList
 	isPinned bool
@@ -162,6 +163,10 @@ func (e *entry) parseAfter(text string) *packet.Error {
 	if readsAllShards(e.Text) {
 		return packet.NewError(packet.ReasonImplementationError,
 			"filter %.256q has a wildcard or is shared, so it resumes through a session and not after a position", e.Text)
+	}
+	if text == "earliest" {
+		e.after = afterEarliest
+		return nil
 	}
 	var err error
 	if e.after, err = wire.ParsePosition(text); err != nil {
