@@ -91,7 +91,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-4](bugs/bug-FLD-4-binary-headers-in-json.md) | fixed | `sub --json` corrupts binary headers | `TestPubAndSub` |
 | [FLD-5](bugs/bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
-| [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | open | Each repeated QoS 2 delivery takes a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
+| [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | fixed | Each repeated QoS 2 delivery took a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
 | [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
 | [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |

@@ -63,7 +63,7 @@ each took one write, 3.9 ms instead of 2.5 ms, and 145 µs of CPU in all nodes i
 libmosquitto needs one PUBREL for each repeated PUBLISH ([mqtt-redelivery](mqtt-redelivery.md)). Paho Java delivers its message at every PUBREL that precedes its PUBCOMP, so each further one now waits for that.
 
 Waiting per delivery would take one round trip in all, but libmosquitto would then print 1, 2, 1 and end with a stale value. So later releases wait too, and it sees the same packets in the same order as before.
-That costs one round trip per repeated delivery, only after a reconnect ([FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md)).
+That costs one round trip per repeated delivery, so it lasts for at most 1 s ([FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md)).
 
 ## MQTT 3.1
 

@@ -58,7 +58,7 @@ type sentDelivery struct {
 	source *deliverySource
 }
 
-// deliveryKey names a delivery across connections.
+// deliveryKey names a delivery across connections. From its release on, it names only the topic.
 type deliveryKey uint64
 
 // savedPacketID is a delivery in flight at a save.

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
@@ -37,11 +36,7 @@ type exactlyOnceQueue struct {
 	heldCount int
 	// heldAtQoS0 has the origins of those that inFlight lacks.
 	heldAtQoS0 fifo.Queue[origin]
-	// pubrels lists the released deliveries that are saved and have yet to get their last PUBREL, in order.
-	// The first one awaits the PUBCOMP of an earlier PUBREL.
-	pubrels fifo.Queue[queuedPubrel]
-	// savingPubrelCount counts the released deliveries that will wait in pubrels after their save.
-	savingPubrelCount int
+	pubrels    pubrelQueue
 	// reservations are in the order of their deliveries. Some may have been repeated since.
 	reservations []reservation
 }
@@ -82,25 +77,10 @@ func (q *exactlyOnceQueue) isFull(maxCount int) bool {
 	return q != nil && q.heldCount+q.unreleased.Len() >= maxCount
 }
 
-// countDelayedPubrels returns the released deliveries whose last PUBREL a new PUBLISH would overtake. It accepts a nil
-// receiver.
-func (q *exactlyOnceQueue) countDelayedPubrels() int {
-	if q == nil {
-		return 0
-	}
-	return q.savingPubrelCount + q.pubrels.Len()
-}
-
 type unreleasedDelivery struct {
 	packetID uint16
-	// order is that of the sentDelivery, and startBytes is outbox.writtenBytes before the PUBLISH.
+	// order is that of the sentDelivery, and startBytes is client.writtenBytes before the PUBLISH.
 	order, startBytes uint64
-}
-
-// queuedPubrel has the order of its sentDelivery.
-type queuedPubrel struct {
-	packetID uint16
-	order    uint64
 }
 
 func (d *sentDelivery) isAnsweredBy(packetType packet.Type) bool {
@@ -204,18 +184,21 @@ func (w *window) findFirstAwaitingPuback() uint64 {
 func (w *window) releaseDelivery(packetID uint16) {
 	sent := w.inFlight[packetID]
 	w.sink.completeDelivery(sent.origin)
+	if sent.source != nil {
+		sent.key = deliveryKey(sent.source.topicHash)
+	}
 	sent.origin, sent.source, sent.stage = origin{}, nil, stageAwaitsPubcomp
 	w.inFlight[packetID] = sent
-	queue := w.ensureExactlyOnceQueue()
-	isDelayed := sent.repetitionCount > 0 || queue.countDelayedPubrels() > 0
+	pubrels := &w.ensureExactlyOnceQueue().pubrels
+	isDelayed := sent.repetitionCount > 0 || w.exactlyOnce.countDelayedPubrels() > 0
 	if isDelayed {
-		queue.savingPubrelCount++
+		pubrels.savingCount++
 	}
 	w.session.requireSave(func() {
 		if isDelayed {
-			queue.savingPubrelCount--
+			pubrels.savingCount--
 		}
-		w.queuePubrel(queuedPubrel{packetID, sent.order})
+		w.queuePubrel(queuedPubrel{packetID, sent.order, sent.key})
 	})
 }
 
@@ -223,49 +206,7 @@ func (w *window) releaseDelivery(packetID uint16) {
 func (w *window) repeatReleases() {
 	for _, saved := range w.listPacketIDs() {
 		if saved.stage == stageAwaitsPubcomp {
-			w.queuePubrel(queuedPubrel{saved.packetID, w.inFlight[saved.packetID].order})
+			w.queuePubrel(queuedPubrel{saved.packetID, w.inFlight[saved.packetID].order, saved.key})
 		}
 	}
 }
-
-// A delivery gets one PUBREL for each PUBLISH. libmosquitto 2.0 stores every repetition, and would deliver such a copy
-// in place of a later message with its identifier, even in another session. Each further PUBREL follows the previous
-// one's PUBCOMP, because Paho Java delivers its one copy at every PUBREL until then. Later deliveries wait for all of
-// them, so that libmosquitto delivers no copy after a later message.
-
-func (w *window) queuePubrel(next queuedPubrel) {
-	pubrels := &w.ensureExactlyOnceQueue().pubrels
-	pubrels.Push(next)
-	if pubrels.Len() == 1 {
-		w.sendQueuedPubrels()
-	}
-}
-
-// sendQueuedPubrels stops after a PUBREL that is not the last one of its delivery.
-func (w *window) sendQueuedPubrels() {
-	for pubrels := &w.exactlyOnce.pubrels; pubrels.Len() > 0; pubrels.Pop() {
-		next := pubrels.Get(0)
-		sent := w.inFlight[next.packetID]
-		if sent.order != next.order {
-			continue // The PUBCOMP of a previous connection's PUBREL has completed it.
-		}
-		w.client.sendAnswer(&packet.Answer{Type: packet.TypePubrel, PacketID: next.packetID}, "", stream.Normal)
-		if sent.repetitionCount > 0 {
-			return
-		}
-	}
-}
-
-// repeatPubrel handles the PUBCOMP of a delivery that has a repetition left.
-func (w *window) repeatPubrel(packetID uint16) {
-	if !w.exactlyOnce.hasQueuedPubrels() || w.exactlyOnce.pubrels.Get(0).packetID != packetID {
-		return // It answers a previous connection's PUBREL.
-	}
-	sent := w.inFlight[packetID]
-	sent.repetitionCount--
-	w.inFlight[packetID] = sent
-	w.sendQueuedPubrels()
-}
-
-// hasQueuedPubrels accepts a nil receiver.
-func (q *exactlyOnceQueue) hasQueuedPubrels() bool { return q != nil && q.pubrels.Len() > 0 }

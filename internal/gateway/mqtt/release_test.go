@@ -10,7 +10,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func (c *client) publishAtQoS2(topic, payload string) {
@@ -255,7 +254,7 @@ func (c *client) answerInRoundTrips(stored map[uint16][]string) (delivered []str
 	const roundTrip = 100 * time.Millisecond
 	for c.run(roundTrip); len(c.received) > 0; c.run(roundTrip) {
 		roundTripCount++
-		received := c.received
+		received, isReleased := c.received, map[uint16]bool{}
 		c.received = nil
 		for _, next := range received {
 			switch next := next.(type) {
@@ -264,7 +263,12 @@ func (c *client) answerInRoundTrips(stored map[uint16][]string) (delivered []str
 				peakCount = max(peakCount, len(slices.Concat(slices.Collect(maps.Values(stored))...)))
 				_, _ = c.Write(encodePackets(&packets.Pubrec{PacketID: next.PacketID}))
 			case *packets.Pubrel:
-				delivered, stored[next.PacketID] = append(delivered, stored[next.PacketID][0]), stored[next.PacketID][1:]
+				// Paho Java would deliver its copy again.
+				checkEqual(c.t, "a PUBREL precedes the PUBCOMP of the previous one", isReleased[next.PacketID], false)
+				isReleased[next.PacketID] = true
+				if copies := stored[next.PacketID]; len(copies) > 0 {
+					delivered, stored[next.PacketID] = append(delivered, copies[0]), copies[1:]
+				}
 				_, _ = c.Write(encodePackets(&packets.Pubcomp{PacketID: next.PacketID}))
 			}
 		}
@@ -283,11 +287,41 @@ func TestDeliveriesThatAwaitFurtherPubrelsKeepTheirWindow(t *testing.T) {
 	checkEqual(t, "distinct deliveries", len(slices.Compact(delivered)), messageCount)
 }
 
+// The client has the first copies of arrivedCount deliveries, which the gateway cannot know.
 func TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips(t *testing.T) {
-	const messageCount = 100
-	c := newCluster(t, 1, gateway.Config{})
-	stored := c.interruptQoS2Backlog(messageCount, 1, withSession(300))
-	delivered, _, roundTripCount := c.resume(1, "rider", withSession(300)).answerInRoundTrips(stored)
-	checkEqual(t, "distinct deliveries", len(slices.Compact(delivered)), messageCount)
-	knownbug.Expect(t, "FLD-9b", roundTripCount > messageCount, "the releases take %d round trips", roundTripCount)
+	t.Parallel()
+	// The releases of the first second take one round trip each.
+	const messageCount, maxRoundTripCount = 200, 20
+	for _, topicCount := range []int{1, 7, messageCount / 2, messageCount} {
+		for _, arrivedCount := range []int{0, 37, messageCount - 1} {
+			t.Run(fmt.Sprintf("topics=%d/arrived=%d", topicCount, arrivedCount), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(300)), c.connect(1, "driver")
+				rider.trySubscribe(nil, packets.SubOptions{Topic: "trip/+", QoS: 2})
+				stored, topics, newest := map[uint16][]string{}, map[string]string{}, map[string]string{}
+				for index := range messageCount {
+					topic, payload := fmt.Sprint("trip/", index*topicCount/messageCount), fmt.Sprintf("%03d", index)
+					driver.publishAtQoS2(topic, payload)
+					topics[payload], newest[topic] = topic, payload
+					if packetID := expect[*packets.Publish](rider).PacketID; index < arrivedCount {
+						stored[packetID] = []string{payload}
+					}
+				}
+				rider.closeSocket()
+
+				delivered, _, roundTripCount := c.resume(1, "rider", withSession(300)).answerInRoundTrips(stored)
+				checkEqual(t, "deliveries", len(delivered), messageCount+arrivedCount)
+				last, highest := map[string]string{}, map[string]string{}
+				for index, payload := range delivered {
+					topic, isFirstCopy := topics[payload], !slices.Contains(delivered[:index], payload)
+					checkEqual(t, "a first copy follows a later message", isFirstCopy && payload < highest[topic], false)
+					last[topic], highest[topic] = payload, max(highest[topic], payload)
+				}
+				checkEqual(t, "last message of each topic", fmt.Sprint(last), fmt.Sprint(newest))
+				if roundTripCount > maxRoundTripCount {
+					t.Errorf("the releases take %d round trips, expected at most %d", roundTripCount, maxRoundTripCount)
+				}
+			})
+		}
+	}
 }

@@ -79,7 +79,7 @@ func (w *window) releaseReservation(key deliveryKey) bool {
 		return true
 	}
 	queue := w.ensureExactlyOnceQueue()
-	if queue.heldCount+queue.unreleased.Len() > 0 || queue.hasQueuedPubrels() {
+	if queue.heldCount+queue.unreleased.Len() > 0 || queue.pubrels.countQueued() > 0 {
 		return false
 	}
 	delete(w.reservedIDs, key)

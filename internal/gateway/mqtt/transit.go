@@ -25,7 +25,7 @@ type transit struct {
 
 type transitDelivery struct {
 	origin
-	// endBytes is outbox.writtenBytes after the delivery.
+	// endBytes is client.writtenBytes after the delivery.
 	endBytes uint64
 }
 

@@ -149,7 +149,7 @@ func (w *window) acknowledge(packetID uint16, sent *sentDelivery, reason packet.
 		w.inFlight[packetID] = *sent
 		return false
 	case sent.stage == stageAwaitsPubcomp && sent.repetitionCount > 0:
-		w.repeatPubrel(packetID)
+		w.repeatPubrel(packetID, sent)
 		return false
 	}
 	delete(w.inFlight, packetID)
