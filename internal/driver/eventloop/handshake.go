@@ -112,6 +112,9 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
 			return s.pacer.pausedUntil
 		}
+		if s.queue.phones.isOverdue(l.clock.Now) {
+			l.clock.HandshakeBacklogAt = l.clock.Now
+		}
 		s.queue.pop(l.clock.Now).grantStep()
 		return 0
 	}

@@ -65,8 +65,13 @@ func (c *handshakeClass) pop(now time.Duration) *handshake {
 	if c.ending.Len() > 0 {
 		return c.ending.Pop()
 	}
-	if oldest := c.backlog.Get(0); !oldest.finished && now-oldest.queuedAt > maxOrderedWait {
+	if c.isOverdue(now) {
 		return c.backlog.PopBack()
 	}
 	return c.backlog.Pop()
+}
+
+// isOverdue reports whether the oldest handshake has waited for over maxOrderedWait.
+func (c *handshakeClass) isOverdue(now time.Duration) bool {
+	return c.backlog.Len() > 0 && !c.backlog.Get(0).finished && now-c.backlog.Get(0).queuedAt > maxOrderedWait
 }

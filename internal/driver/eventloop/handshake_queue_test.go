@@ -77,6 +77,17 @@ func TestServiceHandshakePrecedesTheBacklogOfPhones(t *testing.T) {
 	}
 }
 
+func TestLongWaitOfAPhoneIsABacklog(t *testing.T) {
+	credentials, clientTLS := generateCredentials(t)
+	loop := startLoop(t, Config{HandshakeTimeout: time.Hour})
+	address := serveClients(t, loop, ListenerConfig{TLS: credentials.ClientTLS}, acceptEcho)
+	resume, phones := withholdSteps(t, loop), &loop.handshakes.queue.phones
+	queueHandshakes(t, loop, address, clientTLS, phones, 1)
+	callOnLoop(t, loop, func() { phones.backlog.Get(0).queuedAt -= maxOrderedWait })
+	resume()
+	waitUntil(t, loop, func() bool { return loop.clock.HandshakeBacklogAt > 0 })
+}
+
 func TestAbandonedHandshakeCostsNoKeyExchange(t *testing.T) {
 	if defaultIOModel != IOModelEpoll {
 		t.Skip("only epoll reports a close before the read")

@@ -35,6 +35,8 @@ type Clock struct {
 	LongPauseEndedAt time.Duration
 	// ClientReads and SparseWrites measure the wait of ready sockets for the driver, in running time.
 	ClientReads, SparseWrites WaitMeter
+	// HandshakeBacklogAt is the latest time at which a client had waited over a second for its handshake, or 0.
+	HandshakeBacklogAt time.Duration
 }
 
 // GetRunningTime returns Now without the node's own pauses. A paused node reads nothing and refreshes

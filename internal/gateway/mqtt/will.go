@@ -260,7 +260,7 @@ func (w *will) settle(done func()) {
 			}
 			w.isUnsettled = answer.isOutage()
 			if answer.isAcknowledged() && scheduled.postponedDelay > renewal.timeToLive {
-				scheduled.version = answer.getVersion()
+				scheduled.version, scheduled.delay = answer.getVersion(), renewal.timeToLive
 				w.session.client.server.watchScheduledWill(scheduled)
 			}
 			if !w.isPending() && w.isCreatedOnce {

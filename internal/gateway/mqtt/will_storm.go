@@ -13,6 +13,9 @@ import (
 //
 // A storm begins when a gateway loses 1/stormDivisor of its connections, and at least minStormCount, within
 // stormWindow. It includes those losses, and lasts for willPostponement, since the backlog breaks further handshakes.
+//
+// The storm of another gateway shows here only as a backlog of handshakes, in which this gateway's absent clients may
+// wait too. So a will that is about to be due during a backlog is postponed in the same way.
 
 const (
 	willPostponement = 30 * time.Second
@@ -20,6 +23,9 @@ const (
 	stormDivisor     = 10
 	// minStormCount handshakes cause no backlog.
 	minStormCount = 100
+	// backlogCheckLead is the time before a will is due at which it is postponed for a backlog. A will whose delay
+	// exceeds willPostponement outlasts the backlog anyway, and would keep its timer for long.
+	backlogCheckLead = time.Second
 )
 
 // stormDetector has the events of the last stormWindow.
@@ -35,8 +41,8 @@ type stormDetector struct {
 // scheduledWill waits for its delay, which began at scheduledAt.
 type scheduledWill struct {
 	willReference
-	version                     wire.RecordVersion
-	scheduledAt, postponedDelay time.Duration
+	version                            wire.RecordVersion
+	scheduledAt, delay, postponedDelay time.Duration
 }
 
 func (s *Server) isInStorm() bool { return s.clock.Now < s.storm.endsAt }
@@ -59,6 +65,13 @@ func (s *Server) countConnectionLoss() {
 func (s *Server) watchScheduledWill(scheduled scheduledWill) {
 	s.storm.wills.Push(scheduled)
 	s.postponeRecentWills()
+	if scheduled.delay <= willPostponement {
+		s.timers.Add(scheduled.scheduledAt+scheduled.delay-backlogCheckLead, func() {
+			if s.hasHandshakeBacklog() {
+				s.postponeWill(scheduled)
+			}
+		})
+	}
 }
 
 // postponeRecentWills only forgets the old wills unless there is a storm.
@@ -67,13 +80,22 @@ func (s *Server) postponeRecentWills() {
 	for wills.Len() > 0 && (s.isInStorm() || now-wills.Get(0).scheduledAt > stormWindow) {
 		next := wills.Pop()
 		// A storm that is detected late has begun up to stormWindow before.
-		isPartOfStorm := s.isInStorm() && next.scheduledAt >= s.storm.endsAt-willPostponement-stormWindow
-		if remaining := next.scheduledAt + next.postponedDelay - now; isPartOfStorm && remaining > 0 {
-			// A conflict means that the will has been cancelled or published.
-			s.proposeRecord(next.shard, wire.RecordCommand{
-				Operation: wire.RecordRenew, Key: formatWillKey(next.token), Expected: next.version,
-				TimeToLiveMillis: uint64(remaining.Milliseconds() + 1),
-			}, func(result) {})
+		if s.isInStorm() && next.scheduledAt >= s.storm.endsAt-willPostponement-stormWindow {
+			s.postponeWill(next)
 		}
+	}
+}
+
+func (s *Server) hasHandshakeBacklog() bool {
+	return s.clock.HandshakeBacklogAt != 0 && s.clock.Now-s.clock.HandshakeBacklogAt < stormWindow
+}
+
+// postponeWill has no effect on a will that has been cancelled, published or postponed, since its version has changed.
+func (s *Server) postponeWill(will scheduledWill) {
+	if remaining := will.scheduledAt + will.postponedDelay - s.clock.Now; remaining > 0 {
+		s.proposeRecord(will.shard, wire.RecordCommand{
+			Operation: wire.RecordRenew, Key: formatWillKey(will.token), Expected: will.version,
+			TimeToLiveMillis: uint64(remaining.Milliseconds() + 1),
+		}, func(result) {})
 	}
 }
