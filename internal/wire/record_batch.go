@@ -1,6 +1,9 @@
 package wire
 
-import "iter"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // CommandRecordBatch needs Version6. It has any number of RecordSwap commands and PinCommands of topics, which are
 // applied in order. The Value of its Result has a RecordVersion for each: a swap's new one, SettledPinVersion, or zero
@@ -13,12 +16,15 @@ var SettledPinVersion = Position{Sequence: 1}
 // RecordBatch is an encoded CommandRecordBatch.
 type RecordBatch []byte
 
-// Add appends an encoded RecordCommand. An empty batch gets its kind first.
-func (b RecordBatch) Add(command []byte) RecordBatch {
+// Add appends a command. An empty batch gets its kind first.
+func (b RecordBatch) Add(command Command) RecordBatch {
 	if len(b) == 0 {
 		b = append(b, byte(CommandRecordBatch))
 	}
-	return AppendBytes32(b, command)
+	start := len(b)
+	b = command.Append(AppendUint32(b, 0))
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start-4))
+	return b
 }
 
 // All iterates over the encoded commands, up to one that is truncated. They alias the batch.

@@ -85,7 +85,8 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 
 func (g *commandGenerator) drawHoldCommand() []byte {
 	if g.random.IntN(3) == 0 {
-		return wire.RecordBatch(nil).Add(g.drawRecordCommand()).Add(g.drawRecordCommand())
+		return wire.RecordBatch(nil).Add(encodedCommand(g.drawRecordCommand())).
+			Add(encodedCommand(g.drawRecordCommand()))
 	}
 	list := wire.HoldList{
 		Kind: wire.CommandHolderLost + wire.CommandKind(g.random.IntN(2)), Node: wire.NodeID(1 + g.random.IntN(2)),
@@ -380,3 +381,8 @@ func TestRestoredReplicasApplyIdentically(t *testing.T) {
 		})
 	}
 }
+
+// encodedCommand is a wire.Command that has been encoded already.
+type encodedCommand []byte
+
+func (c encodedCommand) Append(buffer []byte) []byte { return append(buffer, c...) }

@@ -92,7 +92,7 @@ func TestRecordBatchAppliesEachSwapByItself(t *testing.T) {
 	var batch wire.RecordBatch
 	for serial := range uint64(3) {
 		write := makeHeldWrite(serial + 1)
-		batch = batch.Add(write.Append(nil))
+		batch = batch.Add(&write)
 	}
 	_, _, value := f.Apply(f.now, batch)
 	versions := wire.NewReader(value)
@@ -107,7 +107,7 @@ func TestRecordBatchPinsTopics(t *testing.T) {
 	first := f.publish("trip", encodeContent("first"))
 	var batch wire.RecordBatch
 	for _, name := range []string{"trip", "absent", "trip/#"} {
-		batch = batch.Add(wire.PinCommand{Filter: []byte(name), Lifetime: time.Hour}.Append(nil))
+		batch = batch.Add(wire.PinCommand{Filter: []byte(name), Lifetime: time.Hour})
 	}
 	_, _, value := f.Apply(f.now, batch)
 	versions := wire.NewReader(value)

@@ -121,6 +121,7 @@ func New(config Config) *Feeds {
 		heldCounts: make(map[string]int64), brokers: make(map[link.Session]wire.WideFilterLimit),
 	}
 	t.shards = make([]shardState, t.shardCount)
+	t.pins.confined = make(map[wire.Partition]*pinBatch)
 	t.reconcileJob = stream.Job{Class: stream.Handshake, RunStep: t.runReconcileStep}
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)

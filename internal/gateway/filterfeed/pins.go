@@ -11,12 +11,14 @@ import (
 )
 
 // A wide filter needs its pin on every shard. So a node collects such pins into a batch, and proposes the same command
-// to each shard: the log entries grow with the batches, and not with the filters.
+// to each shard: the log entries grow with the batches, and not with the filters. The confined filters of one shard
+// share a batch if their callers renew them at the same instant.
 const (
 	// maxPinBatchBytes holds about 200 pins.
 	maxPinBatchBytes = 4 << 10
 	// pinLinger is how long a pin that nobody awaits may wait for others.
-	pinLinger = 250 * time.Millisecond
+	pinLinger         = 250 * time.Millisecond
+	confinedPinLinger = time.Millisecond
 	// maxPinProposalCount limits the unanswered proposals for wide filters, which share the window of all publishes.
 	// While nobody awaits a pin, the limit is maxRenewalProposalCount: a full batch takes each replica about 50 µs.
 	maxPinProposalCount     = 256
@@ -62,6 +64,8 @@ type pinQueue struct {
 	pendingCount int
 	// lastAwaited is the last of batches that a client waits for, or nil.
 	lastAwaited *pinBatch
+	// confined has the open batch of each single shard.
+	confined map[wire.Partition]*pinBatch
 }
 
 func (q *pinQueue) hasRoom() bool {
@@ -87,8 +91,13 @@ func (feeds *Feeds) Pin(request *PinRequest) {
 	}
 	batch.callbacks = append(batch.callbacks, request.HandleCompletion)
 	switch {
+	case !batch.isQueued() && (request.IsAwaited || !batch.isOpen()):
+		batch.proposeConfined()
 	case !batch.isQueued():
-		batch.proposeNext()
+		if len(batch.callbacks) == 1 {
+			feeds.pins.confined[partition] = batch
+			feeds.schedule(confinedPinLinger, batch.proposeConfined)
+		}
 	case request.IsAwaited:
 		batch.startAt, batch.isAwaited, feeds.pins.lastAwaited = feeds.clock.Now, true, batch
 	case !batch.isOpen():
@@ -102,6 +111,9 @@ func (feeds *Feeds) findOpenPinBatch(partition wire.Partition) *pinBatch {
 	if count := batches.Len(); count > 0 && partition == wire.AllShards && batches.Get(count-1).isOpen() {
 		return batches.Get(count - 1)
 	}
+	if batch := feeds.pins.confined[partition]; batch != nil {
+		return batch
+	}
 	batch := &pinBatch{
 		tier: feeds, partition: partition, startAt: feeds.clock.Now + pinLinger,
 		remainingCount: partition.CountShards(feeds.shardCount),
@@ -112,8 +124,16 @@ func (feeds *Feeds) findOpenPinBatch(partition wire.Partition) *pinBatch {
 	return batch
 }
 
-// isQueued is false for the single shard of a confined filter, whose pin is proposed at once.
+// isQueued is false for the single shard of a confined filter, whose batch waits for no other.
 func (b *pinBatch) isQueued() bool { return b.partition == wire.AllShards }
+
+// proposeConfined does nothing if the batch has been proposed.
+func (b *pinBatch) proposeConfined() {
+	if b.nextIndex == 0 {
+		delete(b.tier.pins.confined, b.partition)
+		b.proposeNext()
+	}
+}
 
 func (b *pinBatch) isOpen() bool {
 	return b.nextIndex == 0 && len(b.command) < maxPinBatchBytes && b.version5Command == nil

@@ -188,7 +188,7 @@ func (c *connection) releaseSession() {
 	}
 	c.client.closing = closingSession
 	if c.client.phase == phaseConnected && !c.client.isTakenOver {
-		c.pins.renewPins()
+		c.pins.writeMissingPins()
 	}
 	c.saveDisconnect(func() {
 		c.session.hold.release()

@@ -79,6 +79,27 @@ func TestSessionsShareTheirLogEntries(t *testing.T) {
 	}
 }
 
+func TestPinRenewalsShareTheirLogEntries(t *testing.T) {
+	t.Parallel()
+	const phoneCount, intervalCount, renewalInterval = 100, 3, 3 * testRetention
+	keys, err := wire.ParseShardKeys("phone/+")
+	checkEqual(t, "error of ParseShardKeys", err, nil)
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.shardKeys = keys })
+	for index := range phoneCount {
+		phone := c.connect(0, fmt.Sprint("phone-", index), withSession(uint32(4*renewalInterval.Seconds())))
+		for _, filter := range []string{fmt.Sprintf("phone/%d/#", index), fmt.Sprint("trip/", index), "surge"} {
+			phone.subscribe(filter)
+		}
+		c.run(renewalInterval / phoneCount)
+	}
+	c.run(renewalInterval)
+	count := c.countEntriesDuring(func() { c.run(intervalCount * renewalInterval) })
+	// Each shard has three batches per interval. Its clocks and its comparisons of the replicas are most of the entries.
+	if limit := intervalCount * testShardCount * 30; count > limit {
+		t.Errorf("%d idle pins cause %d entries, expected at most %d", 3*phoneCount, count, limit)
+	}
+}
+
 func TestIdleSessionsAreRewrittenAfterARecreation(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	pricing := c.connect(1, "pricing")
@@ -272,6 +293,24 @@ func TestStormPostponesDelayedWills(t *testing.T) {
 			checkEqual(t, "wills after it", len(dispatch.received), test.lossCount)
 		})
 	}
+}
+
+func TestHandshakeBacklogPostponesTheWillsThatBecomeDue(t *testing.T) {
+	t.Parallel()
+	const willDelay = 5 * time.Second
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch, phones := c.subscribeToWills(), c.connectPhones(3, uint32(willDelay/time.Second))
+	closePhone := func(index int) { phones[index].process.Call(phones[index].conn.Close) }
+	closePhone(0)
+	closePhone(1)
+	c.run(willDelay - 1500*time.Millisecond)
+	c.gateways[0].Call(func() { c.gateways[0].Clock.HandshakeBacklogAt = c.gateways[0].Clock.Now })
+	closePhone(2)
+	c.run(2 * willDelay)
+	checkEqual(t, "wills after the delay, of which one became due after the backlog", len(dispatch.received), 1)
+	c.tryConnect(1, "phone-0", withSession(600))
+	c.run(willPostponement)
+	checkEqual(t, "wills after the postponement", len(dispatch.received), 2)
 }
 
 func TestInheritedHoldsOfADeadGatewayEnd(t *testing.T) {

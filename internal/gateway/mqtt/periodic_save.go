@@ -12,26 +12,12 @@ import (
 const (
 	// saveTimeGranularity lets the shards share wake-ups.
 	saveTimeGranularity = 20 * time.Millisecond
-	// saveBatchDelay puts a batch behind all timers of its save time.
-	saveBatchDelay    = time.Millisecond
-	maxSaveBatchBytes = 64 << 10
 	// savesPerFollowUp is the number of save intervals after which a record with transient state is written again.
 	savesPerFollowUp = 5
 )
 
 // recordProposer is Server.proposeRecord or Server.proposeInBatch.
 type recordProposer func(shard wire.ShardID, command wire.RecordCommand, done func(answer result))
-
-// saveBatch has the swaps of one shard that wait for saveBatchDelay.
-type saveBatch struct {
-	saves     []batchedSave
-	byteCount int
-}
-
-type batchedSave struct {
-	command []byte
-	done    func(answer result)
-}
 
 func (s *Server) getSaveInterval() time.Duration {
 	return min(max(s.gateway.Cluster.Retention/20, minSaveInterval), maxSaveInterval)
@@ -82,42 +68,4 @@ func (r *sessionRecord) hasTransientState() bool {
 	isScanning := func(saved *subscription) bool { return saved.lacksRetained }
 	return len(r.packetIDs)+len(r.receipts)+len(r.pendingEntries) > 0 || r.hasProvisionalCursor() ||
 		slices.ContainsFunc(r.subscriptions, isScanning)
-}
-
-// proposeInBatch is proposeRecord for a wire.RecordSwap that can wait for others.
-func (s *Server) proposeInBatch(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
-	command.Request = s.drawID()
-	save, batch := batchedSave{command.Append(nil), done}, s.saveBatches[shard]
-	if batch == nil || batch.byteCount+len(save.command) > maxSaveBatchBytes {
-		batch = new(saveBatch)
-		s.saveBatches[shard] = batch
-		s.schedule(saveBatchDelay, func() {
-			delete(s.saveBatches, shard)
-			s.proposeBatch(shard, batch.saves)
-		})
-	}
-	batch.saves, batch.byteCount = append(batch.saves, save), batch.byteCount+len(save.command)
-}
-
-// proposeBatch repeats alone each save that the batch has not stored, which then gets the exact reason.
-func (s *Server) proposeBatch(shard wire.ShardID, saves []batchedSave) {
-	if len(saves) == 1 {
-		s.propose(shard, saves[0].command, saves[0].done)
-		return
-	}
-	var batch wire.RecordBatch
-	for _, save := range saves {
-		batch = batch.Add(save.command)
-	}
-	s.propose(shard, batch, func(answer result) {
-		versions := wire.NewReader(answer.value)
-		for _, save := range saves {
-			own := result{status: answer.status, position: versions.ReadPosition()}
-			if answer.isOutage() || (answer.isAcknowledged() && !own.position.IsZero()) {
-				save.done(own)
-			} else {
-				s.propose(shard, save.command, save.done)
-			}
-		}
-	})
 }

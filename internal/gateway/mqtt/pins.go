@@ -14,15 +14,18 @@ import (
 // always does: the saved cursors of an idle session can be older than the window when its gateway dies.
 //
 // A pin lasts for the session's expiry beyond its next renewal, so neither a disconnect nor a crash needs to write one.
+// The gateway renews the pins of one shard at the same instants, so that they share log entries.
 
 const (
 	// A connection renews its pins after a fraction of its expiry, which bounds how long they outlive the session, but
 	// at most once in several retention windows: 30 minutes by default.
 	pinRenewalsPerExpiry = 4
 	windowsPerPinRenewal = 3
-	// pinCheckInterval paces the check for pins that are due or have failed. A resumed session writes its pins at the
+	// pinCheckInterval paces the check for pins that will be due or have failed. A resumed session writes its pins at the
 	// first check, which spreads a reconnect storm.
 	pinCheckInterval = 30 * time.Second
+	// Wide filters have a pin on every shard, and are renewed at widePinPhaseCount instants of the interval.
+	widePinPhaseCount = 16
 	// pinMargin covers a late renewal, and the time for which a session outlives its gateway.
 	pinMargin = 3*time.Minute + 2*wire.HolderTimeout
 	// pinTimeout bounds the wait of a SUBACK for its pins.
@@ -47,10 +50,11 @@ const (
 
 // pinner writes the pins of a connection's subscriptions.
 //
-// Invariant: pinnedAt precedes each pin at pinWritten, so renewing all of them after an interval lets none lapse.
+// Invariant: each renewal that is due by plannedUntil has a timer, unless its subscription is younger than the last
+// check. So a pin is at most an interval and a pinCheckInterval old.
 type pinner struct {
-	set      *subscriptionSet
-	pinnedAt time.Duration
+	set          *subscriptionSet
+	plannedUntil time.Duration
 	// queue is nil unless pins are being written.
 	queue *pinQueue
 }
@@ -95,9 +99,9 @@ func (p *pinner) needsPin(target *subscription) bool {
 	return p.canOutlastWindow() || (p.set.session.isPersistent() && hasSmallPins && filter.HasWildcard(target.filter))
 }
 
-// resetPins makes the next renewPins write every pin.
+// resetPins makes the next writeMissingPins write every pin.
 func (p *pinner) resetPins() {
-	p.pinnedAt = p.set.client.server.clock.Now
+	p.plannedUntil = p.set.client.server.clock.Now
 	for _, next := range p.set.byID {
 		if next != nil && next.pin == pinWritten {
 			next.pin = pinMissing
@@ -105,14 +109,49 @@ func (p *pinner) resetPins() {
 	}
 }
 
-// renewPins writes the pins that this connection has not written yet, or all of them when they are due.
-func (p *pinner) renewPins() {
-	if p.set.client.server.clock.Now-p.pinnedAt >= p.getPinRenewalInterval() {
-		p.resetPins()
-	}
+// writeMissingPins writes the pins that this connection has not written yet, or that have failed.
+func (p *pinner) writeMissingPins() {
 	for _, next := range p.set.byID {
 		p.pinSubscription(next)
 	}
+}
+
+// planRenewals starts a timer for each pin that is due before the next check.
+func (p *pinner) planRenewals() {
+	s, interval, start := p.set.client.server, p.getPinRenewalInterval(), p.plannedUntil
+	p.plannedUntil = s.clock.Now + pinCheckInterval
+	for id, next := range p.set.byID {
+		if !p.needsPin(next) {
+			continue
+		}
+		if dueAt := s.findPeriodEnd(p.findPhaseShard(next), interval, start); dueAt <= p.plannedUntil {
+			s.timers.Add(dueAt, p.set.client.bindWeakly(func(owner *connection) { owner.pins.renewPin(id) }))
+		}
+	}
+}
+
+// findPhaseShard returns the shard at the ends of whose periods the pin of target is renewed.
+func (p *pinner) findPhaseShard(target *subscription) wire.ShardID {
+	cluster := &p.set.client.server.gateway.Cluster
+	if !filter.HasWildcard(target.filter) {
+		return cluster.FindShard([]byte(target.filter))
+	}
+	if shard, isConfined := cluster.FindFilterShard([]byte(target.filter)); isConfined {
+		return shard
+	}
+	return wire.ShardID(int(p.set.session.shard) % widePinPhaseCount * cluster.ShardCount / widePinPhaseCount)
+}
+
+// renewPin takes the ID of a subscription that may have been removed or replaced.
+func (p *pinner) renewPin(id int) {
+	if p.set.client.IsClosed() || id >= len(p.set.byID) || p.set.byID[id] == nil {
+		return
+	}
+	target := p.set.byID[id]
+	if target.pin == pinWritten {
+		target.pin = pinMissing
+	}
+	p.pinSubscription(target)
 }
 
 // start follows the CONNACK of a session that was last active at activeUnixMicro. After a long absence it renews at
@@ -122,7 +161,7 @@ func (p *pinner) start(activeUnixMicro int64) {
 		return
 	}
 	if p.set.client.server.clock.UnixMicro-activeUnixMicro > pinMargin.Microseconds()/2 {
-		p.renewPins()
+		p.writeMissingPins()
 	}
 	p.schedulePinCheck()
 }
@@ -134,7 +173,8 @@ func (p *pinner) schedulePinCheck() {
 
 func (p *pinner) checkPins() {
 	if !p.set.client.IsClosed() {
-		p.renewPins()
+		p.writeMissingPins()
+		p.planRenewals()
 		p.schedulePinCheck()
 	}
 }
@@ -160,7 +200,7 @@ func (p *pinner) retryPins() bool {
 	s.schedulePeriodic(delay, func() {
 		queue.hasRetryTimer = false
 		s.pinRetryingCount--
-		p.renewPins()
+		p.writeMissingPins()
 	})
 	return true
 }
@@ -232,5 +272,10 @@ func (p *pinner) writePin(target *subscription, done func(isComplete bool)) {
 		s.schedule(0, func() { done(false) })
 		return
 	}
-	s.propose(shard, command.Append(nil), func(answer result) { done(!answer.isOutage() && !answer.isMemoryRefusal()) })
+	handleAnswer := func(answer result) { done(!answer.isOutage() && !answer.isMemoryRefusal()) }
+	if s.gateway.Routes.GetFinalizedVersion() >= wire.Version6 {
+		s.addToBatch(shard, command, handleAnswer)
+	} else {
+		s.propose(shard, command.Append(nil), handleAnswer)
+	}
 }

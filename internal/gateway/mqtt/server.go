@@ -64,8 +64,7 @@ type Server struct {
 	connections map[uint64]*connection
 	notices     noticeSink
 	holds       holdTable
-	// saveBatches has the batch of each shard that takes further saves.
-	saveBatches map[wire.ShardID]*saveBatch
+	batches     batcher
 	storm       stormDetector
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
@@ -96,7 +95,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 	s := &Server{
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
-		clockDeadlines: make(map[string]time.Duration), saveBatches: make(map[wire.ShardID]*saveBatch),
+		clockDeadlines: make(map[string]time.Duration), batches: batcher{open: make(map[wire.ShardID]*recordBatch)},
 	}
 	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
 	s.searchJob = stream.Job{Class: stream.CatchUp, RunStep: s.runNextSearch}

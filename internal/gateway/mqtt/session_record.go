@@ -94,7 +94,7 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 }
 
 func (r *sessionRecord) encode() []byte {
-	buffer := make([]byte, 0, 256+r.paddingBytes)
+	buffer := make([]byte, 0, 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+r.paddingBytes)
 	if r.isVersion6 {
 		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
 		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
@@ -136,6 +136,9 @@ func (r *sessionRecord) encode() []byte {
 		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer,
 			uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
+		if len(saved.arrivedUntil) == 0 {
+			continue // Sorting allocates even for no key.
+		}
 		for _, cursorIndex := range slices.Sorted(maps.Keys(saved.arrivedUntil)) {
 			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(cursorIndex)), saved.arrivedUntil[cursorIndex])
 		}
