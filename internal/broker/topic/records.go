@@ -126,6 +126,17 @@ func (s *recordSet) replace(previous, next *keyedRecord) {
 	s.add(next)
 }
 
+// overwrite is replace with a copy of next in the memory of previous, since each save of a session would make garbage.
+func (s *recordSet) overwrite(previous, next *keyedRecord) (stored *keyedRecord) {
+	s.remove(previous)
+	if stored = previous; stored == nil {
+		stored = new(keyedRecord)
+	}
+	*stored = *next
+	s.replace(nil, stored)
+	return stored
+}
+
 func (s *Shard) getRecordDeadline() time.Duration {
 	queue := s.records.queue
 	if s.isInheriting || len(queue) == 0 || queue[0].expiresAt == stream.Never {
@@ -261,9 +272,14 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		if command.TimeToLiveMillis == 0 {
 			expiresAt = stream.Never
 		}
-		written := &keyedRecord{
-			key: string(command.Key), owner: string(command.Owner), value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
+		written := keyedRecord{
+			value: cloneBytes(command.Value), willTopic: cloneBytes(command.WillTopic),
 			willFlags: command.WillFlags, request: command.Request, writtenAt: s.now, expiresAt: expiresAt,
+		}
+		if record != nil && record.owner == string(command.Owner) {
+			written.key, written.owner = record.key, record.owner
+		} else {
+			written.key, written.owner = string(command.Key), string(command.Owner)
 		}
 		written.setHold(command, s.now)
 		written.filter, written.forgottenRedeliveryOffset = s.selectRecordFilter(record, command)
@@ -276,8 +292,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 			record == nil && command.MaxOwnedCount > 0 && s.records.byOwner[written.owner].count >= int64(command.MaxOwnedCount) {
 			return wire.StatusSubjectQuota
 		}
-		s.records.replace(record, written)
-		s.publishWillsOfEndedSessions(written)
+		s.publishWillsOfEndedSessions(s.records.overwrite(record, &written))
 		if record == nil {
 			s.expiryMarks.remove(command.Key)
 		}
