@@ -43,7 +43,10 @@ The code says *holder*, because a record's *owner* is already the principal that
 
 Holds alone give the idle column, and batches turn one save per session, 300,000/s, into one per gateway and shard. The columns with holds count the gateways' commands.
 The shards add their comparisons of replicas, at most about 200/s in all. What remains when idle is one batched save per 30 minutes, and 1,670/s for each pin of a session.
-So the last row misses the aim of 3,000; pins are not aligned by shard as saves are.
+So the last row missed the aim of 3,000, until the pins were aligned as the saves are.
+
+**Pins.** A pin is now renewed at the ends of its own shard's periods, and the pins of one instant share two entries: one for topics, in the batch of the saves, and one for filters.
+The last row then has **705** and 46,600. Letting renewals linger instead was not built: a gateway renews 11 pins per second over 1,024 shards, so even a minute would join fewer than two.
 
 **Real processes,** `real-phones.toml` at scale 0.001 with 32 shards and one gateway, alternating: 3,742, 3,787 and 3,807 entries/s before, and 3,126, 3,124 and 3,126 after.
 That is 0.22 per phone. The rest are publishes and the heartbeats of groups. The CPU time did not change measurably at that size: 0.48 to 0.50 cores against 0.48 to 0.53.
@@ -62,6 +65,10 @@ paused for 20 s. The wills without a delay came after 10.8 s. Those with 5 s cam
 | 12,000 | 8,214 in 20 s; 8,255 in 24 s; 9,865, with phones still away after 45 s | 0 in 19 s; 4,651 in 41 s; one run did not end within 100 s |
 
 The postponement is fixed, so a backlog that outlasts it still publishes wills. It does not shorten the backlog.
+
+The rule also missed the phones that had left a healthy gateway just before another one's death, and then met its backlog: 105 such wills in one run with 8,400 reconnects.
+[Serving the newest handshake first](handshakes.md#classes) left 11. A gateway now postpones each will that becomes due while it has a backlog. Repeating that for as long as
+the backlog lasts was not built: a flood of handshakes, which needs no token, could then withhold all wills.
 
 ## What went wrong
 
