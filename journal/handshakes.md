@@ -102,3 +102,17 @@ cycle lasts four times its work. Parking halves that.
 
 The target of 5 ms is still **missed** in the worst second. The remaining stalls are the last slices of each cycle and, on the shared VM, single page faults of 6 ms. While the runtime marks in idle time it
 checks sockets but not timers, so a loop without any traffic overslept by up to 23 ms. Not built: suspending the collector during a storm, which needs 230 MB more for this one.
+
+## Classes
+
+All ports shared one queue. After a gateway's death, its services waited behind its phones: a stress test saw pauses of 2.1 to 4.8 s with 3,000 to 9,000 phones per surviving node.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What makes a service | The SDK's port | A mark in the ClientHello. Reading it takes a step, and released SDKs have none. So phones with the SDK share the services' class unless they use WebSocket |
+| Its priority | Seven of eight steps, and a queue of its own for the first two reads | All of them. The port needs no token before its handshake, so a flood on it would lock every phone out |
+| The order of a long backlog | The newest first, once the oldest has waited for 1 s | The order of arrival. Each step then goes to a client that is about to time out |
+| A client that has closed | No key exchange, if epoll has reported the close before the server's answer | |
+
+The first version took any hang-up for a close, which failed every TLS test of the portable poller: that one reports a hang-up with each event.
+A handshake that had only read its PROXY header counted as started, and so skipped the backlog's order. It now counts from the server's first write.
