@@ -17,23 +17,30 @@ type prefetcher struct {
 
 func (b *Broker) registerPrefetcher() {
 	p := &prefetcher{broker: b, topics: topic.Prefetcher{PrefetchTag: func(tag uint32) { prefetch.Value(b.feeds.get(tag)) }}}
-	b.links.AddPrefetcher(func(stage int, frames []wire.RawFrame) bool {
-		hasTopicStep := p.topics.Step()
-		return b.groups.Prefetch(stage, frames, p) || hasTopicStep
-	})
+	b.groups.SetMachinePrefetcher(p)
+	b.links.AddPrefetcher(b.groups.Prefetch)
 }
 
-// PrefetchShard implements replica.MachinePrefetcher.
-func (p *prefetcher) PrefetchShard(id wire.ShardID, willApply bool) {
-	sizeBytes := unsafe.Offsetof(shard{}.state)
-	if willApply {
-		sizeBytes += topic.HotBytes
-	}
-	prefetch.Prefix(p.broker.shards[id], sizeBytes)
+// getState does not take the field's address, which would read the shard as a nil check before it has arrived.
+func (p *prefetcher) getState(id wire.ShardID) *topic.Shard {
+	return (*topic.Shard)(unsafe.Add(unsafe.Pointer(p.broker.shards[id]), unsafe.Offsetof(shard{}.state)))
+}
+
+// PrefetchForProposal implements replica.MachinePrefetcher.
+func (p *prefetcher) PrefetchForProposal(id wire.ShardID) {
+	prefetch.Prefix(p.broker.shards[id], unsafe.Offsetof(shard{}.state))
+	topic.PrefetchForProposal(p.getState(id))
+}
+
+// PrefetchForApply implements replica.MachinePrefetcher.
+func (p *prefetcher) PrefetchForApply(id wire.ShardID) {
+	prefetch.Prefix(p.broker.shards[id], unsafe.Offsetof(shard{}.state)+topic.HotBytes)
 }
 
 // PrefetchCommand implements replica.MachinePrefetcher.
 func (p *prefetcher) PrefetchCommand(id wire.ShardID, command []byte) {
-	// Taking the field's address would read the shard, as a nil check, before it has arrived.
-	p.topics.Add((*topic.Shard)(unsafe.Add(unsafe.Pointer(p.broker.shards[id]), unsafe.Offsetof(shard{}.state))), command)
+	p.topics.Add(p.getState(id), command)
 }
+
+// ContinuePrefetch implements replica.MachinePrefetcher.
+func (p *prefetcher) ContinuePrefetch() bool { return p.topics.Step() }

@@ -32,7 +32,8 @@ func BeginFrame(buffer []byte, frameType Type) (extended []byte, start int) {
 // EndFrame records that the frame at start ends at the end of buffer.
 func EndFrame(buffer []byte, start int) []byte {
 	bodyBytes := uint32(len(buffer) - start - HeaderBytes)
-	binary.LittleEndian.PutUint32(buffer[start:], bodyBytes<<8|uint32(buffer[start]))
+	size := buffer[start+1 : start+HeaderBytes]
+	size[0], size[1], size[2] = byte(bodyBytes), byte(bodyBytes>>8), byte(bodyBytes>>16)
 	return buffer
 }
 

@@ -15,8 +15,8 @@ func (g *Group) commitThrough(index uint64) {
 	if g.commitIndex < index && !g.isHalted {
 		g.applyEntries(index)
 	}
-	if len(g.configurations) > 1 {
-		g.configurations = g.configurations.commitThrough(g.commitIndex)
+	if g.voters.hasUncommitted {
+		g.setConfigurations(g.configurations.commitThrough(g.commitIndex))
 	}
 }
 

@@ -36,7 +36,7 @@ func (g *Group) planChains() {
 		slices.DeleteFunc(slices.Clone(candidates), func(f *follower) bool { return !completesQuorum(f) }),
 		slices.DeleteFunc(candidates, completesQuorum))
 
-	l.chains = nil
+	l.chains = l.inlineChains[:0]
 	holders, start := []wire.MemberID{g.self.ID}, 0
 	for index, f := range candidates {
 		holders = append(holders, f.ID)

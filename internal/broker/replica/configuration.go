@@ -70,3 +70,34 @@ func (h configurationHistory) commitThrough(index uint64) configurationHistory {
 	}
 	return h
 }
+
+// voterSummary has what each entry needs of a group's configurations, which are two pointers away.
+type voterSummary struct {
+	// hasUncommitted is set while the history has more than one configuration.
+	hasUncommitted bool
+	// hasOneVoter describes the latest configuration's Voters.
+	hasOneVoter bool
+	// Each of partners, unless it is 0, is a quorum of the latest configuration together with this member.
+	partners [2]wire.MemberID
+}
+
+func (g *Group) setConfigurations(configurations configurationHistory) {
+	g.configurations, g.voters = configurations, summarizeVoters(configurations, g.self.ID)
+}
+
+func summarizeVoters(configurations configurationHistory, self wire.MemberID) voterSummary {
+	latest, partnerCount := configurations.getLatest(), 0
+	summary := voterSummary{hasUncommitted: len(configurations) > 1, hasOneVoter: len(latest.Voters) == 1}
+	for _, voter := range latest.Voters {
+		if voter.ID != self && partnerCount < len(summary.partners) && latest.isQuorum([]wire.MemberID{self, voter.ID}) {
+			summary.partners[partnerCount] = voter.ID
+			partnerCount++
+		}
+	}
+	return summary
+}
+
+// isPartner may return false for a member that completes a quorum, so configuration.isQuorum decides then.
+func (s *voterSummary) isPartner(id wire.MemberID) bool {
+	return id != 0 && (id == s.partners[0] || id == s.partners[1])
+}

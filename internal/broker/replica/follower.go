@@ -92,7 +92,7 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	// lastIndex makes the latest configuration the one that governs the entry.
 	if endIndex == g.log.lastIndex && g.log.lastTerm == g.term {
 		frame.Holders = append(frame.Holders, leader.ID)
-		if g.configurations.getLatest().isQuorum(frame.Holders) {
+		if g.voters.isPartner(leader.ID) || g.configurations.getLatest().isQuorum(frame.Holders) {
 			commitIndex = endIndex
 		}
 	}
@@ -138,7 +138,7 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 				invariant.Panicf("shard %d: term=%d conflicts with term=%d at index=%d, commitIndex=%d", g.shard, entry.Term, g.log.getTerm(index), index, g.commitIndex)
 			}
 			g.log.truncateAfter(index - 1)
-			g.configurations = g.configurations.truncateAfter(index - 1)
+			g.setConfigurations(g.configurations.truncateAfter(index - 1))
 			g.following.matchIndex = min(g.following.matchIndex, index-1)
 		}
 		if wire.CommandKind(entry.Command[0]) == wire.CommandConfiguration {
@@ -146,7 +146,7 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 			if err := next.Decode(entry.Command); err != nil {
 				return 0, err
 			}
-			g.configurations = append(g.configurations, next)
+			g.setConfigurations(append(g.configurations, next))
 		}
 		g.log.data = append(g.log.data, encoded...)
 		g.log.finishAppend(entry.Term)

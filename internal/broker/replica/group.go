@@ -45,7 +45,7 @@ const (
 // receives a snapshot, and with it a configuration.
 const foundingIndex = 1
 
-// Group is this broker's replica of one shard.
+// Group is this broker's replica of one shard. The fields that each entry uses come first, up to log.terms.
 type Group struct {
 	set        *Set
 	machine    StateMachine
@@ -54,33 +54,34 @@ type Group struct {
 	generation wire.Generation
 	self       wire.Member
 	term       uint64
-
-	log log
-	// commitIndex is also the last applied index: entries are applied as they commit.
-	commitIndex uint64
-	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
-	acknowledgeIndex uint64
-	// missedIndex is the first entry that this member lacked when it last discarded a snapshot with ErrNoRoom.
-	missedIndex uint64
-	// Log time is storedLogTime plus the node's running time since storedAt.
-	storedLogTime, storedAt time.Duration
-	configurations          configurationHistory
-
 	// leader is set while this member is the leader or is in contact with it.
-	leader wire.Member
+	leader     wire.Member
+	leadership *leadership
+	following  following
 	// hasReaders is set while a delivery may wait for this replica to learn of a commit.
 	hasReaders bool
 	// isHalted is set after a panic in Apply, which may have left the state inconsistent.
 	isHalted bool
 	// While isApplyPaused is set, a follower only notes the commits in deferredCommitIndex.
-	isApplyPaused       bool
-	deferredCommitIndex uint64
+	isApplyPaused bool
+	voters        voterSummary
 
-	following  following
-	leadership *leadership
-	election   election
-	voteFloor  logPosition
-	record     *assignment.Shard
+	// commitIndex is also the last applied index: entries are applied as they commit.
+	commitIndex uint64
+	// acknowledgeIndex is the index up to which this replica answers the proposals that it applies.
+	acknowledgeIndex uint64
+	// Log time is storedLogTime plus the node's running time since storedAt.
+	storedLogTime, storedAt time.Duration
+	log                     log
+
+	// Only setConfigurations changes configurations.
+	configurations      configurationHistory
+	deferredCommitIndex uint64
+	// missedIndex is the first entry that this member lacked when it last discarded a snapshot with ErrNoRoom.
+	missedIndex uint64
+	election    election
+	voteFloor   logPosition
+	record      *assignment.Shard
 	// countedLogBytes is the group's part of Set.totalLogBytes.
 	countedLogBytes int
 	// reported is the last report, whose immutable lists the next one shares if they are unchanged.

@@ -19,6 +19,9 @@ func (g *Group) checkInvariants() {
 	if latest := g.configurations.getLatest(); latest.index > l.lastIndex {
 		invariant.Panicf("shard %d: the configuration at index=%d is beyond lastIndex=%d", g.shard, latest.index, l.lastIndex)
 	}
+	if expected := summarizeVoters(g.configurations, g.self.ID); g.voters != expected {
+		invariant.Panicf("shard %d: voters=%+v, expected %+v", g.shard, g.voters, expected)
+	}
 	isLeader := g.role == roleLeader
 	if isLeader != (g.leadership != nil) || isLeader != (g.leader == g.self) {
 		invariant.Panicf("shard %d: member %d has role=%d, leader=%d and hasLeadership=%t", g.shard, g.self.ID, g.role, g.leader.ID, g.leadership != nil)

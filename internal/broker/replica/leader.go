@@ -24,7 +24,7 @@ const (
 	urgencyDuration = 200 * time.Millisecond
 )
 
-// leadership is a member's state for the one term that it leads.
+// leadership is a member's state for the one term that it leads. The fields that each entry uses come first.
 type leadership struct {
 	// chains partition the streaming followers; the first commitChainCount of them end in a commit point.
 	chains           []chain
@@ -37,17 +37,23 @@ type leadership struct {
 	noOpIndex uint64
 	// The indexes that the last broadcast carried.
 	announcedCommitIndex, announcedCompactIndex uint64
-	// needsDirectCommit is set while a follower may depend on a forwarded commit index. The leader does not learn of its loss.
+	// needsDirectCommit is set while a follower may depend on a forwarded commit index. The leader does not learn of its
+	// loss.
 	needsDirectCommit bool
-	// stallCount is the number of ticks that have waited for awaitedIndex to commit.
-	stallCount              int
-	awaitedIndex            uint64
-	urgentUntil, nextTickAt time.Duration
 	// isUnsent and hasTimer say that the group is in Set.unsent and has a timer.
 	isUnsent, hasTimer bool
+	// stallCount is the number of ticks that have waited for awaitedIndex to commit.
+	stallCount  int
+	urgentUntil time.Duration
 	// idleCount is the number of ticks since the last broadcast.
 	idleCount int
 	transfer  leadershipTransfer
+	// followers and chains use this storage in a group of three, which saves a level of cache misses.
+	inlineFollowers [2]*follower
+	inlineChains    [2]chain
+
+	awaitedIndex uint64
+	nextTickAt   time.Duration
 }
 
 func (g *Group) becomeLeader() {
@@ -206,7 +212,7 @@ func selectUrgency(flags wire.AppendFlags) stream.Urgency {
 func (g *Group) advanceCommit() {
 	l := g.leadership
 	commitIndex := g.commitIndex
-	if len(g.configurations.getLatest().Voters) == 1 && g.isHeldByQuorum(l.sentIndex) {
+	if g.voters.hasOneVoter && g.isHeldByQuorum(l.sentIndex) {
 		commitIndex = l.sentIndex
 	}
 	for _, f := range l.followers {
@@ -233,9 +239,13 @@ func (g *Group) isHeldByQuorum(index uint64) bool {
 	}
 	holders := append(g.set.memberIDs[:0], g.self.ID)
 	for _, f := range g.leadership.followers {
-		if f.getAcceptedIndex() >= index {
-			holders = append(holders, f.ID)
+		if f.getAcceptedIndex() < index {
+			continue
 		}
+		if g.voters.isPartner(f.ID) {
+			return true
+		}
+		holders = append(holders, f.ID)
 	}
 	g.set.memberIDs = holders
 	return g.configurations.getLatest().isQuorum(holders)

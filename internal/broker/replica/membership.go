@@ -27,7 +27,7 @@ type leadershipTransfer struct {
 // isConfigurationCommitted reports whether the leader's no-op and its latest configuration have
 // committed. Until then, an uncommitted configuration of another term may exist.
 func (g *Group) isConfigurationCommitted() bool {
-	return len(g.configurations) == 1 && g.commitIndex >= g.leadership.noOpIndex
+	return !g.voters.hasUncommitted && g.commitIndex >= g.leadership.noOpIndex
 }
 
 // advanceMembership appends the next configuration on the way to the catalog's target.
@@ -62,7 +62,7 @@ func (g *Group) advanceMembership() {
 
 func (g *Group) appendConfiguration(next wire.Configuration) {
 	g.appendEntry(0, 0, next.Append(nil))
-	g.configurations = append(g.configurations, configuration{Configuration: next, index: g.log.lastIndex})
+	g.setConfigurations(append(g.configurations, configuration{Configuration: next, index: g.log.lastIndex}))
 	g.updateFollowers()
 }
 

@@ -12,136 +12,153 @@ const (
 	maxPrefetchBytes = 512
 	// maxPrefetchEntryCount limits the entries per frame that are announced to the state machine.
 	maxPrefetchEntryCount = 16
+
+	groupHotBytes = unsafe.Offsetof(Group{}.log) + unsafe.Offsetof(log{}.terms)
 )
 
 // MachinePrefetcher loads the memory of the state machines.
 type MachinePrefetcher interface {
-	// PrefetchShard announces a proposal or, with willApply, commands for the shard.
-	PrefetchShard(shard wire.ShardID, willApply bool)
-	// PrefetchCommand announces a command that will probably be applied.
+	// PrefetchForProposal announces a proposal for the shard.
+	PrefetchForProposal(shard wire.ShardID)
+	// PrefetchForApply announces that the shard will probably apply entries.
+	PrefetchForApply(shard wire.ShardID)
+	// PrefetchCommand follows PrefetchForApply with the command of one of those entries.
 	PrefetchCommand(shard wire.ShardID, command []byte)
+	// ContinuePrefetch follows one more level of pointers for those commands, and reports whether any remains.
+	ContinuePrefetch() (hasNextStage bool)
 }
 
-// upcomingFrame is a frame that is about to be handled.
-type upcomingFrame struct {
-	group *Group
-	// frameType is wire.TypePropose, wire.TypeAppend or wire.TypeProgress, whatever the encoding.
-	frameType wire.Type
-	bodyBytes int
-	// matchIndex is that of a progress report.
-	matchIndex uint64
-	// entries are those that a progress report will probably commit.
-	entries []byte
+// upcomingWrite is a proposal or an append that is about to be handled.
+type upcomingWrite struct {
+	group      *Group
+	byteCount  int32
+	isProposal bool
 }
+
+// upcomingReport is a follower's progress that is about to be handled.
+type upcomingReport struct {
+	group      *Group
+	matchIndex uint64
+}
+
+// prefetchState holds the frames whose memory is being loaded.
+type prefetchState struct {
+	machines MachinePrefetcher
+	writes   []upcomingWrite
+	reports  []upcomingReport
+}
+
+// SetMachinePrefetcher must precede any call of Prefetch.
+func (s *Set) SetMachinePrefetcher(machines MachinePrefetcher) { s.prefetch.machines = machines }
 
 // Prefetch runs one stage of loading what the proposals, appends and progress reports in frames will
-// need, as a link.Prefetcher does. It returns true after a stage that may have called machines.
+// need, as a link.Prefetcher does.
 //
 // Consecutive frames belong to different groups, and all groups together exceed the processor's
 // private cache. Following one pointer at a time for all frames overlaps their cache misses.
-func (s *Set) Prefetch(stage int, frames []wire.RawFrame, machines MachinePrefetcher) (hasNextStage bool) {
+func (s *Set) Prefetch(stage int, frames []wire.RawFrame) (hasNextStage bool) {
+	p := &s.prefetch
 	if stage == 0 {
-		s.prefetchGroups(frames, machines)
-		return len(s.upcoming) > 0
+		s.prefetchGroups(frames)
+		return len(p.writes)+len(p.reports) > 0
 	}
-	unfinishedCount, hasFrames := 0, len(s.upcoming) > 0
-	for index := range s.upcoming {
-		if u := &s.upcoming[index]; u.step(stage, machines) {
-			s.upcoming[unfinishedCount] = *u
-			unfinishedCount++
-		}
+	hasNextStage = p.machines.ContinuePrefetch()
+	for index := range p.writes {
+		p.writes[index].prefetchLog()
 	}
-	clear(s.upcoming[unfinishedCount:])
-	s.upcoming = s.upcoming[:unfinishedCount]
-	return hasFrames
+	p.writes = p.writes[:0]
+	return p.prefetchReports(stage) || hasNextStage
 }
 
-func (s *Set) prefetchGroups(frames []wire.RawFrame, machines MachinePrefetcher) {
+func (s *Set) prefetchGroups(frames []wire.RawFrame) {
+	p := &s.prefetch
 	for index := range frames {
 		switch frameType, body := frames[index].Type, frames[index].Body; frameType {
 		case wire.TypePropose, wire.TypeProxiedPropose:
 			if frameType == wire.TypeProxiedPropose {
 				body = wire.PeekProxiedPropose(body)
 			}
-			if shard, u := s.addUpcomingFrame(wire.TypePropose, body); u != nil {
-				machines.PrefetchShard(shard, false)
+			if shard, g := s.prefetchGroup(body); g != nil {
+				p.writes = append(p.writes, upcomingWrite{g, int32(len(body)), true})
+				p.machines.PrefetchForProposal(shard)
 			}
 		case wire.TypeAppend, wire.TypeShortAppend:
-			if shard, u := s.addUpcomingFrame(wire.TypeAppend, body); u != nil {
-				machines.PrefetchShard(shard, true)
-				announceCommands(shard, wire.PeekAppendEntries(frameType, body), machines)
+			if shard, g := s.prefetchGroup(body); g != nil {
+				p.writes = append(p.writes, upcomingWrite{g, int32(len(body)), false})
+				p.machines.PrefetchForApply(shard)
+				p.announceCommands(shard, wire.PeekAppendEntries(frameType, body))
 			}
 		case wire.TypeProgress, wire.TypeShortProgress:
-			if _, u := s.addUpcomingFrame(wire.TypeProgress, body); u != nil {
-				u.matchIndex = wire.PeekMatchIndex(frameType, body)
+			if _, g := s.prefetchGroup(body); g != nil {
+				p.reports = append(p.reports, upcomingReport{g, wire.PeekMatchIndex(frameType, body)})
 			}
 		default:
 		}
 	}
 }
 
-// addUpcomingFrame starts to load the group of the shard with which body starts. It returns nil if the Set has none.
-func (s *Set) addUpcomingFrame(frameType wire.Type, body []byte) (wire.ShardID, *upcomingFrame) {
+// prefetchGroup starts to load the group of the shard with which body starts. It returns nil if the Set has none.
+func (s *Set) prefetchGroup(body []byte) (wire.ShardID, *Group) {
 	r := wire.NewReader(body)
 	shard := wire.ShardID(r.ReadUint16())
 	if int(shard) >= len(s.groups) || s.groups[shard] == nil {
 		return shard, nil
 	}
-	// The fields are set in place, for the reason given at makeHeader.
-	s.upcoming = append(s.upcoming, upcomingFrame{})
-	u := &s.upcoming[len(s.upcoming)-1]
-	u.group, u.frameType, u.bodyBytes = s.groups[shard], frameType, len(body)
-	u.group.prefetch()
-	return shard, u
+	s.groups[shard].prefetch()
+	return shard, s.groups[shard]
 }
 
-func (g *Group) prefetch() { prefetch.Prefix(g, unsafe.Offsetof(g.election)) }
+func (g *Group) prefetch() { prefetch.Prefix(g, groupHotBytes) }
 
-func (u *upcomingFrame) step(stage int, machines MachinePrefetcher) (hasNextStage bool) {
-	g, l := u.group, u.group.leadership
-	switch {
-	case u.frameType == wire.TypePropose && l == nil:
-		// A follower only forwards the proposal.
-	case stage == 1:
-		prefetch.Value(g.configurations.getLatest())
-		prefetch.Slice(g.log.bounds[max(len(g.log.bounds)-1-int(min(g.log.lastIndex-g.commitIndex, maxPrefetchEntryCount)), 0):])
-		if u.frameType != wire.TypeProgress {
-			tail := g.log.data[len(g.log.data):cap(g.log.data)]
-			prefetch.Slice(tail[:min(len(tail), u.bodyBytes, maxPrefetchBytes)])
-		}
-		if l != nil {
-			prefetch.Value(l)
-		}
-		return true
-	case stage > 2:
-		for _, f := range l.followers {
-			prefetch.Prefix(f, unsafe.Offsetof(f.snapshot))
-		}
-		announceCommands(g.shard, u.entries, machines)
-	case u.frameType == wire.TypeAppend || l == nil:
-		prefetch.Slice(g.configurations.getLatest().Voters)
-	case u.frameType == wire.TypePropose:
-		prefetch.Slice(l.chains)
-	default:
-		prefetch.Slice(g.configurations.getLatest().Voters)
-		prefetch.Slice(l.followers)
-		if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
-			u.entries = g.log.getBytes(g.commitIndex, u.matchIndex)
-			prefetch.Slice(u.entries[:min(len(u.entries), maxPrefetchEntryCount*maxPrefetchBytes)])
-			machines.PrefetchShard(g.shard, true)
-		}
-		return true
+func (u *upcomingWrite) prefetchLog() {
+	g := u.group
+	if g.leadership != nil {
+		prefetch.Prefix(g.leadership, unsafe.Offsetof(leadership{}.awaitedIndex))
+	} else if u.isProposal {
+		return // A follower only forwards it.
 	}
-	return false
+	prefetch.Slice(g.log.bounds[len(g.log.bounds)-1:])
+	tail := g.log.data[len(g.log.data):cap(g.log.data)]
+	prefetch.Slice(tail[:min(len(tail), int(u.byteCount), maxPrefetchBytes)])
 }
 
-func announceCommands(shard wire.ShardID, entries []byte, machines MachinePrefetcher) {
+// prefetchReports runs stage 1 or a later one. It returns true after a stage that may have announced commands.
+func (p *prefetchState) prefetchReports(stage int) (hasNextStage bool) {
+	hasNextStage = len(p.reports) > 0
+	remaining := p.reports[:0]
+	for _, u := range p.reports {
+		g := u.group
+		switch {
+		case g.leadership == nil:
+		case stage == 1:
+			prefetch.Prefix(g.leadership, unsafe.Offsetof(leadership{}.inlineChains))
+			prefetch.Slice(g.log.bounds[g.log.first:min(len(g.log.bounds), g.log.first+maxPrefetchEntryCount)])
+			remaining = append(remaining, u)
+		case stage == 2:
+			for _, f := range g.leadership.followers {
+				prefetch.Prefix(f, unsafe.Offsetof(follower{}.snapshot))
+			}
+			if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
+				entries := g.log.getBytes(g.commitIndex, u.matchIndex)
+				prefetch.Slice(entries[:min(len(entries), maxPrefetchEntryCount*maxPrefetchBytes)])
+				p.machines.PrefetchForApply(g.shard)
+				remaining = append(remaining, u)
+			}
+		default:
+			p.announceCommands(g.shard, g.log.getBytes(g.commitIndex, u.matchIndex))
+		}
+	}
+	p.reports = remaining
+	return hasNextStage
+}
+
+func (p *prefetchState) announceCommands(shard wire.ShardID, entries []byte) {
 	for range maxPrefetchEntryCount {
 		size := wire.MeasureEntry(entries)
 		if size == 0 {
 			return
 		}
-		machines.PrefetchCommand(shard, entries[wire.EntryHeaderBytes:size])
+		p.machines.PrefetchCommand(shard, entries[wire.EntryHeaderBytes:size])
 		entries = entries[size:]
 	}
 }

@@ -54,6 +54,7 @@ type follower struct {
 	// awaitsProbeReply spares a slow link the repetition of a probe that it still holds. A link loses no frame.
 	awaitsProbeReply bool
 	hasReaders       bool
+	isLeaving        bool
 	matchIndex       uint64
 	// floorIndex is the follower's vote floor, if that is of this term.
 	floorIndex uint64
@@ -77,7 +78,6 @@ type follower struct {
 	lagCount       int
 	bypassedUntil  time.Duration
 	streamingSince time.Duration
-	isLeaving      bool
 }
 
 // isResponsive has no timeout of its own: a slow link is not a failure, and a silent one goes down.
@@ -113,8 +113,8 @@ func (g *Group) selectMembers(ids []wire.MemberID, predicate func(*follower) boo
 // updateFollowers replicates to the voters and to every member on record, in order of preference.
 func (g *Group) updateFollowers() {
 	l := g.leadership
-	previous := l.followers
-	l.followers = nil
+	previous := slices.Clone(l.followers)
+	l.followers = l.inlineFollowers[:0]
 	for _, member := range mergeMembers(g.record.Target, g.configurations.getLatest().listVoters(), g.record.Members) {
 		if index := slices.IndexFunc(previous, func(f *follower) bool { return f.ID == member.ID }); index >= 0 {
 			l.followers = append(l.followers, previous[index])

@@ -81,7 +81,7 @@ type Set struct {
 	receivedAppend wire.Append
 	appliedEntry   wire.Entry
 	memberIDs      []wire.MemberID
-	upcoming       []upcomingFrame
+	prefetch       prefetchState
 
 	statistics Statistics
 }
@@ -110,14 +110,12 @@ func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.
 	if s.groups[shard] != nil {
 		invariant.Panicf("shard %d already has member %d", shard, s.groups[shard].self.ID)
 	}
-	g := &Group{
-		set: s, machine: machine, shard: shard, generation: record.Generation, self: self, record: record,
-		configurations: make(configurationHistory, 1),
-	}
+	g := &Group{set: s, machine: machine, shard: shard, generation: record.Generation, self: self, record: record}
+	var first configuration
 	if containsMember(record.Founders, self.ID) {
-		g.commitIndex = foundingIndex
-		g.configurations[0] = configuration{Configuration: wire.Configuration{Voters: record.Founders}, index: foundingIndex}
+		g.commitIndex, first.index, first.Voters = foundingIndex, foundingIndex, record.Founders
 	}
+	g.setConfigurations(configurationHistory{first})
 	g.log.reset(g.commitIndex, 0)
 	s.groups[shard] = g
 	g.scheduleCampaign()

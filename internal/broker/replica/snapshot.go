@@ -179,7 +179,7 @@ func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
 	g.log.reset(index, snapshot.term)
 	g.log.terms = snapshot.terms
 	g.commitIndex, g.following.matchIndex = index, index
-	g.configurations = configurationHistory{snapshot.configuration}
+	g.setConfigurations(configurationHistory{snapshot.configuration})
 	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.clock.GetRunningTime()
 	g.machine.HandleGroupChange()
 	return nil

@@ -32,6 +32,7 @@ type upcomingPublish struct {
 	lowestCounter          uint64
 	contentBytes           int32
 	stage                  uint8
+	isFinished             bool
 }
 
 // Prefetcher loads the memory that upcoming publishes will need, for many of them at once. With many
@@ -46,6 +47,13 @@ type Prefetcher struct {
 
 // HotBytes is the size of the first fields of a Shard, which each publish uses.
 const HotBytes = unsafe.Offsetof(Shard{}.store) + retention.HotBytes
+
+// PrefetchForProposal starts to load the fields that a leader reads before it appends a publish.
+func PrefetchForProposal(s *Shard) {
+	const willsOffset = unsafe.Offsetof(Shard{}.records) + unsafe.Offsetof(recordSet{}.willsBySession)
+	prefetch.Prefix(s, unsafe.Offsetof(Shard{}.config)+unsafe.Offsetof(Config{}.Retention))
+	prefetch.Prefix((*byte)(unsafe.Add(unsafe.Pointer(s), willsOffset)), 1)
+}
 
 // Add notes that command is about to be applied to shard, whose HotBytes the caller prefetches. It does
 // not retain command. No shard may change until Step returns false.
@@ -64,20 +72,17 @@ func (p *Prefetcher) Add(shard *Shard, command []byte) {
 
 // Step follows one more level of pointers for each publish, and reports whether any remains.
 func (p *Prefetcher) Step() (hasNextStep bool) {
-	unfinishedCount := 0
 	for index := range p.upcoming {
-		u := &p.upcoming[index]
-		if !u.step(p.PrefetchTag) {
-			continue
+		if u := &p.upcoming[index]; !u.isFinished {
+			u.isFinished = !u.step(p.PrefetchTag)
+			hasNextStep = hasNextStep || !u.isFinished
 		}
-		if unfinishedCount != index {
-			p.upcoming[unfinishedCount] = *u
-		}
-		unfinishedCount++
 	}
-	clear(p.upcoming[unfinishedCount:])
-	p.upcoming = p.upcoming[:unfinishedCount]
-	return unfinishedCount > 0
+	if !hasNextStep {
+		clear(p.upcoming)
+		p.upcoming = p.upcoming[:0]
+	}
+	return hasNextStep
 }
 
 func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (hasNextStep bool) {

@@ -69,7 +69,9 @@ type Manager struct {
 	// sessions includes those in their handshake; peers has the established ones.
 	sessions []*Peer
 	peers    map[wire.NodeID]*Peer
-	loopback loopback
+	// recentPeers is a direct-mapped cache of peers, in which each replica looks up the origin of each entry.
+	recentPeers [256]*Peer
+	loopback    loopback
 	// remoteBrokers has the sessions with brokers on other machines. Like sessions, it loses closed ones at a tick.
 	remoteBrokers []*Peer
 	// watchedBrokers is set by SetWatchedBrokers.
@@ -146,10 +148,13 @@ func (m *Manager) Observe(observer Observer) { m.observers = append(m.observers,
 
 // GetPeer returns the session with a node, or nil.
 func (m *Manager) GetPeer(id wire.NodeID) Session {
-	if peer := m.peers[id]; peer != nil {
-		return peer
+	recent := &m.recentPeers[id%wire.NodeID(len(m.recentPeers))]
+	if *recent == nil || (*recent).Info.ID != id {
+		if *recent = m.peers[id]; *recent == nil {
+			return nil
+		}
 	}
-	return nil
+	return *recent
 }
 
 // GetStatistics returns the current counters.
@@ -195,6 +200,7 @@ func (m *Manager) addPeer(peer *Peer) {
 
 func (m *Manager) removePeer(peer *Peer) {
 	delete(m.peers, peer.Info.ID)
+	clear(m.recentPeers[:])
 	m.hasUnlinkedBrokersCached = false
 	m.noteSessionEnd(peer)
 	for _, observer := range m.observers {
