@@ -38,8 +38,8 @@ func (p *prefetcher) PrefetchForApply(id wire.ShardID) {
 }
 
 // PrefetchCommand implements replica.MachinePrefetcher.
-func (p *prefetcher) PrefetchCommand(id wire.ShardID, command []byte) {
-	p.topics.Add(p.getState(id), command)
+func (p *prefetcher) PrefetchCommand(id wire.ShardID, hint uint64, command []byte) {
+	p.topics.Add(p.getState(id), topic.Hint(hint), command)
 }
 
 // ContinuePrefetch implements replica.MachinePrefetcher.

@@ -83,7 +83,7 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 	if wire.CommandKind(entry.Command[0]) == wire.CommandRecord {
 		s.limitRetainedValue(entry, acknowledge)
 	}
-	status, position, value := s.state.Apply(entry.LogTime, entry.Command)
+	status, position, value := s.state.ApplyWithHint(entry.LogTime, entry.Command, topic.Hint(entry.Hint))
 	s.endHistory.recordEnd(s.broker.clock.Now, s.state.GetEndOffset())
 	if s.pendingBytes > 0 {
 		s.addPendingBytes(-int64(len(entry.Command)))
@@ -119,6 +119,19 @@ func (s *shard) Apply(entry *wire.Entry, acknowledge bool) {
 			s.relayResult(entry.Origin, result)
 		}
 	}
+}
+
+// BeginHint implements replica.StateMachine.
+func (s *shard) BeginHint(command []byte) uint64 {
+	if s.state.GetVersion() < wire.Version6 {
+		return 0
+	}
+	return uint64(s.state.BeginHint(command))
+}
+
+// FinishHint implements replica.StateMachine.
+func (s *shard) FinishHint(provisionalHint uint64) uint64 {
+	return uint64(s.state.FinishHint(topic.RecordHashes(provisionalHint)))
 }
 
 // NewSnapshotWriter implements replica.StateMachine.

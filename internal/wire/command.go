@@ -141,10 +141,21 @@ func (c *PublishCommand) Append(buffer []byte) []byte {
 	return append(AppendBytes16(buffer, c.Topic), c.Content...)
 }
 
+// MinPublishCommandBytes is the size of a PublishCommand without its topic, extension and content.
+const MinPublishCommandBytes = 1 + 8 + publishHeaderBytes + 2
+
+// PeekLowestCounter returns that field of a PublishCommand, without decoding the others.
+func PeekLowestCounter(command []byte) (lowestCounter uint64, isPublish bool) {
+	if len(command) < MinPublishCommandBytes || CommandKind(command[0]) != CommandPublish {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint64(command[1+8+16:]), true
+}
+
 // Decode parses a command, including its kind. Each replica calls it for each message, so it checks
 // the size twice and not once per field.
 func (c *PublishCommand) Decode(command []byte) error {
-	const topicOffset = 1 + 8 + publishHeaderBytes + 2
+	const topicOffset = MinPublishCommandBytes
 	if len(command) >= topicOffset {
 		c.Producer, c.PublishExtension = binary.LittleEndian.Uint64(command[1:]), PublishExtension{}
 		c.ExpectedRetained = Position{}

@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// EntryHeaderBytes is the size of an encoded Entry without its command.
-const EntryHeaderBytes = 36
+const (
+	// entryHeaderBytes is the size of an encoded Entry without its hint and its command.
+	entryHeaderBytes = 36
+	entryHintBytes   = 8
+	// entryHasHint is a flag in an entry's first word. The other bits count the bytes after the header.
+	entryHasHint = 1 << 31
+)
 
 // Entry is one element of a shard's log. Logs and Append frames hold the same encoding, so
 // replication copies bytes.
@@ -17,34 +22,67 @@ type Entry struct {
 	// Origin and Cookie let any replica answer the proposal.
 	Origin NodeID
 	Cookie uint64
+	// Hint lets the state machine apply Command faster, and affects no result. It must be 0 until Version6 is finalized.
+	Hint uint64
 	// Command is not empty.
 	Command []byte
 }
 
+// CountBytes returns the size of the encoded entry.
+func (e *Entry) CountBytes() int {
+	if e.Hint == 0 {
+		return entryHeaderBytes + len(e.Command)
+	}
+	return entryHeaderBytes + entryHintBytes + len(e.Command)
+}
+
 // Append appends the encoded entry.
 func (e *Entry) Append(buffer []byte) []byte {
-	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, uint32(len(e.Command))), e.Term), uint64(e.LogTime))
-	return append(AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie), e.Command...)
+	sizeWord := uint32(e.CountBytes() - entryHeaderBytes)
+	if e.Hint != 0 {
+		sizeWord |= entryHasHint
+	}
+	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, sizeWord), e.Term), uint64(e.LogTime))
+	buffer = AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie)
+	if e.Hint != 0 {
+		buffer = AppendUint64(buffer, e.Hint)
+	}
+	return append(buffer, e.Command...)
 }
 
 // MeasureEntry returns the size of the first entry of data, or 0 if it is truncated or has no command.
 func MeasureEntry(data []byte) int {
-	if len(data) <= EntryHeaderBytes {
+	if len(data) <= entryHeaderBytes {
 		return 0
 	}
-	commandBytes := int(binary.LittleEndian.Uint32(data))
-	if commandBytes == 0 || commandBytes > len(data)-EntryHeaderBytes {
+	size := entryHeaderBytes + int(binary.LittleEndian.Uint32(data)&^entryHasHint)
+	if size > len(data) || size == entryHeaderBytes || (hasHint(data) && size <= entryHeaderBytes+entryHintBytes) {
 		return 0
 	}
-	return EntryHeaderBytes + commandBytes
+	return size
+}
+
+func hasHint(encoded []byte) bool { return binary.LittleEndian.Uint32(encoded)&entryHasHint != 0 }
+
+// SplitEntry returns two fields of exactly one entry, whose size MeasureEntry returned.
+func SplitEntry(encoded []byte) (hint uint64, command []byte) {
+	if !hasHint(encoded) {
+		return 0, encoded[entryHeaderBytes:]
+	}
+	return binary.LittleEndian.Uint64(encoded[entryHeaderBytes:]), encoded[entryHeaderBytes+entryHintBytes:]
+}
+
+// ReplaceHint modifies an encoded entry whose hint is not 0.
+func ReplaceHint(encoded []byte, hint uint64) {
+	binary.LittleEndian.PutUint64(encoded[entryHeaderBytes:], hint)
 }
 
 // Load parses exactly one entry, whose size MeasureEntry returned.
 func (e *Entry) Load(encoded []byte) {
-	header := encoded[:EntryHeaderBytes]
+	header := encoded[:entryHeaderBytes]
 	e.Term, e.LogTime = binary.LittleEndian.Uint64(header[4:]), time.Duration(binary.LittleEndian.Uint64(header[12:]))
 	e.Origin, e.Cookie = NodeID(binary.LittleEndian.Uint64(header[20:])), binary.LittleEndian.Uint64(header[28:])
-	e.Command = encoded[EntryHeaderBytes:]
+	e.Hint, e.Command = SplitEntry(encoded)
 }
 
 // Configuration is a group's set of voters, and the body of a CommandConfiguration.

@@ -22,8 +22,8 @@ type MachinePrefetcher interface {
 	PrefetchForProposal(shard wire.ShardID)
 	// PrefetchForApply announces that the shard will probably apply entries.
 	PrefetchForApply(shard wire.ShardID)
-	// PrefetchCommand follows PrefetchForApply with the command of one of those entries.
-	PrefetchCommand(shard wire.ShardID, command []byte)
+	// PrefetchCommand follows PrefetchForApply with the fields of one of those entries.
+	PrefetchCommand(shard wire.ShardID, hint uint64, command []byte)
 	// ContinuePrefetch follows one more level of pointers for those commands, and reports whether any remains.
 	ContinuePrefetch() (hasNextStage bool)
 }
@@ -158,7 +158,8 @@ func (p *prefetchState) announceCommands(shard wire.ShardID, entries []byte) {
 		if size == 0 {
 			return
 		}
-		p.machines.PrefetchCommand(shard, entries[wire.EntryHeaderBytes:size])
+		hint, command := wire.SplitEntry(entries[:size])
+		p.machines.PrefetchCommand(shard, hint, command)
 		entries = entries[size:]
 	}
 }

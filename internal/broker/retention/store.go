@@ -110,10 +110,10 @@ func (s *Store) CountDirectoryBytes() int64 {
 // HotBytes is the size of the first fields of a Store, which each Append uses.
 const HotBytes = unsafe.Offsetof(Store{}.messages) + unsafe.Offsetof(byteStream{}.pool)
 
-// PrefetchTail starts to load the first cache lines that an Append of contentBytes will write. The
+// PrefetchTail starts to load the first cache lines that an Append will write, given the size of its message. The
 // processor detects a longer copy by itself.
-func (s *Store) PrefetchTail(contentBytes int) {
-	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), contentBytes+maxHeaderBytes/2, 512)])
+func (s *Store) PrefetchTail(messageBytes int) {
+	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), messageBytes, 512)])
 }
 
 // Append stores the next message of the topic in topicSlot and returns its offset.

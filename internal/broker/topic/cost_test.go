@@ -138,7 +138,7 @@ func (l *load) measureApply(b *testing.B, batchCount int) {
 			if batchCount > 1 && index%batchCount == 0 {
 				for next := index; next < index+batchCount; next++ {
 					prefetch.Prefix(shards[next], topic.HotBytes)
-					prefetcher.Add(shards[next], commands[next])
+					prefetcher.Add(shards[next], 0, commands[next])
 				}
 				for prefetcher.Step() {
 				}

@@ -82,9 +82,8 @@ func (s *Shard) estimatePublishBytes(publish *wire.PublishCommand) int64 {
 	if publish.RetryAgeMillis == wire.LookupRetryAgeMillis {
 		return 0
 	}
-	var target lookup
-	target.compute(publish)
-	if producer := s.producers.find(target.key, target.producerHash); producer != nil && publish.Counter <= producer.latest.lastCounter {
+	key := makeProducerKey(publish)
+	if producer := s.producers.find(key, key.hash()); producer != nil && publish.Counter <= producer.latest.lastCounter {
 		return 0
 	}
 	byteCount := int64(len(publish.Content)) + producerChargeBytes + s.EstimateTouchBytes(publish.Topic)

@@ -1,6 +1,10 @@
 package topic
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+)
 
 // minBucketCount fills one cache line.
 const minBucketCount = 8
@@ -23,6 +27,12 @@ func (t *hashIndex) probe(hash, position uint32) (slot int, nextPosition uint32)
 		}
 	}
 	return noSlot, 0
+}
+
+func (t *hashIndex) prefetchBucket(hash uint32) {
+	if len(t.buckets) > 0 {
+		prefetch.Value(&t.buckets[hash&uint32(len(t.buckets)-1)])
+	}
 }
 
 // addBucket adds entry, after which the index has entryCount entries.

@@ -41,6 +41,7 @@ type model struct {
 	replicas []*topic.Shard
 	now      time.Duration
 	names    []string
+	hints    []topic.Hint
 
 	log        []modelMessage
 	byEpoch    map[uint64][]modelMessage
@@ -85,13 +86,22 @@ func (m *model) recordHead(name string, head wire.Position) {
 }
 
 func (m *model) apply(command []byte) (wire.Status, wire.Position) {
-	status, position, _ := m.shard.Apply(m.now, command)
+	status, position, _ := m.shard.ApplyWithHint(m.now, command, m.drawHint(command))
 	for _, replica := range m.replicas {
 		if replicaStatus, replicaPosition, _ := replica.Apply(m.now, command); replicaStatus != status || replicaPosition != position {
 			m.t.Fatalf("replica answered (%v, %s), expected (%v, %s)", replicaStatus, replicaPosition, status, position)
 		}
 	}
 	return status, position
+}
+
+// drawHint returns the current hint of command, or the one of an earlier command, whose records may have expired.
+func (m *model) drawHint(command []byte) topic.Hint {
+	m.hints = append(m.hints, m.shard.FinishHint(m.shard.BeginHint(command)))
+	if len(m.hints)%2 == 0 {
+		return m.hints[len(m.hints)-1]
+	}
+	return m.hints[rand.New(rand.NewPCG(uint64(len(m.hints)), 2)).IntN(len(m.hints))]
 }
 
 func (m *model) drawName() string {

@@ -4,35 +4,35 @@ import (
 	"cmp"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// lookup holds the hashes that lead to a publish's records.
-type lookup struct {
-	key                    producerKey
-	nameHash, producerHash uint32
-}
+// prefetchStage is what the next step loads for a publish.
+type prefetchStage uint8
 
-func (l *lookup) compute(publish *wire.PublishCommand) {
-	l.key = producerKey{publish.Producer, xxhash.Sum64(publish.Topic)}
-	l.nameHash, l.producerHash = hashName(publish.Topic), l.key.hash()
-}
+const (
+	// A publish with a complete Hint starts at stagePages.
+	stageBuckets prefetchStage = iota
+	stagePages
+	stageRecords
+	stageHistory
+	stageRuns
+	stageFinished
+)
 
 // upcomingPublish is a publish whose memory is being loaded.
 type upcomingPublish struct {
 	shard *Shard
-	// A wrong match on the hash only wastes loads.
-	topic                  *topicRecord
-	producer               *producerRecord
-	nameHash, producerHash uint32
-	lowestCounter          uint64
-	contentBytes           int32
-	stage                  uint8
-	isFinished             bool
+	// A wrong record only wastes loads.
+	topic         *topicRecord
+	producer      *producerRecord
+	hashes        RecordHashes
+	hint          Hint
+	lowestCounter uint64
+	commandBytes  int32
+	stage         prefetchStage
 }
 
 // Prefetcher loads the memory that upcoming publishes will need, for many of them at once. With many
@@ -50,33 +50,38 @@ const HotBytes = unsafe.Offsetof(Shard{}.store) + retention.HotBytes
 
 // PrefetchForProposal starts to load the fields that a leader reads before it appends a publish.
 func PrefetchForProposal(s *Shard) {
-	const willsOffset = unsafe.Offsetof(Shard{}.records) + unsafe.Offsetof(recordSet{}.willsBySession)
-	prefetch.Prefix(s, unsafe.Offsetof(Shard{}.config)+unsafe.Offsetof(Config{}.Retention))
-	prefetch.Prefix((*byte)(unsafe.Add(unsafe.Pointer(s), willsOffset)), 1)
+	const (
+		topicBucketsOffset    = unsafe.Offsetof(Shard{}.topics) + unsafe.Offsetof(topicTable{}.buckets)
+		producerBucketsOffset = unsafe.Offsetof(Shard{}.producers) + unsafe.Offsetof(producerTable{}.buckets)
+		willsOffset           = unsafe.Offsetof(Shard{}.records) + unsafe.Offsetof(recordSet{}.willsBySession)
+	)
+	prefetch.Prefix(s, topicBucketsOffset+unsafe.Sizeof(hashIndex{}))
+	prefetch.Value((*hashIndex)(unsafe.Add(unsafe.Pointer(s), producerBucketsOffset)))
+	prefetch.Value((*uintptr)(unsafe.Add(unsafe.Pointer(s), willsOffset)))
 }
 
 // Add notes that command is about to be applied to shard, whose HotBytes the caller prefetches. It does
 // not retain command. No shard may change until Step returns false.
-func (p *Prefetcher) Add(shard *Shard, command []byte) {
-	var publish wire.PublishCommand
-	if len(command) == 0 || wire.CommandKind(command[0]) != wire.CommandPublish || publish.Decode(command) != nil {
+func (p *Prefetcher) Add(shard *Shard, hint Hint, command []byte) {
+	lowestCounter, isPublish := wire.PeekLowestCounter(command)
+	if !isPublish {
 		return
 	}
-	var target lookup
-	target.compute(&publish)
 	p.upcoming = append(p.upcoming, upcomingPublish{})
 	u := &p.upcoming[len(p.upcoming)-1]
-	u.shard, u.nameHash, u.producerHash = shard, target.nameHash, target.producerHash
-	u.lowestCounter, u.contentBytes = publish.LowestCounter, int32(len(publish.Content))
+	u.shard, u.hint, u.stage = shard, hint, stagePages
+	u.lowestCounter, u.commandBytes = lowestCounter, int32(len(command))
+	if !hint.isComplete() {
+		u.hashes, u.stage = hashRecordKeys(command), stageBuckets
+	}
 }
 
 // Step follows one more level of pointers for each publish, and reports whether any remains.
 func (p *Prefetcher) Step() (hasNextStep bool) {
 	for index := range p.upcoming {
-		if u := &p.upcoming[index]; !u.isFinished {
-			u.isFinished = !u.step(p.PrefetchTag)
-			hasNextStep = hasNextStep || !u.isFinished
-		}
+		u := &p.upcoming[index]
+		u.stage = u.step(p.PrefetchTag)
+		hasNextStep = hasNextStep || u.stage != stageFinished
 	}
 	if !hasNextStep {
 		clear(p.upcoming)
@@ -85,26 +90,38 @@ func (p *Prefetcher) Step() (hasNextStep bool) {
 	return hasNextStep
 }
 
-func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (hasNextStep bool) {
-	s := u.shard
-	switch u.stage++; u.stage {
-	case 1:
-		s.topics.prefetchBucket(u.nameHash)
-		s.producers.prefetchBucket(u.producerHash)
-		s.store.PrefetchTail(int(u.contentBytes))
-		return true
-	case 2:
-		u.topic, u.producer = s.topics.prefetchRecord(u.nameHash), s.producers.prefetchRecord(u.producerHash)
-		return true
-	case 3:
+func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (next prefetchStage) {
+	switch s := u.shard; u.stage {
+	case stageBuckets:
+		s.prefetchBuckets(u.hashes)
+	case stagePages:
+		if !u.hint.isComplete() {
+			u.hint = s.FinishHint(u.hashes)
+		}
+		s.topics.prefetchPageEntry(u.hint.getTopicSlot())
+		s.producers.prefetchPageEntry(u.hint.getProducerSlot())
+		// The name takes about as much as a stored message's header.
+		s.store.PrefetchTail(int(u.commandBytes) - wire.MinPublishCommandBytes)
+	case stageRecords:
+		if u.topic = s.topics.peek(u.hint.getTopicSlot()); u.topic != nil {
+			prefetch.Value(u.topic)
+		}
+		if u.producer = s.producers.peek(u.hint.getProducerSlot()); u.producer != nil {
+			prefetch.Value(u.producer)
+		}
+	case stageHistory:
 		if u.topic != nil && u.topic.tag != 0 && prefetchTag != nil {
 			prefetchTag(u.topic.tag)
 		}
-		return u.producer != nil && s.producers.prefetchHistory(u.producer, u.lowestCounter)
-	default:
+		if u.producer == nil || !s.producers.prefetchHistory(u.producer, u.lowestCounter) {
+			return stageFinished
+		}
+	case stageRuns:
 		s.producers.prefetchRuns(u.producer)
-		return false
+	case stageFinished:
+		return stageFinished
 	}
+	return u.stage + 1
 }
 
 // prefetchHistory reports whether the next publish will use a history, and starts to load it.

@@ -9,6 +9,8 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
@@ -32,6 +34,10 @@ const (
 // producer can collide, with a probability of 2^-64 per pair.
 type producerKey struct {
 	producer, topicHash uint64
+}
+
+func makeProducerKey(publish *wire.PublishCommand) producerKey {
+	return producerKey{publish.Producer, xxhash.Sum64(publish.Topic)}
 }
 
 // producerSeeds are secret like hashSeed.

@@ -8,7 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
+func (s *Shard) applyPublish(command []byte, hint Hint) (wire.Status, wire.Position) {
 	var publish wire.PublishCommand
 	if publish.Decode(command) != nil || !s.isValidPublish(&publish) {
 		return wire.StatusInvalid, wire.Position{}
@@ -18,11 +18,10 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 			return wire.StatusMemoryLimit, wire.Position{}
 		}
 	}
-	var target lookup
-	target.compute(&publish)
-	producer := s.producers.find(target.key, target.producerHash)
-	slot, record := s.topics.findHashed(publish.Topic, target.nameHash)
-	fenceKey := producerKey{publish.Fence.Producer, target.key.topicHash}
+	key := makeProducerKey(&publish)
+	producer := s.producers.findWithHint(key, hint.getProducerSlot())
+	slot, record := s.topics.findWithHint(publish.Topic, hint.getTopicSlot())
+	fenceKey := producerKey{publish.Fence.Producer, key.topicHash}
 
 	var lastCounter uint64
 	if producer != nil {
@@ -51,7 +50,7 @@ func (s *Shard) applyPublish(command []byte) (wire.Status, wire.Position) {
 		return wire.StatusMemoryLimit, wire.Position{}
 	}
 	if producer == nil {
-		producer = s.addProducer(target.key, &publish)
+		producer = s.addProducer(key, &publish)
 	}
 	outcome := run{publish.Counter, 0, s.computeRunExpiry(producer, publish.RememberedSeconds), conflictCreation, 1}
 	if !hasConflict {

@@ -168,6 +168,13 @@ func (s *Shard) GetQuotaBytes() int64 { return int64(s.store.GetQuotaBytes()) }
 // Apply executes a committed command. position is that of a publish, the head after a touch, or the
 // version of a record.
 func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status, position wire.Position, value []byte) {
+	return s.ApplyWithHint(logTime, command, 0)
+}
+
+// ApplyWithHint has the same effect as Apply, whatever the hint.
+func (s *Shard) ApplyWithHint(
+	logTime time.Duration, command []byte, hint Hint,
+) (status wire.Status, position wire.Position, value []byte) {
 	if s.isStopped {
 		return wire.StatusBusy, position, nil
 	}
@@ -183,7 +190,7 @@ func (s *Shard) Apply(logTime time.Duration, command []byte) (status wire.Status
 	}
 	switch wire.CommandKind(command[0]) {
 	case wire.CommandPublish:
-		status, position = s.applyPublish(command)
+		status, position = s.applyPublish(command, hint)
 	case wire.CommandTouch:
 		status, position = s.applyTouch(command[1:], fairshare.Principal{})
 	case wire.CommandChargedTouch:

@@ -14,8 +14,6 @@ const (
 	maxSlotCount = 1 << 26
 	// noSlot is the result of a lookup without a match.
 	noSlot = -1
-	// maxPrefetchPageCount is two cache lines of a page list.
-	maxPrefetchPageCount = 8
 )
 
 // hashSeed keeps clients from choosing colliding keys. It affects the buckets only, never a result.
@@ -29,6 +27,7 @@ type page struct {
 
 // table holds pointer-free records in pooled pages, with a linear-probing hash index. A record keeps
 // its slot, the lowest that was free, so slots are equal on all replicas and growth moves no record.
+// The free slots of a page hold zeros.
 type table[Record any] struct {
 	hashIndex
 	pages     []page
@@ -49,23 +48,20 @@ func (t *table[Record]) get(slot int) *Record {
 	return (*Record)(unsafe.Add(unsafe.Pointer(t.pages[offset/retention.ChunkBytes].chunk), offset%retention.ChunkBytes))
 }
 
-// prefetchBucket also loads the start of the page list, which is all of it in a shard of the usual size.
-func (t *table[Record]) prefetchBucket(hash uint32) {
-	if len(t.buckets) > 0 {
-		prefetch.Value(&t.buckets[hash&uint32(len(t.buckets)-1)])
-		prefetch.Slice(t.pages[:min(len(t.pages), maxPrefetchPageCount)])
-	}
-}
-
-// prefetchRecord returns the first record with the hash, or nil, and starts to load it.
-func (t *table[Record]) prefetchRecord(hash uint32) *Record {
-	slot, _ := t.probe(hash, hash)
-	if slot == noSlot {
+// peek returns the record in any slot. For one that is not used, the result is nil or a zero record.
+func (t *table[Record]) peek(slot int) *Record {
+	pageIndex := uint(slot) / t.getRecordsPerPage()
+	if pageIndex >= uint(len(t.pages)) || t.pages[pageIndex].chunk == nil {
 		return nil
 	}
-	record := t.get(slot)
-	prefetch.Value(record)
-	return record
+	return t.get(slot)
+}
+
+// prefetchPageEntry starts to load what peek reads.
+func (t *table[Record]) prefetchPageEntry(slot int) {
+	if pageIndex := uint(slot) / t.getRecordsPerPage(); pageIndex < uint(len(t.pages)) {
+		prefetch.Value(&t.pages[pageIndex])
+	}
 }
 
 func (t *table[Record]) isFull() bool { return t.used.Count() >= maxSlotCount }
@@ -80,14 +76,12 @@ func (t *table[Record]) insert(pool *retention.Pool, slot int, hash uint32) *Rec
 	target.recordCount++
 	if target.recordCount == 1 {
 		target.id, target.chunk = pool.AllocatePage()
+		clear(target.chunk[:])
 		t.pageCount++
 	}
 	t.used.Add(slot)
 	t.addBucket(bucket{hash, uint32(slot + 1)}, t.used.Count())
-	var zero Record
-	record := t.get(slot)
-	*record = zero
-	return record
+	return t.get(slot)
 }
 
 func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
@@ -95,6 +89,8 @@ func (t *table[Record]) remove(pool *retention.Pool, slot int, hash uint32) {
 		t.release(pool)
 		return
 	}
+	var zero Record
+	*t.get(slot) = zero
 	t.used.Remove(slot)
 	t.deleteBucket(bucket{hash, uint32(slot + 1)}, t.used.Count())
 	target := &t.pages[uint(slot)/t.getRecordsPerPage()]

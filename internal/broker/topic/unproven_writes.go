@@ -51,16 +51,15 @@ func (u *UnprovenWrites) applyPublish(encoded []byte) {
 	if key, isRaised := findShardFence(&publish); isRaised {
 		u.lastCounters[key] = max(u.lastCounters[key], publish.Fence.FirstCounter)
 	}
-	var target lookup
-	target.compute(&publish)
-	s, fenceKey := u.shard, producerKey{publish.Fence.Producer, target.key.topicHash}
-	lastCounter, hasKey := u.getLastCounter(target.key), publish.Flags&wire.PublishFingerprint != 0
+	key := makeProducerKey(&publish)
+	s, fenceKey := u.shard, producerKey{publish.Fence.Producer, key.topicHash}
+	lastCounter, hasKey := u.getLastCounter(key), publish.Flags&wire.PublishFingerprint != 0
 	isRepetition := publish.Counter <= lastCounter || hasKey && lastCounter > 0
 	isReplaced := isFenced(publish.Fence, fenceKey, u.getLastCounter)
 	if _, record := s.topics.find(publish.Topic); isRepetition || isReplaced || s.checkNewPublish(&publish, record, lastCounter) != wire.StatusAcknowledged {
 		return
 	}
-	u.lastCounters[target.key] = publish.Counter
+	u.lastCounters[key] = publish.Counter
 	u.lastCounters[fenceKey] = max(u.lastCounters[fenceKey], publish.Fence.FirstCounter)
 	// A condition cannot be checked, since the retained messages of the earlier unproven publishes are not stored.
 	if publish.Flags&wire.PublishRetain != 0 && !publish.IsConditional() && !hasPayload(publish.Content) {
@@ -68,7 +67,7 @@ func (u *UnprovenWrites) applyPublish(encoded []byte) {
 	}
 	if hasKey && !s.producers.isFull() {
 		// A repetition of a run without positions is answered "unknown".
-		producer := s.addProducer(target.key, &publish)
+		producer := s.addProducer(key, &publish)
 		s.recordRun(producer, run{lastCounter: publish.Counter, expiresAt: s.computeRunExpiry(producer, 0)}, 0)
 	}
 }

@@ -126,7 +126,7 @@ func (s *Shard) publishFencedWill(will wire.PublishCommand, fence wire.WillFence
 		return false
 	}
 	will.Producer, will.Counter = fence.Producer, fence.Counter
-	status, _ := s.applyPublish(will.Append(nil))
+	status, _ := s.applyPublish(will.Append(nil), 0)
 	if status == wire.StatusTopicQuota {
 		will.Fence.FirstCounter = fence.Counter
 		s.raiseFence(producerKey{fence.Producer, xxhash.Sum64(will.Topic)}, &will)
