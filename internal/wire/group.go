@@ -62,6 +62,8 @@ const (
 	AppendBatched
 	// AppendVoteFloor asks for a Progress with ProgressVoteFloor at PreviousIndex, an entry of the header's term.
 	AppendVoteFloor
+	// AppendReceipt accompanies AppendReportNow, and makes a Receipt the report. The append has no Chain.
+	AppendReceipt
 )
 
 // Append replicates entries. Its header's From is the leader, also when a follower forwards it.

@@ -74,7 +74,7 @@ func (s *Set) continueCatchUps() time.Duration {
 	return q.nextSliceAt
 }
 
-func hasRoomForCatchUp(link Link) bool {
+func hasRoomForCatchUp(link *session) bool {
 	return link.CountQueuedBytes() < catchUpBacklogBytes && link.HasCatchUpCredit()
 }
 

@@ -10,7 +10,7 @@ import (
 type chain struct {
 	// The head's fields are copies, so that a broadcast reads no follower.
 	head  wire.Member
-	link  Link
+	link  *session
 	tail  []wire.Member
 	flags wire.AppendFlags
 }

@@ -66,7 +66,7 @@ func (g *Group) enterTerm(term uint64) {
 	g.following.matchIndex = g.commitIndex
 }
 
-func (g *Group) setLeader(leader wire.Member, link Link) {
+func (g *Group) setLeader(leader wire.Member, link *session) {
 	if g.leader.ID != 0 {
 		g.election.lostLeader, g.election.lostLeaderAt = g.leader.ID, g.set.clock.Now
 	}
@@ -76,7 +76,7 @@ func (g *Group) setLeader(leader wire.Member, link Link) {
 	}
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
 	g.leader = leader
-	g.following.leaderLink, g.following.hasRejected = link, false
+	g.following.leaderLink, g.following.hasRejected, g.following.hasReported = link, false, false
 	if g.hasQuarantinedLeader() {
 		g.scheduleChallenge()
 	}

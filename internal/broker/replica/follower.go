@@ -14,11 +14,14 @@ type following struct {
 	// matchIndex is the highest index at which the log is known to equal that of this term's leader.
 	matchIndex uint64
 	// leaderLink is set together with Group.leader.
-	leaderLink Link
+	leaderLink *session
 	// unreportedWeight is not zero while the group is in the Set's report queue.
 	unreportedWeight int
 	// hasRejected limits a follower to one rejection for all the appends that were in flight.
 	hasRejected bool
+	// hasReported is set once the current leader has been sent reportedStatus, which a receipt does not carry.
+	hasReported    bool
+	reportedStatus wire.ProgressFlags
 	// snapshot is set while chunks arrive.
 	snapshot *incomingSnapshot
 }
@@ -57,8 +60,7 @@ func (g *Group) rejectEarlierTerm(leader wire.Member, isDirect bool) {
 		leader = members[index]
 	}
 	if link := g.set.links[leader.Node]; link != nil {
-		header, progress := g.makeHeader(leader.ID), wire.Progress{Flags: wire.ProgressRejected}
-		link.Commit(progress.Append(link.Buffer(0), header), stream.Immediate)
+		link.sendProgress(&wire.Progress{Flags: wire.ProgressRejected}, g.makeHeader(leader.ID), stream.Immediate)
 	}
 }
 
@@ -68,9 +70,11 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 		return err
 	}
 	if isCurrent, err := g.acceptLeader(leader, header.Term, len(frame.Holders) == 0); !isCurrent {
+		g.set.skipReceipt(leader.Node, frame.Flags)
 		return err
 	}
 	if frame.PreviousIndex > g.commitIndex && !g.log.contains(frame.PreviousIndex, frame.PreviousTerm) {
+		g.set.skipReceipt(leader.Node, frame.Flags)
 		g.rejectAppend(frame.Flags, frame.PreviousIndex)
 		return nil
 	}
@@ -98,7 +102,7 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 	}
 	g.learnCommit(commitIndex)
 	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
-	g.reportAppend(frame)
+	g.reportAppend(frame, endIndex)
 	return nil
 }
 
@@ -167,12 +171,17 @@ func (g *Group) forwardAppend(frame *wire.Append, leader wire.MemberID) {
 	link.Commit(forwarded.Append(link.Buffer(len(frame.Entries)), header), selectUrgency(frame.Flags))
 }
 
-func (g *Group) reportAppend(frame *wire.Append) {
+func (g *Group) reportAppend(frame *wire.Append, endIndex uint64) {
+	hasReceipt := frame.Flags&wire.AppendReceipt != 0
+	if hasReceipt {
+		g.set.addToReceipt(g.following.leaderLink, g.shard, endIndex)
+	}
 	switch {
 	case frame.Flags&wire.AppendProbe != 0:
 		g.sendProgress(wire.ProgressProbeReply, stream.Immediate)
 	case g.hasReaders && g.commitIndex < g.log.lastIndex && len(frame.Entries) > 0:
 		g.sendProgress(wire.ProgressAwaitsCommit, stream.Immediate)
+	case hasReceipt && g.following.hasReported && g.following.reportedStatus == g.getStatusFlags():
 	case frame.Flags&wire.AppendReportNow != 0:
 		g.sendProgress(0, stream.Immediate)
 	case frame.Flags&wire.AppendBatched != 0:
@@ -187,13 +196,23 @@ func (g *Group) sendProgress(flags wire.ProgressFlags, urgency stream.Urgency) {
 	if link == nil {
 		return
 	}
-	if g.set.isLeaving {
+	status := g.getStatusFlags()
+	g.following.hasReported, g.following.reportedStatus = true, status
+	progress := &wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags | status}
+	link.sendProgress(progress, g.makeHeader(g.leader.ID), urgency)
+}
+
+// getStatusFlags returns the flags that each of this member's progress reports repeats.
+func (g *Group) getStatusFlags() wire.ProgressFlags {
+	return makeStatusFlags(g.set.isLeaving, g.hasReaders)
+}
+
+func makeStatusFlags(isLeaving, hasReaders bool) (flags wire.ProgressFlags) {
+	if isLeaving {
 		flags |= wire.ProgressLeaving
 	}
-	if g.hasReaders {
+	if hasReaders {
 		flags |= wire.ProgressHasReaders
 	}
-	header := g.makeHeader(g.leader.ID)
-	progress := wire.Progress{MatchIndex: max(g.following.matchIndex, g.commitIndex), Flags: flags}
-	link.Commit(progress.Append(link.Buffer(0), header), urgency)
+	return flags
 }

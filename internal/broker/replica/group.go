@@ -215,7 +215,7 @@ func (g *Group) makeHeader(to wire.MemberID) *wire.GroupHeader {
 }
 
 // sendSignal sends a frame that has only a header.
-func (g *Group) sendSignal(link Link, to wire.MemberID, frameType wire.Type) {
+func (g *Group) sendSignal(link *session, to wire.MemberID, frameType wire.Type) {
 	header := g.makeHeader(to)
 	link.Commit(wire.EndFrame(header.Begin(link.Buffer(0), frameType)), stream.Immediate)
 }
@@ -235,7 +235,7 @@ func (g *Group) handleTimer() {
 	}
 }
 
-func (g *Group) handleLinkChange(node wire.NodeID, link Link) {
+func (g *Group) handleLinkChange(node wire.NodeID, link *session) {
 	switch {
 	case g.role == roleLeader:
 		g.setFollowerLink(node, link)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 // testLink is one direction of a session.
 type testLink struct {
+	version     int
 	isSuspected bool
 	queue       []byte
 	// isStalled holds the frames without ending the session.
@@ -24,6 +26,7 @@ type testLink struct {
 	isSlow bool
 }
 
+func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
 func (l *testLink) Buffer(int) []byte                      { return l.queue }
 func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
@@ -117,14 +120,16 @@ type committedEntry struct {
 
 // testCluster runs one group. Member k is on node k, which is nodes[k-1].
 type testCluster struct {
-	t         testing.TB
-	clock     stream.Clock
-	random    *rand.Rand
-	nodes     []*testNode
-	links     map[[2]int]*testLink
-	record    *assignment.Shard
-	committed map[uint64]committedEntry
-	leaders   map[uint64]wire.MemberID
+	t      testing.TB
+	clock  stream.Clock
+	random *rand.Rand
+	nodes  []*testNode
+	links  map[[2]int]*testLink
+	// linkVersions has the versions of new sessions that are not the current one, by ascending node IDs.
+	linkVersions map[[2]int]int
+	record       *assignment.Shard
+	committed    map[uint64]committedEntry
+	leaders      map[uint64]wire.MemberID
 	// trace receives a line for each delivered frame, unless it is nil.
 	trace *strings.Builder
 }
@@ -181,7 +186,7 @@ func (c *testCluster) connect(a, b int) {
 		return
 	}
 	for _, key := range [][2]int{{a, b}, {b, a}} {
-		c.links[key] = new(testLink)
+		c.links[key] = &testLink{version: c.linkVersions[[2]int{min(a, b), max(a, b)}]}
 		c.getNode(key[0]).set.HandlePeerUp(wire.NodeID(key[1]), c.links[key])
 	}
 }

@@ -199,13 +199,18 @@ func (g *Group) sendCommitDirectly() {
 func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wire.AppendFlags) {
 	for isFirst := true; isFirst || afterIndex < throughIndex; isFirst = false {
 		endIndex := g.log.findBatchEnd(afterIndex, throughIndex, maxBatchBytes)
-		g.sendEntries(c.link, c.head.ID, afterIndex, endIndex, flags|c.flags, c.tail)
+		frameFlags := flags | c.flags
+		if flags&wire.AppendReportNow != 0 && len(c.tail) == 0 && c.link.sendsReceipts {
+			frameFlags |= wire.AppendReceipt
+			c.link.awaitReceipt(g, c.head.ID, endIndex)
+		}
+		g.sendEntries(c.link, c.head.ID, afterIndex, endIndex, frameFlags, c.tail)
 		afterIndex = endIndex
 	}
 }
 
 // sendEntries sends the entries in (afterIndex, throughIndex].
-func (g *Group) sendEntries(link Link, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
+func (g *Group) sendEntries(link *session, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
 	header := g.makeHeader(to)
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),

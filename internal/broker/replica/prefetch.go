@@ -70,6 +70,22 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame) (hasNextStage bool) {
 	return p.prefetchReports(stage) || hasNextStage
 }
 
+// prefetchAwaitedAppends runs all stages for the first appendCount appends that await a receipt on link.
+func (s *Set) prefetchAwaitedAppends(link *session, appendCount int) {
+	p := &s.prefetch
+	if p.machines == nil {
+		return
+	}
+	for index := range appendCount {
+		awaited := link.awaited.GetPointer(index)
+		awaited.group.prefetch()
+		p.reports = append(p.reports, upcomingReport{awaited.group, awaited.endIndex})
+	}
+	for stage := 1; s.Prefetch(stage, nil); {
+		stage++
+	}
+}
+
 func (s *Set) prefetchGroups(frames []wire.RawFrame) {
 	p := &s.prefetch
 	for index := range frames {

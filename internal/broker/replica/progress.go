@@ -47,7 +47,7 @@ const (
 // follower is what a leader knows about another member.
 type follower struct {
 	wire.Member
-	link  Link
+	link  *session
 	state followerState
 	// isMissing is set while the follower's broker answers that it has no such member.
 	isMissing bool
@@ -85,6 +85,11 @@ func (f *follower) isResponsive() bool { return f.state != followerUnreachable &
 
 func (f *follower) isCaughtUp() bool {
 	return f.state == followerStreaming && f.matchIndex >= f.sentIndex && f.matchIndex > 0
+}
+
+// getStatusFlags returns the result of the follower's own getStatusFlags, as of its last report.
+func (f *follower) getStatusFlags() wire.ProgressFlags {
+	return makeStatusFlags(f.isLeaving, f.hasReaders)
 }
 
 // getAcceptedIndex returns the index up to which the follower counts toward a commit.
@@ -163,7 +168,7 @@ func (g *Group) releaseFollower(f *follower) {
 	f.state, f.link, f.snapshot = followerUnreachable, nil, nil
 }
 
-func (g *Group) setFollowerLink(node wire.NodeID, link Link) {
+func (g *Group) setFollowerLink(node wire.NodeID, link *session) {
 	for _, f := range g.leadership.followers {
 		if f.Node != node {
 			continue
@@ -240,7 +245,13 @@ func (g *Group) handleProgress(from wire.Member, header *wire.GroupHeader, r *wi
 		g.advanceCommit()
 		return nil
 	}
-	wasCaughtUp := f.isCaughtUp()
+	g.recordProgress(f, &progress)
+	return nil
+}
+
+// recordProgress handles a follower's report that its log matches the leader's.
+func (g *Group) recordProgress(f *follower, progress *wire.Progress) {
+	l, wasCaughtUp := g.leadership, f.isCaughtUp()
 	f.matchIndex = max(f.matchIndex, progress.MatchIndex)
 	if hasReaders := progress.Flags&wire.ProgressHasReaders != 0; hasReaders != f.hasReaders {
 		f.hasReaders = hasReaders
@@ -262,7 +273,6 @@ func (g *Group) handleProgress(from wire.Member, header *wire.GroupHeader, r *wi
 	if l.transfer.successor == f {
 		g.completeTransfer()
 	}
-	return nil
 }
 
 func (g *Group) handleProgressFlags(f *follower, flags wire.ProgressFlags) {

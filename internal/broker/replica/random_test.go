@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 var seedCount = flag.Uint64("seed-count", 200, "number of random schedules")
@@ -21,6 +23,9 @@ func runRandomSchedules(t *testing.T, isMemoryShort bool) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			c := newTestCluster(t, seed, 3+2*int(seed%2))
+			if seed%3 == 0 {
+				c.linkVersions = map[[2]int]int{{1, 2}: wire.MinPeerProtocolVersion, {2, 3}: wire.MinPeerProtocolVersion}
+			}
 			for step := range 3000 {
 				if isMemoryShort && step%300 == 0 {
 					c.nodes[c.random.IntN(len(c.nodes))].lacksRoom = true

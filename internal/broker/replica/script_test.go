@@ -92,6 +92,11 @@ func (c *testCluster) describeMembers() string {
 
 // describeFrame formats a frame that HandleFrame will validate.
 func describeFrame(frameType wire.Type, body []byte) string {
+	if frameType == wire.TypeReceipt {
+		var frame wire.Receipt
+		_ = frame.Decode(body)
+		return fmt.Sprintf("receipt accepted=%d skips-next=%t", frame.AcceptedCount, frame.SkipsNext)
+	}
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
 	header.Read(&r, frameType)
@@ -108,7 +113,7 @@ func describeFrame(frameType wire.Type, body []byte) string {
 		for _, member := range frame.Chain {
 			text += fmt.Sprintf(" forward-to=%d", member.ID)
 		}
-		return text + describeFlags(uint8(frame.Flags), "acknowledge", "report-now", "probe", "batched")
+		return text + describeFlags(uint8(frame.Flags), "acknowledge", "report-now", "probe", "batched", "vote-floor", "receipt")
 	case wire.TypeProgress, wire.TypeShortProgress:
 		var frame wire.Progress
 		_ = frame.Read(&r, &header)

@@ -16,6 +16,7 @@ const timerResolution = 2 * time.Millisecond
 
 // Link is a session with another broker. stream.Conn describes its send queue.
 type Link interface {
+	GetVersion() int
 	Buffer(sizeHint int) []byte
 	Commit(buffer []byte, urgency stream.Urgency)
 	CountQueuedBytes() int
@@ -35,7 +36,7 @@ type Link interface {
 // FrameTypes lists the frames that Set.HandleFrame takes.
 var FrameTypes = []wire.Type{
 	wire.TypeAppend, wire.TypeShortAppend, wire.TypeProgress, wire.TypeShortProgress, wire.TypeVoteRequest, wire.TypeVoteReply,
-	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk,
+	wire.TypeStepDown, wire.TypeCampaignNow, wire.TypeSnapshotChunk, wire.TypeReceipt,
 }
 
 func isAppend(frameType wire.Type) bool {
@@ -57,7 +58,7 @@ type Set struct {
 	clock  *stream.Clock
 	random *rand.Rand
 	logger *slog.Logger
-	links  map[wire.NodeID]Link
+	links  map[wire.NodeID]*session
 	// warmUntil is the end of each link's linkWarmUp.
 	warmUntil map[wire.NodeID]time.Duration
 	// groups and deadlines are indexed by shard.
@@ -66,9 +67,11 @@ type Set struct {
 	earliestDeadline time.Duration
 
 	// unsent lists the leaders with something to broadcast.
-	unsent   []*Group
-	reports  reportQueue
-	catchUps catchUpQueue
+	unsent []*Group
+	// unanswered lists the sessions that may have a receipt to send.
+	unanswered []*session
+	reports    reportQueue
+	catchUps   catchUpQueue
 	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
 	nextTransferAt time.Duration
 	// isLeaving is set by SetYielding, and isStopping by Leave.
@@ -90,7 +93,7 @@ type Set struct {
 func NewSet(shardCount int, clock *stream.Clock, random *rand.Rand, logger *slog.Logger) *Set {
 	s := &Set{
 		clock: clock, random: random, logger: logger,
-		links: make(map[wire.NodeID]Link), warmUntil: make(map[wire.NodeID]time.Duration),
+		links: make(map[wire.NodeID]*session), warmUntil: make(map[wire.NodeID]time.Duration),
 		groups: make([]*Group, shardCount), deadlines: make([]time.Duration, shardCount), earliestDeadline: stream.Never,
 	}
 	for shard := range s.deadlines {
@@ -131,8 +134,9 @@ func (s *Set) RemoveGroup(g *Group) {
 
 // HandlePeerUp starts to use a new session with a broker.
 func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
-	s.links[node], s.warmUntil[node] = link, s.clock.Now+linkWarmUp
-	s.notifyGroups(node, link)
+	opened := &session{Link: link, sendsReceipts: link.GetVersion() >= wire.Version6}
+	s.links[node], s.warmUntil[node] = opened, s.clock.Now+linkWarmUp
+	s.notifyGroups(node, opened)
 }
 
 // HandlePeerDown reports the end of a session, and so the possible loss of frames.
@@ -142,7 +146,7 @@ func (s *Set) HandlePeerDown(node wire.NodeID) {
 	s.notifyGroups(node, nil)
 }
 
-func (s *Set) notifyGroups(node wire.NodeID, link Link) {
+func (s *Set) notifyGroups(node wire.NodeID, link *session) {
 	for _, g := range s.groups {
 		if g != nil {
 			g.handleLinkChange(node, link)
@@ -175,17 +179,22 @@ func (s *Set) SetYielding(isYielding bool) {
 
 // HandleFrame processes one of FrameTypes from a linked broker. It does not retain body.
 func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) error {
+	if frameType == wire.TypeReceipt {
+		return s.handleReceipt(sender, body)
+	}
 	r := wire.NewReader(body)
 	var header wire.GroupHeader
 	header.Read(&r, frameType)
-	if err := r.Finish("group header"); err != nil || int(header.Shard) >= len(s.groups) {
+	if err := r.Finish("group header"); err != nil {
 		return err
 	}
-	g := s.groups[header.Shard]
+	var g *Group
+	if int(header.Shard) < len(s.groups) {
+		g = s.groups[header.Shard]
+	}
 	if g == nil || g.generation != header.Generation || g.self.ID != header.To || g.role == roleFenced {
-		if link := s.links[sender]; link != nil && isAppend(frameType) {
-			header.To, header.From = header.From, header.To
-			link.Commit((&wire.Progress{Flags: wire.ProgressNoMember}).Append(link.Buffer(0), &header), stream.Immediate)
+		if isAppend(frameType) {
+			return s.refuseAppend(sender, &header, &r)
 		}
 		return nil
 	}
@@ -208,6 +217,19 @@ func (s *Set) HandleFrame(sender wire.NodeID, frameType wire.Type, body []byte) 
 		g.handleLeaderSignal(frameType, from, header.Term)
 		return nil
 	}
+}
+
+// refuseAppend answers an append for a member that does not exist.
+func (s *Set) refuseAppend(sender wire.NodeID, header *wire.GroupHeader, r *wire.Reader) error {
+	if err := s.receivedAppend.Read(r, header); err != nil {
+		return err
+	}
+	s.skipReceipt(sender, s.receivedAppend.Flags)
+	if link := s.links[sender]; link != nil {
+		header.To, header.From = header.From, header.To
+		link.sendProgress(&wire.Progress{Flags: wire.ProgressNoMember}, header, stream.Immediate)
+	}
+	return nil
 }
 
 // schedule makes sure that g.handleTimer runs by deadline.
@@ -234,6 +256,7 @@ func (s *Set) Poll() time.Duration {
 		s.unsent[index].broadcast()
 	}
 	s.unsent = s.unsent[:0]
+	s.sendReceipts()
 	return min(s.sendDueReports(), s.continueCatchUps(), s.earliestDeadline)
 }
 

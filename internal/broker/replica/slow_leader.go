@@ -76,7 +76,7 @@ func (s *Set) HandleQuarantineChange() {
 func (s *Set) HandleOverdueLink(link Link) {
 	for _, g := range s.groups {
 		switch {
-		case g == nil || g.role != roleFollower || g.following.leaderLink != link:
+		case g == nil || g.role != roleFollower || g.following.leaderLink == nil || g.following.leaderLink.Link != link:
 		case g.hasDeferredPreVote():
 			g.loseLeader()
 		default:

@@ -12,7 +12,7 @@ import (
 func (c *testCluster) setSlow(isSlow bool, slow int, observers ...int) {
 	for _, observer := range observers {
 		set := c.getNode(observer).set
-		set.links[c.getNode(slow).member.Node].(*testLink).isSlow = isSlow
+		set.links[c.getNode(slow).member.Node].Link.(*testLink).isSlow = isSlow
 		set.HandleQuarantineChange()
 	}
 }
@@ -70,7 +70,7 @@ func TestVoterWithTheLongerLogCampaignsAtOnceAfterAChallenge(t *testing.T) {
 func TestSuspectedCandidateReplacesAQuarantinedLeaderThatItHasLost(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.setSlow(true, 1, 3)
-	c.getNode(3).set.links[2].(*testLink).isSuspected = true
+	c.getNode(3).set.links[2].Link.(*testLink).isSuspected = true
 	c.disconnect(1, 2)
 	c.getNode(2).group.startPreVote()
 	for range 4 {

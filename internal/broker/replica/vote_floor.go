@@ -57,6 +57,6 @@ func (g *Group) raiseVoteFloor(index uint64) {
 	}
 	if link := g.following.leaderLink; link != nil {
 		progress := wire.Progress{MatchIndex: g.voteFloor.index, Flags: wire.ProgressVoteFloor}
-		link.Commit(progress.Append(link.Buffer(0), g.makeHeader(g.leader.ID)), stream.Immediate)
+		link.sendProgress(&progress, g.makeHeader(g.leader.ID), stream.Immediate)
 	}
 }

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Where deliveries wait for the leaders, nearly every append asks for a report at once, and belongs to another group
+// than the one before it. One wire.Receipt then stands for the progress reports of a run of a session's appends.
+//
+// The leaders' broker remembers the appends that have wire.AppendReceipt, in the session's order. The other broker
+// answers each of them exactly once and in that order: as accepted, which reports a match up to its last entry, or as
+// skipped, which reports nothing. A receipt precedes the session's later progress reports.
+
+// receiptBatchCount is the number of appends whose memory is loaded together when a receipt accepts them.
+const receiptBatchCount = 24
+
+// session is a Link with the state of its receipts.
+type session struct {
+	Link
+	// sendsReceipts is set if the peer's version has them.
+	sendsReceipts bool
+	// awaited is no longer than the appends that the Link has queued or in flight.
+	awaited fifo.Queue[awaitedAppend]
+	// unsent covers the appends that this broker has accepted since its last receipt.
+	unsent wire.Receipt
+}
+
+type awaitedAppend struct {
+	group    *Group
+	term     uint64
+	follower wire.MemberID
+	endIndex uint64
+	shard    wire.ShardID
+}
+
+func (link *session) awaitReceipt(g *Group, follower wire.MemberID, endIndex uint64) {
+	// The fields are set in place, for the reason given at makeHeader.
+	link.awaited.Push(awaitedAppend{})
+	added := link.awaited.GetPointer(link.awaited.Len() - 1)
+	added.group, added.term, added.follower, added.endIndex, added.shard = g, g.term, follower, endIndex, g.shard
+}
+
+// addToReceipt accepts an append that came over link, which is nil if that session has ended.
+func (s *Set) addToReceipt(link *session, shard wire.ShardID, endIndex uint64) {
+	if link == nil {
+		return
+	}
+	if link.unsent.AcceptedCount == 0 {
+		s.unanswered = append(s.unanswered, link)
+	}
+	link.unsent.Accept(shard, endIndex)
+}
+
+// skipReceipt follows an append with flags that was not accepted.
+func (s *Set) skipReceipt(sender wire.NodeID, flags wire.AppendFlags) {
+	if link := s.links[sender]; link != nil && flags&wire.AppendReceipt != 0 {
+		link.unsent.SkipsNext = true
+		link.sendReceipt()
+	}
+}
+
+func (s *Set) sendReceipts() {
+	for _, link := range s.unanswered {
+		link.sendReceipt()
+	}
+	clear(s.unanswered)
+	s.unanswered = s.unanswered[:0]
+}
+
+func (link *session) sendReceipt() {
+	if link.unsent != (wire.Receipt{}) {
+		link.Commit(link.unsent.Append(link.Buffer(0)), stream.Immediate)
+		link.unsent = wire.Receipt{}
+	}
+}
+
+func (link *session) sendProgress(progress *wire.Progress, header *wire.GroupHeader, urgency stream.Urgency) {
+	link.sendReceipt()
+	link.Commit(progress.Append(link.Buffer(0), header), urgency)
+}
+
+func (s *Set) handleReceipt(sender wire.NodeID, body []byte) error {
+	var receipt wire.Receipt
+	link := s.links[sender]
+	if err := receipt.Decode(body); err != nil || link == nil {
+		return err
+	}
+	if err := link.checkReceipt(&receipt); err != nil {
+		return err
+	}
+	for index := range int(receipt.AcceptedCount) {
+		if index%receiptBatchCount == 0 {
+			s.prefetchAwaitedAppends(link, min(receiptBatchCount, int(receipt.AcceptedCount)-index))
+		}
+		accepted := link.awaited.Pop()
+		accepted.group.handleAcceptance(link, &accepted)
+	}
+	if receipt.SkipsNext {
+		link.awaited.Pop()
+	}
+	return nil
+}
+
+// checkReceipt ends a session whose ends disagree on its appends, before that can commit an entry.
+func (link *session) checkReceipt(receipt *wire.Receipt) error {
+	expected, awaitedCount := wire.Receipt{SkipsNext: receipt.SkipsNext}, link.awaited.Len()
+	if receipt.SkipsNext {
+		awaitedCount--
+	}
+	for index := range min(int(receipt.AcceptedCount), awaitedCount) {
+		awaited := link.awaited.GetPointer(index)
+		expected.Accept(awaited.shard, awaited.endIndex)
+	}
+	if *receipt != expected || awaitedCount < 0 {
+		return fmt.Errorf("%w receipt %+v: %d appends await one, which give %+v",
+			wire.ErrMalformed, *receipt, link.awaited.Len(), expected)
+	}
+	return nil
+}
+
+func (g *Group) handleAcceptance(link *session, accepted *awaitedAppend) {
+	if g.role != roleLeader || g.term != accepted.term {
+		return
+	}
+	if f := g.leadership.findFollower(accepted.follower); f != nil && f.link == link {
+		f.isMissing = false
+		g.recordProgress(f, &wire.Progress{MatchIndex: accepted.endIndex, Flags: f.getStatusFlags()})
+	}
+	if invariant.IsEnabled {
+		g.checkInvariants()
+	}
+}
