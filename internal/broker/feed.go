@@ -24,7 +24,7 @@ func (s *shard) HandleMessage(message topic.Message) {
 	if message.Tag == 0 {
 		return
 	}
-	feeds, hasSlowFeed := b.feeds.get(message.Tag).feeds, false
+	feeds, hasSlowFeed := b.feeds.list(message.Tag), false
 	for _, f := range feeds {
 		f.send(message.Position.Sequence, message.Content)
 		hasSlowFeed = hasSlowFeed || f.peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes
@@ -114,9 +114,8 @@ func (b *Broker) dropFeed(peer link.Session, name []byte) *shard {
 func (s *shard) openFeed(peer link.Session, request *wire.OpenFeed, info topic.Info) {
 	b, tag := s.broker, info.Tag
 	if tag == 0 {
-		tag = s.addTopic(request.Topic)
+		tag = s.addTopic(info.Slot)
 	}
-	entry := b.feeds.get(tag)
 	opened := feed{peer: peer, id: request.Feed}
 	if !request.Direct {
 		if relay := s.chooseRelay(tag, peer); relay != nil {
@@ -124,8 +123,7 @@ func (s *shard) openFeed(peer link.Session, request *wire.OpenFeed, info topic.I
 			return
 		}
 	}
-	entry.feeds = append(entry.feeds, opened)
-	b.statistics.FeedCount++
+	b.addFeed(tag, opened)
 
 	backlog := s.readShortBacklog(request, info.Head)
 	frame := wire.FeedOpened{Feed: request.Feed, Cursor: info.Head, Head: info.Head}

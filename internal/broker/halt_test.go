@@ -29,8 +29,9 @@ func TestPanicInApplyHaltsOnlyItsShard(t *testing.T) {
 	f.publish(faultyTopic, 10)
 	// The next message panics on every replica.
 	for _, n := range f.brokers {
-		tag := n.broker.shards[faultyShard].addTopic([]byte(faultyTopic))
-		n.broker.feeds.get(tag).feeds = []feed{{peer: panickingSession{n.links.GetPeer(f.gateway.links.GetSelf().ID)}}}
+		s := n.broker.shards[faultyShard]
+		info, _ := s.state.Lookup([]byte(faultyTopic))
+		n.broker.addFeed(s.addTopic(info.Slot), feed{peer: panickingSession{n.links.GetPeer(f.gateway.links.GetSelf().ID)}})
 	}
 	proposal := f.makeProposal(faultyTopic, []byte("x"))
 	f.send(f.gateway, f.routes[faultyShard].Leader, proposal)

@@ -11,14 +11,14 @@ import (
 func (s *shard) chooseRelay(tag uint32, requester link.Session) link.Session {
 	b, entry := s.broker, s.broker.feeds.get(tag)
 	if !entry.isHot {
-		if len(entry.feeds) < b.config.RelayFanOut {
+		if int(entry.count) < b.config.RelayFanOut {
 			return nil
 		}
 		entry.isHot = true
 		s.keepOneFeedPerHost(tag)
 	}
 	return b.links.ChooseRelay(requester, func(yield func(link.Session) bool) {
-		for _, f := range entry.feeds {
+		for _, f := range b.feeds.list(tag) {
 			if !yield(f.peer) {
 				return
 			}

@@ -32,8 +32,6 @@ type sweep struct {
 	// policyBytes is the size of the retention policies that the current step has proposed.
 	policyBytes int
 	bans        banList
-	// name is scratch space.
-	name []byte
 }
 
 // continueSweep does a small part of the current step, and returns the time at which it has more work. The next step
@@ -146,9 +144,8 @@ func (s *shard) maintainFeeds() {
 		if s.removeFeeds(tag, func(f feed) bool { return f.peer.IsClosed() }) {
 			continue
 		}
-		b.sweep.name = append(b.sweep.name[:0], b.feeds.getName(tag)...)
-		if info, _ := s.state.Lookup(b.sweep.name); s.isTouchDue(info) {
-			s.proposeTouch(b.sweep.name, nil)
+		if name, info := s.state.LookupSlot(int(b.feeds.get(tag).slot)); s.isTouchDue(info) {
+			s.proposeTouch(name, nil)
 		}
 	}
 }

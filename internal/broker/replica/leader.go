@@ -115,6 +115,7 @@ func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	entry := &wire.Entry{
 		Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Hint: hint, Command: command,
 	}
+	g.log.reserve(entry.CountBytes())
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
 	g.requestBroadcast()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -65,6 +66,15 @@ func (l *log) findBatchEnd(afterIndex, limitIndex uint64, maxBytes int) uint64 {
 	}
 	entryCount := sort.Search(int(limitIndex-afterIndex), func(k int) bool { return l.getEnd(afterIndex+uint64(k)+1) > limitOffset })
 	return afterIndex + uint64(max(entryCount, 1))
+}
+
+// reserve makes room in data for an entry. A short log doubles, since the smaller steps of append would leave four
+// times its size as garbage, in all groups at once after a stall.
+func (l *log) reserve(entryBytes int) {
+	const maxDoubledBytes = 64 << 10
+	if size := len(l.data) + entryBytes; size > cap(l.data) && size <= maxDoubledBytes {
+		l.data = append(make([]byte, 0, 1<<bits.Len(uint(size-1))), l.data...)
+	}
 }
 
 // finishAppend records the entry that the caller has just added to data.

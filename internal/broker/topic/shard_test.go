@@ -215,12 +215,16 @@ func TestTagIsLocalAndReportedAtExpiry(t *testing.T) {
 	f := newFixture(t, topic.Config{})
 	first := f.publish("a", nil)
 	f.publish("b", nil)
+	setTag := func(name string, tag uint32) {
+		info, _ := f.Lookup([]byte(name))
+		f.SetTag(info.Slot, tag)
+	}
 	snapshot := f.AppendSnapshot(nil)
-	f.SetTag([]byte("b"), 5)
+	setTag("b", 5)
 	checkEqual(t, "snapshot is unchanged", bytes.Equal(f.AppendSnapshot(nil), snapshot), true)
 	checkEqual(t, "Restore error", f.Restore(snapshot), nil)
 	checkEqual(t, "CountMissingBytes()", f.CountMissingBytes(), 0)
-	f.SetTag([]byte("a"), 9)
+	setTag("a", 9)
 	f.publish("a", nil)
 	checkEqual(t, "message tag", f.messages[2].Tag, 9)
 	f.advance(testTopicLifetime - 1)

@@ -140,24 +140,32 @@ type Info struct {
 	// ExpiresAt is the log time until which the record lives at least.
 	ExpiresAt time.Duration
 	Tag       uint32
+	// Slot names the record until it is removed, or a snapshot is installed.
+	Slot int
 }
 
 // Lookup returns the record of a topic, or false if it has none.
 func (s *Shard) Lookup(name []byte) (Info, bool) {
-	_, record := s.topics.find(name)
+	slot, record := s.topics.find(name)
 	if record == nil {
 		return Info{}, false
 	}
-	return s.makeInfo(record), true
+	return s.makeInfo(slot, record), true
 }
 
-func (s *Shard) makeInfo(record *topicRecord) Info {
-	return Info{Head: s.getHead(record), ExpiresAt: record.expiresAt, Tag: record.tag}
+// LookupSlot returns the record that has an Info.Slot.
+func (s *Shard) LookupSlot(slot int) (name []byte, info Info) {
+	record := s.topics.get(slot)
+	return s.topics.getName(slot, record), s.makeInfo(slot, record)
 }
 
-// SetTag stores a replica-local value in a topic's record. It does nothing if there is no record.
-func (s *Shard) SetTag(name []byte, tag uint32) {
-	if _, record := s.topics.find(name); record != nil {
-		record.tag = tag
+func (s *Shard) makeInfo(slot int, record *topicRecord) Info {
+	return Info{Head: s.getHead(record), ExpiresAt: record.expiresAt, Tag: record.tag, Slot: slot}
+}
+
+// SetTag stores a replica-local value in the record that has an Info.Slot. It does nothing if there is no record.
+func (s *Shard) SetTag(slot int, tag uint32) {
+	if s.topics.used.Contains(slot) {
+		s.topics.get(slot).tag = tag
 	}
 }
