@@ -94,7 +94,7 @@ func (b *Broker) createShard(id wire.ShardID, member wire.Member, record *assign
 	s.state = *topic.New(topic.Config{
 		Generation: record.Generation, Recreated: record.Recreated, Inherits: record.Inherits,
 		Retention: b.cluster.Retention, Pool: b.pool, Ledger: &b.memory.ledger, Observer: s,
-		StoppedGeneration: record.StoppedGeneration,
+		StoppedGeneration: record.StoppedGeneration, MessageStorage: &b.appliedMessage,
 	})
 	s.group = b.groups.AddGroup(id, member, record, s)
 	b.shards[id] = s

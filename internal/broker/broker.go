@@ -109,6 +109,8 @@ type Broker struct {
 	sweep         sweep
 	// contents is scratch space for reads.
 	contents [][]byte
+	// appliedMessage is the topic.Config.MessageStorage of all replicas.
+	appliedMessage topic.Message
 
 	statistics Statistics
 	// memory is last because its ledger is large.

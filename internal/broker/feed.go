@@ -14,12 +14,12 @@ const (
 )
 
 // HandleMessage implements topic.Observer.
-func (s *shard) HandleMessage(message topic.Message) {
+func (s *shard) HandleMessage(message *topic.Message) {
 	b := s.broker
 	b.statistics.MessageCount++
 	b.backfill.window.liveBytes += int64(message.EndOffset - message.Offset)
 	if s.filterFeedCount > 0 {
-		s.sendToFilters(&message)
+		s.sendToFilters(message)
 	}
 	if message.Tag == 0 {
 		return

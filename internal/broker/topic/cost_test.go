@@ -28,8 +28,8 @@ type load struct {
 
 type discardingObserver struct{}
 
-func (discardingObserver) HandleMessage(topic.Message) {}
-func (discardingObserver) HandleTopicExpiry(uint32)    {}
+func (discardingObserver) HandleMessage(*topic.Message) {}
+func (discardingObserver) HandleTopicExpiry(uint32)     {}
 
 func newLoad(t testing.TB, shardCount, topicCount, payloadBytes int, interval time.Duration) *load {
 	l := &load{pool: retention.NewPool(true), random: rand.New(rand.NewPCG(1, 2)), topicCount: topicCount, interval: interval}

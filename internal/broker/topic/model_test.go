@@ -65,7 +65,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	return m
 }
 
-func (m *model) HandleMessage(message topic.Message) {
+func (m *model) HandleMessage(message *topic.Message) {
 	accepted := modelMessage{string(message.Topic), message.Position, m.now, message.Offset, bytes.Clone(message.Content)}
 	m.log = append(m.log, accepted)
 	m.byEpoch[message.Position.Epoch] = append(m.byEpoch[message.Position.Epoch], accepted)

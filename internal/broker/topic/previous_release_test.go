@@ -72,7 +72,7 @@ type transcript struct {
 	versions [12]recordVersion
 }
 
-func (tr *transcript) HandleMessage(message topic.Message) {
+func (tr *transcript) HandleMessage(message *topic.Message) {
 	fmt.Fprintln(tr.results, message.Position.Epoch, message.Position.Sequence, message.Offset, message.EndOffset)
 	tr.results.Write(message.Topic)
 	tr.results.Write(message.Content)

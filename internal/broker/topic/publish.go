@@ -216,9 +216,11 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 		s.recordPinMatches(publish.Topic, offset)
 	}
 	if s.config.Observer != nil {
-		s.config.Observer.HandleMessage(Message{
-			Tag: record.tag, Topic: publish.Topic, Position: position, Offset: offset, EndOffset: s.store.GetEndOffset(), Content: publish.Content,
-		})
+		// A copy of the whole structure would wait for the stores above, which miss the cache.
+		message := s.config.MessageStorage
+		message.Tag, message.Topic, message.Position, message.Content = record.tag, publish.Topic, position, publish.Content
+		message.Offset, message.EndOffset = offset, s.store.GetEndOffset()
+		s.config.Observer.HandleMessage(message)
 	}
 	return position
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Config holds a shard's settings. All but Pool, Ledger and Observer are equal on its replicas.
+// Config holds a shard's settings. Those before Pool are equal on its replicas.
 type Config struct {
 	Generation wire.Generation
 	// Recreated means that an earlier generation may have accepted publishes.
@@ -38,12 +38,14 @@ type Config struct {
 	// Ledger and Observer may be nil.
 	Ledger   *Ledger
 	Observer Observer
+	// MessageStorage, unless nil, holds the argument of Observer.HandleMessage. Shards share it to keep it in the cache.
+	MessageStorage *Message
 }
 
 // Observer receives the events of Apply. It may read the shard and set tags, but not call Apply.
 type Observer interface {
-	// HandleMessage receives each accepted publish. Its slices are valid only during the call.
-	HandleMessage(message Message)
+	// HandleMessage receives each accepted publish. message is valid only during the call.
+	HandleMessage(message *Message)
 	// HandleTopicExpiry reports that the record of a topic with a tag other than 0 was removed.
 	HandleTopicExpiry(tag uint32)
 }
@@ -112,6 +114,9 @@ type Shard struct {
 func New(config Config) *Shard {
 	if config.Ledger == nil {
 		config.Ledger = new(Ledger)
+	}
+	if config.MessageStorage == nil {
+		config.MessageStorage = new(Message)
 	}
 	account := usageAccount{ledger: config.Ledger}
 	return &Shard{

@@ -46,7 +46,7 @@ func newFixtureOfVersion(t testing.TB, config topic.Config, version int) *fixtur
 	return f
 }
 
-func (f *fixture) HandleMessage(message topic.Message) {
+func (f *fixture) HandleMessage(message *topic.Message) {
 	copied := message
 	copied.Topic, copied.Content = bytes.Clone(message.Topic), bytes.Clone(message.Content)
 	f.messages = append(f.messages, copied)
