@@ -20,6 +20,14 @@ func (f *Receipt) Accept(shard ShardID, endIndex uint64) {
 	f.Checksum = (f.Checksum + endIndex + uint64(shard)<<48) * oddMultiplier
 }
 
+// CountAppends returns the number of appends that the receipt answers.
+func (f *Receipt) CountAppends() int {
+	if f.SkipsNext {
+		return int(f.AcceptedCount) + 1
+	}
+	return int(f.AcceptedCount)
+}
+
 // Append appends the frame.
 func (f *Receipt) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeReceipt)

@@ -70,16 +70,15 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame) (hasNextStage bool) {
 	return p.prefetchReports(stage) || hasNextStage
 }
 
-// prefetchAwaitedAppends runs all stages for the first appendCount appends that await a receipt on link.
-func (s *Set) prefetchAwaitedAppends(link *session, appendCount int) {
+// prefetchAwaitedAppends runs all stages for appends that a receipt has accepted.
+func (s *Set) prefetchAwaitedAppends(accepted []awaitedAppend) {
 	p := &s.prefetch
 	if p.machines == nil {
 		return
 	}
-	for index := range appendCount {
-		awaited := link.awaited.GetPointer(index)
-		awaited.group.prefetch()
-		p.reports = append(p.reports, upcomingReport{awaited.group, awaited.endIndex})
+	for index := range accepted {
+		accepted[index].group.prefetch()
+		p.reports = append(p.reports, upcomingReport{accepted[index].group, accepted[index].endIndex})
 	}
 	for stage := 1; s.Prefetch(stage, nil); {
 		stage++

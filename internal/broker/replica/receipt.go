@@ -2,8 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -24,8 +24,10 @@ type session struct {
 	Link
 	// sendsReceipts is set if the peer's version has them.
 	sendsReceipts bool
-	// awaited is no longer than the appends that the Link has queued or in flight.
-	awaited fifo.Queue[awaitedAppend]
+	// awaited[answeredCount:] is no longer than the appends that the Link has queued or in flight. A ring buffer would
+	// cycle through all of the memory that its largest backlog took.
+	awaited       []awaitedAppend
+	answeredCount int
 	// unsent covers the appends that this broker has accepted since its last receipt.
 	unsent wire.Receipt
 }
@@ -40,8 +42,8 @@ type awaitedAppend struct {
 
 func (link *session) awaitReceipt(g *Group, follower wire.MemberID, endIndex uint64) {
 	// The fields are set in place, for the reason given at makeHeader.
-	link.awaited.Push(awaitedAppend{})
-	added := link.awaited.GetPointer(link.awaited.Len() - 1)
+	link.awaited = append(link.awaited, awaitedAppend{})
+	added := &link.awaited[len(link.awaited)-1]
 	added.group, added.term, added.follower, added.endIndex, added.shard = g, g.term, follower, endIndex, g.shard
 }
 
@@ -90,35 +92,34 @@ func (s *Set) handleReceipt(sender wire.NodeID, body []byte) error {
 	if err := receipt.Decode(body); err != nil || link == nil {
 		return err
 	}
-	if err := link.checkReceipt(&receipt); err != nil {
+	awaited := link.awaited[link.answeredCount:]
+	if err := checkReceipt(&receipt, awaited); err != nil {
 		return err
 	}
-	for index := range int(receipt.AcceptedCount) {
-		if index%receiptBatchCount == 0 {
-			s.prefetchAwaitedAppends(link, min(receiptBatchCount, int(receipt.AcceptedCount)-index))
+	for batch := range slices.Chunk(awaited[:receipt.AcceptedCount], receiptBatchCount) {
+		s.prefetchAwaitedAppends(batch)
+		for index := range batch {
+			batch[index].group.handleAcceptance(link, &batch[index])
 		}
-		accepted := link.awaited.Pop()
-		accepted.group.handleAcceptance(link, &accepted)
 	}
-	if receipt.SkipsNext {
-		link.awaited.Pop()
+	link.answeredCount += receipt.CountAppends()
+	if 2*link.answeredCount >= len(link.awaited) {
+		link.awaited, link.answeredCount = slices.Delete(link.awaited, 0, link.answeredCount), 0
 	}
 	return nil
 }
 
 // checkReceipt ends a session whose ends disagree on its appends, before that can commit an entry.
-func (link *session) checkReceipt(receipt *wire.Receipt) error {
-	expected, awaitedCount := wire.Receipt{SkipsNext: receipt.SkipsNext}, link.awaited.Len()
-	if receipt.SkipsNext {
-		awaitedCount--
+func checkReceipt(receipt *wire.Receipt, awaited []awaitedAppend) error {
+	if receipt.CountAppends() > len(awaited) {
+		return fmt.Errorf("%w receipt %+v: only %d appends await one", wire.ErrMalformed, *receipt, len(awaited))
 	}
-	for index := range min(int(receipt.AcceptedCount), awaitedCount) {
-		awaited := link.awaited.GetPointer(index)
-		expected.Accept(awaited.shard, awaited.endIndex)
+	var expected wire.Receipt
+	for index := range awaited[:receipt.AcceptedCount] {
+		expected.Accept(awaited[index].shard, awaited[index].endIndex)
 	}
-	if *receipt != expected || awaitedCount < 0 {
-		return fmt.Errorf("%w receipt %+v: %d appends await one, which give %+v",
-			wire.ErrMalformed, *receipt, link.awaited.Len(), expected)
+	if receipt.Checksum != expected.Checksum {
+		return fmt.Errorf("%w receipt %+v: expected checksum=%d", wire.ErrMalformed, *receipt, expected.Checksum)
 	}
 	return nil
 }

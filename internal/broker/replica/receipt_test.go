@@ -52,7 +52,7 @@ func TestSkippedAppendCommitsNothing(t *testing.T) {
 	c.propose(1, "b")
 	c.settle()
 	c.expectApplied("a", 1)
-	if awaitedCount := c.getNode(1).set.links[2].awaited.Len(); awaitedCount != 0 {
+	if awaitedCount := len(c.getNode(1).set.links[2].awaited); awaitedCount != 0 {
 		t.Errorf("%d appends await a receipt, expected 0", awaitedCount)
 	}
 }

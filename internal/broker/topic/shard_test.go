@@ -47,7 +47,7 @@ func newFixtureOfVersion(t testing.TB, config topic.Config, version int) *fixtur
 }
 
 func (f *fixture) HandleMessage(message *topic.Message) {
-	copied := message
+	copied := *message
 	copied.Topic, copied.Content = bytes.Clone(message.Topic), bytes.Clone(message.Content)
 	f.messages = append(f.messages, copied)
 }
