@@ -71,13 +71,6 @@ type memoryAccount struct {
 	ledger topic.Ledger
 }
 
-func (m *memoryAccount) releaseReaderBytes(byteCount int64) {
-	if byteCount > m.readerBytes {
-		invariant.Panicf("a release of %d bytes exceeds readerBytes=%d", byteCount, m.readerBytes)
-	}
-	m.readerBytes -= byteCount
-}
-
 // GetOwnMemoryBytes returns the memory of the broker tier alone.
 func (b *Broker) GetOwnMemoryBytes() int64 {
 	m := &b.memory
