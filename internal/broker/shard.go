@@ -130,8 +130,8 @@ func (s *shard) BeginHint(command []byte) uint64 {
 }
 
 // FinishHint implements replica.StateMachine.
-func (s *shard) FinishHint(provisionalHint uint64) uint64 {
-	return uint64(s.state.FinishHint(topic.RecordHashes(provisionalHint)))
+func (s *shard) FinishHint(lookup uint64) uint64 {
+	return uint64(s.state.FinishHint(topic.RecordHashes(lookup)))
 }
 
 // NewSnapshotWriter implements replica.StateMachine.

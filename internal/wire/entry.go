@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// entryHeaderBytes is the size of an encoded Entry without its hint and its command.
-	entryHeaderBytes = 36
-	entryHintBytes   = 8
-	// entryHasHint is a flag in an entry's first word. The other bits count the bytes after the header.
-	entryHasHint = 1 << 31
+	// EntryHeaderBytes is the size of an encoded Entry without its command.
+	EntryHeaderBytes = 36
+	// EntryHintBits is the size of Entry.Hint.
+	EntryHintBits = 40
+	// entryHasHint is a flag in the size of an entry's command. The hint then takes the high bits of the term's field.
+	entryHasHint   = 1 << 31
+	hintedTermBits = 64 - EntryHintBits
 )
 
 // Entry is one element of a shard's log. Logs and Append frames hold the same encoding, so
@@ -22,67 +24,53 @@ type Entry struct {
 	// Origin and Cookie let any replica answer the proposal.
 	Origin NodeID
 	Cookie uint64
-	// Hint lets the state machine apply Command faster, and affects no result. It must be 0 until Version6 is finalized.
+	// Hint is from AddEntryHint, or 0. It lets the state machine apply Command faster, and affects no result.
 	Hint uint64
 	// Command is not empty.
 	Command []byte
 }
 
-// CountBytes returns the size of the encoded entry.
-func (e *Entry) CountBytes() int {
-	if e.Hint == 0 {
-		return entryHeaderBytes + len(e.Command)
-	}
-	return entryHeaderBytes + entryHintBytes + len(e.Command)
+// Append appends the encoded entry, without its hint.
+func (e *Entry) Append(buffer []byte) []byte {
+	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, uint32(len(e.Command))), e.Term), uint64(e.LogTime))
+	return append(AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie), e.Command...)
 }
 
-// Append appends the encoded entry.
-func (e *Entry) Append(buffer []byte) []byte {
-	sizeWord := uint32(e.CountBytes() - entryHeaderBytes)
-	if e.Hint != 0 {
-		sizeWord |= entryHasHint
+// AddEntryHint modifies an encoded entry that has no hint, unless its term leaves no room. It needs Version6.
+func AddEntryHint(encoded []byte, hint uint64) {
+	if term := binary.LittleEndian.Uint64(encoded[4:]); term>>hintedTermBits == 0 {
+		binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)|entryHasHint)
+		binary.LittleEndian.PutUint64(encoded[4:], hint<<hintedTermBits|term)
 	}
-	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, sizeWord), e.Term), uint64(e.LogTime))
-	buffer = AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie)
-	if e.Hint != 0 {
-		buffer = AppendUint64(buffer, e.Hint)
-	}
-	return append(buffer, e.Command...)
 }
 
 // MeasureEntry returns the size of the first entry of data, or 0 if it is truncated or has no command.
 func MeasureEntry(data []byte) int {
-	if len(data) <= entryHeaderBytes {
+	if len(data) <= EntryHeaderBytes {
 		return 0
 	}
-	size := entryHeaderBytes + int(binary.LittleEndian.Uint32(data)&^entryHasHint)
-	if size > len(data) || size == entryHeaderBytes || (hasHint(data) && size <= entryHeaderBytes+entryHintBytes) {
+	commandBytes := int(binary.LittleEndian.Uint32(data) &^ entryHasHint)
+	if commandBytes == 0 || commandBytes > len(data)-EntryHeaderBytes {
 		return 0
 	}
-	return size
+	return EntryHeaderBytes + commandBytes
 }
 
-func hasHint(encoded []byte) bool { return binary.LittleEndian.Uint32(encoded)&entryHasHint != 0 }
-
-// SplitEntry returns two fields of exactly one entry, whose size MeasureEntry returned.
-func SplitEntry(encoded []byte) (hint uint64, command []byte) {
-	if !hasHint(encoded) {
-		return 0, encoded[entryHeaderBytes:]
+// PeekTermAndHint returns two fields of an entry that MeasureEntry has accepted.
+func PeekTermAndHint(encoded []byte) (term, hint uint64) {
+	word := binary.LittleEndian.Uint64(encoded[4:])
+	if binary.LittleEndian.Uint32(encoded)&entryHasHint == 0 {
+		return word, 0
 	}
-	return binary.LittleEndian.Uint64(encoded[entryHeaderBytes:]), encoded[entryHeaderBytes+entryHintBytes:]
-}
-
-// ReplaceHint modifies an encoded entry whose hint is not 0.
-func ReplaceHint(encoded []byte, hint uint64) {
-	binary.LittleEndian.PutUint64(encoded[entryHeaderBytes:], hint)
+	return word % (1 << hintedTermBits), word >> hintedTermBits
 }
 
 // Load parses exactly one entry, whose size MeasureEntry returned.
 func (e *Entry) Load(encoded []byte) {
-	header := encoded[:entryHeaderBytes]
-	e.Term, e.LogTime = binary.LittleEndian.Uint64(header[4:]), time.Duration(binary.LittleEndian.Uint64(header[12:]))
+	header := encoded[:EntryHeaderBytes]
+	e.Term, e.Hint = PeekTermAndHint(header)
+	e.LogTime, e.Command = time.Duration(binary.LittleEndian.Uint64(header[12:])), encoded[EntryHeaderBytes:]
 	e.Origin, e.Cookie = NodeID(binary.LittleEndian.Uint64(header[20:])), binary.LittleEndian.Uint64(header[28:])
-	e.Hint, e.Command = SplitEntry(encoded)
 }
 
 // Configuration is a group's set of voters, and the body of a CommandConfiguration.

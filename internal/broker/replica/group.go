@@ -14,10 +14,10 @@ type StateMachine interface {
 	// Apply runs one committed entry, which is valid only during the call. If acknowledge is set,
 	// this replica answers the proposal.
 	Apply(entry *wire.Entry, acknowledge bool)
-	// BeginHint starts to look up what the Apply of command will need, and returns a provisional wire.Entry.Hint.
-	// Unless that is 0, FinishHint replaces it before the entry is sent. Their cache misses overlap in between.
-	BeginHint(command []byte) (provisionalHint uint64)
-	FinishHint(provisionalHint uint64) (hint uint64)
+	// BeginHint starts to look up what the Apply of command will need. Unless its result is 0, FinishHint turns that
+	// into the wire.Entry.Hint before the entry is sent. The cache misses of many lookups overlap in between.
+	BeginHint(command []byte) (lookup uint64)
+	FinishHint(lookup uint64) (hint uint64)
 	// NewSnapshotWriter starts to encode the state. No entry is applied while the writer is in use.
 	NewSnapshotWriter() SnapshotWriter
 	// NewSnapshotReader starts to decode a state. Entries may be applied while the reader is in use.

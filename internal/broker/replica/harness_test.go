@@ -107,7 +107,7 @@ func (s *testSnapshot) Discard() {}
 // BeginHint gives about half of the entries a hint, so that logs have both encodings.
 func (n *testNode) BeginHint(command []byte) uint64 { return uint64(command[len(command)-1] % 2) }
 
-func (n *testNode) FinishHint(provisionalHint uint64) uint64 { return provisionalHint + 1 }
+func (n *testNode) FinishHint(uint64) uint64 { return 1<<wire.EntryHintBits - 1 }
 
 func (n *testNode) HandleGroupChange() {}
 

@@ -111,13 +111,11 @@ func (g *Group) isCongested() bool {
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
 	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
-	hint := g.machine.BeginHint(command)
-	entry := &wire.Entry{
-		Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Hint: hint, Command: command,
-	}
-	g.log.reserve(entry.CountBytes())
+	entry := &wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
+	g.log.reserve(wire.EntryHeaderBytes + len(command))
 	g.log.data = entry.Append(g.log.data)
 	g.log.finishAppend(g.term)
+	g.beginHint(command)
 	g.requestBroadcast()
 }
 
@@ -152,7 +150,6 @@ func (g *Group) broadcast() {
 	}
 	afterIndex := l.sentIndex
 	l.sentIndex = g.log.lastIndex
-	g.finishHints(afterIndex)
 	for index := range l.chains {
 		if !l.isSecondary(index) {
 			g.sendToChain(&l.chains[index], afterIndex, l.sentIndex, flags)
@@ -166,16 +163,6 @@ func (g *Group) broadcast() {
 	if l.commitChainCount == 0 {
 		g.acknowledgeIndex = g.log.lastIndex
 		g.advanceCommit()
-	}
-}
-
-// finishHints completes the entries after afterIndex, which no other member has yet.
-func (g *Group) finishHints(afterIndex uint64) {
-	for index := afterIndex; index < g.log.lastIndex; index++ {
-		encoded := g.log.getBytes(index, index+1)
-		if hint, _ := wire.SplitEntry(encoded); hint != 0 {
-			wire.ReplaceHint(encoded, g.machine.FinishHint(hint))
-		}
 	}
 }
 

@@ -173,8 +173,8 @@ func (p *prefetchState) announceCommands(shard wire.ShardID, entries []byte) {
 		if size == 0 {
 			return
 		}
-		hint, command := wire.SplitEntry(entries[:size])
-		p.machines.PrefetchCommand(shard, hint, command)
+		_, hint := wire.PeekTermAndHint(entries)
+		p.machines.PrefetchCommand(shard, hint, entries[wire.EntryHeaderBytes:size])
 		entries = entries[size:]
 	}
 }

@@ -68,6 +68,7 @@ type Set struct {
 
 	// unsent lists the leaders with something to broadcast.
 	unsent []*Group
+	hints  []unfinishedHint
 	// unanswered lists the sessions that may have a receipt to send.
 	unanswered []*session
 	reports    reportQueue
@@ -251,6 +252,7 @@ func (s *Set) Poll() time.Duration {
 	if s.clock.Now >= s.earliestDeadline {
 		s.runTimers()
 	}
+	s.finishHints()
 	// A broadcast can commit, and so append a configuration, which adds to the list.
 	for index := 0; index < len(s.unsent); index++ { //nolint:intrange // The list can grow during the loop.
 		s.unsent[index].broadcast()

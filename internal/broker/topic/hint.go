@@ -8,11 +8,19 @@ import "github.com/hivelane/hivelane/internal/wire"
 // The entries that it has yet to apply can outdate them, so each replica compares the keys of those records.
 type Hint uint64
 
-func makeHint(topicSlot, producerSlot int) Hint { return Hint(topicSlot+1)<<32 | Hint(producerSlot+1) }
+const hintSlotBits = wire.EntryHintBits / 2
 
-func (h Hint) getTopicSlot() int { return int(h>>32) - 1 }
+// makeHint returns 0 for a slot that does not fit.
+func makeHint(topicSlot, producerSlot int) Hint {
+	if max(topicSlot, producerSlot)+1 >= 1<<hintSlotBits {
+		return 0
+	}
+	return Hint(topicSlot+1)<<hintSlotBits | Hint(producerSlot+1)
+}
 
-func (h Hint) getProducerSlot() int { return int(uint32(h)) - 1 }
+func (h Hint) getTopicSlot() int { return int(h>>hintSlotBits) - 1 }
+
+func (h Hint) getProducerSlot() int { return int(h%(1<<hintSlotBits)) - 1 }
 
 func (h Hint) isComplete() bool { return h.getTopicSlot() != noSlot && h.getProducerSlot() != noSlot }
 
