@@ -51,6 +51,8 @@ func TestNarrowerTokenIsAnsweredBeforeTheClose(t *testing.T) {
 				phone = c.connect(0, "phone", options...)
 				phone.subscribe("ann/trip")
 			}
+			// The verification takes up to 2 ms, and must end before the publish commits.
+			c.world.Conditions.Latency += 2 * time.Millisecond
 			_, _ = phone.Write(encodePackets(
 				&packets.Publish{Topic: "ann/trip", Payload: []byte("not delivered"), QoS: 1, PacketID: 7},
 				&packets.Publish{Topic: "$hivelane/token", Payload: []byte(narrowToken), QoS: 1, PacketID: 8},
