@@ -198,7 +198,9 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 }
 
 // sendEntries sends the entries in (afterIndex, throughIndex].
-func (g *Group) sendEntries(link *session, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member) {
+func (g *Group) sendEntries(
+	link *session, to wire.MemberID, afterIndex, throughIndex uint64, flags wire.AppendFlags, tail []wire.Member,
+) {
 	header := g.makeHeader(to)
 	frame := &wire.Append{
 		PreviousIndex: afterIndex, PreviousTerm: g.log.getTerm(afterIndex),

@@ -113,7 +113,8 @@ func describeFrame(frameType wire.Type, body []byte) string {
 		for _, member := range frame.Chain {
 			text += fmt.Sprintf(" forward-to=%d", member.ID)
 		}
-		return text + describeFlags(uint8(frame.Flags), "acknowledge", "report-now", "probe", "batched", "vote-floor", "receipt")
+		return text +
+			describeFlags(uint8(frame.Flags), "acknowledge", "report-now", "probe", "batched", "vote-floor", "receipt")
 	case wire.TypeProgress, wire.TypeShortProgress:
 		var frame wire.Progress
 		_ = frame.Read(&r, &header)
