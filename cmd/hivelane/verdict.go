@@ -43,11 +43,13 @@ func printVerdict(output io.Writer, isJSON bool, report *history.Report, runErr 
 	fmt.Fprintf(output, `
 Publishes      %s acknowledged, %s refused, %s unknown
 Deliveries     %s on %s subscriptions (%s resumed), %s gap notices
+Retained       %s conditional publishes, %s conflicts, %s reads
 Latency        p50 %s, p99 %s (publish to delivery, faults included)
 Longest pause  %s
 Verdict        %s: %s
 `, formatCount(report.AcknowledgedCount), formatCount(report.RefusedCount), formatCount(report.UnknownCount),
 		formatCount(report.DeliveredCount), formatCount(report.SubscriptionCount), formatCount(report.ResumeCount), formatCount(report.GapCount),
+		formatCount(report.ConditionalWriteCount), formatCount(report.ConflictCount), formatCount(report.RetainedReadCount),
 		formatMillis(report.LatencyP50), formatMillis(report.LatencyP99), formatMillis(report.MaxPause), strings.ToUpper(verdict), detail)
 	for _, violation := range report.Violations {
 		fmt.Fprintf(output, "  %s\n", violation)

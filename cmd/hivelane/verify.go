@@ -75,6 +75,8 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	flags.IntVar(&f.workload.PayloadBytes, "payload-bytes", 200, "size of each message")
 	flags.IntVar(&f.workload.RiderCount, "joiners", 8, "clients that keep subscribing, resuming and reconnecting")
 	flags.IntVar(&f.workload.GroupWorkerCount, "group-workers", 3, "members of the consumer group \"verify\" that keep being replaced; with --server, none unless given")
+	flags.IntVar(&f.workload.ConditionalWriterCount, "conditional-writers", 4,
+		"clients that race to read and replace retained messages, which must be linearizable")
 	flags.IntVar(&f.workload.WillClientCount, "will-clients", 4, "MQTT clients that keep leaving wills; with any, two wildcard sessions publish expiring retained messages")
 	flags.BoolVar(&f.workload.UsesNarrowFilters, "narrow-filters", false,
 		"half of the subscribers use TOPIC/#, which the shard key verify/+/+/+ confines")
@@ -98,6 +100,7 @@ before --duration ends. The exit code is 1 if a guarantee was broken.`,
 	for _, name := range []string{
 		"record", "mqtt-server", "duration", "rate", "topics", "payload-bytes", "joiners", "group-workers", "will-clients", "seed", "permit-loss",
 		"brokers", "gateways", "hosts", "cores", "broker-cores", "replicas", "shards", "faults", "data-dir",
+		"conditional-writers",
 	} {
 		command.MarkFlagsMutuallyExclusive("check", name)
 	}

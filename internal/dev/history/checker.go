@@ -30,6 +30,7 @@ type Checker struct {
 	publishers    map[uint32]*publisher
 	subscriptions map[uint64]*subscription
 	groupCalls    groupCalls
+	registers     map[string]*register
 	// dueWills has, by publisher, the WillDue events whose will no subscriber has received.
 	dueWills      map[uint32]Event
 	latencyMicros *hdrhistogram.Histogram
@@ -45,6 +46,7 @@ func NewChecker(limits Limits) *Checker {
 		publishers:    map[uint32]*publisher{},
 		subscriptions: map[uint64]*subscription{},
 		groupCalls:    groupCalls{running: map[string]Event{}, overlaps: map[uint64]string{}},
+		registers:     map[string]*register{},
 		dueWills:      map[uint32]Event{},
 		latencyMicros: hdrhistogram.New(1, maxLatency.Microseconds(), 2),
 	}
@@ -68,6 +70,9 @@ func (c *Checker) Add(event *Event) {
 		c.updateSubscription(event)
 	case CallStarted, CallEnded, WorkerLeft, DeadLetter:
 		c.updateGroup(event)
+	case RegisterReadStarted, RegisterRead, RegisterWriteStarted, RegisterWritten, RegisterConflict, RegisterUnknown,
+		RegisterFailed:
+		c.updateRegister(*event)
 	case Fault:
 		c.report.Faults = append(c.report.Faults, FaultReport{Time: c.now, Detail: event.Detail})
 	case LossPermitted:
@@ -154,4 +159,5 @@ func (c *Checker) prune(before time.Duration) {
 	for _, publisher := range c.publishers {
 		publisher.prune(before)
 	}
+	c.pruneRegisters(before)
 }

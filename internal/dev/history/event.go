@@ -65,6 +65,22 @@ const (
 	DeadLetter Kind = "dead_letter"
 )
 
+// The events of a register (register.go). All set Topic, and Message, which names the operation. A zero Position stands
+// for no retained message.
+const (
+	// RegisterReadStarted starts a read, and RegisterRead ends it with Value at Position.
+	RegisterReadStarted Kind = "register_read_started"
+	RegisterRead        Kind = "register_read"
+	// RegisterWriteStarted starts a publish of Value, or a removal if that is zero, which expects Position.
+	RegisterWriteStarted Kind = "register_write_started"
+	// RegisterWritten ends it with its Position, and RegisterConflict with the current one.
+	RegisterWritten  Kind = "register_written"
+	RegisterConflict Kind = "register_conflict"
+	// RegisterUnknown ends a write that may take effect at any later time, and RegisterFailed an operation without effect.
+	RegisterUnknown Kind = "register_unknown"
+	RegisterFailed  Kind = "register_failed"
+)
+
 // The events of the environment.
 const (
 	// Fault marks the start of the fault named by Detail. Later pauses are attributed to it.
@@ -89,6 +105,7 @@ type Event struct {
 	Kind         Kind            `json:"kind"`
 	Topic        string          `json:"topic,omitempty"`
 	Message      MessageID       `json:"message,omitzero"`
+	Value        MessageID       `json:"value,omitzero"`
 	Subscription uint64          `json:"subscription,omitempty"`
 	Position     wire.Position   `json:"position,omitzero"`
 	Start        wire.Start      `json:"start,omitempty"`

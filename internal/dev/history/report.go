@@ -28,6 +28,7 @@ const (
 	CheckWill                Check = "will not delivered"
 	CheckOverlap             Check = "group overlap"
 	CheckDeadLetter          Check = "needless dead letter"
+	CheckLinearizability     Check = "retained message not linearizable"
 	// CheckRecord reports a record that the workload cannot have produced.
 	CheckRecord Check = "malformed record"
 )
@@ -66,6 +67,10 @@ type Report struct {
 	GapCount          int `json:"gap_count"`
 	// WillCount counts the wills that had to be delivered.
 	WillCount int `json:"will_count"`
+	// These count the operations of registers that succeeded, had a conflict, or were reads.
+	ConditionalWriteCount int `json:"conditional_write_count"`
+	ConflictCount         int `json:"conflict_count"`
+	RetainedReadCount     int `json:"retained_read_count"`
 	// UncheckedCount counts deliveries of messages so old that the Checker had forgotten them.
 	UncheckedCount int `json:"unchecked_count"`
 	// Latency runs from the start of a publish to its delivery on a subscription confirmed before it.

@@ -68,7 +68,7 @@ func (f *fixture) startLoad() {
 	f.check(err)
 	f.check(f.StartWorkload(f.ctx, Workload{
 		TripCount: 32, PublishRate: 200, PayloadBytes: 200, RiderCount: 2, GroupWorkerCount: f.groupWorkerCount, Seed: 1,
-		UsesNarrowFilters: f.hasShardKeys,
+		UsesNarrowFilters: f.hasShardKeys, ConditionalWriterCount: 3,
 	}))
 }
 

@@ -42,6 +42,8 @@ type Workload struct {
 	GroupWorkerCount int
 	// WillClientCount is the number of MQTT clients that keep leaving wills. It needs MQTTServers.
 	WillClientCount int
+	// ConditionalWriterCount is the number of clients that race to read and replace retained messages.
+	ConditionalWriterCount int
 	// UsesNarrowFilters makes each trip's second subscriber, joining riders and half of the devices subscribe to
 	// TOPIC/#. Without ShardKeys, each of those filters is wide.
 	UsesNarrowFilters bool
@@ -63,6 +65,8 @@ func (w *Workload) Validate() error {
 		return fmt.Errorf("group worker count is %d, expected at least 0", w.GroupWorkerCount)
 	case w.WillClientCount < 0:
 		return fmt.Errorf("will client count is %d, expected at least 0", w.WillClientCount)
+	case w.ConditionalWriterCount < 0:
+		return fmt.Errorf("conditional writer count is %d, expected at least 0", w.ConditionalWriterCount)
 	}
 	return nil
 }
@@ -112,6 +116,9 @@ func (r *Run) StartWorkload(ctx context.Context, workload Workload) error {
 		if err := t.startWillClients(ctx); err != nil {
 			return err
 		}
+	}
+	if err := t.startRegisterClients(ctx); err != nil {
+		return err
 	}
 	for index := range min(len(r.config.MQTTServers), 1) * deviceCount {
 		d := newDevice(t, index)

@@ -177,6 +177,8 @@ func (c *client) handleEvent(event clientcore.Event) {
 		c.handleOutcome(context, event.Position, event.Err)
 	case *subscription:
 		context.handleEvent(&event)
+	case *registerClient:
+		context.handleEvent(&event)
 	case *topicObserver:
 		context.handleEvent(&event)
 	default:

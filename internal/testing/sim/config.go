@@ -47,6 +47,8 @@ type Config struct {
 	MaxPayloadBytes int
 	// HasPresenceTraffic adds wills, retained messages with an expiry, and filter pins.
 	HasPresenceTraffic bool
+	// ConditionalWriterCount clients race to read and replace retained messages.
+	ConditionalWriterCount int
 	// PublishTimeout and Keepalive default to the SDK's.
 	PublishTimeout, Keepalive time.Duration
 	MQTT                      MQTTConfig

@@ -147,7 +147,7 @@ func (o *oracle) reportFailures(id wire.ShardID, shard *assignment.Shard) {
 	if len(shard.Members) == o.sim.config.ReplicaCount && o.countDead(shard.Members) > toleratedCount {
 		event = history.Event{Kind: history.MajorityLost, Generation: shard.Generation}
 	}
-	for _, event.Topic = range slices.Concat(o.sim.topics, o.sim.idleTopics) {
+	for _, event.Topic = range slices.Concat(o.sim.topics, o.sim.idleTopics, o.sim.registers) {
 		if o.sim.findShard([]byte(event.Topic)) == id {
 			o.sim.record(event)
 		}

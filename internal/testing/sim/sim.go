@@ -41,6 +41,8 @@ type Simulation struct {
 	clients []*client
 	// idleTopics get no random actions.
 	topics, idleTopics []string
+	// registers are the topics of the conditional writers.
+	registers []string
 
 	// runaway is nil until a fault needs it.
 	runaway *runaway

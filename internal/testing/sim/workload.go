@@ -36,6 +36,7 @@ func (s *Simulation) startWorkload() {
 		s.publishRandomly(s.clients[0], topic)
 	}
 	s.subscribeCrowd()
+	s.startRegisterClients()
 	if s.config.HasPresenceTraffic {
 		s.startPresenceTraffic()
 	}
