@@ -21,14 +21,17 @@ type latestSelection struct {
 }
 
 // SkipSuperseded makes the topics that match filters latest-only: a catch-up delivers only the newest message of each,
-// and reports no expiry or purge of them. Live messages are all delivered. The call retains filters, must directly
-// follow Subscribe, and needs a cluster that is finalized at wire.Version6.
+// and reports no expiry or purge of them. Live messages are all delivered. The call retains filters, and replaces
+// those of an earlier one. Unless they are nil, it needs a cluster that is finalized at wire.Version6.
 func (s *Subscription) SkipSuperseded(filters filter.List) {
+	if s.latest = nil; filters == nil || s.isClosed {
+		return
+	}
 	s.latest = &latestSelection{filters: filters, coversFilter: filters.Matches([]byte(s.feed.filter))}
 	if s.start != wire.StartNext {
 		s.latest.minEnds = make(map[int]wire.ShardCursor)
 	}
-	if s.latest.coversFilter {
+	if s.latest.coversFilter && !s.isConfirmed {
 		s.order.cutoff = noCutoff
 	}
 }
@@ -50,7 +53,7 @@ func (s *Subscription) mayBeOutdated(index int, message *wire.FilterMessage, isS
 	minEnd, isKnown := l.minEnds[index]
 	if !isKnown {
 		s.cursors[index].isHeld = true
-		s.feed.tier.schedule(0, (&endRead{s, index}).propose)
+		s.feed.tier.schedule(0, (&endRead{s, l, index}).propose)
 		return true
 	}
 	return !isScanned && message.Span.GetEnd().Compare(minEnd) < 0
@@ -59,6 +62,7 @@ func (s *Subscription) mayBeOutdated(index int, message *wire.FilterMessage, isS
 // endRead reads the end of one shard's stream, while that shard's cursor is held.
 type endRead struct {
 	subscription *Subscription
+	selection    *latestSelection
 	shardIndex   int
 }
 
@@ -78,7 +82,7 @@ func (r *endRead) HandleResult(_ ingress.Tag, status wire.Status, position wire.
 	case status != wire.StatusAcknowledged:
 		s.feed.tier.schedule(startupRetryDelay, r.propose)
 	default:
-		s.latest.minEnds[r.shardIndex] = wire.ConvertToShardCursor(position)
+		r.selection.minEnds[r.shardIndex] = wire.ConvertToShardCursor(position)
 		s.cursors[r.shardIndex].isHeld = false
 		s.catchUp(r.shardIndex)
 	}

@@ -37,9 +37,10 @@ const (
 type scan struct {
 	subscription *Subscription
 	shardIndex   int
-	// requested, minEnd and check are those of the outstanding request.
+	// requested, minEnd, check and latest are those of the outstanding request.
 	requested, minEnd wire.ShardCursor
 	check             wire.RemovalCheck
+	latest            *latestSelection
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
 
@@ -177,7 +178,7 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 			continue
 		}
 		sc.requested = s.cursors[sc.shardIndex].get()
-		sc.check, sc.minEnd = s.getRemovalCheck(sc.shardIndex), s.latest.getMinEnd(sc.shardIndex)
+		sc.check, sc.latest, sc.minEnd = s.getRemovalCheck(sc.shardIndex), s.latest, s.latest.getMinEnd(sc.shardIndex)
 		request := wire.Scan{
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
 			Filter: []byte(s.feed.filter), Check: sc.check, GroupID: []byte(s.groupID),
@@ -351,7 +352,7 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 	// A live span or the sink may have moved or stopped the cursor, which makes the result obsolete.
 	cursor := &s.cursors[index]
 	isCurrent := !cursor.isHeld && cursor.get() == sc.requested && s.getRemovalCheck(index) == sc.check &&
-		s.latest.getMinEnd(index) == sc.minEnd
+		s.latest == sc.latest && s.latest.getMinEnd(index) == sc.minEnd
 	switch {
 	case !isCurrent:
 	case result.Status == wire.FetchBeyondHead:

@@ -9,8 +9,8 @@ import (
 
 const (
 	// transitAllowanceBytes may be unacknowledged by TCP before a message counts as in flight. That saves most system
-	// calls, hides delayed TCP acknowledgments, and takes 0.25 s at 64 kbit/s.
-	transitAllowanceBytes = 2 << 10
+	// calls, hides delayed TCP acknowledgments, and takes 0.2 s at 64 kbit/s.
+	transitAllowanceBytes = 1536
 	// The socket is asked again after a part of the oldest message's wait, so a stalled client costs little.
 	minTransitPollInterval = 10 * time.Millisecond
 	maxTransitPollInterval = 500 * time.Millisecond

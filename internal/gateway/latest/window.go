@@ -3,6 +3,8 @@ package latest
 import (
 	"container/list"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
@@ -23,9 +25,9 @@ const (
 )
 
 // flowPolicy limits the unacknowledged bytes, since one message for each of many topics would still fill a slow link.
-// At 64 kbit/s, it lets them queue for up to 0.6 s.
+// At 64 kbit/s, it lets them queue for about 0.4 s.
 var flowPolicy = flow.Policy{
-	BaseSize: 2 << 10, MaxSize: maxWindowBytes, QueueDelay: 100 * time.Millisecond, RoundTripGain: 1,
+	BaseSize: 1536, MaxSize: maxWindowBytes, QueueDelay: 100 * time.Millisecond, RoundTripGain: 1,
 	MaxRoundTrip: 2 * time.Second, RoundTripMemory: 10 * time.Second, MaxRoundTripIncrease: 50 * time.Millisecond,
 }
 
@@ -182,18 +184,37 @@ func (s *slot) Acknowledge() {
 // continue after a refusal.
 func (w *Window) Resume() (hasDrained bool) {
 	for w.ready.Len() > 0 && w.canSend() {
-		s := w.ready.Pop()
-		message, held := s.held, w.heldByShard[s.held.Span.Shard]
-		if held.Remove(s.element); held.Len() == 0 {
-			delete(w.heldByShard, message.Span.Shard)
-		}
-		s.held, s.element, message.Topic = Message{}, nil, []byte(s.topic)
-		w.chargeBytes(-len(message.Content))
-		w.send(s, &message)
+		w.sendHeld(w.ready.Pop())
 	}
 	hasDrained = w.isFull && w.memoryBytes <= w.resumeBytes
 	w.isFull = w.isFull && !hasDrained
 	return hasDrained
+}
+
+func (w *Window) sendHeld(s *slot) {
+	message, held := s.held, w.heldByShard[s.held.Span.Shard]
+	if held.Remove(s.element); held.Len() == 0 {
+		delete(w.heldByShard, message.Span.Shard)
+	}
+	s.held, s.element, message.Topic = Message{}, nil, []byte(s.topic)
+	w.chargeBytes(-len(message.Content))
+	w.send(s, &message)
+}
+
+// Flush sends all held messages, whatever is in flight, for a subscription that stops being latest-only. Close must
+// follow.
+func (w *Window) Flush() {
+	for _, shard := range slices.Sorted(maps.Keys(w.heldByShard)) {
+		for w.heldByShard[shard] != nil {
+			w.sendHeld(w.heldByShard[shard].Front().Value.(*slot))
+		}
+	}
+}
+
+// IsHeld reports whether the message of topic at position waits in the Window.
+func (w *Window) IsHeld(topic []byte, position wire.Position) bool {
+	s := w.slots[string(topic)]
+	return s != nil && s.element != nil && s.held.Position == position
 }
 
 // FindResumeCursor returns the cursor before the oldest held message of shard, or readCursor if there is none.

@@ -17,6 +17,7 @@ import (
 //	shared        at its group member                                 resumes the member
 //	wildcard      in its turn, since a feed has no cache to repeat    sends those, and then resumes the feed
 //	topic         behind its cursor. All topics share one turn        resumes egress, and lasts until that has answered
+//	latest-only   in its turn, one for each topic                     sends those, and then resumes its source
 //
 // Gap notices and retained messages cannot be read again, so they wait in their subscription's turn too, ahead of its
 // next message.
@@ -211,6 +212,9 @@ func (o *outbox) endTopicTurn() {
 func (o *outbox) resumeDeliveries() {
 	if o.client.IsClosed() {
 		return
+	}
+	if o.latest != nil {
+		o.resumeAcknowledgedSources()
 	}
 	if b := o.backlog; b != nil {
 		o.serveTurns()

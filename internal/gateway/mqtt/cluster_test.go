@@ -103,6 +103,8 @@ func (c *cluster) startNode(info wire.NodeInfo) *node {
 			ID: 1, ShardCount: testShardCount, ReplicaCount: 3, Retention: c.retention, ShardKeys: c.shardKeys,
 		},
 		Directory: c.table.Directory, Clock: &process.Clock, Network: process, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		ListRetentionRules: func() []wire.RetentionRule { return c.table.RetentionPolicy.Rules },
+
 		FinalizedVersion: c.finalizedVersion,
 		Logger:           slog.New(slog.DiscardHandler), Broker: broker.Config{OnHeap: true, TopicQuotaBytes: testTopicQuotaBytes, MemoryLimitBytes: c.brokerMemoryBytes}, Gateway: c.config,
 	})

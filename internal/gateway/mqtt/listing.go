@@ -31,7 +31,7 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 	for queued := range c.outbox.backlog.listDeliveries {
 		addPending(&queued.origin, wire.ReadTimestamp(queued.content))
 	}
-	if c.subscriptions.filterCount == 0 {
+	if c.subscriptions.filterCount == 0 && c.outbox.latest == nil {
 		return list
 	}
 	for _, s := range c.subscriptions.byID {
@@ -41,6 +41,8 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 			list = append(list, gateway.DescribeMember(s.member.Member))
 		case s.feed != nil:
 			list = append(list, g.DescribeFilter(s.filter, s.feed))
+		case c.outbox.latest.find(s) != nil:
+			list = append(list, gateway.SubscriptionInfo{Filter: s.filter})
 		}
 	}
 	return list

@@ -27,6 +27,8 @@ type origin struct {
 	cursorBefore wire.Position
 	cursorIndex  wire.ShardID
 	kind         deliveryKind
+	// latestID is 0 unless the delivery is latest-only.
+	latestID uint32
 }
 
 type delivery struct {
@@ -51,6 +53,7 @@ func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + que
 //
 // Invariants:
 //   - A subscription's live messages of one cursor are sent in order, and a retained message precedes the later ones.
+//     Latest-only messages keep only their topic's order, and may wait outside listUnacknowledged (latest_only.go).
 //   - listUnacknowledged has each message that a cursor has passed and that the client may lack.
 //   - No subscription can keep another from being sent (backlog.go).
 type outbox struct {
@@ -60,6 +63,8 @@ type outbox struct {
 	backlog *backlog
 	// expiredRuns is nil until a message has expired for a client with positions.
 	expiredRuns *expiredRuns
+	// latest is nil until a subscription is latest-only.
+	latest *latestSet
 	// loss is set once the session has begun its final deliveries.
 	loss *sessionLoss
 	// subscriptionCount is the highest that the connection has had, which scales the limit of its send queue.
@@ -113,6 +118,13 @@ func (o *outbox) hasWaitingMessages() bool {
 	return o.isEgressBlocked || o.backlog.hasTurns() || o.backlog.getWithheldBytes() > 0
 }
 
+// sendOrQueue takes a message that cannot wait behind its cursor.
+func (o *outbox) sendOrQueue(next *delivery) {
+	if !o.hasTurn(next.subscription) || !o.sendDelivery(next) {
+		o.queueDelivery(o.copyDelivery(*next))
+	}
+}
+
 // sendDelivery returns false if the client has no room for the message.
 func (o *outbox) sendDelivery(next *delivery) bool {
 	var content wire.Content
@@ -156,6 +168,9 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 	switch {
 	case isDropped && message.QoS == 2 && !o.window.releaseReservation(next.computeKey()):
 		return false
+	case isDropped && next.latestID != 0 && (isOwn || verdict.isExpired || !o.client.sendsPositions):
+		o.acknowledgeLatest(&next.origin, true)
+		return true
 	case isOwn:
 		return true
 	case verdict.isExpired:
@@ -166,7 +181,11 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 	case message.QoS > 0 && next.kind == kindShared:
 		next.subscription.member.sentSequence = next.cursorBefore.Sequence
 	}
-	o.window.write(&message, packetBytes, next, content.UnixMicro)
+	if next.latestID != 0 && message.QoS == 0 {
+		o.writeLatestAtQoS0(&message, packetBytes, next, content.UnixMicro)
+	} else {
+		o.window.write(&message, packetBytes, next, content.UnixMicro)
+	}
 	if o.backlog.hasTurns() {
 		o.backlog.hasSent = true
 	}
@@ -226,6 +245,9 @@ func (o *outbox) addProperties(message *packet.Publish, next *delivery, content 
 // completeDelivery implements windowSink.
 func (o *outbox) completeDelivery(completed origin) {
 	o.expiredRuns.completeRun(&completed)
+	if completed.latestID != 0 {
+		o.acknowledgeLatest(&completed, false)
+	}
 	if completed.kind == kindGapNotice {
 		completed.subscription.removePendingGap(&completed)
 		o.session.countCursorChange()
@@ -259,5 +281,6 @@ func (o *outbox) hasArrivedAtMostOnce(next *delivery) bool {
 		return !o.client.sendsPositions && next.subscription.hasRetainedArrived(next.cursorIndex, next.topic)
 	}
 	arrivedUntil, found := next.subscription.arrivedUntil[next.cursorIndex]
-	return found && next.kind == kindLive && !o.client.sendsPositions && !arrivedUntil.Before(next.cursorAfter)
+	isInOrder := next.kind == kindLive && next.latestID == 0
+	return found && isInOrder && !o.client.sendsPositions && !arrivedUntil.Before(next.cursorAfter)
 }

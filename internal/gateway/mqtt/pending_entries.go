@@ -14,7 +14,7 @@ const (
 	// maxPendingEntryBytes limits the pending entries of a record. On overflow, the session stays unconfirmed.
 	maxPendingEntryBytes = 64 << 10
 	// savedEntryBytes is the size of one besides its filter.
-	savedEntryBytes = 2 + 1 + 4 + 1 + 16
+	savedEntryBytes = 2 + 1 + 4 + 1 + 16 + 1
 )
 
 // hasTakenEffect reports whether a save needs no pending entry for e.
@@ -31,6 +31,7 @@ func appendPendingEntries(buffer []byte, entries []*entry) []byte {
 	for _, next := range entries {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, next.Text), byte(next.Options)), next.identifier)
 		buffer = wire.AppendPosition(wire.AppendBool(buffer, next.isUnsubscribe), next.after)
+		buffer = wire.AppendBool(buffer, next.isLatestRequested)
 	}
 	return buffer
 }
@@ -39,6 +40,7 @@ func readPendingEntries(r *wire.Reader) (entries []*entry) {
 	for count := r.ReadUint16(); count > 0 && r.HasMore(); count-- {
 		next := &entry{Filter: packet.Filter{Text: r.ReadString(), Options: packet.Options(r.ReadUint8())}}
 		next.identifier, next.isUnsubscribe, next.after = r.ReadUint32(), r.ReadBool(), r.ReadPosition()
+		next.isLatestRequested = r.ReadBool()
 		entries = append(entries, next)
 	}
 	return entries

@@ -171,6 +171,7 @@ func (q *requestPipeline) grantEntry(granted *entry, existing *subscription) *pa
 		}
 	}
 	existing.options, existing.identifier = granted.Options, granted.identifier
+	existing.isLatestRequested = granted.isLatestRequested
 	existing.holdCount++
 	if granted.isPinned && existing.pin == pinMissing {
 		existing.pin = pinWritten
@@ -316,6 +317,7 @@ func (q *requestPipeline) sendReasons(answered *request) {
 
 func (q *requestPipeline) activateEntry(granted *entry) {
 	target := granted.target
+	hasChangedMode := q.set.outbox.updateLatestSource(target)
 	switch {
 	case !granted.needsRetained(), granted.isNew && target.feed != nil:
 	case granted.retained != nil && !granted.head.Before(granted.start) && !target.hasRetainedScan:
@@ -331,10 +333,12 @@ func (q *requestPipeline) activateEntry(granted *entry) {
 		q.set.session.countCursorChange()
 	}
 	q.queue.pins.pinSubscription(target)
-	if readsAllShards(target.filter) {
+	switch {
+	case !readsAllShards(target.filter) && (granted.isNew || hasChangedMode):
+		q.client.server.gateway.Egress.Unsubscribe(&q.client.subscriber, target.id)
+		q.set.startTopic(target, granted.head)
+	case readsAllShards(target.filter) || q.set.outbox.latest.find(target) != nil:
 		q.set.outbox.requestTurn(target) // It may have been refused a message while it was held.
-	} else if granted.isNew {
-		q.set.startSubscription(target)
 	}
 }
 

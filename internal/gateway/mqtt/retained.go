@@ -91,6 +91,7 @@ func (r *retainedScan) start() {
 			}
 			target.cancelRetainedScan()
 			target.holdCount--
+			o.latest.find(target).resume()
 			o.session.countCursorChange()
 		}
 		o.resumeDeliveries()

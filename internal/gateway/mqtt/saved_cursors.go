@@ -17,12 +17,13 @@ func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
 		}
 		cursors := slices.Clone(original.cursors)
 		original.pendingGaps.rewindCursors(cursors)
+		s.outbox.latest.find(original).rewindCursors(cursors)
 		copies[id] = &subscription{
 			filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase,
 			cursors: cursors,
 		}
 		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
-		copies[id].isInHashOrder = original.isInHashOrder
+		copies[id].isInHashOrder, copies[id].isLatestRequested = original.isInHashOrder, original.isLatestRequested
 	}
 	for unacknowledged := range s.outbox.listUnacknowledged {
 		switch source := unacknowledged.subscription; {
@@ -63,9 +64,9 @@ func (s *subscriptionSet) recordArrivals(copies []*subscription) {
 	}
 	firstUndelivered := map[cursorKey]wire.Position{}
 	for undelivered := range s.outbox.listUndelivered {
-		// The deliveries of one cursor are listed in order.
+		// The deliveries of one cursor are listed in order, apart from latest-only ones, which are always repeated.
 		key := cursorKey{undelivered.subscription, undelivered.cursorIndex}
-		if _, found := firstUndelivered[key]; !found && undelivered.kind == kindLive {
+		if _, found := firstUndelivered[key]; !found && undelivered.kind == kindLive && undelivered.latestID == 0 {
 			firstUndelivered[key] = undelivered.cursorBefore
 		}
 		if source := undelivered.subscription; undelivered.kind == kindRetained && !source.isRemoved {

@@ -126,7 +126,7 @@ func (r *sessionRecord) encode() []byte {
 			buffer = wire.AppendPosition(buffer, cursor)
 		}
 		if r.isVersion6 {
-			buffer = wire.AppendBool(buffer, saved.isInHashOrder)
+			buffer = wire.AppendBool(wire.AppendBool(buffer, saved.isInHashOrder), saved.isLatestRequested)
 		}
 		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 		arrivedTopics := saved.retainedProgress.encodeArrivedTopics()
@@ -263,7 +263,9 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		for cursorCount := r.ReadUint32(); cursorCount > 0 && r.HasMore(); cursorCount-- {
 			saved.cursors = append(saved.cursors, r.ReadPosition())
 		}
-		saved.isInHashOrder = record.isVersion6 && r.ReadBool()
+		if record.isVersion6 {
+			saved.isInHashOrder, saved.isLatestRequested = r.ReadBool(), r.ReadBool()
+		}
 		if record.isExtended {
 			saved.retainedProgress = decodeRetainedProgress(r.ReadBytes32(), r.ReadBytes32())
 			saved.readOmittedMessages(&r)

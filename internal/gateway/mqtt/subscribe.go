@@ -34,8 +34,10 @@ type entry struct {
 	packet.Filter
 	identifier    uint32
 	isUnsubscribe bool
-	after         wire.Position
-	state         entryState
+	// isLatestRequested and after are from user properties.
+	isLatestRequested bool
+	after             wire.Position
+	state             entryState
 	// isDeferred is set once the entry is in deferredRequests.byFilter.
 	isDeferred bool
 
@@ -120,12 +122,15 @@ func (q *requestQueue) queueRequest(next *request) {
 	q.pipeline.waitingEntryCount += len(next.entries)
 }
 
-// checkEntries refuses what is invalid or forbidden, and gives each entry its "after" property.
+// checkEntries refuses what is invalid or forbidden, and gives each entry its properties "after" and "delivery".
 func (q *requestQueue) checkEntries(entries []*entry, properties packet.Properties) {
-	var afterTexts []string
+	var afterTexts, deliveryModes []string
 	for property := range properties.All() {
 		if property.ID == packet.UserProperty && string(property.Name) == propertyAfter {
 			afterTexts = append(afterTexts, string(property.Value))
+		}
+		if property.ID == packet.UserProperty && string(property.Name) == propertyDelivery {
+			deliveryModes = append(deliveryModes, string(property.Value))
 		}
 	}
 	for index, next := range entries {
@@ -139,6 +144,7 @@ func (q *requestQueue) checkEntries(entries []*entry, properties packet.Properti
 			if len(afterTexts) > 0 && afterTexts[index] != "" {
 				next.refuse(next.parseAfter(afterTexts[index]))
 			}
+			next.refuse(next.checkDelivery(q.set.client, deliveryModes, index, len(entries)))
 			next.refuse(q.set.client.checkFilter(next.Text))
 			if isShared(next.Text) && !next.reason.IsFailure() {
 				next.refuse(q.checkShared(next))

@@ -34,6 +34,8 @@ type subscription struct {
 	// isInHashOrder (version 6) is set for a wildcard whose retainedProgress has hashes instead of names.
 	isInHashOrder   bool
 	retainedRequest retainedRequest
+	// isLatestRequested (version 6) is set by the property delivery=latest. A rule can have the same effect.
+	isLatestRequested bool
 	// holdCount is the number of reasons for which messages wait: the SUBACK, and retained messages.
 	holdCount int32
 	// idBase is the packet identifier of sequence 0, or 0 if the subscription owns no range of them.
@@ -84,6 +86,15 @@ func (s *subscriptionSet) startSubscription(started *subscription) {
 		}
 		return
 	}
+	s.startTopic(started, wire.Position{})
+}
+
+// startTopic takes the head of the SUBSCRIBE's lookup, or zero.
+func (s *subscriptionSet) startTopic(started *subscription, head wire.Position) {
+	if source := s.outbox.latest.find(started); source != nil {
+		source.startTopic(head)
+		return
+	}
 	request := wire.Subscribe{
 		ID: started.id, Start: wire.StartAfter, After: started.cursors[0], Topic: []byte(started.filter),
 	}
@@ -123,6 +134,9 @@ func (s *subscriptionSet) openFilter(opened *subscription, start wire.Start) *pa
 	feed.SendShardEnds()
 	if opened.isInHashOrder {
 		feed.ReadInHashOrder()
+	}
+	if source := s.outbox.latest.find(opened); source != nil {
+		feed.SkipSuperseded(source.filters)
 	}
 	opened.findOmittedMessages()
 	return nil
@@ -191,10 +205,12 @@ func (s *subscription) resumeReads() bool {
 		}
 		return !s.member.isRefused
 	case s.feed == nil || s.isRemoved:
+		o.latest.find(s).resume()
 	case !o.hasBacklogCapacity(s):
 		return false
 	default:
 		s.feed.Resume()
+		o.latest.find(s).resume()
 	}
 	return true
 }
@@ -218,6 +234,14 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	if !s.checkCapacity() {
 		return false
 	}
+	if source := o.latest.find(s); source != nil && source.filters.Matches(message.Topic) {
+		if !message.IsRetained() {
+			return s.offerLatestMessage(source, &message)
+		}
+		if source.window.IsHeld(message.Topic, message.Position) {
+			return true // It arrives once, as a live message.
+		}
+	}
 	before := span.GetStart().ConvertToPosition()
 	next := delivery{
 		origin:      origin{subscription: s, cursorIndex: span.Shard, cursorBefore: before},
@@ -233,9 +257,8 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 			next.recordLiveCopy()
 		}
 	}
-	isWithheld := next.kind == kindRetained && o.mergeWithheldDeliveries(&next)
-	if !isWithheld && (!o.hasTurn(s) || !o.sendDelivery(&next)) {
-		o.queueDelivery(o.copyDelivery(next))
+	if isWithheld := next.kind == kindRetained && o.mergeWithheldDeliveries(&next); !isWithheld {
+		o.sendOrQueue(&next)
 	}
 	s.advanceCursor(span)
 	s.set.session.countCursorChange()

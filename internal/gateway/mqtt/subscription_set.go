@@ -113,6 +113,7 @@ func (s *subscriptionSet) remove(removed *subscription) {
 	default:
 		s.client.server.gateway.Egress.Unsubscribe(&s.client.subscriber, removed.id)
 	}
+	s.outbox.removeLatestSource(removed)
 	s.outbox.dropDeliveries(removed)
 	removed.cancelRetainedScan()
 	removed.resetRetainedProgress()
@@ -138,6 +139,7 @@ func (s *subscriptionSet) startResumedSubscriptions() {
 			resumed.lacksRetained = false
 			resumed.addRetainedScan()
 		}
+		s.outbox.updateLatestSource(resumed)
 		s.startSubscription(resumed)
 	}
 }
@@ -148,6 +150,9 @@ func (s *subscriptionSet) stopAll() {
 	for _, stopped := range s.byID {
 		if stopped != nil && stopped.feed != nil {
 			stopped.feed.Close()
+		}
+		if source := s.outbox.latest.find(stopped); source != nil {
+			source.close()
 		}
 		if stopped != nil && stopped.member != nil {
 			stopped.member.stopPatternCheck()

@@ -34,7 +34,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 	usage.MessageBytes += c.outbox.backlog.getByteCount() + c.outbox.backlog.getWithheldBytes() +
 		c.outbox.window.getHeldBytes() - int(c.client.countedCopyBytes) + len(c.outbox.window.inFlight)*trackedDeliveryBytes
 	usage.MessageBytes += c.requests.deferred.countEntries()*pendingEntryBytes + int(c.subscriptions.memberBytes) +
-		int(c.subscriptions.sentTopicBytes)
+		int(c.subscriptions.sentTopicBytes) + c.outbox.latest.getWindowBytes()
 	if q := c.requests.pipeline; q != nil {
 		usage.MessageBytes += (q.waitingEntryCount+len(q.lookups)+len(q.applied))*pendingEntryBytes + q.keptBytes
 	}

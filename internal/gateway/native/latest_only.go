@@ -244,15 +244,16 @@ func (k *latestSink) HandleFilterMessage(message wire.FilterMessage) bool {
 
 // HandleFilterProgress implements filterfeed.Sink.
 func (k *latestSink) HandleFilterProgress(progress wire.FilterProgress) bool {
-	isWatermark := progress.Kind != wire.ProgressConfirmation && progress.Gap != wire.GapLost
 	for span := range progress.Spans.All() {
-		k.progress.advanceCursor(span, isWatermark)
+		k.progress.advanceCursor(span, progress.Gap != wire.GapLost)
 	}
-	if isWatermark {
-		k.sendWatermark()
-	} else {
+	if progress.Kind == wire.ProgressConfirmation {
+		// The cursors of a wide filter would fill a slow link for seconds. A resume without them only costs more.
+		k.sendProgress(&wire.FilterProgress{Kind: wire.ProgressConfirmation})
+	} else if progress.Gap == wire.GapLost {
 		k.sendProgress(&progress)
 	}
+	k.sendWatermark()
 	return true
 }
 

@@ -66,11 +66,22 @@ func (s *Simulation) observeTopics(topics []string) {
 	}
 }
 
+// listMQTTRules returns the rules that gateways know. The brokers need none for a rule as long as the window.
+func (s *Simulation) listMQTTRules() []wire.RetentionRule {
+	if s.config.MQTT.LatestOnlyRule == "" {
+		return nil
+	}
+	return []wire.RetentionRule{
+		{Filter: s.config.MQTT.LatestOnlyRule, Retention: s.config.Retention, IsMQTTLatestOnly: true},
+	}
+}
+
 // startMQTTClients requires a repaired cluster.
 func (s *Simulation) startMQTTClients() {
 	network := &s.config.Network
 	s.mqtt = &mqttWorkload{history: mqttmodel.History{
 		Retention: s.config.Retention, MaxDelay: network.Latency + network.Jitter + time.Millisecond,
+		LatestOnlyRule: s.config.MQTT.LatestOnlyRule,
 	}}
 	environment := &mqttclient.Environment{World: s.world, Random: s.random}
 	if s.logOutput != nil {

@@ -28,6 +28,10 @@ type MQTTConfig struct {
 	WillProbability, WillTopicProbability float64
 	// These apply to each publish.
 	RetainProbability, CounterProbability, ExpiryProbability float64
+	// LatestOnlyProbability is the chance that an MQTT 5 filter below QoS 2 has delivery=latest, and LatestOnlyRule is
+	// that of mqttmodel.History. Both exclude IsUpgrading.
+	LatestOnlyProbability float64
+	LatestOnlyRule        string
 	// IdleDuration passes between the last action and the check.
 	IdleDuration time.Duration
 }
@@ -122,6 +126,9 @@ func (s *Simulation) drawMQTTOptions(clientID, willTopic string) mqttclient.Opti
 		filter := mqttmodel.Filter{Text: text, QoS: uint8(random.IntN(3))}
 		if o.IsVersion5 {
 			filter.RetainHandling, filter.NoLocal = chooseOne[uint8](random, 0, 0, 1, 1, 2), random.IntN(8) == 0
+		}
+		if probability := s.config.MQTT.LatestOnlyProbability; probability > 0 && o.IsVersion5 && filter.QoS < 2 {
+			filter.IsLatestRequested = random.Float64() < probability
 		}
 		o.Filters = append(o.Filters, filter)
 	}

@@ -83,7 +83,7 @@ func (n *node) start() {
 		Self: n.info, Cluster: s.catalog.state.Cluster, Directory: s.catalog.state.BuildDirectory(), Seeds: seeds,
 		Clock: &n.process.Clock, Network: n.process, Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: brokerConfig,
-		FinalizedVersion: s.catalog.state.GetFinalizedVersion(),
+		FinalizedVersion: s.catalog.state.GetFinalizedVersion(), ListRetentionRules: s.listMQTTRules,
 	})
 	n.process.Machine, n.process.AcceptPeer = n, n.engine.AcceptPeer
 	if n.engine.Gateway != nil {

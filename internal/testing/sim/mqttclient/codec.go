@@ -210,6 +210,7 @@ func buildVersion5Subscribe(p *mqttmodel.Packet) *v5.Subscribe {
 		built.Properties.SubscriptionIdentifier = &p.SubscriptionID
 	}
 	hasAfter := slices.ContainsFunc(p.Filters, func(filter mqttmodel.Filter) bool { return !filter.After.IsZero() })
+	hasDelivery := slices.ContainsFunc(p.Filters, func(filter mqttmodel.Filter) bool { return filter.IsLatestRequested })
 	for _, filter := range p.Filters {
 		options := v5.SubOptions{
 			Topic: filter.Text, QoS: filter.QoS, RetainHandling: filter.RetainHandling, NoLocal: filter.NoLocal,
@@ -221,6 +222,13 @@ func buildVersion5Subscribe(p *mqttmodel.Packet) *v5.Subscribe {
 		}
 		if hasAfter {
 			built.Properties.User = append(built.Properties.User, after)
+		}
+		delivery := v5.User{Key: "delivery", Value: "all"}
+		if filter.IsLatestRequested {
+			delivery.Value = "latest"
+		}
+		if hasDelivery {
+			built.Properties.User = append(built.Properties.User, delivery)
 		}
 	}
 	return built

@@ -168,7 +168,11 @@ func (s *session) handleLiveDelivery(flow *stream, d *delivery, index int, isRec
 	sub, c, previous := flow.subscription, s.current, flow.deliveries[index]
 	s.checkOrderInConnection(flow, d, index)
 	s.checkOwedRetained(flow, index, d.Time)
+	if s.isLatestOnly(flow) {
+		s.checkLatestDelivery(flow, d, index)
+	}
 	switch storedAt := flow.getStoredAt(index); {
+	case previous != nil && s.mayRepeatAfterSkip(flow, previous, d):
 	case previous != nil:
 		s.checkRepetition(previous, d, isRecognized)
 	case len(flow.deliveries) == 0 && (flow.nextIndex == noIndex || index < flow.nextIndex):

@@ -19,6 +19,9 @@ const (
 // isOwed reports whether the stream's client must get the entry with the index, or a notice that it has not got yet.
 func (s *session) isOwed(flow *stream, index int) bool {
 	stored := flow.stored[index]
+	if s.isLatestOnly(flow) && !s.isNewest(flow, index) {
+		return false
+	}
 	if !flow.isDistinct(index) || stored.sentAt <= flow.excusedUntil {
 		return false
 	}
@@ -33,6 +36,9 @@ func (s *session) checkSkippedEntries(flow *stream, endIndex int, at time.Durati
 		}
 		missed := flow.stored[index]
 		if missed.mayBeDropped(s.current, at) && !s.current.connect.HasPositions {
+			continue
+		}
+		if s.isLatestOnly(flow) && (missed.mayHaveExpired(at) || missed.sentAt+s.Retention <= at) {
 			continue
 		}
 		detail := fmt.Sprintf("%s: subscription %q lacks %v", s.current.name, flow.subscription.Text, missed)
@@ -61,7 +67,8 @@ func (s *session) handleNotice(d *delivery) {
 	}
 	for _, sub := range s.subscriptions {
 		for _, flow := range sub.streams {
-			if d.Notice.Topic == sub.Text || d.Notice.Topic == flow.Topic {
+			isSilent := s.isLatestOnly(flow) && d.Notice.Reason == "expired"
+			if (d.Notice.Topic == sub.Text || d.Notice.Topic == flow.Topic) && !isSilent {
 				flow.excusedUntil = max(flow.excusedUntil, excusedUntil)
 				flow.noticedUntil = max(flow.noticedUntil, excusedUntil)
 				isJustified = s.excuseDroppedMessage(flow, d) || isJustified
@@ -99,6 +106,8 @@ func (s *session) mayHaveGap(sub *subscription, at time.Duration) bool {
 	switch {
 	case sub.mayHaveHadGap || s.hasLoss(s.startedAt, at):
 		return true
+	case s.isWhollyLatestOnly(sub):
+		return false
 	case !sub.After.IsZero():
 		return at >= s.Retention // Without a session, the cluster does not know that nothing was missed.
 	case !s.isFaultFree(sub.requestedAt, at):

@@ -8,7 +8,8 @@
 // The model relies on these properties of the clients:
 //
 //   - A client handles one connection at a time, and has at most one unanswered request per filter.
-//   - Its will's topic, a filter's QoS and No Local never change. Only MQTT 5 filters overlap, and have identifiers.
+//   - Its will's topic, and a filter's QoS, No Local and delivery mode never change.
+//   - Only MQTT 5 filters overlap, and have identifiers.
 //   - Payloads are unique, except for empty ones and for the repetitions that the server must recognize.
 //   - It repeats a clean start until it gets a CONNACK, and sends nothing that the server may refuse.
 package mqttmodel
@@ -29,7 +30,9 @@ type History struct {
 	HasShutdown bool
 	// Retention is the cluster's window, and MaxDelay bounds a packet's time in the network outside of faults.
 	Retention, MaxDelay time.Duration
-	Clients             []*Client
+	// LatestOnlyRule is empty, or the filter of a retention rule with --mqtt-delivery latest.
+	LatestOnlyRule string
+	Clients        []*Client
 	// Logs has every topic that gets publishes.
 	Logs   []*Log
 	Faults []*Fault

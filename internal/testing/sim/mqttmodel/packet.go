@@ -89,7 +89,9 @@ type Filter struct {
 	Text                string
 	QoS, RetainHandling uint8
 	NoLocal             bool
-	After               wire.Position
+	// IsLatestRequested is the property delivery=latest.
+	IsLatestRequested bool
+	After             wire.Position
 }
 
 // Notice is a message on $hivelane/gap.

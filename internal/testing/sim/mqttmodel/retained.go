@@ -95,7 +95,8 @@ func (s *session) checkOwedRetained(flow *stream, endIndex int, at time.Duration
 	sub := flow.subscription
 	mayBeLive := sub.RetainHandling == RetainedIfNew && sub.retainedRequestCount > 1 &&
 		flow.getStoredAt(current) > sub.requestedAt
-	if mayBeLive && flow.getSentAt(current) <= flow.noticedUntil {
+	hasExpiredSilently := s.isLatestOnly(flow) && flow.getSentAt(current)+s.Retention <= at
+	if mayBeLive && (flow.getSentAt(current) <= flow.noticedUntil || hasExpiredSilently) {
 		return
 	}
 	if !hasArrived && !flow.stored[current].mayBeDropped(s.current, at) && s.untoldGap == nil && !s.mayEndByGap(at) {

@@ -1,0 +1,328 @@
+package mqtt
+
+import (
+	"maps"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/latest"
+	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
+
+// A subscription is latest-only if its SUBSCRIBE asks for that, and otherwise for the topics that a retention rule
+// selects. So a wildcard can have topics of both kinds. Package latest chooses the messages. Each then takes the path
+// of any other delivery, and counts as unacknowledged while it waits for its subscription's turn.
+//
+// A wildcard's cursors pass the messages that its latest.Window holds, and a save takes them back to before those. So
+// the next connection can repeat an acknowledged message of another topic that followed one of them.
+
+const propertyDelivery = "delivery"
+
+// latestSet has a connection's latest-only subscriptions. The methods that only read it accept a nil receiver.
+type latestSet struct {
+	bySubscription map[*subscription]*latestSource
+	// acknowledged has the sources that may send again.
+	acknowledged fifo.Queue[*latestSource]
+	// lastID is the highest origin.latestID so far.
+	lastID      uint32
+	windowBytes int
+}
+
+// latestSource is the latest-only part of a subscription, and the sink of its reader or its window.
+type latestSource struct {
+	subscription *subscription
+	outbox       *outbox
+	// filters select the latest-only topics.
+	filters filter.List
+	// A wildcard has window. A topic has reader, once its head is known.
+	window *latest.Window
+	reader *latest.TopicReader
+	// receipts has those of the deliveries that await their turn or a PUBACK, by origin.latestID. transit has the others.
+	receipts map[uint32]latest.Receipt
+	transit  latest.Transit
+	// finalCursors are the window's resume cursors at the close of the connection.
+	finalCursors map[wire.ShardID]wire.ShardCursor
+	// isSending is set during Send, whose caller continues by itself after an acknowledgment.
+	isSending, isAcknowledged, isClosed bool
+}
+
+// checkDelivery takes the values of a SUBSCRIBE's property "delivery", and the index of e among entryCount filters.
+func (e *entry) checkDelivery(c *client, modes []string, index, entryCount int) *packet.Error {
+	if len(modes) == 0 {
+		return nil
+	}
+	if len(modes) > 1 && len(modes) != entryCount {
+		return packet.NewError(packet.ReasonImplementationError,
+			"there are %d %q properties, expected one, or one for each of the %d filters",
+			len(modes), propertyDelivery, entryCount)
+	}
+	var err error
+	switch e.isLatestRequested, err = wire.ParseDelivery(modes[index%len(modes)]); {
+	case err != nil:
+		return packet.NewError(packet.ReasonImplementationError, "property %q %v", propertyDelivery, err)
+	case !e.isLatestRequested:
+		return nil
+	case isShared(e.Text) || e.Options.GetQoS() == 2:
+		return packet.NewError(packet.ReasonImplementationError,
+			"subscription %.256q is shared or has QoS 2, so it never skips a message and cannot have delivery=latest", e.Text)
+	}
+	if refusal := c.CheckLatestOnly(); refusal != nil {
+		return &packet.Error{Reason: packet.ReasonImplementationError, Detail: refusal.Detail}
+	}
+	return nil
+}
+
+// selectLatestFilters returns nil if the subscription gets every message.
+func (s *subscription) selectLatestFilters() filter.List {
+	switch {
+	case isShared(s.filter) || s.options.GetQoS() == 2:
+		return nil
+	case s.isLatestRequested:
+		return filter.List{[]byte(s.filter)}
+	}
+	return s.set.client.server.gateway.ListMQTTLatestOnlyFilters(s.filter)
+}
+
+func (l *latestSet) find(s *subscription) *latestSource {
+	if l == nil {
+		return nil
+	}
+	return l.bySubscription[s]
+}
+
+func (l *latestSet) getWindowBytes() int {
+	if l == nil {
+		return 0
+	}
+	return l.windowBytes
+}
+
+// updateLatestSource applies the options of s and the current rules, and reports whether they change its mode. The
+// caller then restarts a topic. s must be held, or not started yet.
+func (o *outbox) updateLatestSource(s *subscription) (hasChanged bool) {
+	filters, previous := s.selectLatestFilters(), o.latest.find(s)
+	if (previous == nil && filters == nil) || (previous != nil && previous.filters.Equal(filters)) {
+		return false
+	}
+	if previous != nil && previous.window != nil {
+		previous.window.Flush()
+	}
+	o.removeLatestSource(s)
+	if filters != nil {
+		if o.latest == nil {
+			o.latest = &latestSet{bySubscription: make(map[*subscription]*latestSource)}
+		}
+		source := &latestSource{subscription: s, outbox: o, filters: filters, receipts: make(map[uint32]latest.Receipt)}
+		if o.latest.bySubscription[s] = source; filter.HasWildcard(s.filter) {
+			source.window = latest.NewWindow(o.client.server.clock, source)
+		}
+	}
+	if s.feed != nil {
+		s.feed.SkipSuperseded(filters)
+	}
+	return true
+}
+
+func (o *outbox) removeLatestSource(s *subscription) {
+	if source := o.latest.find(s); source != nil {
+		source.close()
+		delete(o.latest.bySubscription, s)
+	}
+}
+
+// close keeps what the session's last save needs.
+func (l *latestSource) close() {
+	if l.isClosed {
+		return
+	}
+	if l.isClosed = true; l.window != nil {
+		l.finalCursors = maps.Collect(l.window.ListResumeCursors())
+		l.window.Close()
+	} else if l.reader != nil {
+		l.reader.Close()
+	}
+}
+
+// rewindCursors moves the cursors of a save back to before the held messages. It accepts a nil receiver.
+func (l *latestSource) rewindCursors(cursors []wire.Position) {
+	if l == nil || l.window == nil {
+		return
+	}
+	resumeCursors := l.window.ListResumeCursors()
+	if l.isClosed {
+		resumeCursors = maps.All(l.finalCursors)
+	}
+	for shard, resumeCursor := range resumeCursors {
+		if cursor := findCursor(cursors, shard); resumeCursor.ConvertToPosition().Before(*cursor) {
+			*cursor = resumeCursor.ConvertToPosition()
+		}
+	}
+}
+
+// startTopic reads the head first if that is zero.
+func (l *latestSource) startTopic(head wire.Position) {
+	c, topic := l.outbox.client, []byte(l.subscription.filter)
+	if !head.IsZero() {
+		request := latest.TopicRequest{Topic: topic, After: l.subscription.cursors[0], Head: head}
+		l.reader = latest.NewTopicReader(c.server.gateway.Egress, l, &request)
+		l.reader.Start()
+		return
+	}
+	command := wire.GetRetainedCommand{Topic: topic, Owner: c.getTopicOwner()}
+	c.proposeUntilAnswered(c.server.gateway.Ingress.FindShard(topic), command, func(answer result) {
+		switch {
+		case l.isClosed || c.IsClosed():
+		case answer.isAcknowledged():
+			l.startTopic(answer.position)
+		default:
+			l.HandleFailure(answer.status, answer.describe())
+		}
+	})
+}
+
+// offerLatestMessage is HandleFilterMessage for a live message that source selects.
+func (s *subscription) offerLatestMessage(source *latestSource, message *wire.FilterMessage) (isAccepted bool) {
+	if isAccepted = source.window.Offer(message); isAccepted {
+		s.recordLiveDelivery(message.Span.Shard, message.Content)
+		s.advanceCursor(message.Span)
+	}
+	return isAccepted
+}
+
+// resume accepts a nil receiver.
+func (l *latestSource) resume() {
+	switch {
+	case l == nil || l.isClosed:
+	case l.reader != nil:
+		l.reader.Resume()
+	case l.window != nil && l.window.Resume():
+		l.subscription.feed.Resume()
+	}
+}
+
+// resumeAcknowledgedSources precedes the turns. A source that sent at once would take every slot that an
+// acknowledgment frees, since egress offers the waiting messages of ordinary topics only in a later round.
+func (o *outbox) resumeAcknowledgedSources() {
+	for o.latest.acknowledged.Len() > 0 {
+		source := o.latest.acknowledged.Pop()
+		if source.isAcknowledged = false; o.isEgressBlocked && !source.isClosed {
+			o.requestTurn(source.subscription)
+		} else {
+			source.resume()
+		}
+	}
+}
+
+// markAcknowledged reports whether the caller must see to a call of resumeDeliveries.
+func (l *latestSource) markAcknowledged() (needsResume bool) {
+	if needsResume = !l.isSending && !l.isAcknowledged; needsResume {
+		l.isAcknowledged = true
+		l.outbox.latest.acknowledged.Push(l)
+	}
+	return needsResume
+}
+
+// takeReceipt returns a nil source if the delivery is no longer awaited.
+func (l *latestSet) takeReceipt(sent *origin) (*latestSource, latest.Receipt) {
+	source := l.find(sent.subscription)
+	if source == nil || source.receipts[sent.latestID] == nil {
+		return nil, nil
+	}
+	receipt := source.receipts[sent.latestID]
+	delete(source.receipts, sent.latestID)
+	return source, receipt
+}
+
+// acknowledgeLatest takes a PUBACK, after which the connection calls resumeDeliveries, or a delivery that isDropped.
+func (o *outbox) acknowledgeLatest(sent *origin, isDropped bool) {
+	if source, receipt := o.latest.takeReceipt(sent); source != nil {
+		if receipt.Acknowledge(); source.markAcknowledged() && isDropped {
+			o.client.server.schedule(0, o.resumeDeliveries)
+		}
+	}
+}
+
+// writeLatestAtQoS0 is window.write for a delivery that TCP acknowledges.
+func (o *outbox) writeLatestAtQoS0(message *packet.Publish, packetBytes int, next *delivery, unixMicro int64) {
+	source, receipt := o.latest.takeReceipt(&next.origin)
+	o.window.write(message, packetBytes, next, unixMicro)
+	if c := o.client; source != nil {
+		source.continueTransit(source.transit.Add(c.server.clock.Now, c.Conn, c.writtenBytes, receipt))
+	}
+}
+
+// continueTransit follows each call of transit, which may have acknowledged messages and asks for a poll after delay.
+func (l *latestSource) continueTransit(delay time.Duration) {
+	c := l.outbox.client
+	if delay > 0 {
+		c.server.schedule(delay, func() {
+			if !l.isClosed {
+				l.continueTransit(l.transit.Poll(c.server.clock.Now, c.Conn, c.writtenBytes))
+			}
+		})
+	}
+	if l.markAcknowledged() {
+		c.server.schedule(0, l.outbox.resumeDeliveries)
+	}
+}
+
+// CanSend implements latest.Sink.
+func (l *latestSource) CanSend() bool { return l.subscription.checkCapacity() }
+
+// Send implements latest.Sink.
+func (l *latestSource) Send(message latest.Message, receipt latest.Receipt) {
+	s, o := l.subscription, l.outbox
+	o.latest.lastID = max(o.latest.lastID+1, 1)
+	l.receipts[o.latest.lastID] = receipt
+	next := delivery{
+		origin: origin{subscription: s, cursorIndex: message.Span.Shard, latestID: o.latest.lastID},
+		topic:  message.Topic, position: message.Position, content: message.Content,
+	}
+	if l.window != nil {
+		next.cursorBefore = message.Span.GetStart().ConvertToPosition()
+		next.cursorAfter = message.Span.GetEnd().ConvertToPosition()
+	} else {
+		o.loss.recordOffer(message.Content)
+		next.cursorBefore, next.cursorAfter, s.cursors[0] = s.cursors[0], message.Position, message.Position
+	}
+	l.isSending = true
+	o.sendOrQueue(&next)
+	l.isSending = false
+	o.client.CountSkippedMessages(message.SkippedCount)
+	o.session.countCursorChange()
+}
+
+// HandleStart implements latest.TopicSink.
+func (l *latestSource) HandleStart(cursor wire.Position) { l.HandleGap(cursor, false) }
+
+// HandleGap implements latest.TopicSink.
+func (l *latestSource) HandleGap(cursor wire.Position, isLost bool) {
+	s, o := l.subscription, l.outbox
+	if s.cursors[0].Before(cursor) && (!isLost || o.reportGap(s, wire.GapLost, cursor, nil)) {
+		s.skipGap(cursor)
+		o.session.countCursorChange()
+	}
+}
+
+// HandleFailure implements latest.TopicSink.
+func (l *latestSource) HandleFailure(status wire.Status, detail string) {
+	l.subscription.set.FailSubscription(nil, status, detail)
+}
+
+// AppendPrincipal implements latest.TopicSink.
+func (l *latestSource) AppendPrincipal(buffer []byte) []byte {
+	return l.outbox.client.AppendPrincipal(buffer)
+}
+
+// CanExtendBuffer implements latest.WindowSink.
+func (l *latestSource) CanExtendBuffer(heldBytes, byteCount int) bool {
+	return l.outbox.client.CanExtendBuffer(heldBytes, byteCount)
+}
+
+// ChargeBytes implements latest.WindowSink.
+func (l *latestSource) ChargeBytes(byteCount int) {
+	l.outbox.latest.windowBytes += byteCount
+	l.outbox.client.UpdateUsage()
+}

@@ -1,0 +1,196 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const locationRetention = 5 * time.Second
+
+func newClusterWithLocationRule(t *testing.T) *cluster {
+	return newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
+		rule := wire.RetentionRule{Filter: "trip/+/location", Retention: locationRetention, IsMQTTLatestOnly: true}
+		c.table.RetentionPolicy = wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{rule}}
+	})
+}
+
+// subscribeWithDelivery returns the SUBACK's reason and its explanation.
+func (c *client) subscribeWithDelivery(filter string, qos byte, modes ...string) (reason byte, detail string) {
+	var texts []string
+	for _, mode := range modes {
+		texts = append(texts, "delivery", mode)
+	}
+	answer := c.trySubscribe(makeUser(texts...), packets.SubOptions{Topic: filter, QoS: qos})
+	return answer.Reasons[0], answer.Properties.ReasonString
+}
+
+// receiveWithoutPuback returns the deliveries of the next second, and their payloads.
+func (c *client) receiveWithoutPuback() (messages []*packets.Publish, payloads string) {
+	c.run(time.Second)
+	var texts []string
+	for len(c.received) > 0 {
+		message := expect[*packets.Publish](c)
+		messages, texts = append(messages, message), append(texts, string(message.Payload))
+	}
+	return messages, strings.Join(texts, " ")
+}
+
+func (c *client) acknowledgeAll(messages []*packets.Publish) {
+	for _, message := range messages {
+		c.send(&packets.Puback{PacketID: message.PacketID})
+	}
+}
+
+func TestLatestOnlySendsTheNewestMessageAfterEachPuback(t *testing.T) {
+	for _, filter := range []string{"price/1", "price/+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, pricing := c.connect(0, "rider", withSession(600), withPositions), c.connect(1, "pricing")
+		rider.subscribeWithDelivery(filter, 1, "latest")
+		pricing.publish("price/1", "1", "2", "3")
+		messages, payloads := rider.receiveWithoutPuback()
+		checkEqual(t, "payloads before the PUBACK", payloads, "1")
+		rider.acknowledgeAll(messages)
+		_, payloads = rider.receiveWithoutPuback()
+		checkEqual(t, "payloads after the PUBACK", payloads, "3")
+
+		// The session keeps the mode, and a message that waited at the close.
+		pricing.publish("price/1", "4", "5")
+		c.run(time.Second)
+		rider.closeSocket()
+		rider = c.resume(1, "rider", withSession(600), withPositions)
+		rider.expectPayloads("5")
+
+		// A repeated SUBSCRIBE replaces the mode, and loses no newest message.
+		pricing.publish("price/1", "6", "7", "8")
+		rider.receiveWithoutPuback()
+		rider.subscribeWithDelivery(filter, 1, "all")
+		pricing.publish("price/1", "9", "10")
+		_, payloads = rider.receiveWithoutPuback()
+		checkEqual(t, "last payloads with delivery=all", strings.TrimPrefix(payloads, "7 "), "8 9 10")
+		rider.subscribeWithDelivery(filter, 1, "latest")
+		c.run(time.Second)
+		pricing.publish("price/1", "11", "12")
+		_, payloads = rider.receiveWithoutPuback()
+		checkEqual(t, "payloads with delivery=latest again", payloads, "11")
+		checkEqual(t, "skipped messages", c.gateways[0].engine.Gateway.GetStatistics().SkippedMessageCount, 1)
+	}
+}
+
+func TestRuleSkipsLocationsButNoEvent(t *testing.T) {
+	c := newClusterWithLocationRule(t)
+	rider, driver := c.connect(0, "rider"), c.connect(1, "driver")
+	rider.subscribe("trip/1/#")
+	for _, number := range []string{"1", "2", "3"} {
+		driver.publish("trip/1/location", "L"+number)
+		c.run(10 * time.Millisecond)
+		driver.publish("trip/1/event", "E"+number)
+		c.run(10 * time.Millisecond)
+	}
+	messages, payloads := rider.receiveWithoutPuback()
+	checkEqual(t, "payloads before a PUBACK", payloads, "L1 E1 E2 E3")
+	rider.acknowledgeAll(messages)
+	rider.expectPayloads("L3")
+}
+
+func TestRuleSparesQoS2AndSharedSubscriptions(t *testing.T) {
+	for filter, qos := range map[string]byte{"trip/1/location": 2, "trip/#": 2, "$share/audit/trip/+/location": 1} {
+		c := newClusterWithLocationRule(t)
+		auditor := c.connect(0, "auditor")
+		auditor.subscribeWithDelivery(filter, qos)
+		c.run(time.Second)
+		c.connect(1, "driver").publish("trip/1/location", "1", "2", "3")
+		auditor.expectPayloads("1", "2", "3")
+	}
+}
+
+func TestOnlyAnExpiredEventEndsASessionUnderTheRule(t *testing.T) {
+	for _, filters := range [][]string{{"trip/1/location", "trip/1/event"}, {"trip/1/#"}, {"trip/+/+"}} {
+		c := newClusterWithLocationRule(t)
+		rider, driver := c.connect(0, "rider", withSession(3600)), c.connect(1, "driver")
+		for _, filter := range filters {
+			rider.subscribe(filter)
+		}
+		rider.closeSocket()
+		driver.publish("trip/1/location", "expired")
+		driver.publish("trip/1/event", "accepted")
+		c.run(2 * locationRetention)
+		rider = c.resume(1, "rider", withSession(3600))
+		rider.expectPayloads("accepted")
+		c.run(locationRetention)
+		checkEqual(t, "isClosed after an expired location", rider.isClosed, false)
+
+		rider.closeSocket()
+		driver.publish("trip/1/event", "expired")
+		c.run(testRetention + testRetention/5)
+		rider = c.resume(0, "rider", withSession(3600))
+		c.waitUntil("the end of the session", func() bool { return rider.isClosed })
+	}
+}
+
+func TestLatestOnlyTopicAndEventsShareOneSlot(t *testing.T) {
+	for _, filters := range [][2]string{{"location", "event"}, {"location/#", "event"}, {"location", "event/#"}} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withReceiveMaximum(1)), c.connect(1, "driver")
+		rider.subscribeWithDelivery(filters[0], 1, "latest")
+		rider.subscribe(filters[1])
+		counts := map[string]int{}
+		for number := range 30 {
+			driver.publish("location", strconv.Itoa(number), strconv.Itoa(number))
+			driver.publish("event", strconv.Itoa(number))
+			c.run(20 * time.Millisecond)
+			message := expect[*packets.Publish](rider)
+			counts[message.Topic]++
+			rider.send(&packets.Puback{PacketID: message.PacketID})
+		}
+		if min(counts["location"], counts["event"]) < 10 {
+			t.Errorf("the filters %v got the deliveries %v, expected at least 10 of each topic", filters, counts)
+		}
+	}
+}
+
+func TestLatestOnlyGivesNoNoticeOfAMessageThatExpiredWhileItWaited(t *testing.T) {
+	for _, filter := range []string{"price/1", "price/+"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, pricing := c.connect(0, "rider", withPositions), c.connect(1, "pricing")
+		rider.subscribeWithDelivery(filter, 1, "latest")
+		pricing.publish("price/1", "1")
+		expiring := &packets.Properties{MessageExpiry: new(uint32(1))}
+		pricing.tryPublish(packets.Publish{Topic: "price/1", Payload: []byte("2"), Properties: expiring})
+		c.run(2 * time.Second)
+		messages, _ := rider.receiveWithoutPuback()
+		rider.acknowledgeAll(messages)
+		c.run(time.Second)
+		pricing.publish("price/1", "3")
+		rider.expectPayloads("3")
+	}
+}
+
+func TestInvalidDeliveryPropertyIsRefusedWithItsReason(t *testing.T) {
+	for _, test := range []struct {
+		filter         string
+		qos            byte
+		modes          []string
+		version        int
+		expectedDetail string
+	}{
+		{"a", 1, []string{"newest"}, wire.Version6, `is "newest", expected all or latest`},
+		{"a", 1, []string{"latest", "all"}, wire.Version6, "one for each of the 1 filters"},
+		{"a", 2, []string{"latest"}, wire.Version6, "never skips"},
+		{"$share/group/a", 1, []string{"latest"}, wire.Version6, "never skips"},
+		{"a", 1, []string{"latest"}, wire.MinPeerProtocolVersion, "upgrade finalize"},
+	} {
+		setVersion := func(c *cluster) { c.finalizedVersion = test.version }
+		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, setVersion)
+		reason, detail := c.connect(0, "rider").subscribeWithDelivery(test.filter, test.qos, test.modes...)
+		checkEqual(t, fmt.Sprint("reason for ", test), reason, packets.SubackImplementationspecificerror)
+		checkEqual(t, "explanation "+detail, strings.Contains(detail, test.expectedDetail), true)
+	}
+}
