@@ -408,11 +408,23 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 	}
 	check(t, saveAs(bob, "another"))
 
-	subscription := mustSubscribe(t, bob, "a/+")
+	if _, err := ann.Subscribe(ctx, "#", client.WithLatestOnly()); !errors.Is(err, client.ErrForbidden) {
+		t.Errorf("wider latest-only filter: error = %v, expected ErrForbidden", err)
+	}
+	topic := mustSubscribe(t, bob, "a/quiet", client.WithLatestOnly())
+	filters := []*client.Subscription{
+		mustSubscribe(t, bob, "a/+"), mustSubscribe(t, bob, "a/quiet/+", client.WithLatestOnly()),
+	}
 	check(t, bob.RefreshToken(signToken("bob")))
-	for _, err := range subscription.ReceiveMessages(ctx) {
-		if !errors.Is(err, client.ErrForbidden) {
-			t.Errorf("after a narrower token: error = %v, expected ErrForbidden", err)
+	for _, subscription := range filters {
+		for _, err := range subscription.ReceiveMessages(ctx) {
+			if !errors.Is(err, client.ErrForbidden) {
+				t.Errorf("after a narrower token: error = %v, expected ErrForbidden", err)
+			}
 		}
+	}
+	publishRange(t, ann, "a/quiet", 1, 1)
+	if payload := pullPayloads(t, topic)(); payload != "1" {
+		t.Errorf("a latest-only topic that the token still permits got %q, expected 1", payload)
 	}
 }

@@ -37,6 +37,9 @@ func TestRetentionRules(t *testing.T) {
 		{"set a 1s", 1, "expected 5s to 10m0s"},
 		{"set a 0", exitUsage, "positive duration"},
 		{"set #/a 1m", exitUsage, "#/a"},
+		{"set trip/# 1m --mqtt-delivery newest", exitUsage, "expected all or latest"},
+		{"set trip/# 1m --mqtt-delivery latest", 0, `1m0s     "trip/#" --mqtt-delivery latest`},
+		{"list --json", 0, `{"filter":"trip/#","mqtt_delivery":"latest","retention_s":60}`},
 		{"unset trip/#", 0, "trip/+/location"},
 		{"unset trip/#", 0, "No rule has"},
 		{"list --json", 0, `{"filter":"trip/+/location","retention_s":5}`},
@@ -55,6 +58,12 @@ func TestRetentionRules(t *testing.T) {
 	for output := ""; !strings.Contains(output, `"reason":"expired"`); output = runCommand(0, resume...) {
 		runCommand(0, "pub", "trip/1/location", "young", server)
 	}
+	runCommand(0, "pub", "trip/1/location", "newest", server)
+	output := runCommand(0, append(resume, "--latest-only")...)
+	if strings.Contains(output, `"gap"`) || !strings.Contains(output, "newest") {
+		t.Errorf("a latest-only resume printed %q, expected the newest message and no gap", output)
+	}
+	runCommand(exitUsage, "sub", "trip/+/status", "--latest-only", "--group=audit", "--exec=true", server)
 	if output := runCommand(0, "sub", "trip/+/status", "--earliest", "--count=1", server); strings.TrimSpace(strings.TrimPrefix(output, "trip/1/status")) != "kept" {
 		t.Errorf("a topic without a rule has %q, expected its message and no gap", output)
 	}

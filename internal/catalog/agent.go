@@ -89,8 +89,10 @@ type Agent struct {
 	// savedVersion is that of the state whose summary this process has last saved.
 	savedVersion atomic.Uint64
 	// hasStopClaim is the claim of ReserveStop.
-	hasStopClaim       atomic.Bool
-	retentionPolicy    atomic.Pointer[wire.RetentionPolicy]
+	hasStopClaim    atomic.Bool
+	retentionPolicy atomic.Pointer[wire.RetentionPolicy]
+	// provisionalPolicy is from the saved state or another broker, and serves until a leader has sent retentionPolicy.
+	provisionalPolicy  atomic.Pointer[wire.RetentionPolicy]
 	finalizedVersion   atomic.Int64
 	buildUpgradeReport atomic.Pointer[func(context.Context) (assignment.UpgradeReport, error)]
 
@@ -230,6 +232,7 @@ func (a *Agent) open() (err error) {
 	}
 	if a.savedState != nil {
 		a.directory, a.bans = a.savedState.BuildDirectory(), a.savedState.Bans
+		a.adoptProvisionalPolicy(&a.savedState.RetentionPolicy)
 	}
 	if a.dataDirectory.isCopy {
 		a.logger.Warn("the data directory is a copy; discarding its catalog data, as if it were empty", "data_directory", a.dataDirectory.path)

@@ -37,6 +37,8 @@ type description struct {
 	FinalizedVersion int `json:"finalized_version,omitempty"`
 	// Bans is set if it is more recent than the requester's.
 	Bans *control.BanList `json:"bans,omitempty"`
+	// RetentionPolicy is set if it affects MQTT clients, which a gateway serves before it has reached a leader.
+	RetentionPolicy *wire.RetentionPolicy `json:"retention_policy,omitempty"`
 	// PolicyVersions is set while the broker knows no leader. It asks a gateway for newer policies.
 	PolicyVersions *policyVersions `json:"policy_versions,omitempty"`
 	// Upgrade is set if the request has NeedsUpgradeReport.
@@ -72,6 +74,7 @@ func (a *Agent) buildDescription(message *request) description {
 	}
 	if message.BanVersion != nil {
 		answer.Bans = selectNewerBans(a.bans, *message.BanVersion)
+		answer.RetentionPolicy = selectMQTTPolicy(a.getNewestPolicies().Retention)
 	}
 	if state := cmp.Or(a.state, a.savedState); state != nil {
 		if broker := state.FindBrokerByDirectory(message.Sender.DirectoryID); broker != nil && broker.Info.ID != message.Sender.Node.ID {
@@ -351,6 +354,7 @@ func (a *Agent) enterCluster(members []description) error {
 	for _, member := range members {
 		if member.Cluster.ID == next.Cluster.ID {
 			a.raiseFinalizedVersion(member.FinalizedVersion)
+			a.adoptProvisionalPolicy(member.RetentionPolicy)
 		}
 		a.adoptBans(member.Bans)
 		if member.Directory != nil && member.Directory.Version > a.directory.Version {

@@ -55,6 +55,25 @@ func TestRebuildFromASummaryKeepsConfirmedChangesAndCountsItsShards(t *testing.T
 	survivor.waitForRules(testRule)
 }
 
+// Without the rule, a gateway would end each resumed MQTT session whose location has expired.
+func TestGatewayThatStartsWithoutALeaderKnowsTheLatestOnlyRules(t *testing.T) {
+	c, rule := startTestCluster(t, 3), testRule
+	rule.IsMQTTLatestOnly = true
+	c.brokers[0].runQuery(query{Operation: operationRetention, RetentionRule: rule})
+	survivor := c.brokers[1]
+	waitUntil(t, func() error {
+		if saved, err := survivor.dataDirectory.loadState(); saved == nil || len(saved.RetentionPolicy.Rules) == 0 {
+			return fmt.Errorf("the saved state is %+v: %w", saved, err)
+		}
+		return nil
+	})
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	survivor.start().waitForRules(rule)
+	c.newNode("gateway", wire.RoleEgress).start().waitForRules(rule)
+}
+
 func TestConfirmationWaitsForTheBrokersSummaries(t *testing.T) {
 	c := startTestCluster(t, 3)
 	broker := c.brokers[2]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -67,9 +68,25 @@ func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, e
 	return &RetentionResponse{Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...), Changed: isChanged}, err
 }
 
-// ListRetentionRules returns the rules that this node last got from a leader. The caller must not modify them.
+// selectMQTTPolicy returns nil unless policy has a rule that is latest-only for MQTT.
+func selectMQTTPolicy(policy wire.RetentionPolicy) *wire.RetentionPolicy {
+	if !slices.ContainsFunc(policy.Rules, func(rule wire.RetentionRule) bool { return rule.IsMQTTLatestOnly }) {
+		return nil
+	}
+	return &policy
+}
+
+// adoptProvisionalPolicy ignores a policy that is nil or not newer.
+func (a *Agent) adoptProvisionalPolicy(policy *wire.RetentionPolicy) {
+	if known := a.provisionalPolicy.Load(); policy != nil && (known == nil || known.Version < policy.Version) {
+		a.provisionalPolicy.Store(policy)
+	}
+}
+
+// ListRetentionRules returns the rules that this node last got from a leader, or else the provisional ones. The caller
+// must not modify them.
 func (a *Agent) ListRetentionRules() []wire.RetentionRule {
-	if policy := a.retentionPolicy.Load(); policy != nil {
+	if policy := cmp.Or(a.retentionPolicy.Load(), a.provisionalPolicy.Load()); policy != nil {
 		return policy.Rules
 	}
 	return nil
