@@ -48,6 +48,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [retention-rules](retention-rules.md) | Retention by topic | Its own "Complete erasure": no 12 B per expired message |
 | [retained-messages](retained-messages.md) | Joining retained state to the live stream | |
 | [conditional-publish](conditional-publish.md) | Compare-and-swap on a retained message, and reading one through the log | |
+| [latest-only](latest-only.md) | Only the newest message for a slow subscriber, and never an older one | |
 | [history-and-events](history-and-events.md) | Reading a topic to its end, Server-Sent Events, and request and reply | |
 | [fair-shares](fair-shares.md) | Shares of the brokers' memory, and `purge` | repair-memory: the use of the reserve |
 | [overload](overload.md) | A gateway's memory, overload and limits per subject | |
@@ -130,3 +131,4 @@ Each entry records one decision: the problem, the options with their measurement
 | [promise-check](promise-check.md) | The independent check of the promises and the upgrade, and its failures |
 | [design-review](design-review.md) | Reviews by models that wrote none of the code |
 | [structure](structure.md) | The package layout and assertions |
+| [linearizability](linearizability.md) | Checking conditional publishes and reads with Porcupine |

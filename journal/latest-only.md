@@ -1,0 +1,57 @@
+# Only the newest message for a slow subscriber
+
+## Problem
+
+A trial as a new user put a rider on a link of 64 kbit/s with 60 locations/s. A trip event waited 11 s behind old locations. With the retention rule that the manual
+recommended for locations, one expired location ended the MQTT session, and the trip's next event was lost with it.
+
+## Where to skip
+
+| Option | Result |
+|---|---|
+| Replace messages in the send queue | Not built. The kernel takes 256 KiB first, which is 33 s of that link |
+| Stop a filter's cursor at a topic that is in flight, and let a scan omit what is superseded | Not built. Each acknowledgment would cost a scan. A subscriber that never reaches the end of the stream would never get the busiest topic, whose newest message is always there |
+| **A topic refuses messages while one is in flight, and its cursor then jumps** | Chosen. The subscribers of a hot topic share the copy in the egress cache |
+| **A filter takes every message, and holds one per topic** | Chosen. No topic waits for another. A resume starts before the oldest held message, and only its scans omit superseded ones |
+
+The price of holding is that a wildcard's cursor is behind messages that the client has had. The SDK remembers those and drops their repetitions. MQTT repeats them at QoS 1.
+A second saved cursor per shard would avoid that, but not the false gap once the repeated message has expired, so it was left out.
+
+## Never an older message
+
+The first plan relied on the cursor: a scan returns each topic's head, and a head only rises. That is wrong across replicas. An MQTT session's cursors are up to 10 s old after a
+gateway's death, and a follower that is cut off has an older head than the client has seen. So a resume reads the topic's head, or the end of the shard's stream, through the log.
+A filter does so only for a shard that has a message for it. Without that read, `TestLatestOnlyResumeFromAnOldCursorTakesNoMessageFromALaggingReplica` gets position 2 after 3.
+
+## Measurements
+
+Three secured hosts, a token bucket of 64 kbit/s on the client's downlink, 60 locations/s and 2 events/s of 200 B for 15 s. Each case ran once, three at a time on two cores.
+The figures are the age on arrival in seconds, as the median and the maximum.
+
+| Client | Locations | Events |
+|---|---|---|
+| MQTT at QoS 1, every message | 4.1, 10.4 | 4.6, 8.9; 14 of 30 had arrived |
+| Go, every message | 4.5, 9.0 | 4.4, 8.5; 15 of 30 had arrived |
+| MQTT at QoS 1, by property | 0.05, 0.10 | 0.06, 0.08 |
+| The same by rule, in `trip/0/#` | 0.05, 0.11 | 0.06, 0.08 |
+| The same with Receive Maximum 1 | 0.05, 0.10 | 0.07, 0.08 |
+| MQTT at QoS 0, by rule | 0.22, 0.30 | 0.22, 0.27 |
+| Go | 0.05, 0.11 | 0.06, 0.10 |
+| Server-Sent Events | 0.24, 0.28; with every message 5.1, 8.2 | |
+| 60 topics of 1/s in `trip/+/location`: MQTT at QoS 1 | 1.1, 2.3 | 0.41, 0.88 |
+| The same at QoS 0 | 1.0, 2.2 | 0.50, 0.73 |
+| The same in Go | 1.2, 2.4 | 0.52, 0.94 |
+
+The link carries half of those 60 topics per second, and each one's newest message is up to 1 s old when it is sent, so their locations cannot stay under 1 s.
+
+## What failed
+
+- **One message per topic is not enough for many topics.** 60 of them are 2 s of the link. A window from `internal/base/flow` now limits a filter's bytes. With a base of 2 KiB, events still took up to 1.1 s; it is 1.5 KiB.
+- **A wide filter's cursors are 22 KB,** or 2.8 s of the link, in the confirmation and in each watermark of a busy cluster. They now go in frames of 32 shards, one at a time.
+- **Dropping watermarks altogether** would turn each shutdown into a `lost` notice, since a shard without a pin judges a cursor by the end of its stream.
+- **A latest-only topic would take every slot that a PUBACK frees,** because egress offers an ordinary topic's message a round later. It now asks for a turn while another waits.
+- **A repeated SUBSCRIBE sent a retained message that the window also held,** and then its live copy. One of 5,000 MQTT seeds found that.
+
+## Left open
+
+A pin records that a forgotten topic matched, but not which one. So a wildcard with topics of both kinds gets a gap once a missed location's topic is forgotten.
