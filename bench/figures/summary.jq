@@ -2,7 +2,7 @@
 
 def shorten: if . < 1 then (. * 1000 | round) / 1000 elif . < 10 then (. * 10 | round) / 10 else round end;
 def get_worst(value): [.subscriber_groups[] | value] | max | shorten;
-def get_small_groups: .subscriber_groups | del(.surge_phones, .large_services);
+def get_small_groups: .subscriber_groups | del(.surge_phones, .surge_on_trips, .large_services);
 def get_verdict: if .valid | not then "INVALID" elif .correct | not then "INCORRECT" elif .passed then "passed" else "correct" end;
 
 # The p50 is that of the group with the most deliveries, and each p99 that of the worst group.
@@ -11,7 +11,7 @@ def summarize:
     "\(.publishes_per_s / 1000 | shorten)k/s",
     "p50 \([.subscriber_groups[]] | max_by(.delivered_count).latency_ms.p50 | shorten)",
     ([get_small_groups[].steady_latency_ms.p99] | max | values | "p99 \(shorten)"),
-    (.subscriber_groups.surge_phones | values | "surge \(.steady_latency_ms.p99 | shorten)"),
+    ([.subscriber_groups | .surge_phones, .surge_on_trips | .steady_latency_ms.p99] | max | values | "surge \(shorten)"),
     (.subscriber_groups.large_services | values | "large \(.steady_latency_ms.p99 | shorten)"),
     "pause \(get_worst(.max_pause_ms))",
     "host \(.host_pauses.max_ms | shorten)",
@@ -26,6 +26,8 @@ def get_resume_time: "resumed \(get_worst(.resume_latency_ms.max))";
 def get_worst_second($group): "\($group) worst second \([.timeline[].p99_ms[$group]] | max | shorten)";
 def list_seconds: "by second " + ([.timeline[] | [.p99_ms[]] | max // 0 | shorten] | join(" "));
 def list_maxima: "max/host by second " + ([.timeline[] | "\([.max_ms | del(.surge_phones)[]] | max // 0 | round)/\(.host_pause_ms | round)"] | join(" "));
+def list_pauses: .max_pause_ms | "pauses: services \(.services | round), groups \(.consumer_groups | round), phones \(.phones | round)";
+def count_wills: .real_phones | "broken \(.broken_connection_count), wills \(.wills.received_count), involuntary \(.wills.involuntary_count)";
 def get_broker_cpu_time: "broker CPU \([.servers.nodes[] | select(.roles == ["broker"]).cpu_s] | add | shorten) s";
 def get_gateway_memory: "gateway \(.servers.nodes[-1].peak_rss_bytes / 1048576 | shorten) MiB";
 

@@ -17,6 +17,8 @@ const (
 	subscribeWeight    = 10
 	// serviceWeight is lower because the messages of a service share their system calls.
 	serviceWeight = 0.25
+	// memberWeight multiplies the deliveries to consumer groups, whose members have the whole SDK and its goroutines.
+	memberWeight = 6
 	// minBackgroundCoreShare of the cores must remain for background processes, or all processes share all cores.
 	minBackgroundCoreShare = 0.4
 )
@@ -71,9 +73,13 @@ func estimateDemands(plan *workload.Plan) (services, phones, background demand) 
 		if group.HasHotTopic() {
 			background.socketCount += group.ConnectionCount
 			background.load = max(background.load, 2*float64(group.MaxSubscribersPerTopic)/workload.HotFanOut)
-		} else {
-			addClients(group.Clients, group.DeliveryRate, group.ChurnRate+group.ReconnectRate)
+			continue
 		}
+		deliveryRate := group.DeliveryRate
+		if group.MembersPerPartition > 0 {
+			deliveryRate *= memberWeight
+		}
+		addClients(group.Clients, deliveryRate, group.ChurnRate+group.ReconnectRate)
 	}
 	return services, phones, background
 }
