@@ -58,5 +58,5 @@ func (c *conn) updateLinger() {
 		linger.Onoff = 1
 	}
 	// If this fails, the connection ends in the usual way.
-	_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &linger)
+	setLinger(c.descriptor, &linger)
 }

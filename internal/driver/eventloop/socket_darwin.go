@@ -31,6 +31,10 @@ func countKernelSendBytes(descriptor int) int {
 	return byteCount
 }
 
+func setLinger(descriptor int, linger *unix.Linger) {
+	_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, linger)
+}
+
 func closeSocket(descriptor int) { _ = unix.Close(descriptor) }
 
 func acceptSocket(listener int) (int, netip.AddrPort, error) {

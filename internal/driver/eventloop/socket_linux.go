@@ -50,6 +50,12 @@ func countKernelSendBytes(descriptor int) int {
 	return int(byteCount)
 }
 
+// setLinger is raw too, since an MQTT subscriber calls it twice per delivery.
+func setLinger(descriptor int, linger *unix.Linger) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_LINGER,
+		uintptr(unsafe.Pointer(linger)), unix.SizeofLinger, 0)
+}
+
 func closeSocket(descriptor int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, uintptr(descriptor), 0, 0)
 }
