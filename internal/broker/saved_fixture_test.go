@@ -80,7 +80,7 @@ func writeSavedFixtures(t *testing.T) {
 			store.AppendMessages(entry, &saved.Messages{Key: entry.Key, Data: data})
 			encoder.snapshot = state.NewSnapshotWriter()
 		}
-		encoder.encodePart(state, nil)
+		encoder.encodePart(state, new([]byte))
 		summary := &saved.Summary{Header: saved.Header{Key: entry.Key, Kind: kind, Version: wire.Version6, CommitIndex: 5}}
 		store.AppendState(entry, summary, encoder.parts)
 	}

@@ -65,6 +65,8 @@ type saver struct {
 	startedAt  time.Duration
 	encoder    *stateEncoder
 	nextStepAt time.Duration
+	// scratch receives each part, whose size is unknown beforehand.
+	scratch []byte
 	// From exitRequestedAt on, unless it is 0, each change is saved at once.
 	exitRequestedAt time.Duration
 }
@@ -286,7 +288,7 @@ func (b *Broker) runSaveStep() (byteCount int) {
 			v.encoder.snapshot = s.state.NewSnapshotWriter()
 		}
 	}
-	partBytes, isDone := v.encoder.encodePart(&s.state, v.store.TakeBuffer())
+	partBytes, isDone := v.encoder.encodePart(&s.state, &v.scratch)
 	if isDone {
 		v.store.AppendState(entry, v.encoder.summary, v.encoder.parts)
 		v.finishSave()
@@ -304,16 +306,16 @@ func (v *saver) finishSave() {
 	}
 }
 
-func (e *stateEncoder) encodePart(state *topic.Shard, buffer []byte) (partBytes int, isDone bool) {
+func (e *stateEncoder) encodePart(state *topic.Shard, scratch *[]byte) (partBytes int, isDone bool) {
 	var part []byte
 	if e.snapshot != nil {
-		part, isDone = e.snapshot.AppendPart(buffer, saveStepBytes)
+		part, isDone = e.snapshot.AppendPart((*scratch)[:0], saveStepBytes)
 	} else {
 		var command wire.InheritCommand
-		command, e.nextEntry = state.BuildInheritanceIn(buffer, e.nextEntry, saveStepBytes)
+		command, e.nextEntry = state.BuildInheritanceIn((*scratch)[:0], e.nextEntry, saveStepBytes)
 		part, isDone = command.Entries, command.IsLast
 	}
-	e.parts = append(e.parts, part)
+	*scratch, e.parts = part, append(e.parts, append(saved.TakeBuffer(len(part)), part...))
 	return len(part), isDone
 }
 
@@ -328,9 +330,8 @@ func (s *shard) saveMessages(entry *saved.Entry) (byteCount int) {
 	}
 	messages := saved.Messages{Key: entry.Key, Offset: offset, PurgeCount: s.state.CountRemovals()}
 	messages.ZeroBytesBefore, messages.ZeroBytesAfter = s.state.CountAdjoiningZeros(offset, length)
-	store := s.broker.saver.store
-	messages.Data, _ = s.state.AppendRaw(slices.Grow(store.TakeBuffer(), int(length)), offset, int(length))
-	store.AppendMessages(entry, &messages)
+	messages.Data, _ = s.state.AppendRaw(saved.TakeBuffer(int(length)), offset, int(length))
+	s.broker.saver.store.AppendMessages(entry, &messages)
 	return int(length)
 }
 

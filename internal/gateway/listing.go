@@ -14,7 +14,7 @@ const (
 	// MinLag is the lag from which a subscription counts as lagging.
 	MinLag = time.Second
 	// clientsPerScanStep bounds one ClientScan.Continue to about 100 µs.
-	clientsPerScanStep = 256
+	clientsPerScanStep = 64
 	// minRateInterval is the shortest time over which a connection's rates are measured.
 	minRateInterval = 2 * time.Second
 )

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -19,8 +20,11 @@ type backlogMeasurement struct {
 	consumer *admin.Consumer
 	// cursorKey names the record with the consumer's cursor.
 	cursorKey string
+	// redeliveryKey and deadLetterTopic are a group's.
+	redeliveryKey   string
+	deadLetterTopic []byte
 	// progress replaces it for a group with a coordinator, and for the shards that it has of a checkpoint.
-	progress map[wire.ShardID]shardSummary
+	progress progressSummary
 	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
 }
@@ -34,6 +38,7 @@ func newBacklogMeasurement(consumer *admin.Consumer, queries *filter.Trie[*topic
 		return m
 	}
 	deadLetterTopic := wire.FormatDeadLetterTopic(consumer.Name)
+	m.redeliveryKey, m.deadLetterTopic = wire.GroupRedeliveryPrefix+consumer.ID, []byte(deadLetterTopic)
 	deadLetterFilter := deadLetterTopic + "/" + consumer.Filter
 	queries.Add(deadLetterFilter, &m.deadLetters)
 	if !filter.Match([]byte(deadLetterFilter), []byte(deadLetterTopic)) {
@@ -63,19 +68,19 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		for span := range wire.Spans(value).All() {
 			m.pending.Offset = convertToOffset(span.GetEnd())
 		}
-		if summary, found := m.progress[id]; found {
+		if summary, found := m.progress.findShard(id); found {
 			m.pending.Offset = convertToOffset(summary.cursor)
 		}
 		return
 	}
 	m.pending = topic.BacklogQuery{
 		Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID,
-		DeadLetterTopic: []byte(wire.FormatDeadLetterTopic(m.consumer.Name)),
+		DeadLetterTopic: m.deadLetterTopic,
 	}
 	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
 		m.pending.Offset = convertToOffset(wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset})
 	}
-	if summary := m.progress[id]; m.progress != nil {
+	if summary, _ := m.progress.findShard(id); m.progress != nil {
 		m.pending.Offset, m.pending.TopicOffsets = convertToOffset(summary.cursor), nil
 		if len(summary.topics) > 0 {
 			m.pending.TopicOffsets = make(map[wire.TopicKey]uint64)
@@ -84,7 +89,7 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 			m.pending.TopicOffsets[key] = convertToOffset(cursor)
 		}
 	}
-	redelivered := wire.NewReader(state.GetRecordValue(wire.GroupRedeliveryPrefix + m.consumer.ID))
+	redelivered := wire.NewReader(state.GetRecordValue(m.redeliveryKey))
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
 }
 
@@ -104,8 +109,9 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	var measurements []*backlogMeasurement
 	for index := range request.Consumers {
 		m := newBacklogMeasurement(&request.Consumers[index], &queries)
-		m.progress, m.consumer.Progress = decodeProgressSummary(m.consumer.Progress), ""
+		m.progress, m.consumer.Progress = decodeProgressSummary(m.consumer.Progress, n.cluster.ShardCount), ""
 		measurements = append(measurements, m)
+		runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
 	}
 	nextSlot := 0
 	measureStep := func(id wire.ShardID, state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -17,6 +19,7 @@ const maxSummaryTopicCount = 8192
 
 // shardSummary has the cursor of one shard, and those of its blocked topics.
 type shardSummary struct {
+	id     wire.ShardID
 	cursor wire.ShardCursor
 	topics map[wire.TopicKey]wire.ShardCursor
 }
@@ -49,13 +52,27 @@ func encodeProgressSummary(shards iter.Seq2[wire.ShardID, wire.ShardProgress]) s
 	return base64.StdEncoding.EncodeToString(encoded)
 }
 
+// progressSummary is sorted by shard. Each broker decodes one for each group every few seconds, so it is no map.
+type progressSummary []shardSummary
+
+// findShard returns the zero value for a shard without a summary.
+func (p progressSummary) findShard(id wire.ShardID) (summary shardSummary, found bool) {
+	index, found := slices.BinarySearchFunc(p, shardSummary{id: id}, compareShardSummaries)
+	if found {
+		summary = p[index]
+	}
+	return summary, found
+}
+
+func compareShardSummaries(a, b shardSummary) int { return cmp.Compare(a.id, b.id) }
+
 // decodeProgressSummary returns nil for an empty or malformed text.
-func decodeProgressSummary(text string) map[wire.ShardID]shardSummary {
+func decodeProgressSummary(text string, shardCount int) progressSummary {
 	encoded, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || len(encoded) == 0 {
 		return nil
 	}
-	r, shards := wire.NewReader(encoded[1:]), make(map[wire.ShardID]shardSummary)
+	r, shards := wire.NewReader(encoded[1:]), make(progressSummary, 0, min(len(encoded), shardCount))
 	var generation wire.Generation
 	readCursor := func() wire.ShardCursor {
 		generation ^= wire.Generation(r.ReadUvarint())
@@ -63,7 +80,7 @@ func decodeProgressSummary(text string) map[wire.ShardID]shardSummary {
 	}
 	for r.HasMore() {
 		id, topicCount := wire.ShardID(r.ReadUvarint()), r.ReadUvarint()
-		summary := shardSummary{cursor: readCursor()}
+		summary := shardSummary{id: id, cursor: readCursor()}
 		if topicCount > 0 {
 			summary.topics = make(map[wire.TopicKey]wire.ShardCursor)
 		}
@@ -71,7 +88,8 @@ func decodeProgressSummary(text string) map[wire.ShardID]shardSummary {
 			key := wire.TopicKey(r.ReadUint64())
 			summary.topics[key] = readCursor()
 		}
-		shards[id] = summary
+		shards = append(shards, summary)
 	}
+	slices.SortFunc(shards, compareShardSummaries)
 	return shards
 }

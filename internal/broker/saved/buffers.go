@@ -1,33 +1,32 @@
 package saved
 
-// maxSpareBytes holds the buffers of the two batches that a Store can have.
-const maxSpareBytes = 2 * batchBytes
+import (
+	"math/bits"
+	"sync"
+)
 
-// bufferPool keeps the data of written records for the next ones. A broker encodes its whole state once per interval,
-// and that garbage would start a collection every few seconds (journal/real-phones.md).
-type bufferPool struct {
-	buffers [][]byte
-	// byteCount is the sum of their capacities.
-	byteCount int
+// A broker encodes its whole state once per interval, and that garbage would start a collection every few seconds
+// (journal/real-phones.md). So the data of written records is reused. The states of shards differ widely in size, and
+// buffers of one size would waste most of their space.
+
+// spareBuffers has a pool of *[]byte for each power of two, whose buffers have at least that capacity.
+var spareBuffers [bits.UintSize]sync.Pool
+
+// TakeBuffer returns an empty buffer with room for byteCount bytes, for the data of AppendState or AppendMessages.
+func TakeBuffer(byteCount int) []byte {
+	shift := bits.Len(uint(max(byteCount, 1) - 1))
+	if buffer, found := spareBuffers[shift].Get().(*[]byte); found {
+		return (*buffer)[:0]
+	}
+	return make([]byte, 0, 1<<shift)
 }
 
-// addRecords drops the buffers that exceed maxSpareBytes.
-func (p *bufferPool) addRecords(written []record) {
+func releaseBuffers(written []record) {
 	for _, next := range written {
 		for _, buffer := range next.data {
-			if cap(buffer) > 0 && p.byteCount+cap(buffer) <= maxSpareBytes {
-				p.buffers, p.byteCount = append(p.buffers, buffer[:0]), p.byteCount+cap(buffer)
+			if cap(buffer) > 0 {
+				spareBuffers[bits.Len(uint(cap(buffer)))-1].Put(&buffer)
 			}
 		}
 	}
-}
-
-// TakeBuffer returns an empty buffer, which may be nil, for the data of AppendState or AppendMessages.
-func (s *Store) TakeBuffer() (buffer []byte) {
-	p := &s.spareBuffers
-	if last := len(p.buffers) - 1; last >= 0 {
-		buffer, p.buffers[last] = p.buffers[last], nil
-		p.buffers, p.byteCount = p.buffers[:last], p.byteCount-cap(buffer)
-	}
-	return buffer
 }

@@ -60,7 +60,6 @@ type Store struct {
 	// states and messages are the open batches. writtenStates is the batch of the running write.
 	states, messages batch
 	writtenStates    []*Summary
-	spareBuffers     bufferPool
 	isWriting        bool
 	// lastWriteAt is the start of the running write, or the end of the last.
 	lastWriteAt time.Duration
@@ -241,8 +240,8 @@ func (s *Store) startWrite(removed []*file) {
 		}
 		s.finishStates(&states, stateError)
 		s.finishMessages(&messages, messageError)
-		s.spareBuffers.addRecords(states.records)
-		s.spareBuffers.addRecords(messages.records)
+		releaseBuffers(states.records)
+		releaseBuffers(messages.records)
 	})
 }
 

@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -57,7 +56,7 @@ func (r *gapReceipts) attachTo(span wire.Span) wire.Span {
 
 // appendAsArrivals omits the cursors of the notices, since the saved cursors never move back.
 func (r *gapReceipts) appendAsArrivals(buffer []byte) []byte {
-	for _, shard := range slices.Sorted(maps.Keys(*r)) {
+	for _, shard := range listSortedShards(*r) {
 		buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(shard|receiptIndexFlag)),
 			wire.Position{Sequence: uint64((*r)[shard].value)})
 	}

@@ -85,7 +85,7 @@ func (s *subscription) appendOmittedMessages(buffer []byte) []byte {
 	comparePositions := func(a, b wire.Position) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sequence, b.Sequence))
 	}
-	for _, shard := range slices.Sorted(maps.Keys(o)) {
+	for _, shard := range listSortedShards(o) {
 		for _, position := range slices.SortedFunc(maps.Keys(o[shard]), comparePositions) {
 			buffer = wire.AppendPosition(wire.AppendUint16(buffer, uint16(shard)), position)
 		}

@@ -94,8 +94,16 @@ func (p *retainedProgress) encodeArrivedTopics() wire.RetainedProgress {
 	return encodeShardTopics(p.arrivedTopics)
 }
 
+// listSortedShards does not allocate for an empty map, of which each save of a session has several.
+func listSortedShards[V any](byShard map[wire.ShardID]V) []wire.ShardID {
+	if len(byShard) == 0 {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(byShard))
+}
+
 func encodeShardTopics(topics map[wire.ShardID]string) (encoded wire.RetainedProgress) {
-	for _, shard := range slices.Sorted(maps.Keys(topics)) {
+	for _, shard := range listSortedShards(topics) {
 		encoded = encoded.Add(shard, topics[shard])
 	}
 	return encoded
