@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -48,7 +49,9 @@ func readDuration(r *wire.Reader) time.Duration { return time.Duration(r.ReadUin
 func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte {
 	g := s.groups[index]
 	// The size comes first, so that a reader of a snapshot's parts parses only complete entries.
-	body := wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(nil, g.id), g.name), g.filter)
+	body := wire.AppendUint32(buffer, 0)
+	start := len(body)
+	body = wire.AppendBytes16(wire.AppendBytes16(wire.AppendBytes16(body, g.id), g.name), g.filter)
 	body = appendDuration(wire.AppendBool(wire.AppendBytes16(body, g.principal), g.hasDeadLetters), g.clock)
 	body = appendDuration(appendDuration(appendDuration(body, g.commandAt-now), g.usedAt-now), g.renewalAt-now)
 	body = wire.AppendUint16(wire.AppendUint64(body, g.startRevision), uint16(g.firstShard))
@@ -61,7 +64,8 @@ func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte 
 	for index := range g.shards {
 		body = g.shards[index].append(body)
 	}
-	return wire.AppendBytes32(buffer, body)
+	binary.LittleEndian.PutUint32(body[len(buffer):], uint32(len(body)-start))
+	return body
 }
 
 func (m *member) append(buffer []byte) []byte {
