@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -61,13 +60,6 @@ func (i *inbox) matchReceipt(request *packet.Publish, digest uint64) bool {
 	return true
 }
 
-// lacksReceiptMemory reports whether another receipt would grow a large table beyond the principal's share of the
-// gateway. A wait instead would leave the PUBRELs unread.
-func (i *inbox) lacksReceiptMemory() bool {
-	const maxSmallCount = 128
-	return len(i.receipts) >= maxSmallCount && !i.client.HasStateCapacity()
-}
-
 // answerRepetition reports whether a QoS 2 publish is known to be published or refused, or is being published.
 func (i *inbox) answerRepetition(request *packet.Publish) bool {
 	known := i.receipts.find(request.PacketID)
@@ -86,19 +78,6 @@ func (i *inbox) answerFromReceipt(known *receipt, request *packet.Publish) {
 			"the publish with packet identifier %d was refused on an earlier connection", known.packetID)
 	}
 	i.queueAnswer(ack)
-}
-
-// dropOldReceipts follows a new publish. A client that still publishes has read the refusals of long ago, and has
-// sent the repetitions with which its connection began.
-func (i *inbox) dropOldReceipts() (hasChangedRecord bool) {
-	unixMicro, age := i.client.server.clock.GetClusterTime().UnixMicro(), i.client.getAge()
-	i.receipts = slices.DeleteFunc(i.receipts, func(next *receipt) bool {
-		isOldRefusal := next.isRefused() && age > refusalLifetime && unixMicro-next.unixMicro > refusalLifetime.Microseconds()
-		isDropped := isOldRefusal || (next.isInherited && age > maxQueuedPublishDuration)
-		hasChangedRecord = hasChangedRecord || (isDropped && !next.isLocal)
-		return isDropped
-	})
-	return hasChangedRecord
 }
 
 // reuseEarlierCounter makes message a retry if an earlier connection left its outcome open.
@@ -145,29 +124,6 @@ func (s retrySink) HandleResult(tag ingress.Tag, status wire.Status, position wi
 	s.publisher.HandleResult(tag, status, position, detail)
 }
 
-func (i *inbox) addReceipt(packetID uint16, message *producer.Request, digest uint64, hasOwnCounter bool) *receipt {
-	added := i.receipts.find(packetID)
-	if message.RetryAge > 0 {
-		added.isUnresolved = true
-		return added
-	}
-	i.receipts.remove(added)
-	unixMicro := i.client.server.clock.GetClusterTime().UnixMicro()
-	added = &receipt{packetID: packetID, unixMicro: unixMicro, digest: digest, isUnresolved: true}
-	i.dropOldReceipts()
-	i.receipts = append(i.receipts, added)
-	if !hasOwnCounter {
-		return added
-	}
-	added.counter, added.topicHash = message.Counter, xxhash.Sum64(message.Topic)
-	added.shard = i.client.server.gateway.Ingress.FindShard(message.Topic)
-	if i.session.getStateLifetime() > 0 && i.awaitedSaveCount == 0 {
-		i.isSaveBatchOpen = true
-		i.holdAttemptsUntilSaved()
-	}
-	return added
-}
-
 func (i *inbox) holdAttemptsUntilSaved() {
 	i.awaitedSaveCount++
 	i.saveReceipts(i.client.server.clock.Now + producer.DefaultTimeout)
@@ -198,34 +154,6 @@ func (i *inbox) saveReceipts(deadline time.Duration) {
 	})
 }
 
-// resolveReceipt keeps a receipt whose publish a retry can still resolve. StatusUnknown for a counter
-// that the shard had to remember means that it was never accepted, so the repetition needs a new one.
-func (i *inbox) resolveReceipt(resolved *receipt, outcome *producer.Outcome) {
-	if !resolved.isUnresolved {
-		invariant.Panicf("the publish with packetID=%d and counter=%d has a second outcome", resolved.packetID,
-			resolved.counter)
-	}
-	resolved.isUnresolved, resolved.isPublished, resolved.position = false, outcome.Kind == producer.Acknowledged,
-		outcome.Position
-	// A shard that answers with a refusal of its own has also found no duplicate.
-	isNeverAccepted := outcome.Status == wire.StatusUnknown || outcome.Status == wire.StatusTopicQuota
-	if outcome.Kind == producer.Refused || (outcome.Kind == producer.Unknown && isNeverAccepted) {
-		i.receipts.remove(resolved)
-	}
-	if resolved.isPublished && i.session.getStateLifetime() > 0 && !i.hasOutcomeTimer {
-		i.hasOutcomeTimer = true
-		i.client.server.schedule(minSaveInterval, i.saveReceiptOutcomes)
-	}
-}
-
-// saveReceiptOutcomes saves if a PUBREL is late, because the shard forgets a publish sooner than the session does.
-func (i *inbox) saveReceiptOutcomes() {
-	i.hasOutcomeTimer = false
-	if slices.ContainsFunc(i.receipts, func(next *receipt) bool { return next.isPublished }) {
-		i.session.saveLazily()
-	}
-}
-
 // handlePubrel saves before it answers: the client then reuses the packet identifier, and a saved
 // receipt would make the new message look like a duplicate.
 func (i *inbox) handlePubrel(body []byte) (isHandled bool, err *packet.Error) {
@@ -238,10 +166,6 @@ func (i *inbox) handlePubrel(body []byte) (isHandled bool, err *packet.Error) {
 	}
 	// A repeated PUBREL has no receipt, and succeeds too: MQTT.js takes Packet Identifier not found for a failed publish.
 	i.receipts.remove(i.receipts.find(answer.PacketID))
-	const maxIdleCapacity = 32
-	if len(i.receipts) == 0 && cap(i.receipts) > maxIdleCapacity {
-		i.receipts = nil
-	}
 	i.client.UpdateUsage()
 	i.pendingReleaseCount++
 	i.session.requireSave(func() {

@@ -60,9 +60,7 @@ type inbox struct {
 	producerHash uint64
 	// acks has one entry per unanswered publish.
 	acks     fifo.Queue[*pendingAck]
-	receipts receiptTable
-	// remembered is nil until the session has QoS 2 publishes that their shards remember.
-	remembered *rememberedTopics
+	receipts *receiptTable
 	// repetitions is nil unless a repeated QoS 2 publish is unresolved.
 	repetitions *repetitionSet
 	// delayedClose is nil unless the connection must close after its other publishes.
@@ -75,9 +73,7 @@ type inbox struct {
 	// that save while isSaveBatchOpen.
 	awaitedSaveCount int32
 	isSaveBatchOpen  bool
-	// hasOutcomeTimer is set while saveReceiptOutcomes is scheduled.
-	hasOutcomeTimer bool
-	intake          intake
+	intake           intake
 }
 
 func (i *inbox) countBufferedBytes() int {
@@ -113,23 +109,20 @@ func (i *inbox) handlePublish(request *packet.Publish, bodyBytes int) (isHandled
 		i.answerFromReceipt(known, request)
 		return true, nil
 	}
-	if request.QoS == 1 && len(i.receipts) > 0 && i.repeatQoS1Refusal(request) {
+	if request.QoS == 1 && i.receipts != nil && i.repeatQoS1Refusal(request) {
 		return true, nil
 	}
 	var digest uint64
 	if request.QoS == 2 {
 		digest = computeDigest(request)
-		switch {
-		case !i.matchReceipt(request, digest):
+		if !i.matchReceipt(request, digest) {
 			return false, nil
-		case i.answerRepetition(request):
+		}
+		if i.answerRepetition(request) {
 			return true, nil
-		case i.lacksReceiptMemory():
-			return true, packet.NewError(packet.ReasonServerUnavailable,
-				"the gateway has no memory for more QoS 2 publishes that await their PUBREL")
-		case !i.receipts.makeRoom(request.PacketID):
-			return true, packet.NewError(packet.ReasonReceiveMaximum,
-				"%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
+		}
+		if err := i.receipts.admit(request.PacketID); err != nil {
+			return true, err
 		}
 	}
 	if i.mustWaitForTopic(request) || !i.client.AdmitPublish(request.Topic, bodyBytes) {
@@ -236,15 +229,18 @@ func (i *inbox) addPublish(target *publisher, message *producer.Request, ack *pe
 	isExactlyOnce := ack != nil && ack.qos == 2
 	if isExactlyOnce && target == i.own {
 		i.reuseEarlierCounter(ack.packetID, message)
-		i.addRememberedTopic(message)
+		i.ensureReceipts().addRememberedTopic(message)
 	}
 	if _, err := target.producer.Add(i.client.server.clock.Now, message); errors.Is(err, producer.ErrCounterInUse) {
 		return false
 	}
 	if isExactlyOnce {
-		ack.receipt, ack.isRepetition = i.addReceipt(ack.packetID, message, digest, target == i.own), message.RetryAge > 0
-		if ack.isRepetition {
+		ack.receipt = i.ensureReceipts().addPublish(ack.packetID, message, digest, ack.isNamed)
+		if ack.isRepetition = message.RetryAge > 0; ack.isRepetition {
 			i.addRepetition(message.Topic)
+		} else if !ack.isNamed && i.session.getStateLifetime() > 0 && i.awaitedSaveCount == 0 {
+			i.isSaveBatchOpen = true
+			i.holdAttemptsUntilSaved()
 		}
 	}
 	if isExactlyOnce || target == i.named || i.receipts.hasLocalRefusal(message.Topic) {
@@ -269,7 +265,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		return
 	}
 	if ack.receipt != nil {
-		i.resolveReceipt(ack.receipt, &outcome)
+		i.receipts.resolve(ack.receipt, &outcome)
 	}
 	if ack.isRepetition {
 		if outcome.Status == wire.StatusUnknown && outcome.Err == nil {

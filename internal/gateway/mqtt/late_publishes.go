@@ -57,7 +57,8 @@ func (i *inbox) admitLatePublishes() bool {
 // extendPublishTimeouts returns the timeout of the late publishes. It stays as it is if the session can repeat one at
 // QoS 2: an old repetition is a lookup (reuseEarlierCounter), and the first copy must not be stored after that.
 func (i *inbox) extendPublishTimeouts() time.Duration {
-	if i.session.wasPersistent && slices.ContainsFunc(i.receipts, func(next *receipt) bool { return next.isUnresolved }) {
+	if i.session.wasPersistent &&
+		slices.ContainsFunc(i.receipts.getList(), func(next *receipt) bool { return next.isUnresolved }) {
 		return producer.DefaultTimeout
 	}
 	for _, next := range [...]*publisher{i.own, i.named} {

@@ -3,10 +3,13 @@ package mqtt
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -47,38 +50,198 @@ type receipt struct {
 
 func (r *receipt) isRefused() bool { return r.refusal.IsFailure() }
 
-// receiptTable has the QoS 2 publishes that await their PUBREL, in order of counter, and the refusals (refusals.go).
-type receiptTable []*receipt
+// canExpire reports whether no PUBREL may come to remove the receipt.
+func (r *receipt) canExpire() bool { return r.isRefused() || r.isInherited }
 
-func (t *receiptTable) countBytes() int { return len(*t)*receiptBytes + cap(*t)*8 }
+// receiptTable has the QoS 2 publishes that await their PUBREL, and the refusals (refusals.go). It is nil until its
+// first receipt, and the methods that add none accept that.
+//
+// Invariants:
+//   - The receipts are in order of counter. A client releases them in that order, so each PUBREL finds the first one.
+//   - A QoS 2 publish and its PUBREL take constant time, unless the table has a refusal or an inherited receipt.
+type receiptTable struct {
+	session *session
+	list    []*receipt
+	// countByID tells a new packet identifier without a search. It is nil until list exceeds maxUnindexedCount.
+	countByID map[uint16]uint16
+	// mayExpire is set if list may have a receipt that canExpire.
+	mayExpire bool
+	// hasOutcomeTimer is set while a save of the outcomes is scheduled.
+	hasOutcomeTimer bool
+	// topics are those whose shards keep a publish for the session's expiry (remembered_topics.go), in order of counter.
+	// Until renewedUntil, a save needs no renewRememberedTopics.
+	topics       []rememberedTopic
+	renewedUntil time.Duration
+}
+
+func (i *inbox) ensureReceipts() *receiptTable {
+	if i.receipts == nil {
+		i.receipts = &receiptTable{session: i.session}
+	}
+	return i.receipts
+}
+
+// adoptReceipts replaces the receipts with those that a handshake keeps of stored.
+func (i *inbox) adoptReceipts(stored *sessionRecord, kept continuation) {
+	if i.receipts = nil; kept != continueNothing {
+		for _, adopted := range stored.receipts {
+			adopted.isOrphaned = adopted.isOrphaned || kept != continueSession
+			i.ensureReceipts().add(adopted)
+		}
+	}
+}
+
+func (t *receiptTable) getList() []*receipt {
+	if t == nil {
+		return nil
+	}
+	return t.list
+}
+
+func (t *receiptTable) add(added *receipt) {
+	t.list, t.mayExpire = append(t.list, added), t.mayExpire || added.canExpire()
+	if t.countByID != nil {
+		t.countByID[added.packetID]++
+	} else if len(t.list) > maxUnindexedCount {
+		t.countByID = make(map[uint16]uint16)
+		for _, next := range t.list {
+			t.countByID[next.packetID]++
+		}
+	}
+}
 
 func (t *receiptTable) find(packetID uint16) *receipt {
-	for _, candidate := range *t {
-		if candidate.packetID == packetID {
-			return candidate
+	if t != nil && (t.countByID == nil || t.countByID[packetID] > 0) {
+		for _, candidate := range t.list {
+			if candidate.packetID == packetID {
+				return candidate
+			}
 		}
 	}
 	return nil
 }
 
-// remove accepts nil.
+// remove accepts nil, and a receipt that has been removed.
 func (t *receiptTable) remove(removed *receipt) {
-	if index := slices.Index(*t, removed); index >= 0 {
-		*t = slices.Delete(*t, index, index+1)
+	if removed == nil {
+		return
+	}
+	if index := slices.Index(t.list, removed); index >= 0 {
+		copy(t.list[1:], t.list[:index])
+		t.list[0], t.list = nil, t.list[1:]
+		t.removeFromIndex(removed)
+	}
+	if len(t.list) == 0 {
+		t.list, t.countByID, t.mayExpire = nil, nil, false
 	}
 }
 
-// makeRoom reports whether packetID can have a receipt. At the limit, it drops those that await no PUBREL.
-func (t *receiptTable) makeRoom(packetID uint16) bool {
-	if len(*t) >= maxReceiptCount {
-		*t = slices.DeleteFunc(*t, func(next *receipt) bool { return next.isOrphaned || next.isRefused() })
+// removeAll also sets mayExpire exactly.
+func (t *receiptTable) removeAll(isRemoved func(*receipt) bool) {
+	t.mayExpire = false
+	t.list = slices.DeleteFunc(t.list, func(next *receipt) bool {
+		if !isRemoved(next) {
+			t.mayExpire = t.mayExpire || next.canExpire()
+			return false
+		}
+		t.removeFromIndex(next)
+		return true
+	})
+}
+
+func (t *receiptTable) removeFromIndex(removed *receipt) {
+	if t.countByID[removed.packetID] > 1 {
+		t.countByID[removed.packetID]--
+	} else {
+		delete(t.countByID, removed.packetID)
 	}
-	return len(*t) < maxReceiptCount || t.find(packetID) != nil
+}
+
+// admit returns the error with which to close the connection if packetID cannot have a receipt. A wait instead would
+// leave the PUBRELs unread. At the limit, it drops the receipts that await no PUBREL.
+func (t *receiptTable) admit(packetID uint16) *packet.Error {
+	// A small table may exceed the principal's share of the gateway.
+	const maxSmallCount = 128
+	switch {
+	case len(t.getList()) < maxSmallCount:
+		return nil
+	case !t.session.client.HasStateCapacity():
+		return packet.NewError(packet.ReasonServerUnavailable,
+			"the gateway has no memory for more QoS 2 publishes that await their PUBREL")
+	case len(t.list) >= maxReceiptCount:
+		t.removeAll(func(next *receipt) bool { return next.isOrphaned || next.isRefused() })
+	}
+	if len(t.list) >= maxReceiptCount && t.find(packetID) == nil {
+		return packet.NewError(packet.ReasonReceiveMaximum,
+			"%d QoS 2 publishes await their PUBREL, which is the limit", maxReceiptCount)
+	}
+	return nil
+}
+
+// addPublish returns the receipt of message, which the producer has taken. Only a retry has one already.
+func (t *receiptTable) addPublish(packetID uint16, message *producer.Request, digest uint64, isNamed bool) *receipt {
+	s, added := t.session.client.server, t.find(packetID)
+	if message.RetryAge > 0 {
+		added.isUnresolved = true
+		return added
+	}
+	t.remove(added)
+	t.dropOld()
+	unixMicro := s.clock.GetClusterTime().UnixMicro()
+	added = &receipt{packetID: packetID, unixMicro: unixMicro, digest: digest, isUnresolved: true}
+	if !isNamed {
+		added.counter, added.topicHash = message.Counter, xxhash.Sum64(message.Topic)
+		added.shard = s.gateway.Ingress.FindShard(message.Topic)
+	}
+	t.add(added)
+	return added
+}
+
+// resolve keeps a receipt whose publish a retry can still resolve. StatusUnknown for a counter
+// that the shard had to remember means that it was never accepted, so the repetition needs a new one.
+func (t *receiptTable) resolve(resolved *receipt, outcome *producer.Outcome) {
+	if !resolved.isUnresolved {
+		invariant.Panicf("the publish with packetID=%d and counter=%d has a second outcome",
+			resolved.packetID, resolved.counter)
+	}
+	resolved.isUnresolved, resolved.position = false, outcome.Position
+	resolved.isPublished = outcome.Kind == producer.Acknowledged
+	// A shard that answers with a refusal of its own has also found no duplicate.
+	isNeverAccepted := outcome.Status == wire.StatusUnknown || outcome.Status == wire.StatusTopicQuota
+	if outcome.Kind == producer.Refused || (outcome.Kind == producer.Unknown && isNeverAccepted) {
+		t.remove(resolved)
+	}
+	if resolved.isPublished && t.session.getStateLifetime() > 0 && !t.hasOutcomeTimer {
+		// A late PUBREL needs a save, because the shard forgets a publish sooner than the session does.
+		t.hasOutcomeTimer = true
+		t.session.client.server.schedule(minSaveInterval, func() {
+			if t.hasOutcomeTimer = false; slices.ContainsFunc(t.list, func(next *receipt) bool { return next.isPublished }) {
+				t.session.saveLazily()
+			}
+		})
+	}
+}
+
+// dropOld follows a new publish. A client that still publishes has read the refusals of long ago, and has
+// sent the repetitions with which its connection began.
+func (t *receiptTable) dropOld() (hasChangedRecord bool) {
+	if t == nil || !t.mayExpire {
+		return false
+	}
+	unixMicro, age := t.session.client.server.clock.GetClusterTime().UnixMicro(), t.session.client.getAge()
+	isOld := func(next *receipt) bool {
+		isOldRefusal := next.isRefused() && min(age.Microseconds(), unixMicro-next.unixMicro) > refusalLifetime.Microseconds()
+		isDropped := isOldRefusal || (next.isInherited && age > maxQueuedPublishDuration)
+		hasChangedRecord = hasChangedRecord || (isDropped && !next.isLocal)
+		return isDropped
+	}
+	t.removeAll(isOld)
+	return hasChangedRecord
 }
 
 // getLowestCounter returns the lowest counter that the client may still repeat.
 func (t *receiptTable) getLowestCounter() uint64 {
-	for _, candidate := range *t {
+	for _, candidate := range t.getList() {
 		if candidate.counter != 0 {
 			return candidate.counter
 		}
@@ -86,33 +249,15 @@ func (t *receiptTable) getLowestCounter() uint64 {
 	return math.MaxUint64
 }
 
-func (t *receiptTable) hasLocalRefusal(topic []byte) bool {
-	if len(*t) == 0 {
-		return false
-	}
-	topicHash := xxhash.Sum64(topic)
-	return slices.ContainsFunc(*t, func(next *receipt) bool { return next.isLocal && next.topicHash == topicHash })
-}
-
-// adoptReceipts replaces the receipts with those that a handshake keeps of stored.
-func (i *inbox) adoptReceipts(stored *sessionRecord, kept continuation) {
-	if i.receipts = nil; kept != continueNothing {
-		i.receipts = stored.receipts
-	}
-	for _, adopted := range i.receipts {
-		adopted.isOrphaned = adopted.isOrphaned || kept != continueSession
-	}
-}
-
 // addToRecord precedes each write of the session.
-func (i *inbox) addToRecord(record *sessionRecord) {
-	if i.session.getStateLifetime() == 0 {
+func (t *receiptTable) addToRecord(record *sessionRecord) {
+	if t == nil || t.session.getStateLifetime() == 0 {
 		return
 	}
 	// The next connection could not tell these from the other receipts, or does not need them.
-	record.receipts = slices.DeleteFunc(slices.Clone(i.receipts), func(next *receipt) bool {
+	record.receipts = slices.DeleteFunc(slices.Clone(t.list), func(next *receipt) bool {
 		isMarked := record.isUnconfirmed || next.isInherited
 		return (next.isOrphaned && !isMarked) || next.isLocal
 	})
-	i.renewRememberedTopics(record)
+	t.renewRememberedTopics(record)
 }

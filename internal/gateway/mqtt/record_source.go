@@ -22,7 +22,7 @@ func (c *connection) buildRecord(isReleased bool) *sessionRecord {
 		record.isSentUntilEstimated = w.isSentUntilEstimated
 		c.session.recordClocks(record)
 	}
-	c.inbox.addToRecord(record)
+	c.inbox.receipts.addToRecord(record)
 	return record
 }
 
@@ -31,7 +31,7 @@ func (c *connection) handleStoredRecord(settledCounter uint64, isReleased, hasWi
 	if hasWindowGrown && c.outbox.window.exactlyOnce != nil {
 		c.client.server.schedule(0, c.outbox.resumeDeliveries)
 	}
-	c.inbox.settleRememberedTopics(settledCounter, isReleased)
+	c.inbox.receipts.settleRememberedTopics(settledCounter, isReleased)
 }
 
 // reduceSubscriptions implements recordSource.

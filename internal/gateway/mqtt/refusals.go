@@ -53,8 +53,8 @@ func (i *inbox) saveRefusal(refused *pendingAck, topic []byte, digest uint64, is
 	}
 	refusalCount := 0
 	hasSuccessor := i.own.hasUnresolved(topic) || i.named.hasUnresolved(topic)
-	i.receipts = append(i.receipts, added)
-	for _, next := range i.receipts {
+	i.ensureReceipts().add(added)
+	for _, next := range i.receipts.list {
 		hasSuccessor = hasSuccessor || next.isUnresolved
 		if next.isRefused() {
 			refusalCount++
@@ -62,17 +62,28 @@ func (i *inbox) saveRefusal(refused *pendingAck, topic []byte, digest uint64, is
 	}
 	// A client has read all but its last maxPendingAckCount answers.
 	if refusalCount > maxPendingAckCount {
-		i.receipts.remove(i.receipts[slices.IndexFunc(i.receipts, (*receipt).isRefused)])
+		i.receipts.remove(i.receipts.list[slices.IndexFunc(i.receipts.list, (*receipt).isRefused)])
 	}
 	if !isForbidden && (refused.qos == 2 || hasSuccessor) {
 		i.saveLocalRefusals()
 	}
 }
 
+func (t *receiptTable) hasLocalRefusal(topic []byte) bool {
+	if t == nil || !t.mayExpire {
+		return false
+	}
+	topicHash := xxhash.Sum64(topic)
+	return slices.ContainsFunc(t.list, func(next *receipt) bool { return next.isLocal && next.topicHash == topicHash })
+}
+
 // saveLocalRefusals precedes the attempts of a successor.
 func (i *inbox) saveLocalRefusals() {
+	if i.receipts == nil || !i.receipts.mayExpire {
+		return
+	}
 	needsSave := false
-	for _, next := range i.receipts {
+	for _, next := range i.receipts.list {
 		needsSave, next.isLocal = needsSave || next.isLocal, false
 	}
 	if needsSave {
@@ -106,7 +117,7 @@ func (i *inbox) repeatQoS1Refusal(request *packet.Publish) bool {
 		needsSave = !known.isLocal
 	}
 	// A saved refusal must not answer the repetition of a new publish with its packet identifier.
-	if (!request.Duplicate && i.dropOldReceipts()) || needsSave {
+	if (!request.Duplicate && i.receipts.dropOld()) || needsSave {
 		i.holdAttemptsUntilSaved()
 	}
 	return false

@@ -22,7 +22,7 @@ const (
 	minRememberedTopicCount = 64
 	// Beyond maxRememberedTopicCount, which takes a receipt that is never resolved, a further topic's record keeps its
 	// long life.
-	maxRememberedTopicCount = 2 * maxPendingAckCount
+	maxRememberedTopicCount = 3 * maxPendingAckCount
 )
 
 type rememberedTopic struct {
@@ -30,20 +30,6 @@ type rememberedTopic struct {
 	// counter is that of the topic's latest QoS 2 publish.
 	counter uint64
 	shard   wire.ShardID
-}
-
-// rememberedTopics are the topics whose shards keep a QoS 2 publish for the session's expiry.
-type rememberedTopics struct {
-	topics []rememberedTopic
-	// renewedUntil is the time up to which a save needs no renewRememberedTopics.
-	renewedUntil time.Duration
-}
-
-func (i *inbox) ensureRememberedTopics() *rememberedTopics {
-	if i.remembered == nil {
-		i.remembered = new(rememberedTopics)
-	}
-	return i.remembered
 }
 
 // getRememberedSeconds returns the wire.PublishCommand.RememberedSeconds of a QoS 2 publish.
@@ -57,30 +43,30 @@ func (s *session) getRememberedSeconds() uint32 {
 	return uint32(min(max(lifetime, server.gateway.Cluster.Retention)/time.Second, math.MaxUint32))
 }
 
-// addRememberedTopic precedes the first attempt of a QoS 2 publish.
-func (i *inbox) addRememberedTopic(message *producer.Request) {
-	s := i.client.server
-	if time.Duration(i.session.getRememberedSeconds())*time.Second <= s.gateway.Cluster.Retention {
+// addRememberedTopic precedes the first attempt of a QoS 2 publish. It replaces only a recent entry of the topic, and
+// leaves any other to settleRememberedTopics.
+func (t *receiptTable) addRememberedTopic(message *producer.Request) {
+	host := t.session.client.server.gateway
+	if time.Duration(t.session.getRememberedSeconds())*time.Second <= host.Cluster.Retention {
 		return
 	}
-	added := rememberedTopic{
-		hash: xxhash.Sum64(message.Topic), counter: i.session.lastCounter,
-		shard: s.gateway.Ingress.FindShard(message.Topic),
+	added := rememberedTopic{xxhash.Sum64(message.Topic), t.session.lastCounter, host.Ingress.FindShard(message.Topic)}
+	for index := max(len(t.topics)-minRememberedTopicCount, 0); index < len(t.topics); index++ {
+		if t.topics[index].hash == added.hash {
+			t.topics = slices.Delete(t.topics, index, index+1)
+			break
+		}
 	}
-	remembered := i.ensureRememberedTopics()
-	remembered.topics = slices.DeleteFunc(remembered.topics, func(next rememberedTopic) bool {
-		return next.hash == added.hash
-	})
-	if len(remembered.topics) < maxRememberedTopicCount {
-		remembered.topics = append(remembered.topics, added)
+	if len(t.topics) < maxRememberedTopicCount {
+		t.topics = append(t.topics, added)
 	}
 }
 
 // renewRememberedTopics accompanies a save of record, which extends the session. The publishes of earlier connections
 // whose outcome it lacks must be remembered for that long too.
-func (i *inbox) renewRememberedTopics(record *sessionRecord) {
-	s := i.client.server
-	if i.remembered != nil && s.clock.Now < i.remembered.renewedUntil && !i.session.hasFinalExpiry {
+func (t *receiptTable) renewRememberedTopics(record *sessionRecord) {
+	s := t.session.client.server
+	if s.clock.Now < t.renewedUntil && !t.session.hasFinalExpiry {
 		return
 	}
 	var unresolved []*receipt
@@ -90,14 +76,14 @@ func (i *inbox) renewRememberedTopics(record *sessionRecord) {
 			unresolved = append(unresolved, next)
 		}
 	}
-	if len(unresolved) == 0 || i.session.getRememberedSeconds() == 0 {
+	if len(unresolved) == 0 || t.session.getRememberedSeconds() == 0 {
 		return
 	}
-	i.ensureRememberedTopics().renewedUntil = s.clock.Now + producer.DefaultTimeout
+	t.renewedUntil = s.clock.Now + producer.DefaultTimeout
 	slices.SortFunc(unresolved, func(a, b *receipt) int { return cmp.Compare(a.topicHash, b.topicHash) })
 	for _, next := range slices.CompactFunc(unresolved, func(a, b *receipt) bool { return a.topicHash == b.topicHash }) {
 		command := wire.SettlePublishesCommand{
-			Producer: record.producer, TopicHash: next.topicHash, RememberedSeconds: i.session.getRememberedSeconds(),
+			Producer: record.producer, TopicHash: next.topicHash, RememberedSeconds: t.session.getRememberedSeconds(),
 		}
 		s.propose(next.shard, command.Append(nil), func(result) {})
 	}
@@ -115,23 +101,29 @@ func (r *sessionRecord) getSettledCounter() uint64 {
 }
 
 // settleRememberedTopics follows the save of a record with settledCounter. A command that fails only costs memory.
-func (i *inbox) settleRememberedTopics(settledCounter uint64, isReleased bool) {
-	if i.remembered == nil {
+func (t *receiptTable) settleRememberedTopics(settledCounter uint64, isReleased bool) {
+	keptCount := minRememberedTopicCount
+	if isReleased {
+		keptCount = 0
+	}
+	if t == nil || len(t.topics) <= keptCount {
 		return
 	}
-	excessCount := len(i.remembered.topics)
-	if !isReleased {
-		excessCount -= minRememberedTopicCount
+	lastCounters := make(map[uint64]uint64, len(t.topics))
+	for _, next := range t.topics {
+		lastCounters[next.hash] = next.counter
 	}
-	i.remembered.topics = slices.DeleteFunc(i.remembered.topics, func(next rememberedTopic) bool {
-		if excessCount <= 0 || next.counter > settledCounter {
-			return false
+	excessCount := len(lastCounters) - keptCount
+	t.topics = slices.DeleteFunc(t.topics, func(next rememberedTopic) bool {
+		isReplaced := next.counter != lastCounters[next.hash]
+		if isReplaced || excessCount <= 0 || next.counter > settledCounter {
+			return isReplaced
 		}
 		excessCount--
 		command := wire.SettlePublishesCommand{
-			Producer: i.session.producer, TopicHash: next.hash, LastCounter: settledCounter,
+			Producer: t.session.producer, TopicHash: next.hash, LastCounter: settledCounter,
 		}
-		i.client.server.propose(next.shard, command.Append(nil), func(result) {})
+		t.session.client.server.propose(next.shard, command.Append(nil), func(result) {})
 		return true
 	})
 }

@@ -207,6 +207,32 @@ func BenchmarkEcho(b *testing.B) {
 	}
 }
 
+// BenchmarkQoS2Publishes reports the time of the gateway and one broker, for a persistent session that keeps
+// windowCount publishes in flight.
+func BenchmarkQoS2Publishes(b *testing.B) {
+	for _, windowCount := range []int{20, 1000} {
+		b.Run(fmt.Sprint("window=", windowCount), func(b *testing.B) {
+			conn := newSingleNode(gateway.Config{}).open()
+			conn.deliver(b, encodePackets(makeConnect("a", withSession(60))))
+			var publishes, pubrels []byte
+			for index := range windowCount {
+				publish := &packets.Publish{Topic: fmt.Sprint("trip/", index%50), QoS: 2, Payload: make([]byte, 200)}
+				publish.PacketID = uint16(index + 1)
+				publishes = append(publishes, encodePackets(publish)...)
+				pubrels = append(pubrels, encodePackets(&packets.Pubrel{PacketID: publish.PacketID})...)
+			}
+			for b.Loop() {
+				conn.written = conn.written[:0]
+				conn.deliver(b, publishes)
+				conn.deliver(b, pubrels)
+				// A PUBREC or a PUBCOMP without a failure has 4 bytes.
+				checkEqual(b, "bytes of the answers", len(conn.written), 2*4*windowCount)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*windowCount), "ns/message")
+		})
+	}
+}
+
 func readHeapBytes() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()

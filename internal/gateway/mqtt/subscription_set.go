@@ -11,7 +11,7 @@ import (
 // maxFilterCount limits a connection's wildcard subscriptions, each of which can have a cursor per shard.
 const maxFilterCount = 128
 
-// maxUnindexedCount saves a phone's connection the memory of a map.
+// maxUnindexedCount saves a phone's connection the memory of a map, for its subscriptions and for its receipts.
 const maxUnindexedCount = 8
 
 // subscriptionSet has a connection's subscriptions, and is the egress.Sink of those to topics.

@@ -10,7 +10,7 @@ const (
 	// freeIDBytes estimates what a removed subscription leaves in the tables of subscriptionSet, and receiptBytes one
 	// receipt.
 	freeIDBytes  = 80
-	receiptBytes = 64
+	receiptBytes = 96
 )
 
 // MeasureUsage implements gateway.Protocol. A closed connection keeps only its unresolved publishes.
@@ -22,7 +22,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 			int(c.subscriptions.memberCount)*gateway.CountMemberCursors(shardCount),
 		// The names and cursors are kept once here, and once at egress or in a save.
 		SubscriptionBytes: 2*int(c.subscriptions.savedBytes) +
-			len(c.subscriptions.freeIDs)*freeIDBytes + c.inbox.receipts.countBytes(),
+			len(c.subscriptions.freeIDs)*freeIDBytes + len(c.inbox.receipts.getList())*receiptBytes,
 		MessageBytes: c.inbox.countBufferedBytes(),
 	}
 	if c.client.aliases != nil {
