@@ -18,10 +18,13 @@ A released delivery's key in the session record is its topic's hash, which the n
 | Paho Python | 20.4 s | 1.3 s | 200 |
 | `mosquitto_sub`, MQTT 3.1.1 | 20.5 s | 1.5 s | 400, as before |
 
+A local link was slow too, which the serial second hid at first. libmosquitto leaves Nagle's algorithm on, so each of its PUBCOMPs waited 40 ms for a delayed TCP acknowledgment.
+The gateway now acknowledges at once while PUBRELs are queued: 200 deliveries to `mosquitto_sub` took 9.0 s before, 1.1 s with the shared round trips alone, and 0.04 s with both.
+
 | Attempt | Result |
 |---|---|
 | Rounds of one PUBREL per delivery. Not built | If the first copy of 1 has arrived and that of 2 has not, libmosquitto prints 1, 2, 1 and ends with a stale value |
-| Shared round trips from the sixth queued delivery on, without the serial second | 4 round trips for 100 deliveries. But `mosquitto_sub` got copies out of order even on a local link, where serial releases cost nothing |
+| Shared round trips from the sixth queued delivery on, without the serial second | 4 round trips for 100 deliveries. But `mosquitto_sub` got copies out of order even on a local link |
 | One order of first PUBRELs across topics | Each topic's last delivery then holds up all later ones, so topics with two messages each would take half of the old time. No order across topics is promised |
 
 The test had required that each copy directly follows its original, which takes one round trip per delivery by itself. It now checks the order of the first copies,

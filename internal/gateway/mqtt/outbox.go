@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -211,6 +212,16 @@ func (o *outbox) isOwnMessage(messageOrigin, publisher []byte) bool {
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
 func (o *outbox) hasOutputCapacity() bool {
 	return o.client.expiredToken == nil && o.window.hasCapacity() && o.client.CanDeliver(int(o.subscriptionCount))
+}
+
+// expediteAcknowledgments follows a read. Paho and libmosquitto leave Nagle's algorithm on, so they hold an answer
+// until TCP has acknowledged their previous packet. A delayed acknowledgment would limit a member's shard to one
+// message per 40 ms, and the serial releases of pubrelQueue too.
+func (o *outbox) expediteAcknowledgments() {
+	limits, w := &o.client.memberLimits, &o.window
+	if (limits.hasJoined && !limits.areRetriesDisabled && len(w.inFlight) > 0) || w.exactlyOnce.countDelayedPubrels() > 0 {
+		stream.AcknowledgeInput(o.client.Conn)
+	}
 }
 
 // hasRoom reports whether a delivery at any QoS can be written. If not, resumeDeliveries follows.

@@ -245,11 +245,3 @@ func (m *sharedMember) findQueueProgress() time.Duration {
 	}
 	return m.outbox.acknowledgedAt
 }
-
-// expediteAcknowledgments follows a read. Paho leaves Nagle's algorithm on, so it holds a PUBACK until TCP has
-// acknowledged its previous packet. A delayed acknowledgment would limit a shard to one message per 40 ms.
-func (o *outbox) expediteAcknowledgments() {
-	if o.client.memberLimits.hasJoined && !o.client.memberLimits.areRetriesDisabled && len(o.window.inFlight) > 0 {
-		stream.AcknowledgeInput(o.client.Conn)
-	}
-}
