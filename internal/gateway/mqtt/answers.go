@@ -8,18 +8,26 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+type ackState uint8
+
+const (
+	ackAwaitsOutcome ackState = iota
+	// ackDue is sent after the answers to the earlier publishes.
+	ackDue
+	// ackWithheld is never sent (delayed_close.go).
+	ackWithheld
+)
+
 // pendingAck is a PUBACK or a PUBREC.
 type pendingAck struct {
 	packetID uint16
 	qos      uint8
-	isDue    bool
+	state    ackState
 	// isNamed means that the client chose the publish's counter.
 	isNamed bool
 	// isRepetition means that the publish has the counter of an earlier connection.
 	isRepetition bool
 	isDuplicate  bool
-	// isWithheld means that the publish gets no answer (delayed_close.go).
-	isWithheld bool
 	// condition is nil for an unconditional publish. With isConflict, position is that of the retained message.
 	isConflict bool
 	condition  *wire.Position
@@ -45,18 +53,18 @@ func (s *Server) takeAck(request *packet.Publish) (ack *pendingAck) {
 	return ack
 }
 
-// queueAnswer takes an answer that is due, and sends it after those of the earlier publishes.
+// queueAnswer takes an answer that needs no outcome.
 func (i *inbox) queueAnswer(ack *pendingAck) {
-	ack.isDue = true
+	ack.state = max(ack.state, ackDue)
 	i.acks.Push(ack)
 	i.sendDueAcks()
 }
 
 func (i *inbox) sendDueAcks() {
 	s, acks := i.client.server, &i.acks
-	for acks.Len() > 0 && acks.Get(0).isDue && !i.client.IsClosed() {
+	for acks.Len() > 0 && acks.Get(0).state != ackAwaitsOutcome && !i.client.IsClosed() {
 		ack := acks.Pop()
-		if !ack.isWithheld {
+		if ack.state == ackDue {
 			i.sendAck(ack)
 		}
 		if ack.closeCause != nil {

@@ -31,7 +31,7 @@ type client struct {
 	subscriber egress.Subscriber
 	server     *Server
 	version    packet.Version
-	// The parts read these three states, and only the connection and its handshake change them.
+	// Every part may read these three states of the connection.
 	phase   phase
 	move    moveState
 	closing closingStage

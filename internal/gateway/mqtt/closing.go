@@ -159,21 +159,22 @@ func (c *connection) continueClosing() {
 
 // discardWill cancels the will at once. The gateway may die during the connection's last publishes.
 func (c *connection) discardWill() {
+	s := c.client.server
 	if !c.will.isDue() {
 		return
 	}
 	c.will.verdict = willCancelling
 	// A drain waits for the cancellation, even while the connection is neither open nor closing.
-	c.client.server.statistics.ClosingCount++
-	c.client.server.schedule(slowCancellationDelay, func() {
+	s.statistics.ClosingCount++
+	s.schedule(slowCancellationDelay, func() {
 		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
 		if c.will.verdict == willCancelling {
 			c.saveDisconnect(func() {})
 		}
 	})
-	c.will.cancel(c.client.server.clock.Now+outageTimeout, func() {
+	c.will.cancel(s.clock.Now+outageTimeout, func() {
 		c.will.verdict = willDiscarded
-		c.client.server.statistics.ClosingCount--
+		s.statistics.ClosingCount--
 		if c.client.IsClosed() {
 			c.client.Conn.Close()
 		}

@@ -45,7 +45,7 @@ func findCondition(request *packet.Publish) *wire.Position {
 
 // answerConflict handles an outcome with wire.StatusConditionFailed.
 func (i *inbox) answerConflict(ack *pendingAck, outcome *producer.Outcome) {
-	ack.isDue = true
+	ack.state = ackDue
 	ack.refusal = &packet.Error{Reason: packet.ReasonImplementationError, Detail: wire.DescribeConflict(outcome.Position)}
 	if !ack.isDuplicate {
 		ack.isConflict, ack.position = true, outcome.Position

@@ -25,7 +25,8 @@ import (
 //	pinner           keeps the cursors valid while the client is away           subscriptionSet
 //	requestQueue     answers SUBSCRIBE and UNSUBSCRIBE                          pinner
 //
-// A part uses only parts above it in this table. What it needs from the others is a small interface next to its type.
+// A part refers only to parts above it in this table. What it needs from the others is a small interface next to its
+// type, and the outbox advances each subscription through its resumeReads.
 // The parts are values, so that an idle client costs one allocation, and those of a delivery come first.
 type connection struct {
 	outbox        outbox

@@ -12,6 +12,9 @@ import (
 // authenticated from holding more.
 const maxConnectBytes = 128 << 10
 
+// pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
+const pipelinedReadDelay = 20 * time.Millisecond
+
 // packetHandler receives the packets of a decoder, which alias the driver's buffer. If a method returns false, the
 // packet has to wait: reads pause, whatever ends the wait calls ResumeProposals, and the packet is offered again.
 type packetHandler interface {
@@ -85,9 +88,6 @@ func (d *decoder) decode(data []byte, handler packetHandler) (consumedBytes int)
 
 // mayBePipelined reports whether the current packet may have been sent before the client could read its CONNACK.
 func (d *decoder) mayBePipelined() bool { return d.client.server.clock.Now < d.pipelinedUntil }
-
-// pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
-const pipelinedReadDelay = 20 * time.Millisecond
 
 // handlePackets stops at a packet that is incomplete or has to wait.
 func (d *decoder) handlePackets(data []byte, handler packetHandler) (consumedBytes int) {
@@ -169,7 +169,7 @@ func (s *Server) splitPackets(data []byte) iter.Seq[packet.Packet] {
 }
 
 const (
-	// skipIdleTimeout ends that search. It is within unlinkedReleaseTimeout.
+	// skipIdleTimeout without input ends inputSkipped. It is within unlinkedReleaseTimeout.
 	skipIdleTimeout = 5 * time.Millisecond
 	maxSkipDuration = releaseTimeout / 4
 	// maxSearchedBytes limits the input that a moving connection buffers behind a publish.

@@ -73,14 +73,14 @@ func (s *lookupSink) HandleResult(tag ingress.Tag, status wire.Status, position 
 // refuseWithoutLookup answers or withholds a publish that the gateway itself refuses, and saves nothing.
 func (i *inbox) refuseWithoutLookup(request *packet.Publish, ack *pendingAck, refusal *packet.Error) {
 	if !i.client.answersRefusals() {
-		ack.isDue, ack.isWithheld = true, true
+		ack.state = ackWithheld
 		i.withholdPublish(request.Topic, len(request.Payload), i.session.lastCounter, refusal)
 		i.reportReconnectLoop(request)
 		return
 	}
 	// A failure code frees the packet identifier, also that of a repeated QoS 2 publish.
 	i.receipts.remove(i.receipts.find(request.PacketID))
-	ack.isDue, ack.refusal = true, refusal
+	ack.state, ack.refusal = ackDue, refusal
 }
 
 // refusePublish takes a refusal of preparePublish. digest applies at QoS 2.
@@ -101,7 +101,7 @@ func (i *inbox) refusePublish(request *packet.Publish, ack *pendingAck, refusal 
 	topic := bytes.Clone(request.Topic)
 	refuse := func() {
 		i.receipts.remove(known)
-		ack.isDue, ack.refusal = true, ack.qualifyRefusal(refusal)
+		ack.state, ack.refusal = ackDue, ack.qualifyRefusal(refusal)
 		i.saveRefusal(ack, topic, digest, isForbidden)
 	}
 	lookup := i.buildLookupOfRequest(request, known)
@@ -118,7 +118,7 @@ func (i *inbox) refusePublish(request *packet.Publish, ack *pendingAck, refusal 
 		case i.client.IsClosed():
 			return
 		case answer.isAcknowledged():
-			ack.isDue, ack.position = true, answer.position
+			ack.state, ack.position = ackDue, answer.position
 		default:
 			refuse()
 		}

@@ -123,12 +123,12 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 		expirySeconds = math.MaxUint32
 	}
 	h.session.setExpiry(expirySeconds)
-	h.session.wasPersistent, h.isExpiryCapped = expirySeconds > 0,
-		h.session.expiry < time.Duration(expirySeconds)*time.Second
+	h.session.wasPersistent = expirySeconds > 0
+	h.isExpiryCapped = h.session.expiry < time.Duration(expirySeconds)*time.Second
 
 	positions, _ := properties.FindUser(propertyPositions)
-	h.client.sendsPositions, h.client.sendsDetails = string(positions) == "true",
-		properties.GetInteger(packet.RequestProblemInformation, 1) == 1
+	h.client.sendsPositions = string(positions) == "true"
+	h.client.sendsDetails = properties.GetInteger(packet.RequestProblemInformation, 1) == 1
 	h.client.receiveMaximum = uint16(min(properties.GetInteger(packet.ReceiveMaximum, maxInFlightCount), maxInFlightCount))
 	h.client.aliasMaximum = uint16(min(properties.GetInteger(packet.TopicAliasMaximum, 0), maxAliasCount))
 	limits, limitsErr := parseMemberLimits(properties, h.client.getKeepAlive())
@@ -210,12 +210,12 @@ func (h *handshake) admitWill(minDelay time.Duration, next func()) {
 // storeWill follows the claim of the session, so a later connection always finds the will. If that one
 // has cancelled it already, the creation conflicts.
 func (h *handshake) storeWill() {
-	content := h.willContent
+	s, content := h.client.server, h.willContent
 	if content == nil {
 		h.activate()
 		return
 	}
-	if h.client.server.clock.Now-h.session.writtenAt > leaseSlack {
+	if s.clock.Now-h.session.writtenAt > leaseSlack {
 		// After such a pause the record may have expired, and this will would publish that of the next session.
 		h.will.record = willAbsent
 		h.abort("store the will", wire.StatusTooOld)
@@ -224,10 +224,10 @@ func (h *handshake) storeWill() {
 	if h.client.version == packet.Version5 && (h.session.isPersistent() || h.client.sendsPositions) {
 		content.Headers = h.session.appendOriginHeader(content.Headers)
 	}
-	content.UnixMicro, content.Publisher = h.client.server.clock.UnixMicro, h.client.GetPublisher()
-	content.StartExpiry(h.client.server.clock.GetClusterTime(), h.client.server.gateway.Routes.GetFinalizedVersion())
+	content.UnixMicro, content.Publisher = s.clock.UnixMicro, h.client.GetPublisher()
+	content.StartExpiry(s.clock.GetClusterTime(), s.gateway.Routes.GetFinalizedVersion())
 	h.will.hold = h.client.requestHold(h.will.shard)
-	startedAt := h.client.server.clock.Now
+	startedAt := s.clock.Now
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.client.token), Owner: h.client.getRecordOwner(),
 		TimeToLiveMillis: uint64(h.will.getTimeToLive().Milliseconds()), Hold: h.will.hold.getID(),
@@ -239,17 +239,17 @@ func (h *handshake) storeWill() {
 		Session: h.client.BindProducer(xxhash.Sum64String(h.clientID)),
 	}
 	command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
-	h.client.server.proposeRecord(h.will.shard, command, func(answer result) {
+	s.proposeRecord(h.will.shard, command, func(answer result) {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
-		if !answer.isAcknowledged() && !answer.hasUnansweredCopy {
-			h.will.record = willAbsent
-		}
 		if answer.isAcknowledged() {
 			h.will.hold.recordWrite(startedAt)
 			h.activate()
-		} else {
-			h.abort("store the will", answer.status)
+			return
 		}
+		if !answer.hasUnansweredCopy {
+			h.will.record = willAbsent
+		}
+		h.abort("store the will", answer.status)
 	})
 }
 
@@ -279,8 +279,8 @@ func (h *handshake) accept() {
 	if h.isIDAssigned {
 		properties = properties.AddBytes(packet.AssignedClientID, []byte(h.clientID))
 	}
-	h.client.sendAnswer(&packet.Answer{Type: packet.TypeConnack, SessionPresent: h.kept == continueSession,
-		Properties: properties}, "", stream.Normal)
+	connack := packet.Answer{Type: packet.TypeConnack, SessionPresent: h.kept == continueSession, Properties: properties}
+	h.client.sendAnswer(&connack, "", stream.Normal)
 	h.session.confirmation.connackBytes = uint16(h.client.writtenBytes)
 	h.changePhase(phaseConnecting, phaseConnected)
 	s.statistics.ConnectionCount++

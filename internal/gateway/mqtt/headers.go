@@ -49,7 +49,7 @@ var propertyHeaders = [...]struct {
 	{packet.CorrelationData, "$correlation_data"},
 }
 
-func (s *Server) getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
+func getPublishFlags(request *packet.Publish) (flags wire.PublishFlags) {
 	if request.Retain {
 		flags |= wire.PublishRetain
 	}

@@ -128,9 +128,7 @@ func (i *inbox) handlePublish(request *packet.Publish, bodyBytes int) (isHandled
 	if i.mustWaitForTopic(request) || !i.client.AdmitPublish(request.Topic, bodyBytes) {
 		return false, nil
 	}
-	message := producer.Request{
-		Topic: request.Topic, Payload: request.Payload, Flags: i.client.server.getPublishFlags(request),
-	}
+	message := producer.Request{Topic: request.Topic, Payload: request.Payload, Flags: getPublishFlags(request)}
 	target, refusal := i.preparePublish(request, &message)
 	if refusal != nil && request.QoS == 0 {
 		return true, i.refuseAtQoS0(refusal)
@@ -275,7 +273,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		i.removeRepetition(outcome.Request.Topic)
 	}
 	if outcome.Kind == producer.Acknowledged {
-		ack.isDue, ack.position = true, outcome.Position
+		ack.state, ack.position = ackDue, outcome.Position
 		return
 	}
 	if outcome.Status == wire.StatusConditionFailed {
@@ -283,7 +281,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		return
 	}
 	if errors.Is(outcome.Err, errWithheld) {
-		ack.isDue, ack.isWithheld = true, true
+		ack.state = ackWithheld
 		return
 	}
 	cause := cmp.Or(string(outcome.Detail), outcome.Status.String())
@@ -295,7 +293,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 	case ack.isNamed && ack.isDuplicate && outcome.Status == wire.StatusUnknown && i.named.isFirstAttemptAnswered:
 		// The shard has stored a later counter, so no repetition can succeed, and a close would make the client repeat for
 		// ever.
-		ack.isDue, ack.refusal = true, packet.NewError(packet.ReasonImplementationError,
+		ack.state, ack.refusal = ackDue, packet.NewError(packet.ReasonImplementationError,
 			"counter %d is below a stored one of the topic, and was not stored in the last %s",
 			outcome.Request.Counter, wire.MaxRetryAge)
 		return
@@ -311,7 +309,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		}
 	case isTransientReason(failure.Reason):
 	case i.client.version < packet.Version5:
-		ack.isDue, ack.isWithheld = true, true
+		ack.state = ackWithheld
 		i.withholdPublish(outcome.Request.Topic, len(outcome.Request.Payload), outcome.Request.Counter, failure)
 		return
 	default:
@@ -319,7 +317,7 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		if ack.qos == 1 || ack.isNamed {
 			failure = ack.qualifyRefusal(failure)
 		}
-		ack.isDue, ack.refusal = true, failure
+		ack.state, ack.refusal = ackDue, failure
 		i.saveRefusal(ack, outcome.Request.Topic, computeOutcomeDigest(ack, &outcome.Request), false)
 		return
 	}

@@ -42,8 +42,8 @@ func (i *inbox) admitLatePublishes() bool {
 		return false
 	}
 	byteCount := int64(i.closer.measureClosedBytes())
-	if pool := (fairshare.Pool{Capacity: s.gateway.GetBufferCapacity() / lateCapacityDivisor,
-		Used: s.lateBytes}); !pool.Admits(0, byteCount) {
+	pool := fairshare.Pool{Capacity: s.gateway.GetBufferCapacity() / lateCapacityDivisor, Used: s.lateBytes}
+	if !pool.Admits(0, byteCount) {
 		return false
 	}
 	s.lateBytes += byteCount

@@ -1,9 +1,7 @@
 package mqtt
 
 import (
-	"bytes"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -51,6 +49,14 @@ func (p *publisher) hasUnresolved(topic []byte) bool {
 	return p != nil && p.producer.HasUnresolved(topic)
 }
 
+// countBufferedBytes accepts a nil receiver.
+func (p *publisher) countBufferedBytes() int {
+	if p == nil {
+		return 0
+	}
+	return p.producer.CountBufferedBytes()
+}
+
 // isFull accepts a nil receiver.
 func (p *publisher) isFull() bool { return p != nil && p.producer.IsFull() }
 
@@ -69,22 +75,21 @@ func (i *inbox) sendAttempts() {
 }
 
 func (p *publisher) sendAttempts() {
-	s := p.inbox.client.server
+	i, s := p.inbox, p.inbox.client.server
 	p.isSending = true
 	var attempt wire.Publish
 	// An attempt can be refused at once, which starts a save. TakeAttempt can itself end a publish, so intake
 	// is read after it.
-	for p.inbox.awaitedSaveCount == 0 && p.producer.TakeAttempt(s.clock.Now, &attempt) &&
-		p.inbox.intake != intakeAbandoned {
-		if p.inbox.delayedClose.withholdsPublish(attempt.Topic, attempt.Counter) {
+	for i.awaitedSaveCount == 0 && p.producer.TakeAttempt(s.clock.Now, &attempt) && i.intake != intakeAbandoned {
+		if i.delayedClose.withholdsPublish(attempt.Topic, attempt.Counter) {
 			p.producer.Abandon(s.clock.Now, attempt.Counter, errWithheld)
 			continue
 		}
 		// A result is resolved permanently only once the client has seen it, which only the client knows.
-		if p == p.inbox.named {
+		if p == i.named {
 			attempt.LowestCounter = 0
 		} else {
-			attempt.LowestCounter = min(attempt.LowestCounter, p.inbox.receipts.getLowestCounter())
+			attempt.LowestCounter = min(attempt.LowestCounter, i.receipts.getLowestCounter())
 			if attempt.Counter <= p.lastLookupCounter {
 				attempt.RetryAgeMillis = wire.LookupRetryAgeMillis
 			}
@@ -92,7 +97,7 @@ func (p *publisher) sendAttempts() {
 		tag := ingress.Tag{Counter: attempt.Counter, Attempt: attempt.Attempt}
 		publish := ingress.Publish{
 			Producer: p.id, PublishHeader: attempt.PublishHeader,
-			Topic: attempt.Topic, Publisher: p.inbox.client.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
+			Topic: attempt.Topic, Publisher: i.client.GetPublisher(), Headers: attempt.Headers, Payload: attempt.Payload,
 		}
 		if p.needsWillCheck(attempt.Topic) {
 			p.forwardAfterWillCheck(tag, publish)
@@ -103,7 +108,7 @@ func (p *publisher) sendAttempts() {
 	p.isSending = false
 	if deadline := p.producer.GetDeadline(); deadline < p.timerAt {
 		p.timerAt = deadline
-		s.timers.Add(deadline, p.inbox.client.bindWeakly(func(owner *connection) { owner.inbox.handlePublisherTimers() }))
+		s.timers.Add(deadline, i.client.bindWeakly(func(owner *connection) { owner.inbox.handlePublisherTimers() }))
 	}
 }
 
@@ -194,78 +199,4 @@ func (i *inbox) abandonPublishes() {
 	}
 	i.client.UpdateUsage()
 	i.reportOutcomes()
-}
-
-// A will fences only the session's own producer: a client may repeat the
-// counters of its producer_id on its next connection. Any other attempt on the will's topic directly follows a read
-// that has found the will pending.
-
-// uncheckedAttempt waits for that read.
-type uncheckedAttempt struct {
-	tag     ingress.Tag
-	publish ingress.Publish
-	takenAt time.Duration
-}
-
-// needsWillCheck reports whether an attempt on topic has to wait for the read, or behind one that does.
-func (p *publisher) needsWillCheck(topic []byte) bool {
-	if !bytes.Equal(topic, p.inbox.will.topic) {
-		return false
-	}
-	// After the timeout, the will may have been published so long ago that its shard has forgotten the fence.
-	mayHaveLapsed := p.inbox.will.hold != nil &&
-		p.inbox.client.server.clock.Now-p.inbox.will.hold.getConfirmedAt() >= wire.HolderTimeout
-	isFenced := p == p.inbox.own && !mayHaveLapsed
-	return len(p.unchecked) > 0 || (p.inbox.will.isDue() && !isFenced)
-}
-
-// forwardAfterWillCheck copies publish.
-func (p *publisher) forwardAfterWillCheck(tag ingress.Tag, publish ingress.Publish) {
-	publish.Topic, publish.Headers, publish.Payload = p.inbox.will.topic, slices.Clone(publish.Headers),
-		bytes.Clone(publish.Payload)
-	p.unchecked = append(p.unchecked, uncheckedAttempt{tag, publish, p.inbox.client.server.clock.Now})
-	if len(p.unchecked) == 1 {
-		p.readWill(true)
-	}
-}
-
-// readWill repeats a read whose answer may have waited through a pause, but only once, so that a starved gateway still
-// publishes.
-func (p *publisher) readWill(canRepeat bool) {
-	s := p.inbox.client.server
-	pausedTime := s.clock.PausedTime
-	s.proposeRecord(p.inbox.will.shard,
-		wire.RecordCommand{Operation: wire.RecordGet, Key: formatWillKey(p.inbox.client.token)}, func(answer result) {
-			switch {
-			case answer.isAcknowledged() && len(answer.value) == 0 && !p.inbox.will.isDiscarded():
-				p.unchecked = nil
-				p.inbox.will.handleEnd()
-				p.inbox.abandonPublishes()
-			case answer.isAcknowledged() && s.clock.PausedTime > pausedTime && canRepeat:
-				p.readWill(false)
-			default:
-				p.finishWillCheck(answer.status)
-			}
-		})
-}
-
-// finishWillCheck forwards the attempts, or fails them as the will's shard, which is their own, has failed the read.
-func (p *publisher) finishWillCheck(status wire.Status) {
-	attempts := p.unchecked
-	// No new attempt may pass those that remain.
-	p.unchecked, p.isSending = nil, true
-	for _, next := range attempts {
-		switch {
-		case p.inbox.intake == intakeAbandoned || !p.hasUnresolved(p.inbox.will.topic):
-		case status == wire.StatusAcknowledged:
-			next.publish.TransitAge = p.inbox.client.server.clock.Now - next.takenAt
-			p.forward(next.tag, &next.publish)
-		case status == wire.StatusUnavailable:
-			p.HandleResult(next.tag, status, wire.Position{}, nil)
-		default:
-			p.HandleResult(next.tag, wire.StatusBusy, wire.Position{}, nil)
-		}
-	}
-	p.isSending = false
-	p.inbox.sendAttempts()
 }

@@ -39,24 +39,24 @@ func (w *will) getRenewedLease() time.Duration {
 }
 
 func (w *will) scheduleRenewal() {
-	if w.isPending() && w.hold == nil && !w.session.client.IsClosed() {
-		w.session.client.server.schedulePeriodic(w.getRenewalInterval(),
-			w.session.client.bindWeakly(func(owner *connection) { owner.will.renew() }))
+	if c := w.session.client; w.isPending() && w.hold == nil && !c.IsClosed() {
+		c.server.schedulePeriodic(w.getRenewalInterval(), c.bindWeakly(func(owner *connection) { owner.will.renew() }))
 	}
 }
 
 func (w *will) renew() {
-	if w.session.client.IsClosed() || w.isDiscarded() {
+	c := w.session.client
+	if c.IsClosed() || w.isDiscarded() {
 		return
 	}
 	if w.hold == nil {
-		w.hold = w.session.client.requestHold(w.shard)
+		w.hold = c.requestHold(w.shard)
 	}
 	renewal := willRenewal{
-		server: w.session.client.server, shard: w.shard, token: w.session.client.token, timeToLive: w.getTimeToLive(),
-		hold: w.hold.getID(), isObsolete: w.session.client.IsClosed,
+		server: c.server, shard: w.shard, token: c.token, timeToLive: w.getTimeToLive(),
+		hold: w.hold.getID(), isObsolete: c.IsClosed,
 	}
-	startedAt := w.session.client.server.clock.Now
+	startedAt := c.server.clock.Now
 	renewal.send(w.version, func(answer result) {
 		switch {
 		case answer.isAcknowledged():
@@ -66,7 +66,7 @@ func (w *will) renew() {
 		case answer.status == wire.StatusConflict:
 			w.handleEnd()
 		default:
-			w.session.client.server.schedule(maxRetryDelay, w.renew)
+			c.server.schedule(maxRetryDelay, w.renew)
 		}
 	})
 }

@@ -53,13 +53,10 @@ type Server struct {
 	// maxPacketBytes limits a client's packet after its CONNECT.
 	maxPacketBytes int
 
-	// taskJob runs tasks.
-	taskJob stream.Job
-	tasks   fifo.Queue[func()]
-	timers  timer.Queue[func()]
-	// searchJob runs searches, which has at most one for each throttled connection and each expired token.
-	searchJob stream.Job
-	searches  fifo.Queue[func()]
+	timers timer.Queue[func()]
+	// searches has at most one task for each throttled connection and each expired token. A search can take
+	// milliseconds, and those of many connections fall due together, so they have a lower class than the other tasks.
+	tasks, searches taskQueue
 	// connections is indexed by token, from the CONNECT until the session has been released and no publish is unresolved.
 	connections map[uint64]*connection
 	notices     noticeSink
@@ -97,8 +94,8 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 		clockDeadlines: make(map[string]time.Duration), batches: batcher{open: make(map[wire.ShardID]*recordBatch)},
 	}
-	s.taskJob = stream.Job{Class: stream.Handshake, RunStep: s.runNextTask}
-	s.searchJob = stream.Job{Class: stream.CatchUp, RunStep: s.runNextSearch}
+	s.tasks.job = stream.Job{Class: stream.Handshake, RunStep: s.tasks.runNext}
+	s.searches.job = stream.Job{Class: stream.CatchUp, RunStep: s.searches.runNext}
 	return s
 }
 
@@ -122,16 +119,28 @@ func (s *Server) Poll() time.Duration {
 	return deadline
 }
 
-func (s *Server) runNextTask() (hasMoreWork bool) {
-	s.tasks.Pop()()
-	return s.tasks.Len() > 0
+// taskQueue runs functions as the steps of a job.
+type taskQueue struct {
+	job     stream.Job
+	waiting fifo.Queue[func()]
 }
+
+func (q *taskQueue) runNext() (hasMoreWork bool) {
+	q.waiting.Pop()()
+	return q.waiting.Len() > 0
+}
+
+func (s *Server) addTask(q *taskQueue, task func()) {
+	q.waiting.Push(task)
+	s.gateway.Network.Schedule(&q.job)
+}
+
+func (s *Server) scheduleSearch(search func()) { s.addTask(&s.searches, search) }
 
 // schedule runs task after delay, and never inside the call of another tier.
 func (s *Server) schedule(delay time.Duration, task func()) {
 	if delay <= 0 {
-		s.tasks.Push(task)
-		s.gateway.Network.Schedule(&s.taskJob)
+		s.addTask(&s.tasks, task)
 	} else {
 		s.timers.Add(s.clock.Now+delay, task)
 	}
@@ -146,15 +155,3 @@ func (s *Server) schedulePeriodic(interval time.Duration, task func()) {
 
 // drawID returns a random value that is not zero.
 func (s *Server) drawID() uint64 { return s.random.Uint64() | 1 }
-
-func (s *Server) scheduleSearch(search func()) {
-	s.searches.Push(search)
-	s.gateway.Network.Schedule(&s.searchJob)
-}
-
-// runNextSearch is the step of a job, since a search can take milliseconds, and those of many connections fall due
-// together.
-func (s *Server) runNextSearch() (hasMoreWork bool) {
-	s.searches.Pop()()
-	return s.searches.Len() > 0
-}

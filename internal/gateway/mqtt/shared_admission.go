@@ -24,12 +24,11 @@ func (m *sharedMember) startPatternCheck() {
 	if !filter.HasCost(pattern) {
 		return
 	}
-	check, request := &patternCheck{member: m}, wire.SubscribeFilter{
-		Start: wire.StartNext, Partition: wire.AllShards, Filter: []byte(pattern),
-	}
+	c, check := m.outbox.client, &patternCheck{member: m}
+	request := wire.SubscribeFilter{Start: wire.StartNext, Partition: wire.AllShards, Filter: []byte(pattern)}
 	// At the node's limit of feeds, the member goes without a check.
-	if check.feed, _ = m.outbox.client.server.gateway.Filters.Subscribe(check,
-		string(m.outbox.client.AppendPrincipal(nil)), &request); check.feed != nil {
+	check.feed, _ = c.server.gateway.Filters.Subscribe(check, string(c.AppendPrincipal(nil)), &request)
+	if check.feed != nil {
 		m.patternCheck = check
 	}
 }

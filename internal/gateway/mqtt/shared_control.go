@@ -37,8 +37,8 @@ type memberLimits struct {
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
 func parseMemberLimits(properties packet.Properties, keepAlive time.Duration) (_ memberLimits, err error) {
-	timeout, maxAttemptCount := min(max(keepAlive, wire.DefaultGroupTimeout), wire.MaxGroupTimeout),
-		wire.DefaultMaxAttemptCount
+	timeout := min(max(keepAlive, wire.DefaultGroupTimeout), wire.MaxGroupTimeout)
+	maxAttemptCount := wire.DefaultMaxAttemptCount
 	if text, found := properties.FindUser(propertyGroupTimeout); found {
 		if timeout, err = time.ParseDuration(string(text)); err != nil {
 			return memberLimits{},

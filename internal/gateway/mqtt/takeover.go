@@ -272,10 +272,9 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 		// A delayed will is due when its session ends (MQTT-3.1.2-8).
 		due, delayed = slices.Concat(delayed, due), nil
 	}
-	keptCount := min(len(delayed), maxEarlierWillCount)
-	h.will.earlier, h.will.replacesEarlier = delayed[len(delayed)-keptCount:], h.will.replacesEarlier ||
-		keptCount < len(delayed)
-	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:len(delayed)-keptCount]), false, next) })
+	excessCount := max(len(delayed)-maxEarlierWillCount, 0)
+	h.will.earlier, h.will.replacesEarlier = delayed[excessCount:], h.will.replacesEarlier || excessCount > 0
+	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:excessCount]), false, next) })
 }
 
 // cancelEarlierWills is the last step before the CONNACK.

@@ -6,7 +6,7 @@ import "github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 // rate limit, the deliveries stop, and the input that has arrived by then is handled in order. A refresh in that input
 // ends this state. Otherwise the connection closes after it.
 
-// expiredToken is the state of a connection from DeferExpiry until a refresh.
+// expiredToken is the state of a connection from deferExpiry until a refresh.
 type expiredToken struct {
 	cause *packet.Error
 	// arrivedBytes is the unhandled part of the input that preceded the expiry. It is valid once isMeasured is set.

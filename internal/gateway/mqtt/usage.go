@@ -51,14 +51,6 @@ func (c *connection) measureClosedBytes() int {
 		usage.SubscriptionCount*closedSubscriptionBytes + len(c.outbox.window.inFlight)*trackedDeliveryBytes
 }
 
-// countBufferedBytes accepts a nil receiver.
-func (p *publisher) countBufferedBytes() int {
-	if p == nil {
-		return 0
-	}
-	return p.producer.CountBufferedBytes()
-}
-
 // GetProducerID implements gateway.Protocol.
 func (c *connection) GetProducerID() uint64 { return c.session.producer }
 

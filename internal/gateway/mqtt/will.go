@@ -130,8 +130,7 @@ func (w *will) parseWill(request *packet.Publish) (*wire.Content, *packet.Error)
 	w.record, w.topic = willPending, bytes.Clone(request.Topic)
 	w.shard = w.session.client.server.gateway.Ingress.FindShard(request.Topic)
 	w.delay = time.Duration(request.Properties.GetInteger(packet.WillDelay, 0)) * time.Second
-	return &wire.Content{Flags: w.session.client.server.getPublishFlags(request), Headers: headers,
-		Payload: bytes.Clone(request.Payload)}, nil
+	return &wire.Content{Flags: getPublishFlags(request), Headers: headers, Payload: bytes.Clone(request.Payload)}, nil
 }
 
 // checkPermission returns nil unless the connection has a will that its current token does not permit.
@@ -185,9 +184,8 @@ type willRenewal struct {
 func (r willRenewal) send(version wire.RecordVersion, done func(answer result)) {
 	command := wire.RecordCommand{
 		Operation: wire.RecordRenew, Key: formatWillKey(r.token), Expected: version,
-		TimeToLiveMillis: uint64(r.timeToLive.Milliseconds()),
+		TimeToLiveMillis: uint64(r.timeToLive.Milliseconds()), Hold: r.hold,
 	}
-	command.Hold = r.hold
 	r.server.proposeRecord(r.shard, command, func(answer result) {
 		if answer.status == wire.StatusConflict && len(answer.value) > 0 && (r.isObsolete == nil || !r.isObsolete()) {
 			r.send(answer.getVersion(), done)
@@ -236,22 +234,20 @@ func (w *will) buildWillDeletion() wire.RecordCommand {
 
 // settle ends or schedules the will of a closed connection.
 func (w *will) settle(done func()) {
+	c, s := w.session.client, w.session.client.server
 	switch {
 	case !w.isDue() || w.session.ownership == recordUnclaimed || w.session.ownership == recordTaken:
 		done()
 	case w.isRefused():
-		w.cancel(w.session.client.server.clock.Now+w.getLease(), done)
+		w.cancel(s.clock.Now+w.getLease(), done)
 	default:
 		scheduled := scheduledWill{
-			willReference: willReference{w.session.client.token, w.shard},
-			scheduledAt:   w.session.client.server.clock.Now, postponedDelay: w.getPostponedDelay(),
+			willReference: willReference{c.token, w.shard}, scheduledAt: s.clock.Now, postponedDelay: w.getPostponedDelay(),
 		}
-		if w.session.client.server.isInStorm() {
+		if s.isInStorm() {
 			w.delay = scheduled.postponedDelay
 		}
-		renewal := willRenewal{
-			server: w.session.client.server, shard: w.shard, token: w.session.client.token, timeToLive: w.getDelay(),
-		}
+		renewal := willRenewal{server: s, shard: w.shard, token: c.token, timeToLive: w.getDelay()}
 		renewal.send(w.version, func(answer result) {
 			if renewal.timeToLive > 0 {
 				w.record = willDelayed
@@ -261,11 +257,11 @@ func (w *will) settle(done func()) {
 			w.isUnsettled = answer.isOutage()
 			if answer.isAcknowledged() && scheduled.postponedDelay > renewal.timeToLive {
 				scheduled.version, scheduled.delay = answer.getVersion(), renewal.timeToLive
-				w.session.client.server.watchScheduledWill(scheduled)
+				s.watchScheduledWill(scheduled)
 			}
 			if !w.isPending() && w.isCreatedOnce {
 				// The published will has left an empty record, which only a late copy of its creation needs.
-				w.session.client.server.proposeRecord(w.shard, w.buildWillDeletion(), func(result) {})
+				s.proposeRecord(w.shard, w.buildWillDeletion(), func(result) {})
 			}
 			done()
 		})
