@@ -111,6 +111,7 @@ type Gateway struct {
 	disconnections   disconnectionLog
 
 	pacer      clientPacer
+	linger     lingerMeter
 	mover      mover
 	statistics Statistics
 }
@@ -149,6 +150,7 @@ func (g *Gateway) Poll() time.Duration {
 	for range g.yielded.Len() {
 		g.yielded.Pop().resumeReads(pausedToYield)
 	}
+	g.linger.recordWait(g.Clock.Now, g.Clock.ClientReads.Wait+g.Clock.DeliveryWrites.Wait)
 	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
 	g.evictClients()

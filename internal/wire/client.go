@@ -136,13 +136,15 @@ type Pong struct {
 	// IsIsolated and ClusterTime replace those fields of the Welcome.
 	IsIsolated  bool
 	ClusterTime clustertime.Time
+	// LingerMicros asks the client to space its writes of publishes while earlier ones are unanswered.
+	LingerMicros uint16
 }
 
 // Append appends the frame.
 func (f *Pong) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypePong)
 	buffer = AppendBool(AppendUint16(AppendUint32(buffer, f.ClockMillis), f.WriteIntervalMillis), f.IsIsolated)
-	return EndFrame(AppendClusterTime(buffer, f.ClusterTime), start)
+	return EndFrame(AppendUint16(AppendClusterTime(buffer, f.ClusterTime), f.LingerMicros), start)
 }
 
 // Decode parses the frame's body.
@@ -154,6 +156,9 @@ func (f *Pong) Decode(body []byte) error {
 	}
 	f.IsIsolated = r.HasMore() && r.ReadBool()
 	f.ClusterTime = r.ReadClusterTime()
+	if r.HasMore() {
+		f.LingerMicros = r.ReadUint16()
+	}
 	return r.Finish("pong frame")
 }
 

@@ -142,8 +142,11 @@ func (s *Scheduler) dequeue(class stream.Class) *Flow {
 	}
 	flow := s.queues[class].flows.Pop()
 	flow.queueMask &^= 1 << class
-	if class == stream.SparseDelivery {
+	switch class {
+	case stream.SparseDelivery:
 		s.clock.SparseWrites.RecordPop(s.clock.GetRunningTime(), s.queues[class].flows.Len())
+	case stream.Delivery:
+		s.clock.DeliveryWrites.RecordPop(s.clock.GetRunningTime(), s.queues[class].flows.Len())
 	}
 	return flow
 }

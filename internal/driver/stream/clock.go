@@ -33,8 +33,8 @@ type Clock struct {
 	FailoverPauseEndedAt time.Duration
 	// LongPauseEndedAt is the ResumedAt of the latest pause of at least MinLongPause, or 0.
 	LongPauseEndedAt time.Duration
-	// ClientReads and SparseWrites measure the wait of ready sockets for the driver, in running time.
-	ClientReads, SparseWrites WaitMeter
+	// These measure the wait of ready sockets for the driver, in running time.
+	ClientReads, SparseWrites, DeliveryWrites WaitMeter
 	// HandshakeBacklogAt is the latest time at which a client had waited over a second for its handshake, or 0.
 	HandshakeBacklogAt time.Duration
 }

@@ -43,8 +43,8 @@ type connection struct {
 	nameBytes int
 	// acceptsMergedGaps and usesSaveFlags are those fields of the wire.Hello.
 	acceptsMergedGaps, usesSaveFlags bool
-	// writeIntervalMillis is that field of the last wire.Pong.
-	writeIntervalMillis uint16
+	// writeIntervalMillis and lingerMicros are those fields of the last wire.Pong.
+	writeIntervalMillis, lingerMicros uint16
 	// readCount counts the unanswered reads.
 	readCount uint16
 	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
@@ -260,9 +260,11 @@ func (c *connection) getWriteIntervalMillis() uint16 {
 	return uint16(c.GetWriteInterval().Milliseconds())
 }
 
+func (c *connection) getLingerMicros() uint16 { return uint16(c.GetLinger().Microseconds()) }
+
 // announceWriteInterval is usually called beside another frame, whose packet the announcement shares.
 func (c *connection) announceWriteInterval() {
-	if c.writeIntervalMillis != c.getWriteIntervalMillis() {
+	if c.writeIntervalMillis != c.getWriteIntervalMillis() || c.lingerMicros != c.getLingerMicros() {
 		c.SendHeartbeat()
 	}
 }
@@ -270,10 +272,10 @@ func (c *connection) announceWriteInterval() {
 // SendHeartbeat implements gateway.Protocol.
 func (c *connection) SendHeartbeat() {
 	c.lastPongAt = c.gateway.Clock.Now
-	c.writeIntervalMillis = c.getWriteIntervalMillis()
+	c.writeIntervalMillis, c.lingerMicros = c.getWriteIntervalMillis(), c.getLingerMicros()
 	pong := wire.Pong{
 		ClockMillis: c.getClockMillis(), WriteIntervalMillis: c.writeIntervalMillis, IsIsolated: c.gateway.IsIsolated(),
-		ClusterTime: c.gateway.Clock.GetClusterTime(),
+		ClusterTime: c.gateway.Clock.GetClusterTime(), LingerMicros: c.lingerMicros,
 	}
 	c.Conn.Commit(pong.Append(c.Conn.Buffer(0)), stream.Deferred)
 }

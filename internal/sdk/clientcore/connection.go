@@ -196,6 +196,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		c.recordIsolation(now, pong.IsIsolated)
 		if c.core.ingress == c {
 			c.core.producer.SetWriteInterval(now, time.Duration(pong.WriteIntervalMillis)*time.Millisecond)
+			c.core.producer.SetLinger(time.Duration(pong.LingerMicros) * time.Microsecond)
 		}
 	case wire.TypeWelcome:
 		return c.handleWelcome(now, body)

@@ -45,9 +45,9 @@ type attemptWindow struct {
 	latency, minLatency time.Duration
 	// nextBatchAt is 0 unless the next batch has to wait.
 	nextBatchAt time.Duration
-	// writeInterval is the gateway's. batchCost is what has been added since the last batch.
-	writeInterval time.Duration
-	batchCost     int64
+	// writeInterval and linger are the gateway's. batchCost is what has been added since the last batch.
+	writeInterval, linger time.Duration
+	batchCost             int64
 }
 
 func (w *attemptWindow) getSize() int64 {
@@ -78,7 +78,9 @@ func (w *attemptWindow) endBatch(now time.Duration, hasBacklog bool) {
 	if w.writeInterval > 0 {
 		w.nextBatchAt = now + timer.AddJitter(w.writeInterval, uint64(now))
 	} else if interval := w.latency / batchesPerLatency; interval >= minBatchInterval {
-		w.nextBatchAt = now + min(interval, maxBatchInterval)
+		w.nextBatchAt = now + min(max(interval, w.linger), maxBatchInterval)
+	} else if w.linger > 0 {
+		w.nextBatchAt = now + w.linger
 	}
 }
 
@@ -95,7 +97,7 @@ func (w *attemptWindow) releaseAttempts(entry *publish) {
 
 func (w *attemptWindow) resetConnectionState() {
 	w.readCost = w.sentCost
-	w.latency, w.minLatency, w.nextBatchAt, w.writeInterval = 0, 0, 0, 0
+	w.latency, w.minLatency, w.nextBatchAt, w.writeInterval, w.linger = 0, 0, 0, 0, 0
 }
 
 func (w *attemptWindow) recordAcknowledgment(now time.Duration, entry *publish) {
@@ -144,3 +146,7 @@ func (p *Producer) SetWriteInterval(now, interval time.Duration) {
 		w.endBatch(now, p.ready.head != nil)
 	}
 }
+
+// SetLinger takes the shortest time between batches for which a busy gateway asks, or 0. It delays no publish of a
+// producer whose earlier attempts are all answered.
+func (p *Producer) SetLinger(linger time.Duration) { p.window.linger = linger }

@@ -112,3 +112,27 @@ func TestBatchWaitsOnlyWhileAttemptsAreUnanswered(t *testing.T) {
 	h.addPublishes(t, "c")
 	h.expectAttempts(t, 1)
 }
+
+func TestLingerSpacesBatchesOnlyWhileAttemptsAreUnanswered(t *testing.T) {
+	const linger = 750 * time.Microsecond
+	h := newHarness(t, Config{IsRemote: true})
+	h.SetLinger(linger)
+	for range 2 {
+		h.addPublishes(t, "a")
+		h.answerAttempt(h.expectAttempts(t, 1)[0], wire.StatusAcknowledged)
+	}
+	h.addPublishes(t, "a")
+	h.expectAttempts(t, 1)
+	h.addPublishes(t, "a", "b")
+	h.expectAttempts(t, 0)
+	h.now += linger
+	if deadline := h.GetDeadline(); deadline != h.now {
+		t.Fatalf("GetDeadline() = %s, expected %s", deadline, h.now)
+	}
+	h.expectAttempts(t, 2)
+
+	h.HandleDisconnect()
+	h.expectAttempts(t, 3)
+	h.addPublishes(t, "c")
+	h.expectAttempts(t, 1)
+}
