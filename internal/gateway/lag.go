@@ -87,8 +87,10 @@ func (c *Client) listSubscriptions(topic string, maxTopicCount int) []Subscripti
 	g, subscriber := c.gateway, source.GetSubscriber()
 	list := source.AppendBacklogs(g.subscriptionList[:0])
 	addTopic := func(s *egress.Subscription) {
-		messageCount, oldestUnixMicro := s.MeasureLag()
-		list = append(list, SubscriptionInfo{Filter: s.GetTopic(), LagMillis: g.ComputeLagMillis(oldestUnixMicro), PendingCount: messageCount})
+		messageCount, oldestUnixMicro := g.Egress.MeasureLag(s)
+		list = append(list, SubscriptionInfo{
+			Filter: string(g.Egress.GetTopicName(s)), LagMillis: g.ComputeLagMillis(oldestUnixMicro), PendingCount: messageCount,
+		})
 	}
 	lagging := subscriber.FindOldestLagging()
 	if lagging != nil {
@@ -98,7 +100,7 @@ func (c *Client) listSubscriptions(topic string, maxTopicCount int) []Subscripti
 		if maxTopicCount == 0 {
 			break
 		}
-		if s != lagging && (topic == "" || s.GetTopic() == topic) {
+		if s != lagging && (topic == "" || string(g.Egress.GetTopicName(s)) == topic) {
 			addTopic(s)
 			maxTopicCount--
 		}

@@ -36,10 +36,10 @@ func (e *Egress) scheduleSubscriber(subscriber *Subscriber) {
 // continues and delivers all new messages in one write, so a topic that falls behind gets cheaper.
 func (e *Egress) scheduleSweep(t *topic) {
 	if t.isSweeping {
-		t.needsAnotherSweep = t.needsAnotherSweep || int(t.sweepCount) < len(t.subscriptions)
+		t.needsAnotherSweep = t.needsAnotherSweep || t.sweepCount < t.subscriptionCount
 		return
 	}
-	t.isSweeping, t.sweepCount = true, int32(len(t.subscriptions))
+	t.isSweeping, t.sweepCount = true, t.subscriptionCount
 	t.referenceCount++
 	e.bulk.sweeps.Push(sweep{topic: t, startedAt: e.clock.Now})
 	e.network.Schedule(&e.bulk.sweepJob)
@@ -51,21 +51,21 @@ func (e *Egress) visitTopic(t *topic) {
 		e.scheduleSweep(t)
 		return
 	}
-	for _, s := range t.subscriptions {
-		e.visitSubscription(s)
+	for _, index := range e.topics.listSubscriptions(t) {
+		e.visitSubscription(e.getSubscription(index))
 	}
 }
 
 func (e *Egress) visitSubscription(s *Subscription) {
-	switch {
-	case s.subscriber.isRemoved:
-	case s.lag == nil:
+	switch t, lag := e.getTopic(s), e.lags.load(s.lag); {
+	case e.getSubscriber(s).isRemoved:
+	case lag == nil:
 		if e.advanceCursor(s) != progressCaughtUp {
 			e.beginLag(s)
 		}
-	case s.lag.fetch != nil && s.topic.isOpen && !s.cursor.Before(s.topic.head) && s.isConfirmed:
+	case lag.fetch != nil && t.isOpen && !s.cursor.Before(t.head) && s.isConfirmed:
 		// The feed has made its fetch unnecessary.
-		e.leaveFetch(s.lag)
+		e.leaveFetch(lag)
 	}
 }
 
@@ -73,10 +73,10 @@ func (e *Egress) visitSubscription(s *Subscription) {
 func (e *Egress) runSweepStep() (hasMoreWork bool) {
 	current := e.bulk.sweeps.Pop()
 	t := current.topic
-	t.sweepCount = min(t.sweepCount, int32(len(t.subscriptions)))
+	t.sweepCount = min(t.sweepCount, t.subscriptionCount)
 	if t.sweepCount > 0 {
 		t.sweepCount--
-		e.visitSubscription(t.subscriptions[t.sweepCount])
+		e.visitSubscription(e.getTopicSubscription(t, t.sweepCount))
 	}
 	if t.sweepCount > 0 {
 		e.bulk.sweeps.Push(current)

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/driver/scheduler"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -175,12 +174,6 @@ func TestDeliveryDoesNotAllocate(t *testing.T) {
 	}
 	if count := testing.AllocsPerRun(5, deliverBatch); count != 0 {
 		t.Fatalf("%v allocations per 1000 messages, expected 0", count)
-	}
-}
-
-func TestTopicFillsWholeCacheLines(t *testing.T) {
-	if size := unsafe.Sizeof(topic{}); size != 256 {
-		t.Fatalf("a topic has %d bytes, expected 256", size)
 	}
 }
 

@@ -165,11 +165,11 @@ func (h *history) isLeased(cursor wire.Position, now time.Duration) bool {
 	return now < h.leaseEndsAt && cursor.Epoch == h.leaseStart.Epoch && cursor.Sequence >= h.leaseStart.Sequence
 }
 
-func (t *topic) ensureHistory() *history {
-	if t.history == nil {
-		t.history = new(history)
+func (e *Egress) ensureHistory(t *topic) *history {
+	if t.history == 0 {
+		t.history = e.topics.histories.allocate(new(history))
 	}
-	return t.history
+	return e.topics.histories.load(t.history)
 }
 
 // findPage returns a shared page that has the message after cursor, or nil.
@@ -195,7 +195,7 @@ func (h *history) addPage(c *cache, p *page) {
 
 // recordMessage caches the live message after previousHead.
 func (e *Egress) recordMessage(t *topic, previousHead wire.Position, content []byte) {
-	recent := &t.ensureHistory().recent
+	recent := &e.ensureHistory(t).recent
 	if recent.start.Epoch != previousHead.Epoch || recent.start.Sequence+uint64(recent.addresses.Len()) != previousHead.Sequence {
 		*recent = messageRun{start: previousHead}
 	}
@@ -208,30 +208,31 @@ func (e *Egress) recordMessage(t *topic, previousHead wire.Position, content []b
 
 // findMessage returns the message after a subscription's cursor, if the cache has it.
 func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
-	h, staleAt := s.topic.history, e.clock.Now-wire.CacheLease
+	h, lag := e.topics.histories.load(e.getTopic(s).history), e.lags.load(s.lag)
+	staleAt := e.clock.Now - wire.CacheLease
 	if h != nil && h.isLeased(s.cursor, e.clock.Now) {
 		staleAt = neverStale
 	}
-	if s.lag != nil && s.lag.page != nil {
+	if lag != nil && lag.page != nil {
 		// A page that has waited only for its turn is used at any age, or an overloaded node would deliver none.
 		pageStaleAt := staleAt
-		if s.subscriber.resumedAt <= s.lag.page.fetchedAt {
+		if e.getSubscriber(s).resumedAt <= lag.page.fetchedAt {
 			pageStaleAt = neverStale
 		}
-		if content, found = s.lag.page.findMessage(&e.cache, s.cursor, pageStaleAt); found {
+		if content, found = lag.page.findMessage(&e.cache, s.cursor, pageStaleAt); found {
 			return content, true
 		}
-		s.lag.page = nil
+		lag.page = nil
 	}
 	if h == nil {
 		return nil, false
 	}
-	if content, found = h.recent.findMessage(&e.cache, s.cursor, staleAt); found || s.lag == nil {
+	if content, found = h.recent.findMessage(&e.cache, s.cursor, staleAt); found || lag == nil {
 		return content, found
 	}
-	s.lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now)
-	if s.lag.page == nil {
+	lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now)
+	if lag.page == nil {
 		return nil, false
 	}
-	return s.lag.page.findMessage(&e.cache, s.cursor, neverStale)
+	return lag.page.findMessage(&e.cache, s.cursor, neverStale)
 }

@@ -27,7 +27,7 @@ const (
 
 // advanceCursor confirms a subscription if it can, and delivers from the cache for one turn.
 func (e *Egress) advanceCursor(s *Subscription) progress {
-	t := s.topic
+	t := e.getTopic(s)
 	if s.cursor.IsZero() && s.start == wire.StartEarliest && e.routes.MayHaveArchives(t.shard, wire.GetGeneration(t.head)) {
 		// The first page moves the cursor to the oldest stored message, and confirms the subscription there.
 		s.cursor = wire.Position{Epoch: wire.MakeEpoch(wire.FirstGeneration, 0)}
@@ -43,21 +43,21 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 			}
 		}
 	}
-	if s.subscriber.SkipsToNewest {
-		skipToNewest(s)
+	if e.getSubscriber(s).SkipsToNewest {
+		e.skipToNewest(s)
 	}
 	for turnBytes := 0; turnBytes < maxTurnBytes; {
 		content, found := e.findMessage(s)
 		if !found {
-			if needsFetch(s) {
+			if e.needsFetch(s) {
 				return progressNeedsFetch
 			}
 			return progressCaughtUp
 		}
-		confirmSubscription(s)
+		e.confirmSubscription(s)
 		if !e.deliverMessage(s, content) {
-			if s.lag != nil {
-				s.lag.oldestUnixMicro = wire.ReadTimestamp(content)
+			if lag := e.lags.load(s.lag); lag != nil {
+				lag.oldestUnixMicro = wire.ReadTimestamp(content)
 			}
 			break
 		}
@@ -69,7 +69,7 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 // resolveStart sets the cursor from an open feed. A start at a retained message is confirmed only
 // once that message has been found, so that its expiry is no gap.
 func (e *Egress) resolveStart(s *Subscription) {
-	newest := s.topic.getNewestPosition()
+	newest := e.GetNewestPosition(s)
 	if s.cursor.IsZero() {
 		s.cursor = newest
 		switch {
@@ -78,31 +78,31 @@ func (e *Egress) resolveStart(s *Subscription) {
 		case s.start != wire.StartLatest:
 		case newest.Sequence > 0:
 			s.cursor.Sequence--
-		case e.routes.MayHaveArchives(s.topic.shard, wire.GetGeneration(newest)):
+		case e.routes.MayHaveArchives(e.getTopic(s).shard, wire.GetGeneration(newest)):
 			s.cursor = wire.BeforeLatestArchived
 		}
 	}
 	if s.cursor == newest || s.start == wire.StartAfter && s.cursor.Before(newest) {
-		confirmSubscription(s)
+		e.confirmSubscription(s)
 	}
 }
 
-func skipToNewest(s *Subscription) {
-	newest := s.topic.getNewestPosition()
+func (e *Egress) skipToNewest(s *Subscription) {
+	newest := e.GetNewestPosition(s)
 	if s.isConfirmed && s.cursor.Epoch == newest.Epoch && s.cursor.Sequence < newest.Sequence {
 		s.cursor.Sequence = newest.Sequence - 1
 	}
 }
 
-func confirmSubscription(s *Subscription) {
+func (e *Egress) confirmSubscription(s *Subscription) {
 	if !s.isConfirmed {
 		s.isConfirmed = true
-		s.subscriber.Sink.ConfirmSubscription(s)
+		e.getSubscriber(s).Sink.ConfirmSubscription(s)
 	}
 }
 
-func needsFetch(s *Subscription) bool {
-	t := s.topic
+func (e *Egress) needsFetch(s *Subscription) bool {
+	t := e.getTopic(s)
 	switch {
 	case s.cursor.IsZero():
 		return t.isLeaderless && s.start == wire.StartEarliest
@@ -121,8 +121,8 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 	case s.cursor != p.after:
 		return true
 	case p.isBeyondHead:
-		detail := fmt.Sprintf("position %s is after the last message of topic %q", s.cursor, s.topic.name)
-		s.subscriber.Sink.FailSubscription(s, wire.StatusInvalid, detail)
+		detail := fmt.Sprintf("position %s is after the last message of topic %q", s.cursor, e.GetTopicName(s))
+		e.getSubscriber(s).Sink.FailSubscription(s, wire.StatusInvalid, detail)
 		e.removeSubscription(s)
 		return false
 	case !s.isConfirmed && s.start != wire.StartAfter && !p.hasSkippedSurvivor:
@@ -131,17 +131,18 @@ func (e *Egress) applyPage(s *Subscription, p *page) bool {
 		// That marker is no position of the topic, so the client must not get it.
 		s.cursor.Sequence = 0
 	}
-	confirmSubscription(s)
+	e.confirmSubscription(s)
 	s.isAtReplicaHead = p.isEmpty()
 	if p.start.Before(s.cursor) {
-		invariant.Panicf("topic %q: a page that starts at %s would move the cursor back from %s", s.topic.name, p.start, s.cursor)
+		invariant.Panicf("topic %q: a page that starts at %s would move the cursor back from %s",
+			e.GetTopicName(s), p.start, s.cursor)
 	}
 	if s.cursor != p.start {
 		s.cursor = p.start
 		if p.gapReason != wire.GapRestart {
 			e.statistics.GapCount++
 		}
-		s.subscriber.Sink.ReportGap(s, p.gapReason)
+		e.getSubscriber(s).Sink.ReportGap(s, p.gapReason)
 	}
 	return true
 }

@@ -63,7 +63,13 @@ type Egress struct {
 	random  *rand.Rand
 	logger  *slog.Logger
 
-	topics  topicTable
+	topics topicTable
+	// subscriptions has those that are not embedded in their topics.
+	subscriptions slab[Subscription]
+	// subscribers has those with a subscription.
+	subscribers slab[*Subscriber]
+	lags        slab[*lagState]
+
 	cache   cache
 	sources sourceTable
 	fetches fetchTable
@@ -73,7 +79,6 @@ type Egress struct {
 	removing fifo.Queue[*Subscriber]
 
 	principalBuffer []byte
-	nameBuffer      []byte
 	receivedCount   uint64
 	// upcoming is the scratch space of prefetchTopics.
 	upcoming []*topic
@@ -112,7 +117,8 @@ func (e *Egress) CountMessages() uint64 { return e.receivedCount }
 // GetStatistics returns the current counters.
 func (e *Egress) GetStatistics() Statistics {
 	statistics := e.statistics
-	statistics.TopicCount, statistics.RelayedTopicCount = len(e.topics.byName), len(e.relays.topics)
+	statistics.TopicCount, statistics.RelayedTopicCount = e.topics.openCount, len(e.relays.topics)
+	statistics.LaggingCount = e.lags.count
 	return statistics
 }
 
@@ -139,10 +145,4 @@ func (e *Egress) Poll() time.Duration {
 		return e.clock.Now
 	}
 	return min(e.sources.getDeadline(), e.relays.getDeadline(), e.fetches.deferred.GetDeadline(), e.cache.getDeadline())
-}
-
-// borrowName returns a topic's name as bytes that are valid until the next call.
-func (e *Egress) borrowName(t *topic) []byte {
-	e.nameBuffer = append(e.nameBuffer[:0], t.name...)
-	return e.nameBuffer
 }

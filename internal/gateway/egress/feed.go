@@ -2,7 +2,6 @@ package egress
 
 import (
 	"time"
-	"unique"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -20,29 +19,31 @@ func (e *Egress) openFeedAtBroker(t *topic, after wire.Position) {
 
 func (e *Egress) openFeed(t *topic, source link.Session, after wire.Position) {
 	e.closeFeed(t)
-	e.topics.assignFeed(t)
-	t.source = unique.Make(source)
-	frame := wire.OpenFeed{Feed: t.feed, After: after, Direct: t.mustOpenDirectly(), Topic: e.borrowName(t), Principal: e.borrowPrincipal(t)}
-	frameType := t.selectFrameType(wire.TypeOpenFeed, wire.TypeOpenRelayFeed)
-	source.Commit(frame.AppendAs(source.Buffer(len(t.name)+len(frame.Principal)), frameType), stream.Immediate)
+	e.topics.assignFeed(t, source)
+	frame := wire.OpenFeed{
+		Feed: t.feed, After: after, Direct: e.mustOpenDirectly(t), Topic: e.topics.getName(t),
+		Principal: e.borrowPrincipal(t),
+	}
+	frameType := e.selectFrameType(t, wire.TypeOpenFeed, wire.TypeOpenRelayFeed)
+	source.Commit(frame.AppendAs(source.Buffer(len(frame.Topic)+len(frame.Principal)), frameType), stream.Immediate)
 }
 
 func (e *Egress) closeFeed(t *topic) {
-	if t.getSource() != nil && !t.getSource().IsClosed() {
-		frame := wire.CloseFeed{Topic: e.borrowName(t)}
-		frameType := t.selectFrameType(wire.TypeCloseFeed, wire.TypeCloseRelayFeed)
-		t.getSource().Commit(frame.AppendAs(t.getSource().Buffer(len(t.name)), frameType), stream.Immediate)
+	if source := e.topics.getSource(t); source != nil && !source.IsClosed() {
+		frame := wire.CloseFeed{Topic: e.topics.getName(t)}
+		frameType := e.selectFrameType(t, wire.TypeCloseFeed, wire.TypeCloseRelayFeed)
+		source.Commit(frame.AppendAs(source.Buffer(len(frame.Topic)), frameType), stream.Immediate)
 	}
 	e.forgetFeed(t)
 }
 
 // forgetFeed records that the source has ended the feed.
 func (e *Egress) forgetFeed(t *topic) {
-	if t.isOpen && t.relay != nil {
+	if t.isOpen && t.relay != 0 {
 		e.noteRelayOutage(t)
 	}
-	t.feed, t.isOpen = uint64(t.getSlot()), false
-	t.source = unique.Handle[link.Session]{}
+	t.isOpen = false
+	e.topics.unassignFeed(t)
 }
 
 func (e *Egress) handleFeedOpened(peer link.Session, body []byte) error {
@@ -65,7 +66,7 @@ func (e *Egress) handleFeedOpened(peer link.Session, body []byte) error {
 	if hasJumped {
 		t.head = opened.Cursor
 	}
-	if t.relay != nil {
+	if t.relay != 0 {
 		e.resumeRelay(t, hasJumped)
 	}
 	e.visitTopic(t)
@@ -92,7 +93,7 @@ func (e *Egress) handleFeedClosed(peer link.Session, body []byte) error {
 }
 
 func (e *Egress) retryFeed(t *topic, failedSource link.Session) {
-	if t.hasParent() {
+	if e.hasParent(t) {
 		e.leaveParent(t)
 	} else {
 		e.noteRefusal(t.shard, failedSource)
@@ -108,7 +109,8 @@ func (e *Egress) handleFeedMessage(peer link.Session, body []byte) error {
 	switch {
 	case t == nil:
 	case !t.isOpen || message.Sequence != t.sourceSequence+1:
-		e.logger.Warn("feed out of sequence", "topic", t.name, "source", peer.GetInfo().Name, "sequence", message.Sequence, "expected", t.sourceSequence+1)
+		e.logger.Warn("feed out of sequence", "topic", string(e.topics.getName(t)), "source", peer.GetInfo().Name,
+			"sequence", message.Sequence, "expected", t.sourceSequence+1)
 		e.closeFeed(t)
 		e.retryFeed(t, peer)
 	default:
@@ -133,7 +135,7 @@ func (e *Egress) sampleMessage(t *topic, encodedContent []byte) {
 func (e *Egress) distributeMessage(t *topic, content []byte) {
 	previousHead := t.head
 	t.head.Sequence++
-	if t.relay != nil {
+	if t.relay != 0 {
 		e.relayMessage(t, content)
 	}
 	if t.isHot() {
@@ -141,8 +143,9 @@ func (e *Egress) distributeMessage(t *topic, content []byte) {
 		e.scheduleSweep(t)
 		return
 	}
-	for _, s := range t.subscriptions {
-		if s.lag != nil || s.cursor == previousHead && s.isConfirmed && e.deliverMessage(s, content) {
+	for _, index := range e.topics.listSubscriptions(t) {
+		s := e.getSubscription(index)
+		if s.lag != 0 || (s.cursor == previousHead && s.isConfirmed && e.deliverMessage(s, content)) {
 			continue
 		}
 		if s.cursor.Before(t.head) {
@@ -151,14 +154,14 @@ func (e *Egress) distributeMessage(t *topic, content []byte) {
 	}
 	if t.laggingCount > 0 {
 		e.recordMessage(t, previousHead, content)
-	} else if t.history != nil && !t.isSweeping {
-		t.history = nil
+	} else if t.history != 0 && !t.isSweeping {
+		e.topics.histories.release(&t.history)
 	}
 }
 
 // deliverMessage passes the message after the cursor, and reports whether the sink took it.
 func (e *Egress) deliverMessage(s *Subscription, content []byte) bool {
-	subscriber := s.subscriber
+	subscriber := e.getSubscriber(s)
 	if subscriber.isBlocked || !subscriber.Sink.DeliverMessage(s, s.cursor.Sequence+1, content) {
 		subscriber.isBlocked = true
 		return false

@@ -63,9 +63,11 @@ func TestFeedsMoveToTheFirstCommitPointAndEnd(t *testing.T) {
 func expectNoState(t *testing.T, e *Egress) {
 	t.Helper()
 	s := e.GetStatistics()
-	usedSlotCount := len(e.topics.blocks)*topicsPerBlock - len(e.topics.freeSlots)
+	usedSlotCount := e.topics.count + e.subscriptions.count + e.subscribers.count + e.topics.spilledNames.count +
+		e.topics.histories.count + e.topics.spilledSubscriptions.count + e.topics.relays.count +
+		e.topics.sources.count + len(e.topics.byHash)
 	if s.TopicCount|s.HotTopicCount|s.SubscriptionCount|s.LaggingCount|s.RelayedTopicCount|usedSlotCount|len(e.fetches.byKey) != 0 {
-		t.Fatalf("%d topic slots, %d fetches and statistics %+v, expected no state", usedSlotCount, len(e.fetches.byKey), s)
+		t.Fatalf("%d slots, %d fetches and statistics %+v, expected no state", usedSlotCount, len(e.fetches.byKey), s)
 	}
 }
 
@@ -141,7 +143,7 @@ func TestRandomOperations(t *testing.T) {
 				case choice < 40:
 					f.addSubscription(sink, step, topic, wire.Start(random.IntN(4)), random.Uint64N(f.heads[topic]+1))
 				case choice < 50 && len(sink.subscriptions) > 0:
-					id := sink.subscriptions[random.IntN(len(sink.subscriptions))].id
+					id := sink.node.getSubscription(sink.subscriptions[random.IntN(len(sink.subscriptions))]).id
 					f.RunOn(sink.node.Process, func() { sink.node.Unsubscribe(&sink.Subscriber, id) })
 				case choice < 65:
 					f.grantCredit(sink, random.IntN(300)-100)

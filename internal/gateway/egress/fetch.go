@@ -84,7 +84,7 @@ func (table *fetchTable) takeOutstanding(index int) *fetch {
 
 func (e *Egress) joinFetch(lag *lagState) {
 	table, s := &e.fetches, lag.subscription
-	key := fetchKey{topic: s.topic, after: s.cursor}
+	key := fetchKey{topic: e.getTopic(s), after: s.cursor}
 	f := table.byKey[key]
 	if f == nil {
 		f = &fetch{fetchKey: key, plan: lag.plan}
@@ -99,8 +99,8 @@ func (e *Egress) joinFetch(lag *lagState) {
 	f.waiters.pushBack(lag)
 	lag.fetch = f
 	if lag.failureCount == 0 {
-		lag.costBytes = int32(estimateFetchBytes(s.topic, s.cursor))
-		s.subscriber.fetchingBytes += lag.costBytes
+		lag.costBytes = int32(estimateFetchBytes(e.getTopic(s), s.cursor))
+		lag.subscriber.fetchingBytes += lag.costBytes
 	}
 }
 
@@ -149,7 +149,7 @@ func (e *Egress) sendFetch(f *fetch) {
 	e.statistics.FetchCount++
 	frame := wire.Fetch{
 		Request: f.request, After: f.after, MaxBytes: uint32(f.plan.limitBytes), AcceptLoss: f.acceptsLoss,
-		Topic: e.borrowName(f.topic),
+		Topic: e.topics.getName(f.topic),
 	}
 	peer.Commit(frame.Append(peer.Buffer(len(frame.Topic))), stream.Immediate)
 }
@@ -176,7 +176,7 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 		e.bulk.finishedFetches.Push(f)
 		e.network.Schedule(&e.bulk.catchUpJob)
 		if outcome != nil && outcome.addresses.Len() > 0 {
-			h := f.topic.ensureHistory()
+			h := e.ensureHistory(f.topic)
 			h.addPage(&e.cache, outcome)
 			h.renewLease(outcome.start, outcome.start != outcome.after, outcome.fetchedAt)
 		}

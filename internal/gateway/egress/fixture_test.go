@@ -188,7 +188,8 @@ func (s *checkingSink) ConfirmSubscription(subscription *Subscription) {
 
 func (s *checkingSink) DeliverMessage(subscription *Subscription, sequence uint64, content []byte) bool {
 	cursor, isConfirmed := s.cursors[subscription.GetID()]
-	if expected := makeContent(subscription.GetTopic(), cursor+1); !isConfirmed || sequence != cursor+1 || string(content) != string(expected) {
+	expected := makeContent(string(s.node.GetTopicName(subscription)), cursor+1)
+	if !isConfirmed || sequence != cursor+1 || string(content) != string(expected) {
 		s.test.Fatalf("message %d is %q, expected %q after a confirmation (%t)", sequence, content, expected, isConfirmed)
 	}
 	if s.credit == 0 {
@@ -244,8 +245,9 @@ func (f *fixture) waitUntilCaughtUp(timeout time.Duration, sinks ...*checkingSin
 	f.test.Helper()
 	f.WaitUntil(timeout, "every subscription at its head", func() bool {
 		for _, sink := range sinks {
-			for _, s := range sink.subscriptions {
-				if cursor, isConfirmed := sink.cursors[s.id]; !isConfirmed || cursor != f.heads[s.topic.name] {
+			for s := range sink.ListSubscriptions() {
+				cursor, isConfirmed := sink.cursors[s.id]
+				if !isConfirmed || cursor != f.heads[string(sink.node.GetTopicName(s))] {
 					return false
 				}
 			}

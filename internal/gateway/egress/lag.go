@@ -10,6 +10,7 @@ const maxSubscriberFetchBytes = 4 << 20
 // if it has one, and otherwise in its Subscriber's runnable list.
 type lagState struct {
 	subscription   *Subscription
+	subscriber     *Subscriber
 	previous, next *lagState
 	fetch          *fetch
 	page           *page
@@ -65,37 +66,39 @@ func (l *lagList) link(previous, next *lagState) {
 }
 
 func (e *Egress) beginLag(s *Subscription) {
-	s.lag = &lagState{subscription: s, oldestUnixMicro: e.clock.UnixMicro, plan: firstPagePlan}
-	s.topic.laggingCount++
-	e.statistics.LaggingCount++
-	e.queueTurn(s.lag)
-	e.scheduleSubscriber(s.subscriber)
+	lag := &lagState{
+		subscription: s, subscriber: e.getSubscriber(s), oldestUnixMicro: e.clock.UnixMicro, plan: firstPagePlan,
+	}
+	s.lag = e.lags.allocate(lag)
+	e.getTopic(s).laggingCount++
+	e.queueTurn(lag)
+	e.scheduleSubscriber(lag.subscriber)
 }
 
 // queueTurn puts a subscription behind all others of its Subscriber.
 func (e *Egress) queueTurn(lag *lagState) {
 	e.lastTurn++
 	lag.turn, lag.cursorAtTurn = e.lastTurn, lag.subscription.cursor
-	lag.subscription.subscriber.runnable.pushBack(lag)
+	lag.subscriber.runnable.pushBack(lag)
 }
 
 func (e *Egress) endLag(s *Subscription) {
-	if s.lag.fetch != nil {
-		e.leaveFetch(s.lag)
+	lag := e.lags.load(s.lag)
+	if lag.fetch != nil {
+		e.leaveFetch(lag)
 	}
-	s.subscriber.runnable.remove(s.lag)
-	s.lag = nil
-	e.statistics.LaggingCount--
-	t := s.topic
+	lag.subscriber.runnable.remove(lag)
+	e.lags.release(&s.lag)
+	t := e.getTopic(s)
 	t.laggingCount--
 	if t.laggingCount == 0 && !t.isHot() && !t.isSweeping {
-		t.history = nil
+		e.topics.histories.release(&t.history)
 	}
 }
 
 // leaveFetch makes a waiter runnable. It keeps its turn, so that its page is read before it is evicted.
 func (e *Egress) leaveFetch(lag *lagState) {
-	subscriber := lag.subscription.subscriber
+	subscriber := lag.subscriber
 	subscriber.fetchingBytes -= lag.costBytes
 	lag.fetch.waiters.remove(lag)
 	lag.fetch, lag.costBytes = nil, 0
@@ -146,7 +149,7 @@ func (e *Egress) finishWaiter(f *fetch) {
 	if f.plan.floorBytes >= lag.plan.floorBytes {
 		lag.plan = f.plan
 	}
-	if s := lag.subscription; !s.subscriber.isRemoved && e.applyPage(s, f.page) {
+	if !lag.subscriber.isRemoved && e.applyPage(lag.subscription, f.page) {
 		lag.page = f.page
 	}
 }

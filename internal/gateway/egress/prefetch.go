@@ -2,20 +2,21 @@ package egress
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
-	// maxPrefetchSubscriptionCount covers the usual topic. A larger one pays for its writes, not for misses.
-	maxPrefetchSubscriptionCount = 4
+	// topicPrefetchBytes covers what a live message needs of a topic.
+	topicPrefetchBytes = unsafe.Offsetof(topic{}.shardIndex)
 	// subscriberPrefetchBytes covers a Subscriber and the first fields of the session that embeds it.
 	subscriberPrefetchBytes = 128
 )
 
-// prefetchTopics is the link.Prefetcher of feed messages. It loads their topics, then the subscriptions
-// that are not inline, and then the subscribers.
+// prefetchTopics is the link.Prefetcher of feed messages. It loads their topics, then the subscriptions that are not
+// embedded, and then the subscribers. A topic whose list has spilled pays for its writes, not for misses.
 func (e *Egress) prefetchTopics(stage int, frames []wire.RawFrame) (hasNextStage bool) {
 	if stage == 0 {
 		e.upcoming = e.upcoming[:0]
@@ -23,22 +24,26 @@ func (e *Egress) prefetchTopics(stage int, frames []wire.RawFrame) (hasNextStage
 			if frame.Type != wire.TypeFeedMessage || len(frame.Body) < 4 {
 				continue
 			}
-			if t := e.topics.findSlot(binary.LittleEndian.Uint32(frame.Body)); t != nil {
-				prefetch.Value(t)
-				e.upcoming = append(e.upcoming, t)
+			if index := slot[topic](binary.LittleEndian.Uint32(frame.Body)); e.topics.contains(index) {
+				prefetch.Prefix(e.topics.get(index), topicPrefetchBytes)
+				e.upcoming = append(e.upcoming, e.topics.get(index))
 			}
 		}
 		return len(e.upcoming) > 0
 	}
 	for _, t := range e.upcoming {
-		for _, s := range t.subscriptions[:min(len(t.subscriptions), maxPrefetchSubscriptionCount)] {
-			switch isInline := s == &t.inlineSubscriptions[0] || s == &t.inlineSubscriptions[1]; {
-			case stage == 1 && !isInline:
-				prefetch.Value(s)
-			case stage == 2:
-				prefetch.Prefix(s.subscriber, subscriberPrefetchBytes)
+		if t.subscriptionCount > inlineSubscriptionCount {
+			continue
+		}
+		for _, index := range t.inlineSubscriptions[:t.subscriptionCount] {
+			switch isEmbedded := index&embeddedSlotFlag != 0; {
+			case stage == 1 && !isEmbedded:
+				prefetch.Value(e.subscriptions.get(index))
+				hasNextStage = true
+			case (stage == 1) == isEmbedded:
+				prefetch.Prefix(e.getSubscriber(e.getSubscription(index)), subscriberPrefetchBytes)
 			}
 		}
 	}
-	return stage < 2
+	return hasNextStage
 }

@@ -2,7 +2,6 @@ package egress
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -10,10 +9,10 @@ import (
 // borrowPrincipal returns who is charged if a feed creates its topic's record, as bytes that are valid until
 // the next call. A feed that was open before is charged to nobody, so no broker refuses to continue it.
 func (e *Egress) borrowPrincipal(t *topic) []byte {
-	if !t.head.IsZero() || len(t.subscriptions) == 0 {
+	if !t.head.IsZero() || t.subscriptionCount == 0 {
 		return nil
 	}
-	e.principalBuffer = t.subscriptions[0].subscriber.Sink.AppendPrincipal(e.principalBuffer[:0])
+	e.principalBuffer = e.getSubscriber(e.getTopicSubscription(t, 0)).Sink.AppendPrincipal(e.principalBuffer[:0])
 	return e.principalBuffer
 }
 
@@ -21,17 +20,18 @@ func (e *Egress) borrowPrincipal(t *topic) []byte {
 func (e *Egress) refuseSubscriptions(t *topic, closed *wire.FeedClosed) {
 	t.referenceCount++
 	defer e.topics.releaseReference(t)
-	for _, s := range slices.Backward(t.subscriptions) {
-		e.principalBuffer = s.subscriber.Sink.AppendPrincipal(e.principalBuffer[:0])
+	for index := t.subscriptionCount - 1; index >= 0; index-- {
+		s := e.getTopicSubscription(t, index)
+		e.principalBuffer = e.getSubscriber(s).Sink.AppendPrincipal(e.principalBuffer[:0])
 		if !bytes.Equal(e.principalBuffer, closed.Principal) {
 			continue
 		}
-		if !s.subscriber.isRemoved {
-			s.subscriber.Sink.FailSubscription(s, closed.Refusal, closed.Detail)
+		if !e.getSubscriber(s).isRemoved {
+			e.getSubscriber(s).Sink.FailSubscription(s, closed.Refusal, closed.Detail)
 		}
 		e.removeSubscription(s)
 	}
-	if t.name != "" {
+	if !t.isClosed() {
 		e.openFeedAtBroker(t, t.head)
 	}
 }

@@ -57,13 +57,16 @@ func (table *relayTable) getDeadline() time.Duration {
 	return table.checkAt
 }
 
-func (t *topic) hasChildren() bool { return t.relay != nil && len(t.relay.children) > 0 }
+// getRelay returns nil for a topic outside of a relay tree.
+func (e *Egress) getRelay(t *topic) *relayState { return e.topics.relays.load(t.relay) }
 
-func (t *topic) hasParent() bool { return t.relay != nil && t.relay.parent != 0 }
+func (e *Egress) hasChildren(t *topic) bool { return t.relay != 0 && len(e.getRelay(t).children) > 0 }
+
+func (e *Egress) hasParent(t *topic) bool { return t.relay != 0 && e.getRelay(t).parent != 0 }
 
 // selectFrameType returns relayType if the source is a relay.
-func (t *topic) selectFrameType(brokerType, relayType wire.Type) wire.Type {
-	if t.hasParent() {
+func (e *Egress) selectFrameType(t *topic, brokerType, relayType wire.Type) wire.Type {
+	if e.hasParent(t) {
 		return relayType
 	}
 	return brokerType
@@ -77,21 +80,21 @@ func (r *relayState) iterateChildren(yield func(link.Session) bool) {
 	}
 }
 
-func (t *topic) mustOpenDirectly() bool {
-	return t.hasChildren() || t.relay != nil && t.relay.redirectionCount > maxRedirectionCount
+func (e *Egress) mustOpenDirectly(t *topic) bool {
+	return e.hasChildren(t) || (t.relay != 0 && e.getRelay(t).redirectionCount > maxRedirectionCount)
 }
 
 func (e *Egress) ensureRelayState(t *topic) *relayState {
-	if t.relay == nil {
-		t.relay = new(relayState)
+	if t.relay == 0 {
+		t.relay = e.topics.relays.allocate(new(relayState))
 		t.referenceCount++
 		e.relays.topics = append(e.relays.topics, t)
 	}
-	return t.relay
+	return e.getRelay(t)
 }
 
 func (e *Egress) noteRelayOutage(t *topic) {
-	t.relay.waitingSince = e.clock.Now
+	e.getRelay(t).waitingSince = e.clock.Now
 	e.relays.checkAt = min(e.relays.checkAt, e.clock.Now+relayTimeout)
 }
 
@@ -101,7 +104,7 @@ func (e *Egress) followRedirection(t *topic, parent wire.NodeID, address string)
 	if parent == relay.failedParent || parent == e.links.GetSelf().ID {
 		relay.redirectionCount = maxRedirectionCount + 1
 	}
-	if t.mustOpenDirectly() {
+	if e.mustOpenDirectly(t) {
 		e.leaveParent(t)
 		return
 	}
@@ -112,17 +115,18 @@ func (e *Egress) followRedirection(t *topic, parent wire.NodeID, address string)
 
 func (e *Egress) leaveParent(t *topic) {
 	e.closeFeed(t)
-	t.relay.failedParent, t.relay.parent = t.relay.parent, 0
+	relay := e.getRelay(t)
+	relay.failedParent, relay.parent = relay.parent, 0
 	e.openFeedAtBroker(t, t.head)
 }
 
 func (e *Egress) checkParent(t *topic) {
-	relay := t.relay
-	switch peer := e.links.GetPeer(relay.parent); {
-	case t.getSource() == nil && peer != nil:
+	relay := e.getRelay(t)
+	switch peer, source := e.links.GetPeer(relay.parent), e.topics.getSource(t); {
+	case source == nil && peer != nil:
 		e.openFeed(t, peer, t.head)
-	case t.getSource() == nil && e.clock.Now-relay.waitingSince >= relayTimeout, t.getSource() != nil && t.getSource().IsClosed():
-		e.logger.Debug("relay lost", "topic", t.name, "relay_id", relay.parent)
+	case source == nil && e.clock.Now-relay.waitingSince >= relayTimeout, source != nil && source.IsClosed():
+		e.logger.Debug("relay lost", "topic", string(e.topics.getName(t)), "relay_id", relay.parent)
 		e.leaveParent(t)
 		return
 	}
@@ -136,18 +140,18 @@ func (e *Egress) checkRelays() {
 	}
 	checkAt := now + parentRenewalInterval
 	table.topics = slices.DeleteFunc(table.topics, func(t *topic) bool {
-		relay := t.relay
+		relay := e.getRelay(t)
 		if !t.isOpen && now-relay.waitingSince >= relayTimeout {
-			t.closeChildren(func(relayChild) bool { return true })
+			e.closeChildren(t, func(relayChild) bool { return true })
 		}
-		t.closeChildren(func(child relayChild) bool { return child.peer.IsClosed() })
+		e.closeChildren(t, func(child relayChild) bool { return child.peer.IsClosed() })
 		e.closeTopicIfUnused(t)
-		if t.name == "" || t.isOpen && !t.hasParent() && !t.hasChildren() {
-			t.relay = nil
+		if t.isClosed() || (t.isOpen && !e.hasParent(t) && !e.hasChildren(t)) {
+			e.topics.relays.release(&t.relay)
 			e.topics.releaseReference(t)
 			return true
 		}
-		if t.hasParent() {
+		if e.hasParent(t) {
 			e.checkParent(t)
 		}
 		if timeoutAt := relay.waitingSince + relayTimeout; !t.isOpen && timeoutAt > now {
@@ -158,8 +162,9 @@ func (e *Egress) checkRelays() {
 	table.checkAt = checkAt
 }
 
-func (t *topic) closeChildren(shouldClose func(relayChild) bool) {
-	t.relay.children = slices.DeleteFunc(t.relay.children, func(child relayChild) bool {
+func (e *Egress) closeChildren(t *topic, shouldClose func(relayChild) bool) {
+	relay := e.getRelay(t)
+	relay.children = slices.DeleteFunc(relay.children, func(child relayChild) bool {
 		if !shouldClose(child) {
 			return false
 		}
@@ -168,9 +173,9 @@ func (t *topic) closeChildren(shouldClose func(relayChild) bool) {
 	})
 }
 
-func (t *topic) removeChild(peer link.Session) {
-	if t.relay != nil {
-		t.relay.children = slices.DeleteFunc(t.relay.children, func(child relayChild) bool { return child.peer == peer })
+func (e *Egress) removeChild(t *topic, peer link.Session) {
+	if relay := e.getRelay(t); relay != nil {
+		relay.children = slices.DeleteFunc(relay.children, func(child relayChild) bool { return child.peer == peer })
 	}
 }
 
@@ -179,9 +184,9 @@ func (t *topic) announceHead(child relayChild) {
 }
 
 func (e *Egress) resumeRelay(t *topic, hasJumped bool) {
-	t.relay.redirectionCount = 0
+	e.getRelay(t).redirectionCount = 0
 	if hasJumped {
-		for _, child := range t.relay.children {
+		for _, child := range e.getRelay(t).children {
 			t.announceHead(child)
 		}
 	}
@@ -189,7 +194,7 @@ func (e *Egress) resumeRelay(t *topic, hasJumped bool) {
 
 // relayMessage forwards the message at the head.
 func (e *Egress) relayMessage(t *topic, content []byte) {
-	t.closeChildren(func(child relayChild) bool {
+	e.closeChildren(t, func(child relayChild) bool {
 		if child.peer.CountQueuedBytes() > maxChildQueuedBytes {
 			e.relays.checkAt = e.clock.Now
 			return true
@@ -205,9 +210,9 @@ func (e *Egress) handleOpenFeed(peer link.Session, body []byte) error {
 	if err := open.Decode(body); err != nil {
 		return err
 	}
-	t := e.topics.byName[string(open.Topic)]
+	t := e.topics.findName(open.Topic)
 	if t != nil {
-		t.removeChild(peer)
+		e.removeChild(t, peer)
 	}
 	if t == nil || !t.isOpen {
 		peer.Send(&wire.FeedClosed{Feed: open.Feed})
@@ -231,8 +236,8 @@ func (e *Egress) handleCloseFeed(peer link.Session, body []byte) error {
 	if err := closing.Decode(body); err != nil {
 		return err
 	}
-	if t := e.topics.byName[string(closing.Topic)]; t != nil {
-		t.removeChild(peer)
+	if t := e.topics.findName(closing.Topic); t != nil {
+		e.removeChild(t, peer)
 		e.closeTopicIfUnused(t)
 	}
 	return nil

@@ -28,7 +28,7 @@ const (
 
 // shardFeeds is one shard's topics, and when their feeds are reopened.
 type shardFeeds struct {
-	topics       []*topic
+	topics       []slot[topic]
 	isLeaderless bool
 	// Each time is stream.Never unless it is scheduled. timerAt is the valid entry in sourceTable.timers.
 	repairAt, settleAt, leaderlessAt, timerAt time.Duration
@@ -52,17 +52,17 @@ func (s *shardScanner) schedule(shard wire.ShardID, topicCount int) {
 }
 
 // takeTopic returns nil when no topic remains.
-func (s *shardScanner) takeTopic(shards []shardFeeds) *topic {
+func (s *shardScanner) takeTopic(shards []shardFeeds, table *topicTable) *topic {
 	for s.queue.Len() > 0 {
 		shard := s.queue.Get(0)
 		topics := shards[shard].topics
 		s.remainingCounts[shard] = min(s.remainingCounts[shard]-1, len(topics))
 		if count := s.remainingCounts[shard]; count > 0 {
 			if count > scanPrefetchDistance {
-				ahead := topics[count-1-scanPrefetchDistance]
-				prefetch.Prefix(ahead, unsafe.Offsetof(ahead.shardIndex))
+				ahead := table.get(topics[count-1-scanPrefetchDistance])
+				prefetch.Prefix(ahead, unsafe.Offsetof(ahead.inlineName))
 			}
-			return topics[count-1]
+			return table.get(topics[count-1])
 		}
 		s.queue.Pop()
 	}
@@ -142,7 +142,7 @@ func (e *Egress) maintainFeeds() {
 		e.runShardTimers(shard)
 	}
 	for range repairsPerPoll {
-		t := table.repairs.takeTopic(table.shards)
+		t := table.repairs.takeTopic(table.shards, &e.topics)
 		if t == nil {
 			break
 		}
@@ -177,10 +177,10 @@ func (e *Egress) runShardTimers(shard wire.ShardID) {
 }
 
 func (e *Egress) repairFeed(t *topic) {
-	if t.hasParent() {
+	if e.hasParent(t) {
 		return
 	}
-	if t.getSource() == nil || t.getSource().IsClosed() || e.reader.IsBypassed(t.shard, t.getSource()) {
+	if source := e.topics.getSource(t); source == nil || source.IsClosed() || e.reader.IsBypassed(t.shard, source) {
 		e.closeFeed(t)
 		e.openFeedAtBroker(t, t.head)
 	}
@@ -193,13 +193,13 @@ func (e *Egress) repairFeed(t *topic) {
 func (e *Egress) rebalanceFeeds() {
 	table := &e.sources
 	for visitCount, moveCount := 0, 0; visitCount < repairsPerPoll && moveCount < rebalanceBatch; visitCount++ {
-		t := table.rebalances.takeTopic(table.shards)
+		t := table.rebalances.takeTopic(table.shards, &e.topics)
 		if t == nil {
 			return
 		}
 		source := e.reader.GetSource(t.shard)
 		isSettled := table.shards[t.shard].settleAt == stream.Never && source != nil && e.routes.GetLeader(t.shard) != nil
-		if isSettled && t.getSource() != source && !t.hasParent() {
+		if isSettled && e.topics.getSource(t) != source && !e.hasParent(t) {
 			e.openFeed(t, source, t.head)
 			moveCount++
 		}

@@ -15,8 +15,8 @@ const (
 	removalsPerPoll = 256
 )
 
-// Sink is the connection behind a Subscriber. Its methods must not call the Egress; they may close
-// the connection, since HandleClose comes later.
+// Sink is the connection behind a Subscriber. Its methods must call only the getters of the Egress; they may
+// close the connection, since HandleClose comes later.
 type Sink interface {
 	// ConfirmSubscription precedes a subscription's messages and gaps. GetCursor returns its start.
 	ConfirmSubscription(subscription *Subscription)
@@ -48,8 +48,11 @@ type Subscriber struct {
 	resumedAt time.Duration
 	// runnable has the lagging subscriptions that do not wait for a fetch.
 	runnable      lagList
-	subscriptions []*Subscription
-	byID          map[uint32]*Subscription
+	subscriptions []slot[Subscription]
+	byID          map[uint32]slot[Subscription]
+	// egress and slot are valid while there are subscriptions.
+	egress *Egress
+	slot   slot[*Subscriber]
 }
 
 // CountSubscriptions returns the number of subscriptions, confirmed or not.
@@ -58,61 +61,71 @@ func (s *Subscriber) CountSubscriptions() int { return len(s.subscriptions) }
 // FindSubscription returns nil if no subscription has the ID.
 func (s *Subscriber) FindSubscription(id uint32) *Subscription {
 	if s.byID != nil {
-		return s.byID[id]
+		if index := s.byID[id]; index != 0 {
+			return s.egress.getSubscription(index)
+		}
+		return nil
 	}
-	for _, subscription := range s.subscriptions {
-		if subscription.id == id {
+	for _, index := range s.subscriptions {
+		if subscription := s.egress.getSubscription(index); subscription.id == id {
 			return subscription
 		}
 	}
 	return nil
 }
 
-func (s *Subscriber) add(subscription *Subscription) {
-	subscription.subscriberIndex = int32(len(s.subscriptions))
-	s.subscriptions = append(s.subscriptions, subscription)
+func (s *Subscriber) add(e *Egress, subscription *Subscription) {
+	if len(s.subscriptions) == 0 {
+		s.egress, s.slot = e, e.subscribers.allocate(s)
+	}
+	subscription.subscriber, subscription.subscriberIndex = s.slot, int32(len(s.subscriptions))
+	s.subscriptions = append(s.subscriptions, subscription.slot)
 	if s.byID != nil {
-		s.byID[subscription.id] = subscription
+		s.byID[subscription.id] = subscription.slot
 	} else if len(s.subscriptions) > maxUnindexedSubscriptions {
 		s.buildIndex()
 	}
 }
 
 func (s *Subscriber) buildIndex() {
-	s.byID = make(map[uint32]*Subscription)
-	for _, existing := range s.subscriptions {
-		s.byID[existing.id] = existing
+	s.byID = make(map[uint32]slot[Subscription])
+	for _, index := range s.subscriptions {
+		s.byID[s.egress.getSubscription(index).id] = index
 	}
 }
 
 func (s *Subscriber) remove(subscription *Subscription) {
-	s.subscriptions[len(s.subscriptions)-1].subscriberIndex = subscription.subscriberIndex
+	s.egress.getSubscription(s.subscriptions[len(s.subscriptions)-1]).subscriberIndex = subscription.subscriberIndex
 	s.subscriptions = removeBySwap(s.subscriptions, subscription.subscriberIndex)
 	delete(s.byID, subscription.id)
 	// Only the remaining subscriptions are charged for the tables, which would never shrink.
 	const sparseDivisor = 16
 	if len(s.subscriptions) < cap(s.subscriptions)/sparseDivisor && !s.isRemoved {
-		s.subscriptions = append([]*Subscription(nil), s.subscriptions...)
+		s.subscriptions = append([]slot[Subscription](nil), s.subscriptions...)
 		s.buildIndex()
+	}
+	if len(s.subscriptions) == 0 {
+		s.egress.subscribers.release(&s.slot)
 	}
 }
 
-// removeBySwap moves the last value to index. A scan from the end to the start misses no value.
-func removeBySwap[T any](values []*T, index int32) []*T {
-	last := len(values) - 1
-	values[index] = values[last]
-	values[last] = nil
-	return values[:last]
+// removeBySwap moves the last slot to index. A scan from the end to the start misses no slot.
+func removeBySwap[Record any](slots []slot[Record], index int32) []slot[Record] {
+	last := len(slots) - 1
+	slots[index] = slots[last]
+	return slots[:last]
 }
 
-// Subscription is a cursor on one topic. A Sink must not retain it, since its memory is reused.
+// Subscription is a cursor on one topic. A Sink must not retain it, since its memory is reused. Like a topic, it has
+// no pointer.
 type Subscription struct {
-	subscriber *Subscriber
 	// cursor is zero until the start has been resolved.
-	cursor wire.Position
-	// lag is nil while the subscription follows the feed.
-	lag   *lagState
-	topic *topic
+	cursor     wire.Position
+	slot       slot[Subscription]
+	subscriber slot[*Subscriber]
+	topic      slot[topic]
+	// lag is zero while the subscription follows the feed.
+	lag   slot[*lagState]
 	id    uint32
 	start wire.Start
 
@@ -126,14 +139,54 @@ type Subscription struct {
 // GetID returns the ID that was passed to Subscribe.
 func (s *Subscription) GetID() uint32 { return s.id }
 
-// GetTopic returns the topic's name.
-func (s *Subscription) GetTopic() string { return s.topic.name }
-
 // GetCursor returns the position after which the next message is delivered, once confirmed.
 func (s *Subscription) GetCursor() wire.Position { return s.cursor }
 
-// GetNewestPosition returns the latest position of the topic that this node knows to be committed.
-func (s *Subscription) GetNewestPosition() wire.Position { return s.topic.getNewestPosition() }
+// GetTopicName returns bytes that are valid while the subscription exists. A Sink may call it.
+func (e *Egress) GetTopicName(s *Subscription) []byte { return e.topics.getName(e.getTopic(s)) }
+
+// GetNewestPosition returns the latest position of the topic that this node knows to be committed. A Sink may call it.
+func (e *Egress) GetNewestPosition(s *Subscription) wire.Position {
+	return e.getTopic(s).getNewestPosition()
+}
+
+func (e *Egress) getTopic(s *Subscription) *topic { return e.topics.get(s.topic) }
+
+func (e *Egress) getSubscriber(s *Subscription) *Subscriber { return *e.subscribers.get(s.subscriber) }
+
+// embeddedSlotFlag marks the slot of a topic.embeddedSubscription, whose other bits are the topic's slot.
+const embeddedSlotFlag = 1 << 31
+
+func (e *Egress) getSubscription(index slot[Subscription]) *Subscription {
+	if index&embeddedSlotFlag != 0 {
+		return &e.topics.get(slot[topic](index &^ embeddedSlotFlag)).embeddedSubscription
+	}
+	return e.subscriptions.get(index)
+}
+
+// allocateSubscription returns a record that has only its slot.
+func (e *Egress) allocateSubscription(t *topic) *Subscription {
+	index := slot[Subscription](t.getSlot()) | embeddedSlotFlag
+	if t.embeddedSubscription.slot != 0 {
+		index = e.subscriptions.allocate(Subscription{})
+	}
+	s := e.getSubscription(index)
+	s.slot = index
+	return s
+}
+
+func (e *Egress) releaseSubscription(s *Subscription) {
+	if s.slot&embeddedSlotFlag != 0 {
+		*s = Subscription{}
+	} else {
+		e.subscriptions.release(&s.slot)
+	}
+}
+
+// getTopicSubscription returns the topic's subscription with the topicIndex.
+func (e *Egress) getTopicSubscription(t *topic, topicIndex int32) *Subscription {
+	return e.getSubscription(e.topics.listSubscriptions(t)[topicIndex])
+}
 
 // Subscribe adds a subscription, which may be confirmed and served before the call returns. The
 // caller has checked the topic name, the permission and its limit. An error means a malformed request.
@@ -153,20 +206,21 @@ func (e *Egress) Subscribe(subscriber *Subscriber, request *wire.Subscribe) erro
 	} else if request.Start == wire.StartLatest && request.After.Sequence > 0 {
 		cursor = wire.Position{Epoch: request.After.Epoch, Sequence: request.After.Sequence - 1}
 	}
-	t := e.topics.byName[string(request.Topic)]
+	t := e.topics.findName(request.Topic)
 	isNewTopic := t == nil
 	if isNewTopic {
 		t = e.createTopic(request.Topic)
 	}
-	s := t.allocateSubscription()
-	*s = Subscription{subscriber: subscriber, cursor: cursor, topic: t, id: request.ID, start: request.Start, topicIndex: int32(len(t.subscriptions))}
-	t.subscriptions = append(t.subscriptions, s)
-	subscriber.add(s)
+	s := e.allocateSubscription(t)
+	s.cursor, s.topic, s.topicIndex = cursor, t.getSlot(), t.subscriptionCount
+	s.id, s.start = request.ID, request.Start
+	e.topics.resizeSubscriptions(t, append(e.topics.listSubscriptions(t), s.slot))
+	e.statistics.SubscriptionCount++
+	subscriber.add(e, s)
 	if isNewTopic {
 		e.openFeedAtBroker(t, cursor)
 	}
-	e.statistics.SubscriptionCount++
-	if len(t.subscriptions) == hotSubscriptionCount {
+	if t.subscriptionCount == hotSubscriptionCount {
 		e.statistics.HotTopicCount++
 	}
 	e.visitSubscription(s)
@@ -182,9 +236,10 @@ func (e *Egress) Unsubscribe(subscriber *Subscriber, id uint32) {
 
 // RevokeSubscriptions fails the subscriptions whose topics are no longer permitted.
 func (e *Egress) RevokeSubscriptions(subscriber *Subscriber, isPermitted func(topic []byte) bool) {
-	for _, s := range slices.Backward(subscriber.subscriptions) {
-		if !isPermitted(e.borrowName(s.topic)) {
-			subscriber.Sink.FailSubscription(s, wire.StatusForbidden, fmt.Sprintf("the new token does not permit subscribing to topic %q", s.topic.name))
+	for _, index := range slices.Backward(subscriber.subscriptions) {
+		if s := e.getSubscription(index); !isPermitted(e.GetTopicName(s)) {
+			detail := fmt.Sprintf("the new token does not permit subscribing to topic %q", e.GetTopicName(s))
+			subscriber.Sink.FailSubscription(s, wire.StatusForbidden, detail)
 			e.removeSubscription(s)
 		}
 	}
@@ -207,7 +262,7 @@ func (e *Egress) RemoveSubscriber(subscriber *Subscriber) {
 func (e *Egress) removeSubscriptions() {
 	for budget := removalsPerPoll; budget > 0 && e.removing.Len() > 0; budget-- {
 		if subscriptions := e.removing.Get(0).subscriptions; len(subscriptions) > 0 {
-			e.removeSubscription(subscriptions[len(subscriptions)-1])
+			e.removeSubscription(e.getSubscription(subscriptions[len(subscriptions)-1]))
 		} else {
 			e.removing.Pop()
 		}
@@ -215,17 +270,17 @@ func (e *Egress) removeSubscriptions() {
 }
 
 func (e *Egress) removeSubscription(s *Subscription) {
-	t := s.topic
-	if s.lag != nil {
+	t := e.getTopic(s)
+	if s.lag != 0 {
 		e.endLag(s)
 	}
-	if len(t.subscriptions) == hotSubscriptionCount {
+	if t.subscriptionCount == hotSubscriptionCount {
 		e.statistics.HotTopicCount--
 	}
-	t.subscriptions[len(t.subscriptions)-1].topicIndex = s.topicIndex
-	t.subscriptions = removeBySwap(t.subscriptions, s.topicIndex)
-	s.subscriber.remove(s)
-	*s = Subscription{}
+	e.getTopicSubscription(t, t.subscriptionCount-1).topicIndex = s.topicIndex
+	e.topics.resizeSubscriptions(t, removeBySwap(e.topics.listSubscriptions(t), s.topicIndex))
+	e.getSubscriber(s).remove(s)
+	e.releaseSubscription(s)
 	e.statistics.SubscriptionCount--
 	e.closeTopicIfUnused(t)
 }

@@ -1,7 +1,8 @@
 package egress
 
 import (
-	"unique"
+	"bytes"
+	"hash/maphash"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -12,154 +13,240 @@ import (
 const (
 	// hotSubscriptionCount is the fan-out from which a topic is delivered by sweeps.
 	hotSubscriptionCount = stream.MaxInlineFanOut + 1
-	topicsPerBlock       = 256
+	// A topic's record has room for the usual number of subscriptions on one node, and for the usual name.
+	inlineSubscriptionCount = 3
+	inlineNameBytes         = 104
 )
 
-// topic is the state of one feed. It fills four cache lines, in the order in which a message needs them.
+// topic is the state of one feed. It has no pointer, so the time of a garbage collection does not grow with the
+// number of topics. It fills four cache lines, of which a live message needs only the first two.
 type topic struct {
 	// feed names the latest OpenFeed: a serial number above the topic's slot. The serial number is 0 without a source.
 	feed uint64
 	// sourceSequence is the feed's last message. It is below head.Sequence while the source lags.
 	sourceSequence uint64
 	// head is the latest position that a feed has reached, or zero. It never moves back.
-	head          wire.Position
-	subscriptions []*Subscription
-	laggingCount  int32
-	isOpen        bool
+	head wire.Position
+	// inlineSubscriptions lists the subscriptions while they fit, and spilledSubscriptions otherwise.
+	inlineSubscriptions             [inlineSubscriptionCount]slot[Subscription]
+	subscriptionCount, laggingCount int32
+	// history is zero unless the topic is hot or has lagging subscriptions.
+	history slot[*history]
+	relay   slot[*relayState]
+	isOpen  bool
 	// isLeaderless is set while the topic has no feed and its shard no leader, so that only fetches help.
 	isLeaderless bool
 	isSweeping   bool
 	// needsAnotherSweep is set if the head moved after the current sweep began.
 	needsAnotherSweep bool
-	// inlinePointers backs subscriptions in the usual case of a driver and a rider.
-	inlinePointers [2]*Subscription
-	// history is nil unless the topic is hot or has lagging subscriptions.
-	history *history
-	relay   *relayState
-	// source is a handle, which has half the size of the interface. It is zero without a feed.
-	source unique.Handle[link.Session]
-
+	// embeddedSubscription is used first, which saves a cache miss that would have to wait for the topic's.
+	embeddedSubscription Subscription
 	// announcedSequence is the source's head when the feed opened. A backlog leads up to it.
-	announcedSequence uint64
-	shard             wire.ShardID
-	shardIndex        int32
+	announcedSequence    uint64
+	spilledSubscriptions slot[[]slot[Subscription]]
+	// source is zero without a feed.
+	source slot[sourceSession]
+
+	shardIndex int32
 	// sweepCount is the number of subscriptions that the current sweep has not visited.
 	sweepCount int32
 	// referenceCount counts the name, the sweep, the fetches and the relay entry, which keep the slot in use.
 	referenceCount int32
-
-	// inlineSubscriptions holds the first subscriptions, which saves a cache miss and a page walk for each.
-	inlineSubscriptions [2]Subscription
-	// name is empty once the topic is closed.
-	name string
+	// nextWithHash links the topics whose names have the same hash.
+	nextWithHash slot[topic]
+	// inlineName holds the name if it fits, and spilledName otherwise. nameBytes is 0 once the topic is closed.
+	spilledName slot[[]byte]
+	shard       wire.ShardID
+	nameBytes   uint16
+	inlineName  [inlineNameBytes]byte
 }
 
-func (t *topic) getSlot() uint32 { return uint32(t.feed) }
+func (t *topic) getSlot() slot[topic] { return slot[topic](t.feed) }
 
-// getSource returns the session on which the feed was opened, or nil.
-func (t *topic) getSource() link.Session {
-	if t.source == (unique.Handle[link.Session]{}) {
-		return nil
-	}
-	return t.source.Value()
-}
+func (t *topic) isClosed() bool { return t.nameBytes == 0 }
 
-func (t *topic) isHot() bool { return len(t.subscriptions) >= hotSubscriptionCount }
-
-func (t *topic) allocateSubscription() *Subscription {
-	for index := range t.inlineSubscriptions {
-		if t.inlineSubscriptions[index].subscriber == nil {
-			return &t.inlineSubscriptions[index]
-		}
-	}
-	return new(Subscription)
-}
+func (t *topic) isHot() bool { return t.subscriptionCount >= hotSubscriptionCount }
 
 // getNewestPosition returns the latest position that is known to be committed.
 func (t *topic) getNewestPosition() wire.Position {
 	return wire.Position{Epoch: t.head.Epoch, Sequence: max(t.head.Sequence, t.announcedSequence)}
 }
 
-// topicTable allocates topics in blocks, so that a feed's ID leads to its topic with one cache miss
-// and no hash, and so that the garbage collector sees few objects.
-type topicTable struct {
-	// blocks holds slices, since indexing through a pointer to an array reads the array's first line.
-	blocks     [][]topic
-	freeSlots  []uint32
-	byName     map[string]*topic
-	feedSerial uint32
+// sourceSession is a session on which feedCount feeds were opened.
+type sourceSession struct {
+	link.Session
+	feedCount int
 }
 
-func newTopicTable() topicTable { return topicTable{byName: make(map[string]*topic)} }
+// topicTable holds the topics and what their slots name. A feed's ID leads to its topic without a hash.
+type topicTable struct {
+	slab[topic]
+	// byHash has the first topic for each hash of a name. openCount is the number of topics that are not closed.
+	byHash     map[uint64]slot[topic]
+	hashName   func(name []byte) uint64
+	openCount  int
+	feedSerial uint32
 
-// findSlot returns nil for a slot that was never allocated. It does not read the topic.
-func (table *topicTable) findSlot(slot uint32) *topic {
-	if block := int(slot / topicsPerBlock); block < len(table.blocks) {
-		return &table.blocks[block][slot%topicsPerBlock]
+	spilledNames         slab[[]byte]
+	spilledSubscriptions slab[[]slot[Subscription]]
+	histories            slab[*history]
+	relays               slab[*relayState]
+	sources              slab[sourceSession]
+	bySession            map[link.Session]slot[sourceSession]
+}
+
+func newTopicTable() topicTable {
+	// The seed keeps clients from choosing colliding names. It affects no result.
+	seed := maphash.MakeSeed()
+	return topicTable{
+		byHash: make(map[uint64]slot[topic]), bySession: make(map[link.Session]slot[sourceSession]),
+		hashName: func(name []byte) uint64 { return maphash.Bytes(seed, name) },
+	}
+}
+
+// getName returns bytes that are valid until the topic is closed.
+func (table *topicTable) getName(t *topic) []byte {
+	if t.spilledName != 0 {
+		return table.spilledNames.load(t.spilledName)
+	}
+	return t.inlineName[:t.nameBytes:t.nameBytes]
+}
+
+// findName returns nil if no topic has the name.
+func (table *topicTable) findName(name []byte) *topic {
+	for index := table.byHash[table.hashName(name)]; index != 0; index = table.get(index).nextWithHash {
+		if t := table.get(index); bytes.Equal(table.getName(t), name) {
+			return t
+		}
 	}
 	return nil
 }
 
 // findFeed returns nil if the feed has been closed or replaced.
 func (table *topicTable) findFeed(feed uint64) *topic {
-	if t := table.findSlot(uint32(feed)); t != nil && t.feed == feed && feed != uint64(uint32(feed)) {
-		return t
+	if index := slot[topic](feed); table.contains(index) && table.get(index).feed == feed && feed != uint64(index) {
+		return table.get(index)
 	}
 	return nil
 }
 
-func (table *topicTable) assignFeed(t *topic) {
-	table.feedSerial = max(table.feedSerial+1, 1)
-	t.feed = uint64(table.feedSerial)<<32 | uint64(t.getSlot())
+// getSource returns the session on which the feed was opened, or nil.
+func (table *topicTable) getSource(t *topic) link.Session {
+	return table.sources.load(t.source).Session
 }
 
-func (table *topicTable) allocate(name string) *topic {
-	if len(table.freeSlots) == 0 {
-		table.blocks = append(table.blocks, make([]topic, topicsPerBlock))
-		for index := range topicsPerBlock {
-			table.freeSlots = append(table.freeSlots, uint32(len(table.blocks)*topicsPerBlock-1-index))
-		}
+// assignFeed names a new feed on source. The topic must have none.
+func (table *topicTable) assignFeed(t *topic, source link.Session) {
+	table.feedSerial = max(table.feedSerial+1, 1)
+	t.feed = uint64(table.feedSerial)<<32 | uint64(t.getSlot())
+	if t.source = table.bySession[source]; t.source == 0 {
+		t.source = table.sources.allocate(sourceSession{Session: source})
+		table.bySession[source] = t.source
 	}
-	slot := table.freeSlots[len(table.freeSlots)-1]
-	table.freeSlots = table.freeSlots[:len(table.freeSlots)-1]
-	t := &table.blocks[slot/topicsPerBlock][slot%topicsPerBlock]
-	t.name, t.feed, t.subscriptions, t.referenceCount = name, uint64(slot), t.inlinePointers[:0], 1
-	table.byName[name] = t
+	table.sources.get(t.source).feedCount++
+}
+
+// unassignFeed reverses assignFeed, if the topic has a feed.
+func (table *topicTable) unassignFeed(t *topic) {
+	if t.source == 0 {
+		return
+	}
+	source := table.sources.get(t.source)
+	source.feedCount--
+	if source.feedCount == 0 {
+		delete(table.bySession, source.Session)
+		table.sources.release(&t.source)
+	}
+	t.feed, t.source = uint64(t.getSlot()), 0
+}
+
+// listSubscriptions returns a slice that is valid until the topic gains or loses a subscription.
+func (table *topicTable) listSubscriptions(t *topic) []slot[Subscription] {
+	if t.subscriptionCount > inlineSubscriptionCount {
+		return *table.spilledSubscriptions.get(t.spilledSubscriptions)
+	}
+	return t.inlineSubscriptions[:t.subscriptionCount]
+}
+
+// resizeSubscriptions stores a result of listSubscriptions that has gained or lost an element.
+func (table *topicTable) resizeSubscriptions(t *topic, subscriptions []slot[Subscription]) {
+	t.subscriptionCount = int32(len(subscriptions))
+	switch {
+	case len(subscriptions) <= inlineSubscriptionCount:
+		copy(t.inlineSubscriptions[:], subscriptions)
+		table.spilledSubscriptions.release(&t.spilledSubscriptions)
+	case t.spilledSubscriptions == 0:
+		t.spilledSubscriptions = table.spilledSubscriptions.allocate(subscriptions)
+	default:
+		*table.spilledSubscriptions.get(t.spilledSubscriptions) = subscriptions
+	}
+}
+
+// addName returns a new topic. No other may have the name.
+func (table *topicTable) addName(name []byte) *topic {
+	hash := table.hashName(name)
+	index := table.allocate(topic{referenceCount: 1, nextWithHash: table.byHash[hash], nameBytes: uint16(len(name))})
+	t := table.get(index)
+	t.feed, table.byHash[hash] = uint64(index), index
+	if len(name) > inlineNameBytes {
+		t.spilledName = table.spilledNames.allocate(bytes.Clone(name))
+	} else {
+		copy(t.inlineName[:], name)
+	}
+	table.openCount++
 	return t
+}
+
+// removeName closes a topic.
+func (table *topicTable) removeName(t *topic) {
+	hash := table.hashName(table.getName(t))
+	first := table.byHash[hash]
+	reference := &first
+	for *reference != t.getSlot() {
+		reference = &table.get(*reference).nextWithHash
+	}
+	*reference = t.nextWithHash
+	if first == 0 {
+		delete(table.byHash, hash)
+	} else {
+		table.byHash[hash] = first
+	}
+	table.spilledNames.release(&t.spilledName)
+	t.nameBytes = 0
+	table.openCount--
+	table.releaseReference(t)
 }
 
 func (table *topicTable) releaseReference(t *topic) {
 	if t.referenceCount <= 0 {
-		invariant.Panicf("topic %q is released with referenceCount=%d", t.name, t.referenceCount)
+		invariant.Panicf("topic %q is released with referenceCount=%d", table.getName(t), t.referenceCount)
 	}
 	t.referenceCount--
 	if t.referenceCount == 0 {
-		table.freeSlots = append(table.freeSlots, t.getSlot())
-		*t = topic{}
+		table.histories.release(&t.history)
+		table.release(new(t.getSlot()))
 	}
 }
 
 func (e *Egress) createTopic(name []byte) *topic {
-	t := e.topics.allocate(string(name))
+	t := e.topics.addName(name)
 	t.shard = e.routes.FindShard(name)
 	shard := &e.sources.shards[t.shard]
 	t.shardIndex, t.isLeaderless = int32(len(shard.topics)), shard.isLeaderless
-	shard.topics = append(shard.topics, t)
+	shard.topics = append(shard.topics, t.getSlot())
 	return t
 }
 
 func (e *Egress) closeTopicIfUnused(t *topic) {
-	if len(t.subscriptions) > 0 || t.hasChildren() || t.name == "" {
+	if t.subscriptionCount > 0 || e.hasChildren(t) || t.isClosed() {
 		return
 	}
 	e.closeFeed(t)
 	shard := &e.sources.shards[t.shard]
-	shard.topics[len(shard.topics)-1].shardIndex = t.shardIndex
+	e.topics.get(shard.topics[len(shard.topics)-1]).shardIndex = t.shardIndex
 	shard.topics = removeBySwap(shard.topics, t.shardIndex)
-	delete(e.topics.byName, t.name)
-	t.name = ""
-	if t.relay != nil {
+	if t.relay != 0 {
 		e.relays.checkAt = e.clock.Now
 	}
-	e.topics.releaseReference(t)
+	e.topics.removeName(t)
 }

@@ -127,7 +127,8 @@ func (k *egressSink) ConfirmSubscription(source *egress.Subscription) {
 
 func (k *egressSink) DeliverMessage(source *egress.Subscription, sequence uint64, content []byte) bool {
 	r := (*TopicReader)(k)
-	position, newest := wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}, source.GetNewestPosition()
+	position := wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}
+	newest := k.egress.GetNewestPosition(source)
 	if newest.Before(r.head) {
 		newest = r.head
 	}

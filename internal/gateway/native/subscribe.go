@@ -66,7 +66,7 @@ func (c *connection) rejectSubscribe(id uint32, cause error) {
 func (c *connection) unsubscribeTopic(id uint32) {
 	c.removeHeadLookup(id)
 	if subscription := c.subscriber.FindSubscription(id); subscription != nil {
-		c.nameBytes -= len(subscription.GetTopic())
+		c.nameBytes -= len(c.gateway.Egress.GetTopicName(subscription))
 		c.gateway.Egress.Unsubscribe(&c.subscriber, id)
 	}
 }
@@ -102,7 +102,7 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	message := wire.Message{ID: subscription.GetID(), Sequence: sequence}
 	buffer := c.BeginDelivery(0, len(content))
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
-	c.CountDelivery(len(content), subscription.GetTopic)
+	c.CountDelivery(len(content), func() string { return string(c.gateway.Egress.GetTopicName(subscription)) })
 	return true
 }
 
@@ -114,7 +114,7 @@ func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.Ga
 
 // FailSubscription implements egress.Sink.
 func (c *connection) FailSubscription(subscription *egress.Subscription, status wire.Status, detail string) {
-	c.nameBytes -= len(subscription.GetTopic())
+	c.nameBytes -= len(c.gateway.Egress.GetTopicName(subscription))
 	c.NoteBrokerAnswer(status)
 	c.sendSubscribeFailure(subscription.GetID(), status, detail)
 }
