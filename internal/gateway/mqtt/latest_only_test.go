@@ -89,6 +89,26 @@ func TestLatestOnlySendsTheNewestMessageAfterEachPuback(t *testing.T) {
 	}
 }
 
+func TestResumeHasAHeldMessageThatPrecedesThoseInFlight(t *testing.T) {
+	keys, _ := wire.ParseShardKeys("trip/+")
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.shardKeys = keys })
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+	rider.subscribeWithDelivery("trip/1/#", 1, "latest")
+	// Each of these fills the window of the wildcard.
+	route, location := strings.Repeat("r", 2000), strings.Repeat("l", 8000)
+	driver.publish("trip/1/route", route)
+	first, _ := rider.receiveWithoutPuback()
+	driver.publish("trip/1/location", "replaced")
+	driver.publish("trip/1/price", "held")
+	driver.publish("trip/1/location", location)
+	c.run(time.Second)
+	rider.acknowledgeAll(first)
+	_, payloads := rider.receiveWithoutPuback()
+	checkEqual(t, "payloads after the PUBACK", payloads, location)
+	rider.closeSocket()
+	c.resume(1, "rider", withSession(600)).expectPayloads("held", location)
+}
+
 func TestRuleSkipsLocationsButNoEvent(t *testing.T) {
 	c := newClusterWithLocationRule(t)
 	rider, driver := c.connect(0, "rider"), c.connect(1, "driver")
