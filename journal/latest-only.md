@@ -44,6 +44,8 @@ The figures are the age on arrival in seconds, as the median and the maximum.
 
 The link carries half of those 60 topics per second, and each one's newest message is up to 1 s old when it is sent, so their locations cannot stay under 1 s.
 
+On one core, a new subscriber of 100,000 topics with five messages each got exactly 100,000 in 0.5 s. 20,000 latest-only subscriptions to one topic got 97% of 100 messages that were 20 ms apart.
+
 ## What failed
 
 - **One message per topic is not enough for many topics.** 60 of them are 2 s of the link. A window from `internal/base/flow` now limits a filter's bytes. With a base of 2 KiB, events still took up to 1.1 s; it is 1.5 KiB.

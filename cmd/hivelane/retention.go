@@ -1,16 +1,15 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -75,13 +74,18 @@ func addRetentionAction(method string, command *cobra.Command) *cobra.Command {
 			return err
 		}
 		var response catalog.RetentionResponse
+		if mqttDelivery == wire.DeliveryLatest {
+			// A node of the previous release would set the rule without it, and that rule ends MQTT sessions.
+			if err := adminFlags.call(command.Context(), http.MethodGet, catalog.RetentionPath, nil, &response); err != nil {
+				return err
+			}
+			if !response.AcceptsMQTTDelivery {
+				return control.ErrMQTTDeliveryNotFinalized
+			}
+			response = catalog.RetentionResponse{}
+		}
 		if err := adminFlags.call(command.Context(), method, catalog.RetentionPath+"?"+query.Encode(), nil, &response); err != nil {
 			return err
-		}
-		// A node of the previous release ignores the parameter.
-		isStored := func(rule wire.RetentionRule) bool { return rule.Filter == arguments[0] && rule.IsMQTTLatestOnly }
-		if mqttDelivery == wire.DeliveryLatest && !slices.ContainsFunc(response.Rules, isStored) {
-			return errors.New("the rule was set without --mqtt-delivery latest, which needs `hivelane upgrade finalize`")
 		}
 		if method == http.MethodDelete && !response.Changed {
 			fmt.Fprintf(command.ErrOrStderr(), "No rule has the filter %q.\n", arguments[0])

@@ -22,6 +22,8 @@ type RetentionResponse struct {
 	Default time.Duration        `json:"default"`
 	Rules   []wire.RetentionRule `json:"rules"`
 	Changed bool                 `json:"changed"`
+	// AcceptsMQTTDelivery is false before the finalization, also from a node that would ignore the parameter.
+	AcceptsMQTTDelivery bool `json:"accepts_mqtt_delivery"`
 }
 
 func (a *Agent) addRetentionHandlers(mux *http.ServeMux) {
@@ -30,6 +32,10 @@ func (a *Agent) addRetentionHandlers(mux *http.ServeMux) {
 			rule, err := parseRetentionRule(method, r)
 			if err != nil {
 				return nil, badRequestError{err}
+			}
+			// A leader of the previous release would set the rule without the field.
+			if rule.IsMQTTLatestOnly && a.GetFinalizedVersion() < wire.Version6 {
+				return nil, badRequestError{control.ErrMQTTDeliveryNotFinalized}
 			}
 			var response RetentionResponse
 			return &response, a.queryLeaderWithRetry(r.Context(), query{Operation: operationRetention, RetentionRule: rule}, &response)
@@ -65,7 +71,10 @@ func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, e
 		l.agent.logger.Info("retention rule changed", "filter", rule.Filter, "retention", rule.Retention)
 	}
 	state := l.node.fsm.getState()
-	return &RetentionResponse{Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...), Changed: isChanged}, err
+	return &RetentionResponse{
+		Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...),
+		Changed: isChanged, AcceptsMQTTDelivery: state.GetFinalizedVersion() >= wire.Version6,
+	}, err
 }
 
 // selectMQTTPolicy returns nil unless policy has a rule that is latest-only for MQTT.

@@ -89,6 +89,14 @@ func TestLatestOnlySendsTheNewestMessageAfterEachPuback(t *testing.T) {
 	}
 }
 
+func TestLatestOnlyAfterEarliestStartsWithTheNewestMessage(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.connect(1, "driver").publish("location", "1", "2", "3")
+	rider := c.connect(0, "rider", withPositions)
+	rider.trySubscribe(makeUser("delivery", "latest", "after", "earliest"), packets.SubOptions{Topic: "location", QoS: 1})
+	rider.expectPayloads("3")
+}
+
 func TestResumeHasAHeldMessageThatPrecedesThoseInFlight(t *testing.T) {
 	keys, _ := wire.ParseShardKeys("trip/+")
 	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) { c.shardKeys = keys })
