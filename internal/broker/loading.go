@@ -92,12 +92,7 @@ func decodeSavedState(empty *topic.Shard, state *saved.State) (err error) {
 		}
 		return reader.Install()
 	}
-	empty.Apply(0, wire.AppendVersionCommand(nil, state.Version))
-	inheritance := wire.InheritCommand{IsFirst: true, IsLast: true, Entries: state.Data}
-	if status, _, _ := empty.Apply(0, inheritance.Append(nil)); status != wire.StatusAcknowledged {
-		return errors.New("an entry is invalid")
-	}
-	return nil
+	return empty.LoadInheritance(state.Version, state.Data)
 }
 
 // isLoading reports whether the files may still fill a missing range of this state.

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 
 class Mutation(NamedTuple):
-    """Replacements of text in files below internal/, and the simulator's tests of which one must fail."""
+    """Replacements of text in files below internal/, and the tests of which one must fail."""
 
     name: str
     replacements: list[tuple[str, str, str]]
@@ -59,6 +59,12 @@ MUTATIONS = [
     Mutation("report a restart to a reader that is behind", [
         ("broker/topic/restart.go", "case missedGeneration == 0:", "case true:"),
     ], "TestTwoShutdowns"),
+    Mutation("reject a dead letter of the file's own generation", [
+        ("broker/topic/inheritance.go", "deadLetters.InheritEntry(", "deadLetters.ReadEntry("),
+    ], "TestHeirOfAFile"),
+    Mutation("forget the last ID of loaded dead letters", [
+        ("broker/deadletter/encoding.go", "if letter.ID.Epoch == lastID.Epoch {", "if false {"),
+    ], "TestHeirOfAFile"),
 ]
 
 
@@ -73,7 +79,8 @@ def is_detected(mutation: Mutation, directory: pathlib.Path) -> bool:
         overlay[str(path)] = str(directory / f"{index}.go")
         (directory / f"{index}.go").write_text(source.replace(old, new, 1))
     (directory / "overlay.json").write_text(json.dumps({"Replace": overlay}))
-    command = ["go", "test", "-vet=off", "-overlay", str(directory / "overlay.json"), "./internal/testing/sim", "-run", mutation.tests]
+    packages = ["./internal/testing/sim", "./internal/broker/topic"]
+    command = ["go", "test", "-vet=off", "-overlay", str(directory / "overlay.json"), *packages, "-run", mutation.tests]
     return "--- FAIL" in subprocess.run(command, capture_output=True, text=True, check=False).stdout
 
 

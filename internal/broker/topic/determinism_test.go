@@ -134,6 +134,46 @@ func (g *commandGenerator) drawGroupCommand() []byte {
 	return command.Append(nil)
 }
 
+// drawBlockingReport returns a report that blocks a topic, or one of the commands that must precede it.
+func (g *commandGenerator) drawBlockingReport() []byte {
+	g.counter++
+	command := wire.GroupCommand{
+		Operation: wire.GroupJoin, GroupID: strings.Repeat("c", wire.GroupIDBytes), Worker: 1, Attachment: 1,
+		Sequence: g.counter, Timeout: time.Minute, Shards: []wire.ShardReport{{}},
+	}
+	groups := &g.reference.groups
+	if !groups.Contains(command.GroupID) {
+		command.Operation = wire.GroupCreate
+		command.Fence = wire.Position{Epoch: uint64(g.reference.GetGeneration()), Sequence: groups.GetRevision()}
+	}
+	report, end := &command.Shards[0], g.reference.getStreamEnd()
+	report.Token, report.Cursor = g.random.Uint64N(groups.GetRevision()+1), end
+	report.Topics = report.Topics.Add(&wire.BlockedTopic{Key: wire.TopicKey(g.counter), LastEnd: end, Failure: []byte{1}})
+	return command.Append(nil)
+}
+
+// drawSessionCommand writes a record that is no will. Its value, with any QoS 2 receipts, is opaque to a shard.
+func (g *commandGenerator) drawSessionCommand() []byte {
+	command := wire.RecordCommand{
+		Operation: wire.RecordPut, Key: fmt.Append(nil, "mqtt/", g.random.IntN(8)), Owner: g.drawText([]string{"", "p"}),
+		Value: g.drawContent(), WillFlags: wire.RecordMarksExpiry, TimeToLiveMillis: g.random.Uint64N(20_000),
+	}
+	return command.Append(nil)
+}
+
+func (g *commandGenerator) drawCheckpointCommand() []byte {
+	change := wire.CheckpointChange{Mode: wire.CheckpointMode(g.random.IntN(int(wire.CheckpointDelete) + 1))}
+	change.Generation, change.Cursors = g.reference.GetGeneration(), []wire.RevisedCursor{{
+		Span:     wire.MakeCursorSpan(wire.ShardID(g.random.IntN(3)), g.reference.getStreamEnd(), 0),
+		Revision: g.reference.getCheckpointRevision() - g.random.Uint64N(2),
+	}}
+	command := wire.RecordCommand{
+		Operation: wire.RecordChangeCheckpoint, Key: fmt.Append(nil, wire.CheckpointRecordPrefix, g.random.IntN(3)),
+		Value: change.Append(nil), TimeToLiveMillis: g.random.Uint64N(200_000),
+	}
+	return command.Append(nil)
+}
+
 func (g *commandGenerator) drawPolicy() []byte {
 	g.policyVersion++
 	policy := wire.RetentionPolicy{Version: g.policyVersion}
@@ -220,6 +260,12 @@ func (g *commandGenerator) drawCommand() []byte {
 		return g.drawGroupCommand()
 	case draw < 122 && g.reference.version >= wire.Version6:
 		return g.drawHoldCommand()
+	case draw < 126:
+		return g.drawBlockingReport()
+	case draw < 130:
+		return g.drawSessionCommand()
+	case draw < 134:
+		return g.drawCheckpointCommand()
 	}
 	return g.drawPublish()
 }

@@ -2,6 +2,7 @@ package topic
 
 import (
 	"container/heap"
+	"errors"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -101,6 +102,17 @@ func (s *Shard) BuildInheritanceIn(buffer []byte, firstEntry, maxBytes int) (par
 	}
 	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
 	return part, nextEntry
+}
+
+// LoadInheritance fills a new shard with Config.Inherits from all entries of a BuildInheritance. Unlike an heir, the
+// shard has the generation that has built them.
+func (s *Shard) LoadInheritance(version int, entries []byte) error {
+	s.Apply(0, wire.AppendVersionCommand(nil, version))
+	inheritance := wire.InheritCommand{IsFirst: true, IsLast: true, Entries: entries}
+	if status, _, _ := s.Apply(0, inheritance.Append(nil)); status != wire.StatusAcknowledged {
+		return errors.New("an entry is invalid")
+	}
+	return nil
 }
 
 func (s *Shard) selectInheritedKind(message *retainedEntry) byte {
