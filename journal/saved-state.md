@@ -84,6 +84,11 @@ Every run was correct. Steal was at most 0.02%, the longest host pause 8.6 ms, a
 `state` has no measurable cost here, but this workload has no retained messages, sessions or groups. `all` multiplies the p99 by six or more, and stays off by default
 until it is within 10% of `off`. The host pauses come with `all`, so its writes probably cause them; that was not investigated.
 
+## Power cuts of real machines
+
+A killed process leaves its page cache, and the simulator's disk has only the faults that we thought of. So one machine cannot answer this question:
+when three kernels drop their unsynced writes at once, do the files and the catalog keep the promises of the manual?
+
 ## Not measured
 
 The cost of a large state, and the capacity with `all`.

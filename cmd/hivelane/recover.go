@@ -99,8 +99,8 @@ func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
 		fmt.Fprintf(output, "  %d shards keep their majority, but no reachable replica has copied all stored messages, so they may lose acknowledged ones\n",
 			result.IncompleteShardCount)
 	}
-	fmt.Fprintf(output, "  %d shards are re-created and may lose acknowledged messages; %d of them have no surviving replica\n",
-		result.RecreatedShardCount, result.ErasedShardCount)
+	fmt.Fprintf(output, "  %d shards are re-created and may lose acknowledged messages; "+
+		"%d of them have no surviving replica or saved file\n", result.RecreatedShardCount, result.ErasedShardCount)
 	if result.BlockedShardCount > 0 {
 		fmt.Fprintf(output, "  %d shards stay unavailable until these brokers return or are named too: %s\n",
 			result.BlockedShardCount, strings.Join(result.BlockingNodes, ", "))

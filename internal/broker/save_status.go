@@ -8,8 +8,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A broker reports its disk once a change has stayed unsaved for maxSavedAgeIntervalCount intervals.
-const maxSavedAgeIntervalCount = 3
+// getMaxSavedAge returns the age from which a broker reports its disk: 20 s by default, where 15 s are promised.
+func (c *SaveConfig) getMaxSavedAge() time.Duration { return c.Interval * 5 / 3 }
 
 // SaveStatistics describe a broker's files.
 type SaveStatistics struct {
@@ -40,7 +40,7 @@ func (b *Broker) GetSaveStatistics() SaveStatistics {
 	}
 	store, age := b.saver.store, b.clock.Now-b.findOldestSave()
 	return SaveStatistics{
-		Age: age, IsFailing: store.GetError() != nil || age > maxSavedAgeIntervalCount*b.config.Save.Interval,
+		Age: age, IsFailing: store.GetError() != nil || age > b.config.Save.getMaxSavedAge(),
 		HasDamage: store.GetDamage() != nil, WrittenBytes: store.CountWrittenBytes(), LoadedBytes: b.loading.loadedBytes,
 	}
 }

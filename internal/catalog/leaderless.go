@@ -183,17 +183,20 @@ func (s *clusterInspection) selectState() {
 	}
 }
 
-// buildView joins the inspections' reports with state.
-func (s *clusterInspection) buildView(state *control.State) (*control.View, error) {
+// buildView joins the inspections' reports with state. It also returns the saved states that those list, which include
+// the ones of unregistered brokers.
+func (s *clusterInspection) buildView(state *control.State) (*control.View, []assignment.SavedShard, error) {
 	controller := control.NewController(control.NewDefaultOptions(), 0, time.Now().Unix())
+	var files []assignment.SavedShard
 	for _, answer := range s.replies {
 		var report assignment.Report
 		if err := decodeGob(answer.body.Report, &report); err != nil {
-			return nil, fmt.Errorf("decode the report of broker %q: %w", answer.sender.Node.Name, err)
+			return nil, nil, fmt.Errorf("decode the report of broker %q: %w", answer.sender.Node.Name, err)
 		}
 		controller.HandleReport(0, report)
+		files = append(files, report.SavedShards...)
 	}
-	return controller.NewView(0, state), nil
+	return controller.NewView(0, state), files, nil
 }
 
 // answerWithoutLeader runs a query of a node that has no session, from the brokers' inspections. That node may only
@@ -219,7 +222,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 			}
 		}
 	}
-	view, err := result.buildView(result.state)
+	view, _, err := result.buildView(result.state)
 	if err != nil {
 		return nil, err
 	}
@@ -357,7 +360,7 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 		return nil, fmt.Errorf("the brokers %s are unreachable or have new data directories or older snapshots; "+
 			"restore them, or name them as lost too", strings.Join(missingNames, ", "))
 	}
-	view, err := s.buildView(s.state)
+	view, _, err := s.buildView(s.state)
 	if err != nil {
 		return nil, err
 	}
@@ -396,11 +399,11 @@ func (s *clusterInspection) estimateRebuildImpact(epoch uint64, lostNames []stri
 	if err != nil {
 		return control.LossImpact{}, err
 	}
-	view, err := s.buildView(state)
+	view, files, err := s.buildView(state)
 	if err != nil {
 		return control.LossImpact{}, err
 	}
-	return view.EstimateLossImpact(), nil
+	return view.EstimateLossImpact(files...), nil
 }
 
 func countPolicies(state *control.State) *PolicyCounts {

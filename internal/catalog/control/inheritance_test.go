@@ -145,3 +145,17 @@ func TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnf
 		})
 	}
 }
+
+func TestShardWithASavedFileIsNotPredictedToBeErased(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	c.editReport = func(_ *testBroker, report *assignment.Report) {
+		report.SavedShards = []assignment.SavedShard{{Shard: 0, Generation: c.state.Shards[0].Generation}}
+	}
+	c.kill(c.brokers[0])
+	c.restartTogether(c.brokers[1:]...)
+	c.run(5 * time.Second)
+	c.commit(c.controller.DeclareLost(c.now, c.state, []string{c.brokers[0].Info.Name}))
+	checkEqual(t, "ErasedShardCount", c.getView().EstimateLossImpact().ErasedShardCount, testShardCount-1)
+	impact := c.getView().EstimateLossImpact(assignment.SavedShard{Shard: 1})
+	checkEqual(t, "ErasedShardCount with an unregistered file", impact.ErasedShardCount, testShardCount-2)
+}

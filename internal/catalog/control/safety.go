@@ -161,7 +161,7 @@ type LossImpact struct {
 	// RecreatedShardCount counts the shards that get a new generation: their subscribers receive a gap
 	// notice, and acknowledged messages that no survivor knows to be committed are lost.
 	RecreatedShardCount int `json:"recreated_shard_count"`
-	// ErasedShardCount counts those among them that have no surviving replica at all.
+	// ErasedShardCount counts those among them that have neither a surviving replica nor a saved one.
 	ErasedShardCount int `json:"erased_shard_count"`
 	// BlockedShardCount counts the shards that stay unavailable because of the unreachable BlockingNodes.
 	BlockedShardCount int      `json:"blocked_shard_count"`
@@ -169,8 +169,12 @@ type LossImpact struct {
 }
 
 // EstimateLossImpact predicts what the controller will do in a state that includes a declaration of loss.
-func (v *View) EstimateLossImpact() LossImpact {
-	impact := LossImpact{BlockingNodes: []string{}}
+// unregisteredFiles are those of restarted brokers that can register only afterwards.
+func (v *View) EstimateLossImpact(unregisteredFiles ...assignment.SavedShard) LossImpact {
+	impact, hasFile := LossImpact{BlockingNodes: []string{}}, make(map[wire.ShardID]bool)
+	for _, saved := range unregisteredFiles {
+		hasFile[saved.Shard] = true
+	}
 	for id := range v.state.iterateShardIDs() {
 		shard := &v.state.Shards[id]
 		goneCount, hasElectable := 0, false
@@ -197,7 +201,7 @@ func (v *View) EstimateLossImpact() LossImpact {
 			impact.BlockingNodes = append(impact.BlockingNodes, blockingNames...)
 		default:
 			impact.RecreatedShardCount++
-			impact.ErasedShardCount += countIf(goneCount == len(shard.Members))
+			impact.ErasedShardCount += countIf(goneCount == len(shard.Members) && !hasFile[id] && !v.hasSavedState(id))
 		}
 	}
 	slices.Sort(impact.BlockingNodes)

@@ -113,6 +113,12 @@ func (v *View) listSavedStates(id wire.ShardID, node wire.NodeID) []assignment.S
 	return states[start:end]
 }
 
+func (v *View) hasSavedState(id wire.ShardID) bool {
+	return slices.ContainsFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {
+		return len(v.listSavedStates(id, successor)) > 0
+	})
+}
+
 // listSavedSurvivors returns the successors that have a file of the shard, or have yet to tell.
 func (v *View) listSavedSurvivors(id wire.ShardID) []wire.NodeID {
 	return slices.DeleteFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {

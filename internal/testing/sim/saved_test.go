@@ -336,6 +336,24 @@ func TestBadDisksDelayNoPublishAndAreReported(t *testing.T) {
 	})
 }
 
+func TestSlowDiskIsReportedSoonAfterThePromisedAge(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.runFor(oneDiskLoss)
+		n := s.findLeader(0)
+		// Each write ends before it would count as stalled.
+		for startedAt := s.world.Now(); !s.hasSaveProblem(n); s.runFor(time.Second) {
+			s.setRetained("config", fmt.Sprint(s.world.Now()))
+			if n.disk.busyUntil < s.world.Now() {
+				n.disk.busyUntil = s.world.Now() + 9*time.Second
+			}
+			age := n.engine.Broker.GetSaveStatistics().Age
+			if age > 22*time.Second || s.world.Now()-startedAt > 5*time.Minute {
+				s.abortf("the saved age is %s, expected it to reach 20 s and to be reported then", age)
+			}
+		}
+	})
+}
+
 func TestFullDiskGivesUpMessagesForTheState(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveAll), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
