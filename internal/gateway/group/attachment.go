@@ -175,12 +175,18 @@ func (a *attachment) sendAssignmentChange() {
 }
 
 func (a *attachment) announceLeave() {
-	if m := a.member; m.state == memberClosed {
+	m := a.member
+	if m.state == memberClosed {
 		m.tier.schedule(releaseTimeout, m.remove)
 	}
 	for o := range a.listShards {
-		if !a.keepsShards {
+		switch {
+		case a.keepsShards:
+		case m.state != memberClosed || len(o.strands) > 0 || o.notice != nil:
 			o.release(0)
+		case o.front != o.settledEnd:
+			// The last heartbeat frees all shards, so an idle one needs no report unless its cursor has moved.
+			o.markChanged()
 		}
 	}
 	a.requestHeartbeat()

@@ -75,8 +75,9 @@ type Groups struct {
 	// heartbeats is indexed by shard, and has nil where no membership needs one.
 	heartbeats [heartbeatShardCount]*heartbeat
 	timers     timer.Queue[func()]
-	pacer      pacer
-	statistics Statistics
+	// heartbeatPacer has the large heartbeats (heartbeat_pacing.go), which must not wait behind creations in pacer.
+	pacer, heartbeatPacer pacer
+	statistics            Statistics
 	// appliedGrantCount counts those of the current Poll.
 	appliedGrantCount int
 	// stalledBytes is the sum over the members.
@@ -94,6 +95,7 @@ func New(config Config) *Groups {
 	return &Groups{
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership),
 		links: make(map[string]*coordinatorLink),
+		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
 		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
@@ -105,7 +107,7 @@ func (t *Groups) Poll() time.Duration {
 		t.hasEndedLeaseMembers = true
 		t.endLeaseMembers()
 	}
-	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()))
+	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()), t.heartbeatPacer.getDeadline(t.getTime()))
 	t.appliedGrantCount = 0
 	for count := 0; count < tasksPerPoll && t.appliedGrantCount < grantsPerPoll; count++ {
 		task, isDue := t.timers.TakeExpired(t.getTime())
@@ -113,6 +115,9 @@ func (t *Groups) Poll() time.Duration {
 			break
 		}
 		task()
+	}
+	for t.heartbeatPacer.getDeadline(t.getTime()) <= t.getTime() {
+		t.heartbeatPacer.continueVisits(t.getTime())
 	}
 	// The due tasks include the answers to earlier visits, which often propose again.
 	if t.timers.GetDeadline() > t.getTime() {

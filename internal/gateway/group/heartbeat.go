@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 type heartbeatSender struct {
 	sequence                   uint64
 	pendingCount, failureCount int
+	pacing                     pacingState
 	// changedShards have a change that the coordinator has not confirmed.
 	changedShards     []*ownedShard
 	storedCallVersion uint64
@@ -67,7 +69,7 @@ func (a *attachment) scheduleHeartbeat(delay time.Duration) {
 	a.isHeartbeatScheduled = true
 	a.member.tier.schedule(delay, func() {
 		if a.isHeartbeatScheduled = false; a.isHeartbeatDue {
-			a.sendHeartbeat()
+			a.sendInTurn()
 		}
 	})
 }
@@ -75,7 +77,7 @@ func (a *attachment) scheduleHeartbeat(delay time.Duration) {
 // StoreProgress precedes a request to move. The worker's next join could otherwise overtake the last acknowledgments.
 func (m *Member) StoreProgress() {
 	if a, isAttached := m.coordination.(*attachment); isAttached {
-		a.sendHeartbeat()
+		a.sendHeartbeat(true)
 	}
 }
 
@@ -99,7 +101,7 @@ func (a *attachment) runTick() {
 		m.EndCalls(slices.Clone(a.declaredCalls))
 	}
 	a.continueWithoutLeader()
-	a.sendHeartbeat()
+	a.sendTickHeartbeat()
 }
 
 // continueWithoutLeader keeps the member working while the home shard has no leader, since no shard can move then.
@@ -120,7 +122,7 @@ func (a *attachment) extendValidity(validUntil time.Duration) {
 	}
 }
 
-func (a *attachment) sendHeartbeat() {
+func (a *attachment) sendHeartbeat(hasReports bool) {
 	m, t := a.member, a.member.tier
 	switch {
 	case a.state == attachmentEnded || a.pendingCount >= maxPendingHeartbeatCount:
@@ -134,19 +136,30 @@ func (a *attachment) sendHeartbeat() {
 	case !m.isLeaving() || a.id == 0:
 		a.id = t.drawID()
 	}
-	a.isHeartbeatDue = false
-	command, sent := a.buildHeartbeat()
+	releaseSlots := func() {}
+	if hasReports {
+		a.isHeartbeatDue, releaseSlots = false, a.acquireSlots()
+	}
+	command, sent := a.buildHeartbeat(hasReports)
 	a.pendingCount++
-	t.proposeOnce(a.link.shard, command.Append(nil), &m.isRemoved, func(answer result) { a.handleAnswer(sent, answer) })
+	encoded := command.Append(make([]byte, 0, (len(command.Shards)+2)*shardReportBytes))
+	t.proposeOnce(a.link.shard, encoded, &m.isRemoved, func(answer result) {
+		releaseSlots()
+		a.handleAnswer(sent, answer)
+	})
 }
 
-func (a *attachment) buildHeartbeat() (*wire.GroupCommand, *sentHeartbeat) {
+func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentHeartbeat) {
 	m := a.member
 	a.sequence++
-	a.wasLeaving = m.isLeaving() && !a.keepsShards
+	// Before the releases, a leave would only be answered with the revocation of each shard.
+	a.wasLeaving = m.isLeaving() && !a.keepsShards && (hasReports || a.wasLeaving)
 	command := &wire.GroupCommand{
 		Operation: wire.GroupHeartbeat, GroupID: a.link.id, Worker: a.worker, Attachment: a.id, Sequence: a.sequence,
 		Timeout: a.computeLiveness(), KnownRevision: a.knownRevision,
+	}
+	if m.state == memberClosed {
+		command.KnownRevision = math.MaxUint64 // It has no use for a grant.
 	}
 	setFlag := func(flag wire.GroupFlags, isSet bool) {
 		if isSet {
@@ -164,7 +177,7 @@ func (a *attachment) buildHeartbeat() (*wire.GroupCommand, *sentHeartbeat) {
 		command.Flags |= wire.GroupHasCalls
 		command.Calls, sent.callVersion = a.listCalls(), a.callVersion
 	}
-	isComplete = isComplete && a.addShardReports(command, sent)
+	isComplete = isComplete && hasReports && a.addShardReports(command, sent)
 	isFinished := m.state == memberClosed || (m.isLeaving() && m.pendingCount == 0 && len(a.declaredCalls) == 0)
 	switch {
 	case a.state == attachmentJoining && (!isFinished || len(a.results) > 0):

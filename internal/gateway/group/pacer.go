@@ -29,6 +29,7 @@ type pacer struct {
 	// slotCount counts the unanswered proposals of the period that ends at periodEnd.
 	slotCount int
 	periodEnd time.Duration
+	period    time.Duration
 }
 
 // heldSlots are count slots of the period that ends at periodEnd.
@@ -71,7 +72,7 @@ func (p *pacer) addVisit(principal string, visit *shardVisit) {
 func (p *pacer) acquireSlots(now time.Duration, count int) heldSlots {
 	if now >= p.periodEnd {
 		p.slotCount = 0
-		p.periodEnd = now + slotPeriod
+		p.periodEnd = now + p.period
 	}
 	p.slotCount += count
 	return heldSlots{count, p.periodEnd}
@@ -96,6 +97,11 @@ func (p *pacer) getDeadline(now time.Duration) time.Duration {
 		return now
 	}
 	return p.periodEnd
+}
+
+// hasFreeTurn reports whether a new visit would not wait.
+func (p *pacer) hasFreeTurn(now time.Duration) bool {
+	return p.turns.Len() == 0 && (p.slotCount < maxSlotCount || now >= p.periodEnd)
 }
 
 // continueVisits gives the next principal a turn.
