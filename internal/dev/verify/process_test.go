@@ -37,6 +37,7 @@ type fixture struct {
 	publisher *Publisher
 	// groupWorkerCount is that of the Workload.
 	groupWorkerCount int
+	maxPause         time.Duration
 	hasShardKeys     bool
 }
 
@@ -47,8 +48,17 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 
 func startFixtureWithGroup(t *testing.T, options devcluster.Options, groupWorkerCount int) *fixture {
 	t.Helper()
+	return startFixtureWithLimit(t, options, groupWorkerCount, 0)
+}
+
+// startFixtureWithLimit takes 0 to only measure the pauses.
+func startFixtureWithLimit(
+	t *testing.T, options devcluster.Options, groupWorkerCount int, maxPause time.Duration,
+) *fixture {
+	t.Helper()
 	options.Shards = testShardCount
 	f := &fixture{t: t, cluster: devclustertest.Start(t, options), groupWorkerCount: groupWorkerCount}
+	f.maxPause = maxPause
 	f.hasShardKeys = !options.ShardKeys.IsZero()
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
@@ -59,7 +69,7 @@ func startFixtureWithGroup(t *testing.T, options devcluster.Options, groupWorker
 
 func (f *fixture) startLoad() {
 	f.t.Helper()
-	config := Config{Limits: history.Limits{Retention: node.DefaultRetention}}
+	config := Config{Limits: history.Limits{Retention: node.DefaultRetention, MaxPause: f.maxPause}}
 	config.SetServers(f.cluster)
 	f.Run = NewRun(config)
 	f.t.Cleanup(f.Close)

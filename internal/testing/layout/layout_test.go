@@ -40,7 +40,7 @@ var layers = []struct {
 	{"node", false, []string{"node"}},
 	{"development commands", false, []string{"dev"}},
 	{"tool", false, []string{"catalog/fakegroups", "peer/route/routetest", "testing"}},
-	{"program", false, []string{"cmd", "examples"}},
+	{"program", false, []string{"cmd", "examples", "journal/experiments"}},
 }
 
 // findLayer returns the index of the layer with the longest entry that covers name, or -1.
@@ -114,7 +114,7 @@ func TestImportsPointDownward(t *testing.T) {
 // directoryOrder lists the top-level directories from the bottom up, so that no two of them import each other.
 var directoryOrder = []string{
 	"base", "wire", "auth", "driver", "sdk", "client", "catalog", "peer", "broker", "gateway", "node", "dev", "testing",
-	"cmd", "examples",
+	"cmd", "examples", "journal",
 }
 
 // upwardImports are the exceptions to directoryOrder: the timers' clock interface, and a test fixture.

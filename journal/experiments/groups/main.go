@@ -251,17 +251,29 @@ func measureEntries() {
 	printWaits(services...)
 }
 
+// measureBacklog checks the order without a lock or a map, which would cost as much as the delivery.
 func measureBacklog() {
 	const messageCount, topicCount = 2_000_000, 100_000
-	conn, s := connect(), newService("dispatch", -1)
+	conn := connect()
 	for index := range messageCount {
-		publish(conn, index%cityCount, index%topicCount/cityCount, 0)
+		// The payload has the topic's number instead of a time.
+		publish(conn, index%cityCount, index%topicCount/cityCount, time.Duration(index%topicCount))
 	}
 	check(conn.Flush(context.Background()))
-	s.waits = make([]time.Duration, 0, messageCount)
-	startedAt := time.Now()
-	s.startWorker(connect(), 64, doNothing)
-	waitUntilHandled(s)
+	lastSequences, startedAt := make([]atomic.Uint64, topicCount), time.Now()
+	member, err := connect().JoinGroup(context.Background(), "trip/#", "dispatch",
+		client.WithConcurrency(64), client.WithMessageLimit(messageCount))
+	check(err)
+	check(member.Consume(context.Background(), func(message client.GroupMessage, gap *client.GapError) error {
+		if gap != nil {
+			return gap
+		}
+		expected := lastSequences[binary.LittleEndian.Uint64(message.Payload)].Add(1)
+		if message.Position.Sequence != expected {
+			return fmt.Errorf("%s has sequence %d, expected %d", message.Topic, message.Position.Sequence, expected)
+		}
+		return nil
+	}))
 	fmt.Printf("messages_per_s=%.0f\n", messageCount/time.Since(startedAt).Seconds())
 }
 
