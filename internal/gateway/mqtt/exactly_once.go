@@ -160,22 +160,35 @@ func (i *inbox) handlePubrel(body []byte) (isHandled bool, err *packet.Error) {
 	if i.pendingReleaseCount >= maxPendingAckCount {
 		return false, nil
 	}
-	answer := packet.Answer{Type: packet.TypePubcomp}
-	if answer.PacketID, _, err = packet.DecodeAcknowledgment(body, i.client.version); err != nil {
+	packetID, _, err := packet.DecodeAcknowledgment(body, i.client.version)
+	if err != nil {
 		return true, err
 	}
 	// A repeated PUBREL has no receipt, and succeeds too: MQTT.js takes Packet Identifier not found for a failed publish.
-	i.receipts.remove(i.receipts.find(answer.PacketID))
+	t := i.ensureReceipts()
+	t.remove(t.find(packetID))
 	i.client.UpdateUsage()
 	i.pendingReleaseCount++
-	i.session.requireSave(func() {
-		i.pendingReleaseCount--
-		if i.pendingReleaseCount < 0 {
-			invariant.Panicf("the PUBREL with packetID=%d is answered twice", answer.PacketID)
-		}
-		i.client.sendAnswer(&answer, "", stream.Deferred)
-		i.sendDueAcks()
-		i.client.ResumeProposals()
-	})
+	switch {
+	case i.session.getStateLifetime() == 0:
+		i.answerPubrels(packetID)
+	case t.releases != nil:
+		*t.releases = append(*t.releases, packetID)
+	default:
+		releases := &[]uint16{packetID}
+		t.releases = releases
+		i.session.requireSave(func() { i.answerPubrels(*releases...) })
+	}
 	return true, nil
+}
+
+func (i *inbox) answerPubrels(packetIDs ...uint16) {
+	if i.pendingReleaseCount -= int32(len(packetIDs)); i.pendingReleaseCount < 0 {
+		invariant.Panicf("the PUBREL with packetID=%d is answered twice", packetIDs[0])
+	}
+	for _, packetID := range packetIDs {
+		i.client.sendAnswer(&packet.Answer{Type: packet.TypePubcomp, PacketID: packetID}, "", stream.Deferred)
+	}
+	i.sendDueAcks()
+	i.client.ResumeProposals()
 }

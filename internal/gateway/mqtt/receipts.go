@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // maxReceiptCount is above the Receive Maximum, of which an MQTT 3.1.1 client does not learn.
 const maxReceiptCount = 4 * maxPendingAckCount
+
+// savedReceiptBytes is the size of a receipt in a session record.
+const savedReceiptBytes = 2 + 4*8 + 16 + 3 + 2
 
 // receipt ties the packet identifier of a QoS 2 publish to its counter. A persistent session saves it
 // before the first attempt, so that another gateway repeats the publish with the same counter and the
@@ -62,8 +66,11 @@ func (r *receipt) canExpire() bool { return r.isRefused() || r.isInherited }
 type receiptTable struct {
 	session *session
 	list    []*receipt
-	// countByID tells a new packet identifier without a search. It is nil until list exceeds maxUnindexedCount.
-	countByID map[uint16]uint16
+	// counts has the number of receipts for the low bits of each packet identifier, which tells a new one without a
+	// search. Its length is 0 until list exceeds maxUnindexedCount, and then a power of two above that of list.
+	counts []uint16
+	// releases are the packet identifiers of the PUBRELs that share the session's next write.
+	releases *[]uint16
 	// mayExpire is set if list may have a receipt that canExpire.
 	mayExpire bool
 	// hasOutcomeTimer is set while a save of the outcomes is scheduled.
@@ -100,18 +107,24 @@ func (t *receiptTable) getList() []*receipt {
 
 func (t *receiptTable) add(added *receipt) {
 	t.list, t.mayExpire = append(t.list, added), t.mayExpire || added.canExpire()
-	if t.countByID != nil {
-		t.countByID[added.packetID]++
-	} else if len(t.list) > maxUnindexedCount {
-		t.countByID = make(map[uint16]uint16)
-		for _, next := range t.list {
-			t.countByID[next.packetID]++
-		}
+	if len(t.list) <= max(len(t.counts)/2, maxUnindexedCount) {
+		t.addToCount(added, 1)
+		return
+	}
+	t.counts = make([]uint16, 2<<bits.Len(uint(len(t.list))))
+	for _, next := range t.list {
+		t.addToCount(next, 1)
+	}
+}
+
+func (t *receiptTable) addToCount(counted *receipt, delta int) {
+	if len(t.counts) > 0 {
+		t.counts[int(counted.packetID)&(len(t.counts)-1)] += uint16(delta)
 	}
 }
 
 func (t *receiptTable) find(packetID uint16) *receipt {
-	if t != nil && (t.countByID == nil || t.countByID[packetID] > 0) {
+	if t != nil && (len(t.counts) == 0 || t.counts[int(packetID)&(len(t.counts)-1)] > 0) {
 		for _, candidate := range t.list {
 			if candidate.packetID == packetID {
 				return candidate
@@ -129,10 +142,10 @@ func (t *receiptTable) remove(removed *receipt) {
 	if index := slices.Index(t.list, removed); index >= 0 {
 		copy(t.list[1:], t.list[:index])
 		t.list[0], t.list = nil, t.list[1:]
-		t.removeFromIndex(removed)
+		t.addToCount(removed, -1)
 	}
 	if len(t.list) == 0 {
-		t.list, t.countByID, t.mayExpire = nil, nil, false
+		t.list, t.counts, t.mayExpire = nil, nil, false
 	}
 }
 
@@ -144,17 +157,9 @@ func (t *receiptTable) removeAll(isRemoved func(*receipt) bool) {
 			t.mayExpire = t.mayExpire || next.canExpire()
 			return false
 		}
-		t.removeFromIndex(next)
+		t.addToCount(next, -1)
 		return true
 	})
-}
-
-func (t *receiptTable) removeFromIndex(removed *receipt) {
-	if t.countByID[removed.packetID] > 1 {
-		t.countByID[removed.packetID]--
-	} else {
-		delete(t.countByID, removed.packetID)
-	}
 }
 
 // admit returns the error with which to close the connection if packetID cannot have a receipt. A wait instead would
@@ -251,7 +256,10 @@ func (t *receiptTable) getLowestCounter() uint64 {
 
 // addToRecord precedes each write of the session.
 func (t *receiptTable) addToRecord(record *sessionRecord) {
-	if t == nil || t.session.getStateLifetime() == 0 {
+	if t == nil {
+		return
+	}
+	if t.releases = nil; t.session.getStateLifetime() == 0 {
 		return
 	}
 	// The next connection could not tell these from the other receipts, or does not need them.

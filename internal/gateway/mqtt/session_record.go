@@ -94,7 +94,8 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 }
 
 func (r *sessionRecord) encode() []byte {
-	buffer := make([]byte, 0, 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+r.paddingBytes)
+	listBytes := len(r.receipts)*savedReceiptBytes + len(r.packetIDs)*(savedPacketIDBytes+savedSourceBytes)
+	buffer := make([]byte, 0, 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+listBytes+r.paddingBytes)
 	if r.isVersion6 {
 		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
 		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
@@ -175,8 +176,8 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 
 func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.isExtended, r.isUnconfirmed, r.needsSubscribe = true, reader.ReadBool(), reader.ReadBool()
-	r.connectionAge, r.fenceDuration, r.expiry = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64()),
-		time.Duration(reader.ReadUint64())
+	r.connectionAge, r.fenceDuration = time.Duration(reader.ReadUint64()), time.Duration(reader.ReadUint64())
+	r.expiry = time.Duration(reader.ReadUint64())
 	r.writtenAtUnixMicro = int64(reader.ReadUint64())
 	for range reader.ReadUint8() {
 		r.earlierWills = append(r.earlierWills, willReference{
@@ -240,11 +241,11 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	default:
 		return nil
 	}
-	record.owner, record.ownerNode, record.producer, record.lastCounter = r.ReadUint64(), wire.NodeID(r.ReadUint64()),
-		r.ReadUint64(), r.ReadUint64()
+	record.owner, record.ownerNode = r.ReadUint64(), wire.NodeID(r.ReadUint64())
+	record.producer, record.lastCounter = r.ReadUint64(), r.ReadUint64()
 	record.willToken, record.willShard, record.isWillDelayed = r.ReadUint64(), wire.ShardID(r.ReadUint16()), r.ReadBool()
-	record.isResumable, record.lastPooledID, record.sentUntilUnixMicro = r.ReadBool(), r.ReadUint16(),
-		int64(r.ReadUint64())
+	record.isResumable, record.lastPooledID = r.ReadBool(), r.ReadUint16()
+	record.sentUntilUnixMicro = int64(r.ReadUint64())
 	for range r.ReadUint16() {
 		saved := savedPacketID{key: deliveryKey(r.ReadUint64()), packetID: r.ReadUint16()}
 		if format >= sessionFormat {
