@@ -62,7 +62,8 @@ func TestHolesMatchAByteModel(t *testing.T) {
 	)
 	random, pool := rand.New(rand.NewPCG(2, 2)), NewPool(false)
 	source := NewStore(pool, time.Minute)
-	source.Append(0, &Chain{}, 0, make([]byte, 96))
+	source.UpdateTimeMark(0, false)
+	source.Append(&Chain{}, 0, make([]byte, 96))
 	for range 200 {
 		store, r := NewStore(pool, time.Minute), wire.NewReader(source.AppendSnapshotHeader(nil))
 		if _, err := store.ReadSnapshotHeader(&r); err != nil {

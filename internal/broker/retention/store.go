@@ -18,6 +18,7 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -116,13 +117,26 @@ func (s *Store) PrefetchTail(messageBytes int) {
 	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), messageBytes, 512)])
 }
 
-// Append stores the next message of the topic in topicSlot and returns its offset.
-func (s *Store) Append(now time.Duration, chain *Chain, topicSlot int, content []byte) (offset uint64) {
-	offset = s.messages.end
+// UpdateTimeMark precedes each Append. With isStaggered, a new mark is up to a quarter shorter, by a hash of now.
+// Shards that got their first messages together would otherwise expire each later mark together, and stall the broker.
+func (s *Store) UpdateTimeMark(now time.Duration, isStaggered bool) {
 	if now >= s.markEndsAt {
-		s.markEndsAt = now + s.window/25 + 1
-		s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, offset, s.index.end})
+		s.addTimeMark(now, isStaggered)
 	}
+}
+
+func (s *Store) addTimeMark(now time.Duration, isStaggered bool) {
+	length := s.window/25 + 1
+	if isStaggered {
+		length -= time.Duration(rendezvous.MixBits(uint64(now)) % uint64(length/4+1))
+	}
+	s.markEndsAt = now + length
+	s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, s.messages.end, s.index.end})
+}
+
+// Append stores the next message of the topic in topicSlot and returns its offset.
+func (s *Store) Append(chain *Chain, topicSlot int, content []byte) (offset uint64) {
+	offset = s.messages.end
 	if len(content) == 0 {
 		// The size takes two bytes, since EraseMessage needs that no header starts with a zero.
 		s.messages.append([]byte{varintContinuation})

@@ -68,6 +68,23 @@ func TestSteadyPublishingAllocatesNothing(t *testing.T) {
 	checkEqual(t, "allocations per 1,000 publishes", testing.AllocsPerRun(50, func() { l.run(1000, buffer) }), 0)
 }
 
+func TestShardsThatStartTogetherExpireAtDifferentTimes(t *testing.T) {
+	const shardCount = 64
+	l := newLoad(t, shardCount, 100*shardCount, 10, time.Microsecond)
+	l.run(2000, nil)
+	const period = testRetention / 1000
+	shardCounts := map[time.Duration]int{}
+	for _, shard := range l.shards {
+		now := testRetention
+		for ; shard.GetStartOffset() == 0; now += period {
+			shard.Apply(now, wire.TickCommand)
+		}
+		if shardCounts[now]++; shardCounts[now] > shardCount/4 {
+			t.Fatalf("over %d of %d shards expire messages in the %s before %s", shardCount/4, shardCount, period, now)
+		}
+	}
+}
+
 func TestRetainedMessageCostsAtMost32BytesMoreThanItsPayload(t *testing.T) {
 	const messageCount = 300_000
 	for _, payloadBytes := range []int{32, 200} {

@@ -191,7 +191,8 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 }
 
 func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
-	offset := s.store.Append(s.now, &record.chain, slot, publish.Content)
+	s.store.UpdateTimeMark(s.now, s.version >= wire.Version6)
+	offset := s.store.Append(&record.chain, slot, publish.Content)
 	s.history.add(offset^uint64(slot)<<40, uint64(s.now))
 	if offset == s.store.GetStartOffset() {
 		s.deadline = min(s.deadline, s.store.GetNextDeadline())
