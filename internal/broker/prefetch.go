@@ -32,6 +32,13 @@ func (p *prefetcher) PrefetchForProposal(id wire.ShardID) {
 	topic.PrefetchForProposal(p.getState(id))
 }
 
+// PrefetchLookup implements replica.MachinePrefetcher.
+func (p *prefetcher) PrefetchLookup(id wire.ShardID, lookup uint64) {
+	if s := p.broker.shards[id]; s != nil {
+		s.state.PrefetchBuckets(topic.RecordHashes(lookup))
+	}
+}
+
 // PrefetchForApply implements replica.MachinePrefetcher.
 func (p *prefetcher) PrefetchForApply(id wire.ShardID) {
 	prefetch.Prefix(p.broker.shards[id], unsafe.Offsetof(shard{}.state)+topic.HotBytes)

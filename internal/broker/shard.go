@@ -126,12 +126,12 @@ func (s *shard) BeginHint(command []byte) uint64 {
 	if s.state.GetVersion() < wire.Version6 {
 		return 0
 	}
-	return uint64(s.state.BeginHint(command))
+	return uint64(topic.HashRecordKeys(command))
 }
 
 // FinishHint implements replica.StateMachine.
 func (s *shard) FinishHint(lookup uint64) uint64 {
-	return uint64(s.state.FinishHint(topic.RecordHashes(lookup)))
+	return uint64(s.state.FindHint(topic.RecordHashes(lookup)))
 }
 
 // NewSnapshotWriter implements replica.StateMachine.

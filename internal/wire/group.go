@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 // Frames between the members of a group use types 128 to 143. Each starts with a GroupHeader, which
 // the receiver parses first to find the replica; the Read methods parse the rest.
 const (
@@ -105,19 +107,22 @@ func (f *Append) Read(r *Reader, header *GroupHeader) error {
 	return r.Finish("append frame")
 }
 
-// PeekAppendEntries returns the Entries of an Append's body, or nil, without decoding the other fields.
-func PeekAppendEntries(frameType Type, body []byte) []byte {
+// PeekAppend returns two fields of an Append's body, or zero values, without decoding the others.
+func PeekAppend(frameType Type, body []byte) (compactIndex uint64, entries []byte) {
 	if frameType == TypeShortAppend {
-		return body[min(shortBodyBytes, len(body)):]
+		if len(body) < shortBodyBytes {
+			return 0, nil
+		}
+		return unpackCompactIndex(binary.LittleEndian.Uint64(body[shortHeaderBytes:])), body[shortBodyBytes:]
 	}
 	offset := groupHeaderBytes + 4*8 + 1
 	for _, elementBytes := range [...]int{8, 16} { // Holders and Chain.
 		if offset >= len(body) {
-			return nil
+			return 0, nil
 		}
 		offset += 1 + elementBytes*int(body[offset])
 	}
-	return body[min(offset, len(body)):]
+	return binary.LittleEndian.Uint64(body[groupHeaderBytes+3*8:]), body[min(offset, len(body)):]
 }
 
 // ProgressFlags modify a Progress.

@@ -46,6 +46,10 @@ func (f *Append) packIndexWord() uint64 {
 
 func (f *Append) loadShort(indexWord, term uint64) {
 	f.PreviousIndex, f.PreviousTerm = indexWord>>shortIndexShift, term
-	f.CommitIndex, f.CompactIndex = f.PreviousIndex+uint64(int8(indexWord>>16)), f.PreviousIndex+uint64(int8(indexWord>>8))
+	f.CommitIndex, f.CompactIndex = f.PreviousIndex+uint64(int8(indexWord>>16)), unpackCompactIndex(indexWord)
 	f.Flags, f.Holders, f.Chain = AppendFlags(indexWord), f.Holders[:0], f.Chain[:0]
+}
+
+func unpackCompactIndex(indexWord uint64) uint64 {
+	return indexWord>>shortIndexShift + uint64(int8(indexWord>>8))
 }

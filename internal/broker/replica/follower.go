@@ -78,6 +78,8 @@ func (g *Group) handleAppend(leader wire.Member, header *wire.GroupHeader, r *wi
 		g.rejectAppend(frame.Flags, frame.PreviousIndex)
 		return nil
 	}
+	// This usually empties the log, whereas the compaction below would have to move the new entries.
+	g.log.compactThrough(min(frame.CompactIndex, g.commitIndex))
 	endIndex, err := g.storeEntries(frame.PreviousIndex, frame.Entries)
 	if err != nil {
 		return fmt.Errorf("shard %d: append after index %d: %w", g.shard, frame.PreviousIndex, err)

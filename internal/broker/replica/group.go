@@ -14,8 +14,8 @@ type StateMachine interface {
 	// Apply runs one committed entry, which is valid only during the call. If acknowledge is set,
 	// this replica answers the proposal.
 	Apply(entry *wire.Entry, acknowledge bool)
-	// BeginHint starts to look up what the Apply of command will need. Unless its result is 0, FinishHint turns that
-	// into the wire.Entry.Hint before the entry is sent. The cache misses of many lookups overlap in between.
+	// BeginHint returns the lookup of what the Apply of command will need. Unless that is 0, FinishHint turns it into
+	// the wire.Entry.Hint before the entry is sent, so that the cache misses of many lookups overlap.
 	BeginHint(command []byte) (lookup uint64)
 	FinishHint(lookup uint64) (hint uint64)
 	// NewSnapshotWriter starts to encode the state. No entry is applied while the writer is in use.

@@ -19,6 +19,11 @@ func (g *Group) beginHint(command []byte) {
 }
 
 func (s *Set) finishHints() {
+	if machines := s.prefetch.machines; machines != nil {
+		for index := range s.hints {
+			machines.PrefetchLookup(s.hints[index].group.shard, s.hints[index].lookup)
+		}
+	}
 	for index := range s.hints {
 		h := &s.hints[index]
 		if g := h.group; g.role == roleLeader && g.term == h.term && h.index > g.leadership.sentIndex {

@@ -110,8 +110,9 @@ func (l *log) compactThrough(index uint64) {
 	l.baseTerm = l.getTerm(index)
 	l.first += int(index - l.baseIndex)
 	l.baseIndex = index
-	// Moving the tail only when it is the smaller part keeps the cost per byte constant.
-	if start := l.bounds[l.first]; start >= 2*(len(l.data)-start) {
+	// Moving the tail only when it is the smaller part keeps the cost per byte constant. A short log is soon empty.
+	const minMovedOffset = 2 << 10
+	if start := l.bounds[l.first]; start == len(l.data) || start >= max(2*(len(l.data)-start), minMovedOffset) {
 		l.data = l.data[:copy(l.data, l.data[start:])]
 		l.bounds = l.bounds[:copy(l.bounds, l.bounds[l.first:])]
 		l.first = 0

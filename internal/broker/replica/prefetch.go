@@ -20,6 +20,8 @@ const (
 type MachinePrefetcher interface {
 	// PrefetchForProposal announces a proposal for the shard.
 	PrefetchForProposal(shard wire.ShardID)
+	// PrefetchLookup announces a call of StateMachine.FinishHint, unless the shard has been removed.
+	PrefetchLookup(shard wire.ShardID, lookup uint64)
 	// PrefetchForApply announces that the shard will probably apply entries.
 	PrefetchForApply(shard wire.ShardID)
 	// PrefetchCommand follows PrefetchForApply with the fields of one of those entries.
@@ -30,9 +32,11 @@ type MachinePrefetcher interface {
 
 // upcomingWrite is a proposal or an append that is about to be handled.
 type upcomingWrite struct {
-	group      *Group
-	byteCount  int32
-	isProposal bool
+	group *Group
+	// compactIndex is that of an append.
+	compactIndex uint64
+	byteCount    int32
+	isProposal   bool
 }
 
 // upcomingReport is a follower's progress that is about to be handled.
@@ -94,14 +98,15 @@ func (s *Set) prefetchGroups(frames []wire.RawFrame) {
 				body = wire.PeekProxiedPropose(body)
 			}
 			if shard, g := s.prefetchGroup(body); g != nil {
-				p.writes = append(p.writes, upcomingWrite{g, int32(len(body)), true})
+				p.writes = append(p.writes, upcomingWrite{g, 0, int32(len(body)), true})
 				p.machines.PrefetchForProposal(shard)
 			}
 		case wire.TypeAppend, wire.TypeShortAppend:
 			if shard, g := s.prefetchGroup(body); g != nil {
-				p.writes = append(p.writes, upcomingWrite{g, int32(len(body)), false})
+				compactIndex, entries := wire.PeekAppend(frameType, body)
+				p.writes = append(p.writes, upcomingWrite{g, compactIndex, int32(len(entries)), false})
 				p.machines.PrefetchForApply(shard)
-				p.announceCommands(shard, wire.PeekAppendEntries(frameType, body))
+				p.announceCommands(shard, entries)
 			}
 		case wire.TypeProgress, wire.TypeShortProgress:
 			if _, g := s.prefetchGroup(body); g != nil {
@@ -134,6 +139,9 @@ func (u *upcomingWrite) prefetchLog() {
 	}
 	prefetch.Slice(g.log.bounds[len(g.log.bounds)-1:])
 	tail := g.log.data[len(g.log.data):cap(g.log.data)]
+	if u.compactIndex >= g.log.lastIndex {
+		tail = g.log.data[:cap(g.log.data)]
+	}
 	prefetch.Slice(tail[:min(len(tail), int(u.byteCount), maxPrefetchBytes)])
 }
 

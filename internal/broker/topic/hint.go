@@ -31,7 +31,8 @@ func (h RecordHashes) getNameHash() uint32 { return uint32(h >> 32) }
 
 func (h RecordHashes) getProducerHash() uint32 { return uint32(h) }
 
-func hashRecordKeys(command []byte) RecordHashes {
+// HashRecordKeys returns the RecordHashes of any command.
+func HashRecordKeys(command []byte) RecordHashes {
 	var publish wire.PublishCommand
 	if len(command) == 0 || wire.CommandKind(command[0]) != wire.CommandPublish || publish.Decode(command) != nil {
 		return 0
@@ -39,20 +40,14 @@ func hashRecordKeys(command []byte) RecordHashes {
 	return RecordHashes(hashName(publish.Topic))<<32 | RecordHashes(makeProducerKey(&publish).hash())
 }
 
-// BeginHint starts to load the buckets that FinishHint reads.
-func (s *Shard) BeginHint(command []byte) RecordHashes {
-	hashes := hashRecordKeys(command)
-	s.prefetchBuckets(hashes)
-	return hashes
-}
-
-func (s *Shard) prefetchBuckets(hashes RecordHashes) {
+// PrefetchBuckets starts to load what FindHint reads.
+func (s *Shard) PrefetchBuckets(hashes RecordHashes) {
 	s.topics.prefetchBucket(hashes.getNameHash())
 	s.producers.prefetchBucket(hashes.getProducerHash())
 }
 
-// FinishHint returns the first slots that have the hashes. It reads no record.
-func (s *Shard) FinishHint(hashes RecordHashes) Hint {
+// FindHint returns the first slots that have the hashes. It reads no record.
+func (s *Shard) FindHint(hashes RecordHashes) Hint {
 	topicSlot, _ := s.topics.probe(hashes.getNameHash(), hashes.getNameHash())
 	producerSlot, _ := s.producers.probe(hashes.getProducerHash(), hashes.getProducerHash())
 	return makeHint(topicSlot, producerSlot)

@@ -21,7 +21,7 @@ func TestHintOfRemovedRecordsChangesNoResult(t *testing.T) {
 			shard.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 			shard.Apply(0, encode("kept", 1))
 			shard.Apply(0, encode("removed", 2))
-			hint := shard.FinishHint(shard.BeginHint(encode("removed", 2)))
+			hint := shard.FindHint(topic.HashRecordKeys(encode("removed", 2)))
 			if hint == 0 {
 				t.Fatal("hint = 0, expected the slots of the stored records")
 			}

@@ -97,7 +97,7 @@ func (m *model) apply(command []byte) (wire.Status, wire.Position) {
 
 // drawHint returns the current hint of command, or the one of an earlier command, whose records may have expired.
 func (m *model) drawHint(command []byte) topic.Hint {
-	m.hints = append(m.hints, m.shard.FinishHint(m.shard.BeginHint(command)))
+	m.hints = append(m.hints, m.shard.FindHint(topic.HashRecordKeys(command)))
 	if len(m.hints)%2 == 0 {
 		return m.hints[len(m.hints)-1]
 	}

@@ -72,7 +72,7 @@ func (p *Prefetcher) Add(shard *Shard, hint Hint, command []byte) {
 	u.shard, u.hint, u.stage = shard, hint, stagePages
 	u.lowestCounter, u.commandBytes = lowestCounter, int32(len(command))
 	if !hint.isComplete() {
-		u.hashes, u.stage = hashRecordKeys(command), stageBuckets
+		u.hashes, u.stage = HashRecordKeys(command), stageBuckets
 	}
 }
 
@@ -93,10 +93,10 @@ func (p *Prefetcher) Step() (hasNextStep bool) {
 func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (next prefetchStage) {
 	switch s := u.shard; u.stage {
 	case stageBuckets:
-		s.prefetchBuckets(u.hashes)
+		s.PrefetchBuckets(u.hashes)
 	case stagePages:
 		if !u.hint.isComplete() {
-			u.hint = s.FinishHint(u.hashes)
+			u.hint = s.FindHint(u.hashes)
 		}
 		s.topics.prefetchPageEntry(u.hint.getTopicSlot())
 		s.producers.prefetchPageEntry(u.hint.getProducerSlot())

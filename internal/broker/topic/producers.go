@@ -9,8 +9,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
@@ -37,7 +35,7 @@ type producerKey struct {
 }
 
 func makeProducerKey(publish *wire.PublishCommand) producerKey {
-	return producerKey{publish.Producer, xxhash.Sum64(publish.Topic)}
+	return producerKey{publish.Producer, hashTopic(publish.Topic)}
 }
 
 // producerSeeds are secret like hashSeed.
@@ -140,14 +138,17 @@ func (t *producerTable) recordAccepted(record *producerRecord, accepted run, low
 		invariant.Panicf("counter=%d is accepted after counter=%d", accepted.lastCounter, record.latest.lastCounter)
 	}
 	record.lowestCounter = max(record.lowestCounter, lowestCounter)
-	switch latest := &record.latest; {
+	latest := &record.latest
+	switch {
 	case latest.lastCounter < record.lowestCounter || latest.length == 0:
 	case latest.lastCounter+1 == accepted.lastCounter && latest.lastSequence+1 == accepted.lastSequence && latest.creation == accepted.creation:
 		accepted.length = min(latest.length, math.MaxUint32-1) + 1
 	default:
 		t.pushHistory(record, *latest)
 	}
-	record.latest = accepted
+	// A copy of the whole structure would wait for the stores that have just built it.
+	latest.lastCounter, latest.lastSequence = accepted.lastCounter, accepted.lastSequence
+	latest.expiresAt, latest.creation, latest.length = accepted.expiresAt, accepted.creation, accepted.length
 	if record.historyPlusOne != 0 {
 		t.trimHistory(record, now)
 	}

@@ -18,9 +18,9 @@ func (s *Shard) applyPublish(command []byte, hint Hint) (wire.Status, wire.Posit
 			return wire.StatusMemoryLimit, wire.Position{}
 		}
 	}
-	key := makeProducerKey(&publish)
-	producer := s.producers.findWithHint(key, hint.getProducerSlot())
 	slot, record := s.topics.findWithHint(publish.Topic, hint.getTopicSlot())
+	key := producerKey{publish.Producer, getTopicHash(publish.Topic, record)}
+	producer := s.producers.findWithHint(key, hint.getProducerSlot())
 	fenceKey := producerKey{publish.Fence.Producer, key.topicHash}
 
 	var lastCounter uint64

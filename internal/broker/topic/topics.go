@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"math"
 	"time"
@@ -14,7 +15,8 @@ import (
 )
 
 const (
-	inlineNameBytes = 58
+	inlineNameBytes    = 58
+	maxHashedNameBytes = inlineNameBytes - 8
 	// longNameOverheadBytes estimates the heap cost of a long name besides its bytes.
 	longNameOverheadBytes = 64
 )
@@ -29,7 +31,8 @@ type topicRecord struct {
 	// principal created the record and is charged for it.
 	principal fairshare.Key
 	nameBytes uint16
-	name      [inlineNameBytes]byte
+	// name ends with the name's hashTopic if it has at most maxHashedNameBytes.
+	name [inlineNameBytes]byte
 }
 
 var _ [128]byte = [unsafe.Sizeof(topicRecord{})]byte{}
@@ -54,6 +57,17 @@ func isValidName(name []byte) bool {
 }
 
 func hashName(name []byte) uint32 { return uint32(maphash.Bytes(hashSeed, name)) }
+
+// hashTopic is equal on all replicas, unlike hashName.
+func hashTopic(name []byte) uint64 { return xxhash.Sum64(name) }
+
+// getTopicHash returns hashTopic(name). record has that name, or is nil.
+func getTopicHash(name []byte, record *topicRecord) uint64 {
+	if record == nil || len(name) > maxHashedNameBytes {
+		return hashTopic(name)
+	}
+	return binary.LittleEndian.Uint64(record.name[maxHashedNameBytes:])
+}
 
 func (t *topicTable) getName(slot int, record *topicRecord) []byte {
 	if record.nameBytes > inlineNameBytes {
@@ -83,6 +97,7 @@ func (t *topicTable) add(pool *retention.Pool, slot int, name []byte) *topicReco
 	record := t.insert(pool, slot, hashName(name))
 	record.nameBytes = uint16(len(name))
 	t.prefixes.addTopic(slot, name)
+	binary.LittleEndian.PutUint64(record.name[maxHashedNameBytes:], hashTopic(name))
 	if copy(record.name[:], name) < len(name) {
 		if t.longNames == nil {
 			t.longNames = make(map[int][]byte)
@@ -121,7 +136,7 @@ func (s *Shard) findOrCreateTopic(name []byte, principal fairshare.Principal) (s
 	record = s.topics.add(s.config.Pool, slot, name)
 	record.creation, record.principal = s.creationCount, principal.Key
 	s.chargeRecord(principal, countTopicBytes(len(name)))
-	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, xxhash.Sum64(name))
+	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, getTopicHash(name, record))
 	return slot, record
 }
 

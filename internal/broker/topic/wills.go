@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -129,7 +127,7 @@ func (s *Shard) publishFencedWill(will wire.PublishCommand, fence wire.WillFence
 	status, _ := s.applyPublish(will.Append(nil), 0)
 	if status == wire.StatusTopicQuota {
 		will.Fence.FirstCounter = fence.Counter
-		s.raiseFence(producerKey{fence.Producer, xxhash.Sum64(will.Topic)}, &will)
+		s.raiseFence(producerKey{fence.Producer, hashTopic(will.Topic)}, &will)
 	}
 	return status == wire.StatusAcknowledged
 }

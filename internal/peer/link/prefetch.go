@@ -1,6 +1,9 @@
 package link
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"github.com/hivelane/hivelane/internal/base/prefetch"
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // prefetchBatchBytes keeps what a Prefetcher loads within the processor's cache until it is used.
 const prefetchBatchBytes = 4 << 10
@@ -58,13 +61,17 @@ func (m *Manager) prefetchFrames(data []byte) (remainingBytes int) {
 			frames = append(frames, wire.RawFrame{Type: frameType, Body: body})
 		}
 	}
+	// The next walk reads one header after another, so it would wait for each.
+	if rest := data[offset:]; len(rest) > 0 {
+		prefetch.Slice(rest[:min(len(rest), prefetchBatchBytes)])
+	}
 	// The tiers take turns, so that the loads of one arrive during the work of the others.
 	p.unfinished = append(p.unfinished, p.prefetchers...)
 	for stage := 0; len(p.unfinished) > 0; stage++ {
 		unfinished := p.unfinished[:0]
-		for _, prefetch := range p.unfinished {
-			if prefetch(stage, frames) {
-				unfinished = append(unfinished, prefetch)
+		for _, prefetcher := range p.unfinished {
+			if prefetcher(stage, frames) {
+				unfinished = append(unfinished, prefetcher)
 			}
 		}
 		p.unfinished = unfinished
