@@ -12,6 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -81,10 +82,19 @@ type producerTable struct {
 	// firstFreeHistory is an index plus one.
 	firstFreeHistory uint32
 	table[producerRecord]
+	*producerTableRest
+}
+
+type producerTableRest struct {
 	sweep        sweep
 	historyBytes int64
 	// inheritedGenerations are those of the inherited runs (inherited_producers.go).
 	inheritedGenerations []wire.Generation
+}
+
+func newProducerTable() producerTable {
+	rest := &producerTableRest{sweep: sweep{deadline: stream.Never}}
+	return producerTable{table: newTable[producerRecord](), producerTableRest: rest}
 }
 
 // find returns nil if there is no record.
