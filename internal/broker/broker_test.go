@@ -173,7 +173,9 @@ func BenchmarkPublish(b *testing.B) {
 						route := &f.routes[proposal.Shard]
 						f.gateway.links.GetPeer(route.Leader).Send(proposal)
 						if isSubscribe {
-							f.gateway.links.GetPeer(route.CommitPoints[index%2]).Send(&wire.OpenFeed{Topic: []byte(topic)})
+							// As on lanes, every replica has readers.
+							source := [...]wire.NodeID{route.Leader, route.CommitPoints[0], route.CommitPoints[1]}[index%3]
+							f.gateway.links.GetPeer(source).Send(&wire.OpenFeed{Topic: []byte(topic)})
 						}
 					}
 				})
