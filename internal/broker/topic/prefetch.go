@@ -50,8 +50,13 @@ const HotBytes = unsafe.Offsetof(Shard{}.store) + retention.HotBytes
 
 // PrefetchForProposal starts to load the fields that a leader reads before it appends a publish.
 func PrefetchForProposal(s *Shard) {
-	const willsOffset = unsafe.Offsetof(Shard{}.records) + unsafe.Offsetof(recordSet{}.willsBySession)
-	prefetch.Prefix(s, unsafe.Offsetof(Shard{}.store))
+	const (
+		topicBucketsOffset    = unsafe.Offsetof(Shard{}.topics) + unsafe.Offsetof(topicTable{}.buckets)
+		producerBucketsOffset = unsafe.Offsetof(Shard{}.producers) + unsafe.Offsetof(producerTable{}.buckets)
+		willsOffset           = unsafe.Offsetof(Shard{}.records) + unsafe.Offsetof(recordSet{}.willsBySession)
+	)
+	prefetch.Prefix(s, topicBucketsOffset+unsafe.Sizeof(hashIndex{}))
+	prefetch.Value((*hashIndex)(unsafe.Add(unsafe.Pointer(s), producerBucketsOffset)))
 	prefetch.Value((*uintptr)(unsafe.Add(unsafe.Pointer(s), willsOffset)))
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/broker/retention"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -82,19 +81,10 @@ type producerTable struct {
 	// firstFreeHistory is an index plus one.
 	firstFreeHistory uint32
 	table[producerRecord]
-	*producerTableRest
-}
-
-type producerTableRest struct {
 	sweep        sweep
 	historyBytes int64
 	// inheritedGenerations are those of the inherited runs (inherited_producers.go).
 	inheritedGenerations []wire.Generation
-}
-
-func newProducerTable() producerTable {
-	rest := &producerTableRest{sweep: sweep{deadline: stream.Never}}
-	return producerTable{table: newTable[producerRecord](), producerTableRest: rest}
 }
 
 // find returns nil if there is no record.

@@ -30,18 +30,10 @@ type page struct {
 // The free slots of a page hold zeros.
 type table[Record any] struct {
 	hashIndex
-	pages []page
-	*tableUsage
-}
-
-// tableUsage is behind a pointer, like the other parts of tables that a usual publish does not read. That keeps the
-// rest of a Shard's first fields in few cache lines.
-type tableUsage struct {
+	pages     []page
 	pageCount int
 	used      bitset.Set
 }
-
-func newTable[Record any]() table[Record] { return table[Record]{tableUsage: new(tableUsage)} }
 
 func (t *table[Record]) getRecordsPerPage() uint {
 	var record Record
@@ -116,7 +108,7 @@ func (t *table[Record]) release(pool *retention.Pool) {
 			pool.FreePage(released.id)
 		}
 	}
-	t.hashIndex, t.pages, *t.tableUsage = hashIndex{}, nil, tableUsage{}
+	*t = table[Record]{}
 }
 
 func (t *table[Record]) getMemoryBytes() int64 {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/retention"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -40,19 +39,11 @@ var _ [128]byte = [unsafe.Sizeof(topicRecord{})]byte{}
 
 type topicTable struct {
 	table[topicRecord]
-	*topicTableRest
-}
-
-type topicTableRest struct {
 	sweep sweep
 	// longNames holds, by slot, the names that do not fit in their record.
 	longNames     map[int][]byte
 	longNameBytes int64
 	prefixes      prefixIndex
-}
-
-func newTopicTable() topicTable {
-	return topicTable{newTable[topicRecord](), &topicTableRest{sweep: sweep{deadline: stream.Never}}}
 }
 
 // isValidName checks only the length. Gateways apply wire.ValidateTopic to what clients send, and use
