@@ -11,7 +11,7 @@ const (
 	// maxPrefetchBytes limits the loads per entry; the processor's own prefetcher continues from there.
 	maxPrefetchBytes = 512
 	// maxPrefetchEntryCount limits the entries per frame that are announced to the state machine.
-	maxPrefetchEntryCount = 16
+	maxPrefetchEntryCount = 64
 
 	groupHotBytes = unsafe.Offsetof(Group{}.log) + unsafe.Offsetof(log{}.terms)
 )

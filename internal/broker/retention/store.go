@@ -111,10 +111,20 @@ func (s *Store) CountDirectoryBytes() int64 {
 // HotBytes is the size of the first fields of a Store, which each Append uses.
 const HotBytes = unsafe.Offsetof(Store{}.messages) + unsafe.Offsetof(byteStream{}.pool)
 
+// HasRoomInChunk reports whether a message of messageBytes fits into the last chunk.
+func (s *Store) HasRoomInChunk(messageBytes int) bool { return len(s.messages.tail) >= messageBytes }
+
+// PrefetchChunkList precedes PrefetchTail for a message that does not fit into the last chunk.
+func (s *Store) PrefetchChunkList() { prefetch.Value(&s.messages.chunks) }
+
 // PrefetchTail starts to load the first cache lines that an Append will write, given the size of its message. The
 // processor detects a longer copy by itself.
 func (s *Store) PrefetchTail(messageBytes int) {
 	prefetch.Slice(s.messages.tail[:min(len(s.messages.tail), messageBytes, 512)])
+	if !s.HasRoomInChunk(messageBytes) {
+		chunks := s.messages.chunks
+		prefetch.Slice(chunks[len(chunks):min(len(chunks)+1, cap(chunks))])
+	}
 }
 
 // UpdateTimeMark precedes each Append. With isStaggered, a new mark is up to a quarter shorter, by a hash of now.

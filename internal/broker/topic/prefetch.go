@@ -31,7 +31,7 @@ type upcomingPublish struct {
 	hashes        RecordHashes
 	hint          Hint
 	lowestCounter uint64
-	commandBytes  int32
+	messageBytes  int32
 	stage         prefetchStage
 }
 
@@ -70,7 +70,8 @@ func (p *Prefetcher) Add(shard *Shard, hint Hint, command []byte) {
 	p.upcoming = append(p.upcoming, upcomingPublish{})
 	u := &p.upcoming[len(p.upcoming)-1]
 	u.shard, u.hint, u.stage = shard, hint, stagePages
-	u.lowestCounter, u.commandBytes = lowestCounter, int32(len(command))
+	// The name takes about as much as a stored message's header.
+	u.lowestCounter, u.messageBytes = lowestCounter, int32(len(command)-wire.MinPublishCommandBytes)
 	if !hint.isComplete() {
 		u.hashes, u.stage = HashRecordKeys(command), stageBuckets
 	}
@@ -100,8 +101,10 @@ func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (next prefetchStage
 		}
 		s.topics.prefetchPageEntry(u.hint.getTopicSlot())
 		s.producers.prefetchPageEntry(u.hint.getProducerSlot())
-		// The name takes about as much as a stored message's header.
-		s.store.PrefetchTail(int(u.commandBytes) - wire.MinPublishCommandBytes)
+		if !s.store.HasRoomInChunk(int(u.messageBytes)) {
+			prefetch.Value(&s.streamCharges)
+			s.store.PrefetchChunkList()
+		}
 	case stageRecords:
 		if u.topic = s.topics.peek(u.hint.getTopicSlot()); u.topic != nil {
 			prefetch.Value(u.topic)
@@ -110,6 +113,11 @@ func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (next prefetchStage
 			prefetch.Value(u.producer)
 		}
 	case stageHistory:
+		// These loads come last because nothing depends on them, and they would delay those above.
+		s.store.PrefetchTail(int(u.messageBytes))
+		if !s.store.HasRoomInChunk(int(u.messageBytes)) {
+			prefetch.Slice(s.streamCharges[len(s.streamCharges):min(len(s.streamCharges)+1, cap(s.streamCharges))])
+		}
 		if u.topic != nil && u.topic.tag != 0 && prefetchTag != nil {
 			prefetchTag(u.topic.tag)
 		}

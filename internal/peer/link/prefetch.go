@@ -6,7 +6,7 @@ import (
 )
 
 // prefetchBatchBytes keeps what a Prefetcher loads within the processor's cache until it is used.
-const prefetchBatchBytes = 4 << 10
+const prefetchBatchBytes = 8 << 10
 
 // minTunnelPrefetchBytes is the smallest chunk that its own session prefetches.
 const minTunnelPrefetchBytes = 4 << 10
