@@ -63,6 +63,7 @@ also lists the hosts, and follows the process IDs of their nodes.`,
 	flags.IntVar(&options.Ingress, "ingress", 0, "nodes with only the ingress role")
 	flags.IntVar(&options.Egress, "egress", 0, "nodes with only the egress role")
 	flags.IntVar(&options.Machines, "machines", 0, "simulated machines, which get the nodes round-robin (default one per node)")
+	flags.IntVar(&options.Zones, "zones", 0, "simulated zones, which get the machines or hosts round-robin")
 	addHostFlags(flags, &options)
 	flags.IntVar(&options.Replicas, "replicas", node.DefaultReplicaCount, "replicas of each shard, 2f+1 to survive f crashes")
 	flags.IntVar(&options.Shards, "shards", node.DefaultShardCount, "shards that the topics are hashed to")

@@ -181,9 +181,11 @@ func New(dependencies Dependencies, config Config) *Broker {
 
 // HandlePeerUp implements link.Observer.
 func (b *Broker) HandlePeerUp(peer link.Session) {
+	if peer.GetInfo().ID != b.self {
+		b.witness.addLinkedNode(peer.GetInfo())
+	}
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetInfo().ID != b.self {
 		b.brokers = append(b.brokers, peer)
-		b.witness.addLinkedBroker(peer.GetInfo().ID)
 		b.sendCredit(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
 	}
@@ -199,11 +201,11 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 func (b *Broker) HandlePeerDown(peer link.Session) {
 	isPeer := func(other link.Session) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
+	b.witness.removeLinkedNode(peer.GetInfo())
 	b.setUnlinkedBrokers(peer, nil)
 	b.setSlowReport(peer, nil)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
-		b.witness.removeLinkedBroker(peer.GetInfo().ID)
 		b.addAbsentBroker(peer.GetInfo().ID, b.memory.credits[peer.GetInfo().ID].LimitBytes)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}

@@ -8,24 +8,36 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// witness tracks the brokers that this one can vouch for, so that a report visits no session.
+// witness tracks the nodes that this broker can vouch for, so that a report visits no session.
 type witness struct {
-	// linkedBrokers is sorted.
-	linkedBrokers []wire.NodeID
+	// linkedGateways has no broker. Both lists are sorted.
+	linkedBrokers, linkedGateways []wire.NodeID
 	// unlinkedGatewayCounts has, by broker, the number of entries of Broker.unlinkedBrokers that list it.
 	unlinkedGatewayCounts map[wire.NodeID]int
 }
 
-func (w *witness) addLinkedBroker(id wire.NodeID) {
-	index, _ := slices.BinarySearch(w.linkedBrokers, id)
-	w.linkedBrokers = slices.Insert(w.linkedBrokers, index, id)
+func (w *witness) selectList(node *wire.NodeInfo) *[]wire.NodeID {
+	if node.Roles.Has(wire.RoleBroker) {
+		return &w.linkedBrokers
+	}
+	return &w.linkedGateways
 }
 
-func (w *witness) removeLinkedBroker(id wire.NodeID) {
-	if index, isFound := slices.BinarySearch(w.linkedBrokers, id); isFound {
-		w.linkedBrokers = slices.Delete(w.linkedBrokers, index, index+1)
+func (w *witness) addLinkedNode(node *wire.NodeInfo) {
+	list := w.selectList(node)
+	index, _ := slices.BinarySearch(*list, node.ID)
+	*list = slices.Insert(*list, index, node.ID)
+}
+
+func (w *witness) removeLinkedNode(node *wire.NodeInfo) {
+	list := w.selectList(node)
+	if index, isFound := slices.BinarySearch(*list, node.ID); isFound {
+		*list = slices.Delete(*list, index, index+1)
 	}
 }
+
+// ListLinkedGateways returns the nodes without the broker role that have a session with this broker.
+func (b *Broker) ListLinkedGateways() []wire.NodeID { return slices.Clone(b.witness.linkedGateways) }
 
 // setUnlinkedBrokers replaces a gateway's announcement.
 func (b *Broker) setUnlinkedBrokers(gateway link.Session, nodes []wire.NodeID) {

@@ -13,6 +13,9 @@ const callerMachineCount = 3
 
 // selectMachinesToCall returns the unlinked brokers that self calls, grouped by machine. brokers has all on record.
 func selectMachinesToCall(self wire.NodeInfo, brokers, unlinked []wire.NodeInfo) (machines [][]wire.NodeInfo) {
+	if len(unlinked) == 0 {
+		return nil
+	}
 	byMachine, isUnlinked := map[string][]wire.NodeInfo{}, map[string]bool{}
 	for _, broker := range unlinked {
 		byMachine[broker.Machine] = append(byMachine[broker.Machine], broker)
@@ -44,6 +47,9 @@ func isCallerOf(machine string, self wire.NodeInfo, linked []wire.NodeInfo) bool
 		if computeScore(broker.Machine) > computeScore(self.Machine) {
 			preferredMachines[broker.Machine] = true
 		}
+		if len(preferredMachines) == callerMachineCount {
+			return false
+		}
 	}
-	return len(preferredMachines) < callerMachineCount
+	return true
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -19,12 +18,12 @@ type gatewayMonitor struct {
 	lost []wire.NodeID
 }
 
-func (m *gatewayMonitor) update(now time.Time, linked []assignment.LinkedGateway) {
+func (m *gatewayMonitor) update(now time.Time, linked []wire.NodeID) {
 	if m.linkedAt == nil {
 		m.linkedAt = map[wire.NodeID]time.Time{}
 	}
-	for _, gateway := range linked {
-		m.linkedAt[gateway.Info.ID] = now
+	for _, id := range linked {
+		m.linkedAt[id] = now
 	}
 	m.lost = nil
 	for id, linkedAt := range m.linkedAt {

@@ -133,8 +133,11 @@ func isSubstituteObserver(links *link.Manager) bool {
 		if info.ID < links.GetSelf().ID && links.GetPeer(info.ID) != nil {
 			precedingCount++
 		}
+		if precedingCount == substituteCount {
+			return false
+		}
 	}
-	return precedingCount < substituteCount
+	return true
 }
 
 // writeClusterMetrics asks the catalog only on an observer, so that scraping hundreds of nodes does not load its leader.

@@ -256,20 +256,24 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 }
 
 func (n *node) listUnlinkedBrokers(ctx context.Context) ([]wire.NodeInfo, error) {
-	result := make(chan []wire.NodeInfo, 1)
-	err := n.callEngine(ctx, func(e *engine.Engine) {
-		var unlinked []wire.NodeInfo
-		for _, broker := range e.Links.GetDirectory().Brokers {
-			if broker.Name != n.self.Name && e.Links.GetPeer(broker.ID) == nil {
-				unlinked = append(unlinked, broker)
-			}
-		}
-		result <- unlinked
-	})
-	if err != nil {
+	var directory wire.Directory
+	var ids []wire.NodeID
+	// Both are immutable, so the loop does no work per broker.
+	if err := n.callEngine(ctx, func(e *engine.Engine) {
+		directory, ids = e.Links.GetDirectory(), e.Links.ListUnlinkedBrokers()
+	}); err != nil {
 		return nil, err
 	}
-	return <-result, nil
+	var unlinked []wire.NodeInfo
+	for index := 0; len(ids) > 0; index++ {
+		if broker := &directory.Brokers[index]; broker.ID == ids[0] {
+			ids = ids[1:]
+			if broker.Name != n.self.Name {
+				unlinked = append(unlinked, *broker)
+			}
+		}
+	}
+	return unlinked, nil
 }
 
 // callEngine runs task on the event loop and waits for it.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/wakeup"
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/peer/health"
@@ -76,11 +75,11 @@ func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
 	defer cancel()
 	var tierProblems []problem.Problem
 	var gapCount uint64
-	var linkedGateways []assignment.LinkedGateway
+	var linkedGateways []wire.NodeID
 	err := n.callEngine(ctx, func(e *engine.Engine) {
 		tierProblems = listEngineProblems(e)
 		if e.Broker != nil {
-			linkedGateways = e.Broker.BuildUpgradeReport().Gateways
+			linkedGateways = e.Broker.ListLinkedGateways()
 		}
 		if e.Egress != nil {
 			gapCount = e.Egress.GetStatistics().GapCount + e.Filters.GetStatistics().GapCount

@@ -222,6 +222,9 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 		command[1] = "serve"
 		command = append(command, "--cores", strconv.Itoa(node.CoreCount))
 	}
+	if node.Zone != "" {
+		command = append(command, "--zone", node.Zone)
+	}
 	if options.BrokerCores != 0 {
 		command = append(command, "--broker-cores", strconv.Itoa(options.BrokerCores))
 	}

@@ -26,7 +26,9 @@ func (o *Options) planHosts() (hosts []*Node) {
 	for index := range o.Hosts {
 		name := "host-" + strconv.Itoa(index)
 		hosts = append(hosts, &Node{
-			NodeState: NodeState{Name: name, Machine: name, Roles: []string{RoleBroker, RoleIngress, RoleEgress}},
+			NodeState: NodeState{
+				Name: name, Machine: name, Zone: o.getZone(index), Roles: []string{RoleBroker, RoleIngress, RoleEgress},
+			},
 			CoreCount: o.getCoreCount(),
 		})
 	}

@@ -38,6 +38,7 @@ type NodeState struct {
 	Name    string   `json:"name"`
 	Roles   []string `json:"roles"`
 	Machine string   `json:"machine"`
+	Zone    string   `json:"zone,omitempty"`
 	// PID is set only in a state file. Node.GetPID returns the current one.
 	PID           int    `json:"pid"`
 	ClientAddress string `json:"client_address,omitempty"`

@@ -38,6 +38,8 @@ type Options struct {
 	// Machines is the number of simulated machines, which get the nodes round-robin, brokers first.
 	// 0 gives each node its own.
 	Machines int
+	// Zones, unless 0, is the number of zones, which get the machines or hosts round-robin.
+	Zones int
 
 	Replicas  int
 	Shards    int
@@ -74,6 +76,8 @@ func (o *Options) Validate() error {
 	case min(o.Brokers, o.Combined, o.Gateways, o.Ingress, o.Egress, o.Machines) < 0:
 		return fmt.Errorf("brokers=%d, gateways=%d, ingress=%d, egress=%d, machines=%d: a count is negative",
 			o.Brokers, o.Gateways, o.Ingress, o.Egress, o.Machines)
+	case o.Zones < 0:
+		return fmt.Errorf("zones=%d, expected 0 or more", o.Zones)
 	case min(o.Hosts, o.Cores, o.BrokerCores) < 0 || o.Hosts == 0 && o.Cores+o.BrokerCores > 0:
 		return fmt.Errorf("hosts=%d, cores=%d, broker cores=%d: a count is negative, or there are cores without hosts", o.Hosts, o.Cores, o.BrokerCores)
 	case o.Hosts > 0 && o.countNodes()+o.Machines > o.Hosts:
@@ -108,6 +112,13 @@ func (o *Options) countNodes() int {
 	return o.countBrokers() + o.Gateways + o.Ingress + o.Egress
 }
 
+func (o *Options) getZone(machineIndex int) string {
+	if o.Zones == 0 {
+		return ""
+	}
+	return "zone-" + strconv.Itoa(machineIndex%o.Zones)
+}
+
 // planNodes returns the nodes with their names, roles and machines.
 func (o *Options) planNodes() []*Node {
 	nodes := o.planHosts()
@@ -118,6 +129,7 @@ func (o *Options) planNodes() []*Node {
 				Name:    prefix + "-" + strconv.Itoa(index),
 				Roles:   roles,
 				Machine: "machine-" + strconv.Itoa(len(nodes)%machineCount),
+				Zone:    o.getZone(len(nodes) % machineCount),
 			}})
 		}
 	}
