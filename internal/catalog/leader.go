@@ -92,9 +92,15 @@ func (a *Agent) runLeader(node *raftNode) {
 	l := &leader{
 		agent: a, node: node, epoch: node.identity.Epoch, term: node.raft.CurrentTerm(), startedAt: time.Now(),
 		planSignal: wakeup.NewSignal(), pollRequests: make(chan chan pollResult), pollSignal: wakeup.NewSignal(),
-		controller: control.NewController(options, a.getNow(), a.startedAt.Unix()), timelineID: newID(),
-		sessions: map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
+		timelineID: newID(), sessions: map[wire.NodeID]*leaderSession{}, history: a.copyHistory(),
 	}
+	// commitMutex stays locked, so nothing else plans a change.
+	options.RunUnlocked = func(compute func()) {
+		l.mutex.Unlock()
+		defer l.mutex.Lock()
+		compute()
+	}
+	l.controller = control.NewController(options, a.getNow(), a.startedAt.Unix())
 	l.hasEarlierHistory = l.history.Version > 0
 	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
 	l.ctx, l.cancel = context.WithCancel(node.streams.GetLifetime())

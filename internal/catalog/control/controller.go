@@ -22,7 +22,7 @@ const (
 	maxUptimeStep = 2 * PlanInterval
 )
 
-// Options are the controller's delays.
+// Options are the controller's delays, and its hook for long computations.
 type Options struct {
 	// RepairDelay is how long a broker must be unreachable before its replicas are rebuilt elsewhere.
 	// Half of it is how long a reporting broker may lack a session that no congestion explains.
@@ -34,6 +34,9 @@ type Options struct {
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
 	RebalanceDelay    time.Duration
 	MaxRebalanceDelay time.Duration
+	// RunUnlocked, if set, calls compute, which takes up to a second in a large cluster and does not use the Controller.
+	// The caller of Plan may pass reports and build views meanwhile, so that no live broker looks silent.
+	RunUnlocked func(compute func())
 }
 
 // NewDefaultOptions returns the production delays.
@@ -112,6 +115,9 @@ type observation struct {
 // NewController returns a controller that has heard from no broker. unixSeconds is the wall clock at
 // or after the start of the process.
 func NewController(options Options, now time.Duration, unixSeconds int64) *Controller {
+	if options.RunUnlocked == nil {
+		options.RunUnlocked = func(compute func()) { compute() }
+	}
 	return &Controller{
 		options:          options,
 		startUnixSeconds: unixSeconds,

@@ -20,10 +20,11 @@ func (c *Controller) getPartitionDelay(state *State) time.Duration {
 // findPartitionedBrokers returns the brokers that report to the catalog but have lacked links to their
 // peers for getPartitionDelay, or for longer if congestion may be the cause. Such a broker's replicas cannot
 // stay in sync, and its learners would block every change of their groups.
-func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (partitioned []Broker) {
+func (c *Controller) findPartitionedBrokers(now time.Duration, state *State, census *linkCensus) []Broker {
+	var partitioned []Broker
 	previous := c.partitionedSince
 	c.partitionedSince = map[wire.NodeID]time.Duration{}
-	cover := c.coverBrokenLinks(now, state)
+	cover := c.coverBrokenLinks(state, census)
 	faultDurations := c.measureBrokenLinks()
 	for _, broker := range cover {
 		since, found := previous[broker.Info.ID]
@@ -33,7 +34,8 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 		c.partitionedSince[broker.Info.ID] = since
 		faultDuration := faultDurations[broker.Info.ID]
 		isDue := c.uptime-since >= c.getPartitionDelay(state) || faultDuration >= max(c.options.MassFailureDelay, c.options.RepairDelay)
-		if !c.mayBeCongested(now, state, &broker, faultDuration) && isDue || c.hasFailedLink(now, state, broker.Info.ID) {
+		isDue = !c.mayBeCongested(census, &broker, faultDuration) && isDue
+		if isDue || c.hasFailedLink(now, state, census, broker.Info.ID) {
 			broker.Down = true
 			partitioned = append(partitioned, broker)
 		}
@@ -43,14 +45,14 @@ func (c *Controller) findPartitionedBrokers(now time.Duration, state *State) (pa
 
 // hasFailedLink reports whether a link of node has been broken for getPartitionDelay while the other links of both
 // its ends were fast. A queue that ends one session for so long delays the others too.
-func (c *Controller) hasFailedLink(now time.Duration, state *State, node wire.NodeID) bool {
+func (c *Controller) hasFailedLink(now time.Duration, state *State, census *linkCensus, node wire.NodeID) bool {
 	latestStart := c.uptime - c.getPartitionDelay(state)
 	hadFastLinks := func(end wire.NodeID) bool {
 		return c.isLive(now, end) && c.observations[end].report.HasFastLinks && c.observations[end].slowLinksUptime <= latestStart
 	}
 	for ends, since := range c.brokenSince {
 		if slices.Contains(ends[:], node) && since <= latestStart && hadFastLinks(ends[0]) && hadFastLinks(ends[1]) {
-			return !c.isCongestionReported(now, state)
+			return !census.isCongestionReported
 		}
 	}
 	return false
@@ -69,43 +71,50 @@ func (c *Controller) measureBrokenLinks() map[wire.NodeID]time.Duration {
 
 // listBrokenLinks returns, for each of the live brokers, the others to which its link is broken. Both
 // ends must report that: one end alone also misses a peer that has just been paused or is starting.
-func (c *Controller) listBrokenLinks(state *State, brokers []Broker) map[wire.NodeID][]wire.NodeID {
-	isUnlinked := map[[2]wire.NodeID]bool{}
+func (c *Controller) listBrokenLinks(state *State, census *linkCensus) map[wire.NodeID][]wire.NodeID {
 	brokenLinks := map[wire.NodeID][]wire.NodeID{}
-	for _, broker := range brokers {
+	// isEarlierEnd has the visited brokers that another lists.
+	isEarlierEnd := map[wire.NodeID]bool{}
+	for _, broker := range census.brokers {
 		id := broker.Info.ID
-		for _, peer := range c.observations[id].report.UnlinkedBrokers {
-			isUnlinked[[2]wire.NodeID{id, peer}] = true
-			if isUnlinked[[2]wire.NodeID{peer, id}] {
+		if census.listerCounts[id] == 0 {
+			continue
+		}
+		for _, peer := range census.unlinked[id] {
+			if isEarlierEnd[peer] && census.isReportedUnlinked(peer, id) {
 				brokenLinks[id], brokenLinks[peer] = append(brokenLinks[id], peer), append(brokenLinks[peer], id)
 				if _, found := c.brokenSince[[2]wire.NodeID{peer, id}]; !found {
 					c.brokenSince[[2]wire.NodeID{peer, id}] = c.uptime
 				}
 			}
 		}
+		isEarlierEnd[id] = true
 	}
-	c.deleteRepairedLinks(state, isUnlinked)
+	c.deleteRepairedLinks(state, census)
 	return brokenLinks
 }
 
-// deleteRepairedLinks removes from brokenSince the links that neither end reports in isUnlinked, or that have an end
+// deleteRepairedLinks removes from brokenSince the links that neither end reports in census, or that have an end
 // that is not up. One end's session is no repair: if one direction is blocked, each dial opens one for a moment.
-func (c *Controller) deleteRepairedLinks(state *State, isUnlinked map[[2]wire.NodeID]bool) {
+func (c *Controller) deleteRepairedLinks(state *State, census *linkCensus) {
 	isUp := make(map[wire.NodeID]bool, len(state.Brokers))
 	for _, broker := range state.Brokers {
 		isUp[broker.Info.ID] = !broker.Down
 	}
 	maps.DeleteFunc(c.brokenSince, func(ends [2]wire.NodeID, _ time.Duration) bool {
-		isReported := isUnlinked[ends] || isUnlinked[[2]wire.NodeID{ends[1], ends[0]}]
+		isReported := census.isReportedUnlinked(ends[0], ends[1]) || census.isReportedUnlinked(ends[1], ends[0])
 		return !isReported || !isUp[ends[0]] || !isUp[ends[1]]
 	})
 }
 
 // coverBrokenLinks returns brokers without which all live ones are linked, taking the one that lacks the
 // most links first. It returns none if that takes half of them: no side of the fault is then the better one.
-func (c *Controller) coverBrokenLinks(now time.Duration, state *State) (cover []Broker) {
-	remaining := slices.DeleteFunc(slices.Clone(state.Brokers), func(broker Broker) bool { return broker.Down || !c.isLive(now, broker.Info.ID) })
-	brokenLinks := c.listBrokenLinks(state, remaining)
+func (c *Controller) coverBrokenLinks(state *State, census *linkCensus) (cover []Broker) {
+	brokenLinks := c.listBrokenLinks(state, census)
+	if len(brokenLinks) == 0 {
+		return nil
+	}
+	remaining := slices.Clone(census.brokers)
 	// Of two brokers that lack equally many links, the catalog's leader stays, or the transfer would delay the repair.
 	getRank := func(broker Broker) int {
 		return 2*len(brokenLinks[broker.Info.ID]) - countIf(broker.DirectoryID == c.leader)

@@ -67,8 +67,10 @@ func (c *Controller) planFirstPlacement(now time.Duration, unixSeconds int64, st
 	if unixSeconds == c.startUnixSeconds || state.countIncludedMachines() < state.Cluster.ReplicaCount {
 		return nil
 	}
+	var groups placement.Placement
+	c.options.RunUnlocked(func() { groups = computePlacement(state.buildPlacementInput()) })
 	change := state.newChange()
-	for id, group := range computePlacement(state.buildPlacementInput()) {
+	for id, group := range groups {
 		change.Shards = append(change.Shards, ShardChange{ID: wire.ShardID(id), Shard: buildNewShard(state, wire.Generation(unixSeconds), group, change)})
 	}
 	return change
@@ -101,33 +103,51 @@ func (c *Controller) canRebalance(now time.Duration, state *State) bool {
 	})
 }
 
+// placementResult is what follows from a View alone.
+type placementResult struct {
+	groups                             placement.Placement
+	memory                             *memoryUse
+	misplacedShardCount                int
+	isRebalancePending, hasRefusedRoom bool
+}
+
+func (v *View) computePlacement(canRebalance bool) (result placementResult) {
+	input := v.state.buildPlacementInput()
+	input.Previous = make(placement.Placement, len(v.state.Shards))
+	for id := range v.state.iterateShardIDs() {
+		input.Previous[id] = v.listPreferredBrokers(id)
+	}
+	result.memory = v.measureMemory()
+	result.memory.restoreReplicas(v.state, input.Previous)
+	input.Memory, input.Rebalance = result.memory.buildPlacementMemory(), true
+	result.groups = computePlacement(input)
+	result.misplacedShardCount = placement.CountGroupsAboveZoneLimit(input, result.groups)
+	if !canRebalance {
+		balancedGroups := result.groups
+		input.Rebalance = false
+		result.groups = computePlacement(input)
+		result.isRebalancePending = !slices.EqualFunc(result.groups, balancedGroups, slices.Equal)
+	}
+	result.hasRefusedRoom = input.Memory.HasRefused
+	return result
+}
+
 // planPlacement adds the new generations to change, and lists the shards that need a new target.
 func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change) {
-	state := view.state
-	input := state.buildPlacementInput()
-	input.Previous = make(placement.Placement, len(state.Shards))
-	for id := range state.iterateShardIDs() {
-		input.Previous[id] = view.listPreferredBrokers(id)
-	}
-	memory := view.measureMemory()
-	memory.restoreReplicas(state, input.Previous)
-	input.Memory, input.Rebalance = memory.buildPlacementMemory(), true
-	groups := computePlacement(input)
-	c.misplacedShardCount = placement.CountGroupsAboveZoneLimit(input, groups)
-	isRebalancePending := false
-	if !c.canRebalance(now, state) {
-		balancedGroups := groups
-		input.Rebalance = false
-		groups = computePlacement(input)
-		isRebalancePending = !slices.EqualFunc(groups, balancedGroups, slices.Equal)
-	}
+	state, canRebalance := view.state, c.canRebalance(now, view.state)
+	// A view that is built during the computation must not take the targets for final.
+	c.isPlacementStale = true
+	var result placementResult
+	c.options.RunUnlocked(func() { result = view.computePlacement(canRebalance) })
+	groups, memory, isRebalancePending := result.groups, result.memory, result.isRebalancePending
+	c.misplacedShardCount = result.misplacedShardCount
 	if isRebalancePending && !c.isRebalancePending {
 		c.rebalancePendingSince = now
 	}
 	c.isRebalancePending, c.pendingShards, c.deferredShards = isRebalancePending, nil, nil
 	c.groups = make([][]slot, len(groups))
 	c.noRoomShards, c.nextRoomRetryUptime = state.findShardsWithoutRoom(groups), c.uptime+roomRetryInterval
-	c.isLimitedByMemory = input.Memory.HasRefused || len(c.noRoomShards) > 0
+	c.isLimitedByMemory = result.hasRefusedRoom || len(c.noRoomShards) > 0
 
 	var reorderedShards []wire.ShardID
 	for id := range state.iterateShardIDs() {

@@ -106,6 +106,9 @@ type replicaMove struct{ shard, source int }
 // alignReplicaFrom finds, breadth first, a chain of moves to lanes that starts with an off-lane replica
 // of source, and applies it. The chain ends at source or at a less loaded broker, and those inside keep their counts.
 func (p *planner) alignReplicaFrom(source int, mayMoveData bool) bool {
+	if len(p.listMovableShards(source, true, mayMoveData)) == 0 {
+		return false
+	}
 	reachedThrough := slices.Repeat([]replicaMove{{shard: -1}}, len(p.Brokers))
 	for queue := []int{source}; len(queue) > 0; queue = queue[1:] {
 		broker := queue[0]

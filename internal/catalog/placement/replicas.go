@@ -104,7 +104,10 @@ func (p *planner) fillGroup(shard int, candidates []int, zoneLimit int) {
 	for len(p.groups[shard]) < p.ReplicaCount {
 		best, bestCost := -1, math.MaxInt
 		for _, broker := range candidates {
-			cost := loadWeight*len(p.brokerShards[broker]) + p.getLaneCost(shard, broker)
+			cost := loadWeight * len(p.brokerShards[broker])
+			if cost < bestCost {
+				cost += p.getLaneCost(shard, broker)
+			}
 			if cost >= bestCost || !p.canJoin(shard, broker, -1, zoneLimit) {
 				continue
 			}
