@@ -22,6 +22,9 @@ func (b *Broker) handleUnlinkedBrokers(gateway link.Session, body []byte) error 
 }
 
 func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
+	if len(leaders) == 0 {
+		return
+	}
 	for _, s := range b.shards {
 		if s != nil && slices.Contains(leaders, s.offer.Leader) {
 			s.sendOffer(gateway)

@@ -11,8 +11,8 @@ import (
 type slowReports struct {
 	// byGateway has no empty list.
 	byGateway map[link.Session][]wire.NodeID
-	// hasSelf is set if a list names this broker. It saves a lookup for each result.
-	hasSelf bool
+	// selfCount is the number of lists that name this broker. It saves a lookup for each result.
+	selfCount int
 }
 
 func (b *Broker) handleSlowBrokers(gateway link.Session, body []byte) error {
@@ -35,17 +35,19 @@ func (b *Broker) awaitSlowReport(gateway link.Session) {
 
 func (b *Broker) setSlowReport(gateway link.Session, nodes []wire.NodeID) {
 	reports := &b.slowReports
+	if slices.Contains(reports.byGateway[gateway], b.self) {
+		reports.selfCount--
+	}
+	if slices.Contains(nodes, b.self) {
+		reports.selfCount++
+	}
 	delete(reports.byGateway, gateway)
 	if len(nodes) > 0 {
 		reports.byGateway[gateway] = nodes
-	}
-	reports.hasSelf = false
-	for _, list := range reports.byGateway {
-		reports.hasSelf = reports.hasSelf || slices.Contains(list, b.self)
 	}
 }
 
 // isReportedSlowBy reports whether results for gateway should also go through the other members.
 func (b *Broker) isReportedSlowBy(gateway link.Session) bool {
-	return b.slowReports.hasSelf && slices.Contains(b.slowReports.byGateway[gateway], b.self)
+	return b.slowReports.selfCount > 0 && slices.Contains(b.slowReports.byGateway[gateway], b.self)
 }

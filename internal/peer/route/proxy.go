@@ -13,14 +13,13 @@ import (
 type proxyTable struct {
 	// offers has, by shard, the followers of the route's leader while that leader is unlinked or slow.
 	offers [][]link.Session
-	// brokers has the sessions that receive the announcements. A restarted broker links before the directory lists it.
-	brokers []link.Session
-	// unlinked is the result of the last check, and announced the list that the brokers have.
+	// unlinked is the result of the last check, and announced the list that the brokers are told.
 	unlinked, announced []wire.NodeID
-	// slow is the list of slow brokers that the brokers have.
+	// slow is the list of slow brokers that the brokers are told.
 	slow                []wire.NodeID
 	isAnnouncementStale bool
 	nextCheckAt         time.Duration
+	announcer
 }
 
 // Poll announces changes of the missing and the slow links. It needs no wake-up besides the link's ticks.
@@ -33,6 +32,7 @@ func (t *Table) Poll(now time.Duration) {
 	p.nextCheckAt = now + failover.LinkCheckInterval
 	t.announceUnlinkedBrokers()
 	t.announceSlowBrokers()
+	t.sendAnnouncements()
 }
 
 // announceUnlinkedBrokers lists a broker that two searches in a row find unlinked, which is after the elections
@@ -52,28 +52,7 @@ func (t *Table) announceUnlinkedBrokers() {
 		return
 	}
 	p.announced, p.isAnnouncementStale = confirmed, false
-	for _, peer := range p.brokers {
-		peer.Send(&wire.UnlinkedBrokers{Nodes: confirmed})
-	}
-}
-
-func (p *proxyTable) handlePeerUp(peer link.Session) {
-	if !peer.GetInfo().Roles.Has(wire.RoleBroker) {
-		return
-	}
-	p.brokers = append(p.brokers, peer)
-	p.sendSlowBrokers(peer)
-	switch {
-	case slices.Contains(p.announced, peer.GetInfo().ID):
-		// The link discards the offers, so they must be requested again even if it ends before the next check.
-		p.isAnnouncementStale = true
-	case len(p.announced) > 0:
-		peer.Send(&wire.UnlinkedBrokers{Nodes: p.announced})
-	}
-}
-
-func (p *proxyTable) handlePeerDown(peer link.Session) {
-	p.brokers = slices.DeleteFunc(p.brokers, func(other link.Session) bool { return other == peer })
+	p.unlinkedVersion, p.hasStaleReceivers = p.unlinkedVersion+1, true
 }
 
 func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {

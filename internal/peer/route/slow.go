@@ -22,10 +22,7 @@ func (t *Table) announceSlowBrokers() {
 	if slices.Equal(slow, p.slow) {
 		return
 	}
-	p.slow = slow
-	for _, peer := range p.brokers {
-		p.sendSlowBrokers(peer)
-	}
+	p.slow, p.slowVersion, p.hasStaleReceivers = slow, p.slowVersion+1, true
 	for shard, offers := range p.offers {
 		if len(offers) > 0 {
 			t.publishChange(Change{Shard: wire.ShardID(shard)})
