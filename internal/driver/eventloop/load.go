@@ -27,7 +27,10 @@ const (
 
 // loadMeter derives the level from the last complete window.
 type loadMeter struct {
-	level          loadLevel
+	level loadLevel
+	// isInBurst is set if the last wait has ended within maxBurstGap. A large cluster's heartbeats arrive in
+	// bursts, and a park for each would cost more than its work (journal/idle-cost.md).
+	isInBurst      bool
 	windowStart    time.Duration
 	busyTime       time.Duration
 	iterationCount int
@@ -56,4 +59,13 @@ func (m *loadMeter) recordIteration(now, busyTime time.Duration, messageCount ui
 		level = loadActive
 	}
 	m.level, m.windowStart, m.busyTime, m.iterationCount = level, now, 0, 0
+}
+
+// maxBurstGap is below maxDirectWait.
+const maxBurstGap = 2 * time.Millisecond
+
+func (m *loadMeter) recordWait(duration, timeout time.Duration) {
+	if timeout > 0 {
+		m.isInBurst = duration < maxBurstGap
+	}
 }

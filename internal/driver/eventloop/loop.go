@@ -233,6 +233,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 	l.waitForEvents(timeout)
 	l.waiting.Store(false)
 	l.advanceClock(now + timeout)
+	l.load.recordWait(l.clock.Now-now, timeout)
 	l.stalls.beginIteration(l.clock.Now, max(l.clock.Now-now-timeout, 0))
 }
 

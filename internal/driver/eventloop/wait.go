@@ -11,6 +11,9 @@ const minSleep = 50 * time.Microsecond
 // waitForEvents dispatches the events of the sockets and rings, and waits up to timeout for the first one.
 func (l *Loop) waitForEvents(timeout time.Duration) {
 	load := l.load.level
+	if l.load.isInBurst {
+		load = max(load, loadActive)
+	}
 	switch {
 	case timeout == 0:
 	// An idle loop parks anyway, and several processors leave the collector its own.
