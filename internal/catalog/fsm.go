@@ -21,6 +21,8 @@ type stateMachine struct {
 	history [][]byte
 	// encodedState is state as an update, or nil until it is needed.
 	encodedState []byte
+	// appliedIndex is that of the last entry that Apply has received, or 0.
+	appliedIndex uint64
 }
 
 // Apply implements raft.FSM. It returns an error, identically on every voter, for a change that was
@@ -28,6 +30,7 @@ type stateMachine struct {
 func (m *stateMachine) Apply(entry *raft.Log) any {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.appliedIndex = entry.Index
 	state, err := applyUpdate(m.state, entry.Data)
 	if err != nil {
 		return err
@@ -41,6 +44,12 @@ func (m *stateMachine) getState() *control.State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.state
+}
+
+func (m *stateMachine) getAppliedIndex() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.appliedIndex
 }
 
 // getUpdatesAfter returns the updates that lead from version (0 for no state) to the latest version.

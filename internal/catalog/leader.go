@@ -105,8 +105,7 @@ func (a *Agent) runLeader(node *raftNode) {
 	l.history.AddEvent(l.startedAt, "", "%s leads the catalog", a.config.Self.Name)
 	l.ctx, l.cancel = context.WithCancel(node.streams.GetLifetime())
 	defer l.cancel()
-	// After the barrier, the state machine has applied every entry of the earlier terms.
-	if err := waitForFuture(l.ctx, node.raft.Barrier(raftCallTimeout)); err != nil {
+	if err := node.applyEarlierTerms(l.ctx); err != nil {
 		a.logger.Warn("cannot take over the catalog", "term", l.term, "error", err)
 		return
 	}

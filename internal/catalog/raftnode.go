@@ -167,6 +167,22 @@ func (n *raftNode) close() {
 	n.store.Detach()
 }
 
+// applyEarlierTerms returns once a new leader's state machine has applied every change in its log. A barrier takes
+// three durable writes in a row, so it is left out if the last change was applied before the election.
+func (n *raftNode) applyEarlierTerms(ctx context.Context) error {
+	var entry raft.Log
+	for index := n.raft.LastIndex(); n.store.GetLog(index, &entry) == nil; index-- {
+		if entry.Type != raft.LogCommand {
+			continue
+		}
+		if index <= n.fsm.getAppliedIndex() {
+			return nil
+		}
+		break
+	}
+	return waitForFuture(ctx, n.raft.Barrier(raftCallTimeout))
+}
+
 func (n *raftNode) listVoters() []uint64 {
 	var voters []uint64
 	for _, server := range n.raft.GetConfiguration().Configuration().Servers {

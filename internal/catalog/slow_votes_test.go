@@ -103,3 +103,24 @@ func TestElectionWaitsForTheSlowVoteOfASupporter(t *testing.T) {
 		}
 	})
 }
+
+func TestNewLeaderNeedsABarrierOnlyForAnUnappliedChange(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2")
+	leader, _ := c.splitByLeadership()
+	leader.mutex.Lock()
+	node := leader.raftNode
+	leader.mutex.Unlock()
+	isLastEntryABarrier := func(node *raftNode) bool {
+		checkNoError(t, node.applyEarlierTerms(t.Context()))
+		var entry raft.Log
+		checkNoError(t, node.store.GetLog(node.raft.LastIndex(), &entry))
+		return entry.Type == raft.LogBarrier
+	}
+	if isLastEntryABarrier(node) {
+		t.Error("a barrier was appended although every change had been applied")
+	}
+	if !isLastEntryABarrier(&raftNode{raft: node.raft, store: node.store, fsm: &stateMachine{}}) {
+		t.Error("no barrier was appended for a state machine that has applied nothing")
+	}
+}
