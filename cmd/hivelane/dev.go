@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -105,6 +106,10 @@ func runDev(command *cobra.Command, options devcluster.Options, stateFile string
 	// The keys of this command's configuration file are not those of a node's.
 	if err := os.Unsetenv(getVariableName(configFlagName)); err != nil {
 		return err
+	}
+	// A node uses one core. With a processor for each CPU, the threads of hundreds would exhaust the process IDs.
+	if options.CountProcesses() > runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
+		options.ConfigureNode = func(node *devcluster.Node) { node.Environment = []string{"GOMAXPROCS=1"} }
 	}
 	var isStarted atomic.Bool
 	options.OnUnexpectedExit = func(node *devcluster.Node, err error) {

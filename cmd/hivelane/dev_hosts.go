@@ -17,6 +17,8 @@ import (
 const (
 	defaultHostCoreCount = 2
 	stateUpdateInterval  = 500 * time.Millisecond
+	// Each update sends every host a request.
+	stateUpdateIntervalPerHost = 20 * time.Millisecond
 )
 
 // addHostFlags lets a local cluster consist of hosts. The command must call resolveHostFlags.
@@ -56,7 +58,7 @@ func updateStateFile(ctx context.Context, cluster *devcluster.Cluster, state dev
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(stateUpdateInterval):
+		case <-time.After(max(stateUpdateInterval, time.Duration(len(state.Hosts))*stateUpdateIntervalPerHost)):
 		}
 		isChanged := false
 		for _, current := range cluster.GetState(ctx).Nodes {

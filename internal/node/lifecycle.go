@@ -228,9 +228,10 @@ func (n *node) transferLeaderships(ctx context.Context) error {
 	return n.waitForEngine(ctx, func(e *engine.Engine) bool { return e.Broker.GetStatistics().LeaderCount == 0 })
 }
 
-// waitForEngine polls condition on the event loop until it holds or ctx ends.
+// waitForEngine polls condition on the event loop until it holds or ctx ends. The interval grows with the wait, which
+// lasts for many seconds at the start of a large cluster.
 func (n *node) waitForEngine(ctx context.Context, condition func(e *engine.Engine) bool) error {
-	for {
+	for startedAt := time.Now(); ; {
 		isMet := false
 		if err := n.callEngine(ctx, func(e *engine.Engine) { isMet = condition(e) }); err != nil || isMet {
 			return err
@@ -238,7 +239,7 @@ func (n *node) waitForEngine(ctx context.Context, condition func(e *engine.Engin
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(enginePollInterval):
+		case <-time.After(min(max(time.Since(startedAt)/20, enginePollInterval), readinessPollInterval)):
 		}
 	}
 }

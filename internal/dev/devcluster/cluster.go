@@ -26,6 +26,9 @@ import (
 // maxFounderCount is the size of the catalog's Raft group when there are enough machines.
 const maxFounderCount = 5
 
+// maxPolledNodeCount keeps the readiness probes of hundreds of nodes from taking the CPU time that their start needs.
+const maxPolledNodeCount = 16
+
 // The offsets of a node's ports.
 const (
 	clientPortOffset = iota
@@ -258,6 +261,7 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 // WaitUntilReady waits until every node has answered /readyz with success.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPolledNodeCount)
 	for _, node := range c.Nodes {
 		group.Go(func() error { return node.WaitUntilReady(ctx) })
 	}

@@ -112,6 +112,9 @@ func (o *Options) countNodes() int {
 	return o.countBrokers() + o.Gateways + o.Ingress + o.Egress
 }
 
+// CountProcesses returns the number of node processes, without the hosts' supervisors.
+func (o *Options) CountProcesses() int { return o.countNodes() * o.getCoreCount() }
+
 func (o *Options) getZone(machineIndex int) string {
 	if o.Zones == 0 {
 		return ""
