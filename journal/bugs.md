@@ -189,7 +189,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K32](bugs/bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
 | [K33](bugs/bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath`, `TestStockClientsReconnectWithTLSAfterADrain` |
 | [K34](bugs/bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
-| [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | open | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
+| [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | fixed | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
 | [K36](bugs/bug-K36-stale-proxy-offer.md) | fixed | A gateway kept proposing to a follower without a leader | `TestProxyWithdrawsItsOfferWhateverTheGatewayLists` |
 | [K37](bugs/bug-K37-lost-zone-with-jitter.md) | open | A lost zone on a network with 200 ms of jitter pauses for over 2 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K38](bugs/bug-K38-second-slow-broker.md) | fixed | A second slow broker pauses delivery while the first still has a backlog | `TestSecondBrokerIsDelayedBeforeTheBacklogOfTheFirstHasDrained` |

@@ -12,4 +12,7 @@ What remained of [ADM-9](bug-ADM-9-no-election-on-slow-disks.md) after the fix o
 
 With 800 ms per write on two of three voters, 12 elections between agents in one process took 8.0 to 17.6 s before the fix, and 5.6 to 6.4 s with it. It was not run on real processes.
 
-**Limit.** If most voters are slow and there is no spare machine, an election still waits for about four transactions in a row: two votes, the leader's first entry and its barrier.
+**The barrier.** A new leader then waited for its no-op and a barrier, three transactions in a row, before it accepted sessions. It needs that only to apply the changes of earlier terms, and an idle catalog has none left.
+Without it, 12 such elections took 2.6 to 4.2 s, against 4.0 to 7.2 s in the same run. `TestNewLeaderNeedsABarrierOnlyForAnUnappliedChange` covers both cases.
+
+**Limit.** If a change was in flight when the leader failed, or all voters have restarted, the election still waits for the barrier.

@@ -1,18 +1,21 @@
 # K35: a host that is slow when the load starts passes for an overload
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestOneHostIsSlowWhenTheLoadStarts` and `TestOneOfFourHostsIsSlowWhenTheLoadStarts` in `internal/testing/sim`
-- **Known issue:** If one host is short of CPU time when the load rises, its clients can wait for 2.8 s.
+- **Change:** One starved host is no overload. The rest of the recorded pause was an error of the simulator, which now reads the clock as the event loop does.
 
 From the project's earlier records. The test reproduces it with twelve hosts, of which one needs six times as long per byte. With that host stopped, the others carry the same load within the limit.
 
 **Cause.** The goodput rises while a host is slow, which `link/overload.go` took for an overload. That suspends the quarantine, and admission then limits all gateways to the pace of the slow host.
 
-**Partial fix.** Among eight or more hosts, it is no overload while exactly one has queued recently or is in quarantine. In ten seeds, the longest delivery fell from 6.9-8.7 s to 1.5-2.8 s, and six still exceed 2 s.
+**Fix.** Among eight or more hosts, it is no overload while exactly one has queued recently or is in quarantine. In ten seeds, the longest delivery fell from 6.9-8.7 s to 1.5-2.8 s, and six still exceeded 2 s.
 In the longest, the quarantine came after 0.7 s. But one iteration of the slow host's loop took up to a second, so its clients got the request to move only after 2.5 s.
 
-The simulator exaggerates that. The real loop reads the clock again after its reads, and so notices a long iteration within it; the simulator notices it one iteration later.
-With that reading added for a trial, the longest delivery of the ten seeds took 1.1 s. The model was left as it is, since all load tests depend on it.
+The simulator exaggerated that. The real loop reads the clock again after its reads, and so notices a long iteration within it; the simulator noticed it one iteration later.
+With that reading added, the longest delivery in 24 seeds took 0.7 to 1.3 s among twelve hosts, and 1.2 to 1.7 s among four. Both tests now assert 2 s.
+
+On real processes, one of four hosts of one core had a tenth of that core from up to a second before `verify` began at 30,000 or 60,000 publishes/s. The longest pause was 0.1 to 1.4 s in five runs that stopped the process for 90 ms
+of every 100, and 0.2 to 1.5 s in five with nine busy loops on its core. The fleet that paused for 3.9 s on an earlier build was not run again.
 
 Nine true overloads of nine hosts, with one of them up to twice as slow, had no quarantine and no unknown outcome, with or without the change. Eight were identical, and one had 3% less goodput.
 

@@ -21,14 +21,14 @@ func (g *loadGenerator) measureLongestDelivery(duration, limit time.Duration) ti
 
 // The other hosts carry the load with ease if the slow one is stopped, so this is no overload.
 func TestOneHostIsSlowWhenTheLoadStarts(t *testing.T) {
-	testSlowHostAtLoadStart(t, 12, moderateRate, 2*failover.MaxPause)
+	testSlowHostAtLoadStart(t, 12, moderateRate)
 }
 
 func TestOneOfFourHostsIsSlowWhenTheLoadStarts(t *testing.T) {
-	testSlowHostAtLoadStart(t, 4, moderateRate/3, failover.MaxPause*3/2)
+	testSlowHostAtLoadStart(t, 4, moderateRate/3)
 }
 
-func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int, maxLatency time.Duration) {
+func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int) {
 	t.Parallel()
 	const slowdown = 6
 	configure := func(config *Config) {
@@ -36,11 +36,11 @@ func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int, ma
 		config.GatewayCount, config.ShardCount = 0, 6*hostCount
 	}
 	profile := loadProfile{clientCount: 4 * hostCount, topicsPerClient: 30, payloadBytes: 200, canMove: true}
-	measureLatency := func(g *loadGenerator) time.Duration {
+	raiseLoad := func(g *loadGenerator) {
 		g.publishesPerSecond = 100
 		g.sim.runFor(2 * time.Second)
 		g.publishesPerSecond = publishesPerSecond
-		return g.measureLongestDelivery(6*time.Second, maxLatency)
+		g.measureLongestDelivery(6*time.Second, failover.MaxPause)
 	}
 	budget := hostBudget
 	budget.PacketsPerSecond, budget.BytesPerSecond, budget.KibibyteCost = 4*budget.PacketsPerSecond, 4*budget.BytesPerSecond, time.Millisecond
@@ -48,9 +48,7 @@ func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int, ma
 		testLoad(t, configure, profile, func(g *loadGenerator) {
 			g.sim.setHostBudgets(budget)
 			g.sim.nodes[0].process.Pause()
-			if latency := measureLatency(g); latency > failover.MaxPause {
-				g.sim.abortf("a delivery took %s, expected at most %s", latency, failover.MaxPause)
-			}
+			raiseLoad(g)
 			g.sim.nodes[0].process.Resume()
 		})
 	})
@@ -61,7 +59,7 @@ func testSlowHostAtLoadStart(t *testing.T, hostCount, publishesPerSecond int, ma
 			g.sim.setHostBudgets(budget)
 			g.sim.world.SetBudget(g.sim.nodes[0].info.Machine, slowBudget)
 			// The slow host's own clients wait until it finds itself starved.
-			expectKnownPauseAtTimes(t, "K35", measureLatency(g))
+			raiseLoad(g)
 		})
 	})
 }

@@ -259,6 +259,10 @@ func (p *Process) runIteration() {
 		p.conns[(index+offset)%len(p.conns)].dispatchEvents()
 	}
 	p.conns = slices.DeleteFunc(p.conns, func(c *conn) bool { return c.isReleased })
+	// As the event loop does, read the clock again after the reads, so that Poll notices a long iteration.
+	if readTime := p.busyUntil - p.world.now; readTime > 0 {
+		p.Clock.Advance(p.Clock.Now+readTime, 0, p.Clock.UnixMicro+readTime.Microseconds())
+	}
 	deadline := p.Machine.Poll()
 	p.pollDeadline = deadline
 	deadline = min(deadline, p.scheduler.RunRound(scheduler.Load{IsBusy: p.world.random.IntN(4) == 0}))
@@ -269,6 +273,6 @@ func (p *Process) runIteration() {
 		invariant.Panicf("%s asked for %d consecutive polls without input or output", p.Address, p.busyPollCount)
 	}
 	if deadline != stream.Never {
-		p.wake(max(deadline-p.Clock.Now, 0))
+		p.wake(max(deadline+p.startedAt-p.world.now, 0))
 	}
 }
