@@ -133,7 +133,9 @@ func (v *View) computePlacement(canRebalance bool) (result placementResult) {
 }
 
 // planPlacement adds the new generations to change, and lists the shards that need a new target.
-func (c *Controller) planPlacement(now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change) {
+func (c *Controller) planPlacement(
+	now time.Duration, view *View, resets map[wire.ShardID]wire.Generation, change *Change,
+) {
 	state, canRebalance := view.state, c.canRebalance(now, view.state)
 	// A view that is built during the computation must not take the targets for final.
 	c.isPlacementStale = true
