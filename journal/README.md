@@ -72,6 +72,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |
 | [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
 | [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers; mqtt-holds: renewals |
+| [mqtt-connection-parts](mqtt-connection-parts.md) | The parts of a connection, subscriptions in turns, and why two proposed rules were not applied | |
 | [mqtt-failure-answers](mqtt-failure-answers.md) | Answers after which stock clients keep reconnecting | |
 | [mqtt-redelivery](mqtt-redelivery.md) | What a session repeats at each QoS | |
 | [cluster-time](cluster-time.md) | A shared monotonic clock, so that no expiry depends on wall clocks | |

@@ -9,6 +9,6 @@ An independent model tester saw delays of 7 to 9 s. On real processes it was wor
 **Cause.** A wildcard's messages wait in the connection's backlog while the Receive Maximum is full. A topic, and a wildcard that had been refused, were resumed only once that backlog was empty,
 which a steady stream prevents. With a larger backlog, a topic got one Receive Maximum per 256 KiB.
 
-**Fix** (`backlog_share.go`). Each wildcard, and the topics together, may add a share to a backlog, and are resumed when theirs is sent.
+**Fix,** since replaced by [turns](../mqtt-connection-parts.md#a-subscription-as-an-iterator). Each wildcard, and the topics together, may add a share to a backlog, and are resumed when theirs is sent.
 
 **Elsewhere.** A shared subscription waited for an empty backlog after a `too_large` notice. It now waits only for that notice.

@@ -57,7 +57,8 @@ const (
 // backlog is the state of an outbox whose subscriptions wait. The methods that only read it accept a nil receiver.
 //
 // Invariants:
-//   - While there are turns, only the first one sends.
+//   - While there are turns, only the first one takes a slot of the window. If that is full, a QoS 0 message, which
+//     needs none, passes the turns without deliveries.
 //   - While there are turns and egress is blocked, topics is one of them.
 type backlog struct {
 	turns  fifo.Queue[*turn]
@@ -146,9 +147,10 @@ func (o *outbox) requestTurn(source *subscription) {
 	}
 }
 
-// hasTurn reports whether the next message of a wildcard or a member may be sent at once.
-func (o *outbox) hasTurn(source *subscription) bool {
-	return !o.backlog.hasTurns() || (o.backlog.turns.Get(0) == source.turn && source.turn.deliveries.Len() == 0)
+// hasTurn reports whether the next message of source may be sent at once. Otherwise it would wait in awaited.
+func (o *outbox) hasTurn(source *subscription, awaited *turn) bool {
+	b, isQueued := o.backlog, source.turn != nil && source.turn.byteCount > 0
+	return !b.hasTurns() || (b.turns.Get(0) == awaited && !isQueued) || (b.byteCount == 0 && o.window.isFull())
 }
 
 func (o *outbox) copyDelivery(next delivery) *delivery {
@@ -167,6 +169,11 @@ func (o *outbox) queueDelivery(copied *delivery) {
 
 // dropDeliveries frees those of a subscription that is being removed.
 func (o *outbox) dropDeliveries(removed *subscription) {
+	if !readsAllShards(removed.filter) {
+		// Egress may have nothing else to offer, and the topics' turn would wait for its timeout.
+		o.resumeEgress()
+		o.endTopicTurn()
+	}
 	for shard := range removed.listCursors {
 		o.releaseWithheldDeliveries(removed, shard)
 	}
@@ -190,7 +197,7 @@ func (o *outbox) hasBacklogCapacity(source *subscription) bool {
 func (o *outbox) offerTopicMessage(next *delivery) (isSent bool) {
 	o.loss.recordOffer(next.content)
 	b, source := o.backlog, next.subscription
-	hasTurn := !b.hasTurns() || (b.turns.Get(0) == b.topics && source.turn == nil)
+	hasTurn := b == nil || o.hasTurn(source, b.topics)
 	isSent = source.holdCount == 0 && hasTurn && o.sendDelivery(next)
 	o.isEgressBlocked = !isSent
 	if o.backlog.hasTurns() {
@@ -242,6 +249,7 @@ func (o *outbox) serveTurns() {
 		}
 		switch serve(first) {
 		case turnKept:
+			o.passFullWindow()
 			return
 		case turnPassed:
 			b.turns.Push(b.turns.Pop())
@@ -253,6 +261,25 @@ func (o *outbox) serveTurns() {
 	if o.backlog.byteCount != 0 {
 		invariant.Panicf("the backlog has no turn and byteCount=%d", o.backlog.byteCount)
 	}
+}
+
+// passFullWindow sends the QoS 0 deliveries that are queued behind the turns of members and topics, which may wait for
+// a long call's PUBACK. It keeps the order of the turns.
+func (o *outbox) passFullWindow() {
+	b, isPassing := o.backlog, true
+	if first := b.turns.Get(0); !o.window.isFull() || first.deliveries.Len() > 0 {
+		return
+	}
+	for range b.turns.Len() {
+		next := b.turns.Get(0)
+		if isPassing && next != b.topics && o.serveSubscription(next) == turnEnded {
+			b.turns.Pop().source.turn = nil
+		} else {
+			isPassing = isPassing && next.deliveries.Len() == 0
+			b.turns.Push(b.turns.Pop())
+		}
+	}
+	b.hasSent = false
 }
 
 func (o *outbox) serveSubscription(first *turn) turnResult {
@@ -274,8 +301,8 @@ func (o *outbox) serveSubscription(first *turn) turnResult {
 func (o *outbox) serveTopics(*turn) turnResult {
 	b, s := o.backlog, o.client.server
 	switch {
-	case b.topicTurnEndsAt == 0 && b.turns.Len() == 1:
-		return turnEnded // Nobody else waits, so resumeDeliveries needs no timer.
+	case b.topicTurnEndsAt == 0 && (b.turns.Len() == 1 || !o.isEgressBlocked):
+		return turnEnded // If nobody else waits, resumeDeliveries resumes egress without a timer.
 	case b.topicTurnEndsAt == 0 && !o.hasRoom():
 		return turnKept
 	case b.topicTurnEndsAt == 0:

@@ -121,7 +121,7 @@ func (o *outbox) hasWaitingMessages() bool {
 
 // sendOrQueue takes a message that cannot wait behind its cursor.
 func (o *outbox) sendOrQueue(next *delivery) {
-	if !o.hasTurn(next.subscription) || !o.sendDelivery(next) {
+	if !o.hasTurn(next.subscription, next.subscription.turn) || !o.sendDelivery(next) {
 		o.queueDelivery(o.copyDelivery(*next))
 	}
 }
@@ -187,7 +187,7 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 	} else {
 		o.window.write(&message, packetBytes, next, content.UnixMicro)
 	}
-	if o.backlog.hasTurns() {
+	if o.backlog.hasTurns() && o.backlog.turns.Get(0) == next.subscription.turn {
 		o.backlog.hasSent = true
 	}
 	if content.IsPossiblyStale {

@@ -105,7 +105,7 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	switch {
 	case s.holdCount > 0 || s.handleConfirmation != nil || m.outbox.client.IsClosed():
 		return group.Refused
-	case !m.outbox.hasTurn(s):
+	case !m.outbox.hasTurn(s, s.turn):
 		return m.block()
 	case message.Gap == wire.GapNone:
 	case m.outbox.client.sendsPositions:

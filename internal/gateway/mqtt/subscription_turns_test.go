@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -281,4 +282,49 @@ func TestSubscriptionsThatAreBehindShareTheWholeWindow(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestQoS0MessagesPassSubscriptionsThatWaitForTheWindow(t *testing.T) {
+	t.Parallel()
+	for _, filters := range [][2]string{{"$share/g/job", "alarm/1"}, {"$share/g/job", "alarm/+"}, {"job", "alarm/+"}} {
+		t.Run(fmt.Sprint(filters), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			worker := c.connect(0, "worker", withReceiveMaximum(1), withUserProperties("group_retries", "off"))
+			worker.subscribe(filters[0])
+			worker.trySubscribe(nil, packets.SubOptions{Topic: filters[1]})
+			sensor := c.connect(1, "sensor")
+			sensor.publish("job", "running", "waiting")
+			expect[*packets.Publish](worker)
+			c.run(time.Second)
+			sensor.publish("alarm/1", "1")
+			worker.expectPayloads("1")
+			if filters[1] == "alarm/+" {
+				// A burst exceeds the send queue of a paused client, so the wildcard has to queue a part of it.
+				const burstCount = 200
+				publish := encodePackets(&packets.Publish{Topic: "alarm/1", Payload: make([]byte, 20<<10)})
+				sensor.unsent = bytes.Repeat(publish, burstCount)
+				worker.process.Pause()
+				sensor.process.Call(sensor.flush)
+				c.run(time.Second)
+				worker.process.Resume()
+				c.run(time.Second)
+				checkEqual(t, "messages of the burst", len(worker.received), burstCount)
+			}
+		})
+	}
+}
+
+func TestUnsubscribeOfAWaitingTopicDelaysNoWildcard(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("alarm")
+	monitor.subscribe("bulk/+")
+	sensor.publish("alarm", "1", "2")
+	first := expect[*packets.Publish](monitor)
+	sensor.publish("bulk/1", "a")
+	monitor.send(&packets.Unsubscribe{PacketID: 9, Topics: []string{"alarm"}})
+	expect[*packets.Unsuback](monitor)
+	monitor.send(&packets.Puback{PacketID: first.PacketID})
+	c.run(20 * time.Millisecond)
+	checkEqual(t, "deliveries", len(monitor.received), 1)
 }
