@@ -99,3 +99,15 @@ removes from the front, and knows whether it has a refusal. The PUBRELs of one s
 | Before | 3.7 | 8.4 |
 | With a map of the packet identifiers | 3.4 | 2.4 |
 | With the counts, one waiter, and the record's buffer at its final size | 2.8 | 1.7 |
+
+On real processes: one persistent connection with 1,000 publishes in flight, a gateway on one core and three brokers on two, all shared with other work.
+Four alternating runs, of which the later build also has faster brokers:
+
+| Thousands of publishes/s, the median and the range | Before | After | The gateway's µs per publish |
+|---|---|---|---|
+| QoS 2, 1,000 topics | 41 (31 to 67) | 91 (78 to 101) | 14.0, then 5.2 |
+| QoS 2, one topic | 61 (59 to 66) | 109 (107 to 129) | 11.4, then 4.3 |
+| QoS 1, for comparison | 166 (149 to 183) | 200 (192 to 227) | 2.8, then 2.2 |
+
+The target was 150,000/s, twice the rate of four dedicated cores. No such run was made. No function of the gateway stands out any more, and it is idle half of the time:
+a window passes its save, its publishes and the save of its PUBRELs in turn, and a publish that arrives during a save stops the reads.
