@@ -77,12 +77,13 @@ type Server struct {
 	copies copyTable
 
 	// Scratch space, so that the message path does not allocate.
-	name       []byte
-	text       []byte
-	headers    wire.Headers
-	properties packet.Properties
-	spareAcks  []*pendingAck
-	spareMaps  spareMaps
+	name         []byte
+	text         []byte
+	sessionValue []byte
+	headers      wire.Headers
+	properties   packet.Properties
+	spareAcks    []*pendingAck
+	spareMaps    spareMaps
 
 	statistics Statistics
 }

@@ -106,15 +106,18 @@ type sizedRecord struct {
 	isGrowthOptional bool
 }
 
-// encodeAtCapacity pads or shortens record to the size of level.
+// encodeAtCapacity pads or shortens record to the size of level. The next call overwrites the bytes of the value.
 func (s *session) encodeAtCapacity(record *sessionRecord, level growthLevel) sizedRecord {
 	capacity := &s.capacity
-	sized := sizedRecord{value: record.encode(), subscriptionBytes: record.subscriptionBytes}
+	scratch := &s.client.server.sessionValue
+	*scratch = record.encodeIn(*scratch)
+	sized := sizedRecord{value: *scratch, subscriptionBytes: record.subscriptionBytes}
 	sized.recordSizes = record.measure(len(sized.value))
 	byteCount := sized.selectSize(level, capacity.storedBytes)
 	if byteCount != len(sized.value) {
 		record.resize(len(sized.value), byteCount)
-		sized.value = record.encode()
+		*scratch = record.encodeIn(*scratch)
+		sized.value = *scratch
 	}
 	sized.isGrowthOptional = byteCount > sized.selectSize(growthReserved, capacity.storedBytes)
 	capacity.windowCount = min(capacity.windowCount, sized.countWindow(len(sized.value)))

@@ -93,9 +93,10 @@ func countSavedBytes(filterText string, cursorCount int) int32 {
 	return int32(14 + len(filterText) + 16*cursorCount)
 }
 
-func (r *sessionRecord) encode() []byte {
+// encodeIn overwrites buffer, or replaces it if it is too small.
+func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 	listBytes := len(r.receipts)*savedReceiptBytes + len(r.packetIDs)*(savedPacketIDBytes+savedSourceBytes)
-	buffer := make([]byte, 0, 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+listBytes+r.paddingBytes)
+	buffer = slices.Grow(buffer[:0], 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+listBytes+r.paddingBytes)
 	if r.isVersion6 {
 		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
 		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)

@@ -140,3 +140,5 @@ func FuzzSessionRecord(f *testing.F) {
 
 // RemoveRecordPadding returns a session's record as the previous release stores it.
 func RemoveRecordPadding(value []byte) []byte { return decodeSessionRecord(value).encode() }
+
+func (r *sessionRecord) encode() []byte { return r.encodeIn(nil) }
