@@ -77,7 +77,9 @@ func writeSavedFixtures(t *testing.T) {
 		if kind == saved.KindSnapshot {
 			state.Apply(time.Second, []byte{byte(wire.CommandStop)})
 			data, _ := state.AppendRaw(nil, 0, int(state.GetEndOffset()))
-			store.AppendMessages(entry, &saved.Messages{Key: entry.Key, Data: data})
+			// The message's two parts have one kind of record each.
+			store.AppendMessages(entry, &saved.Messages{Key: entry.Key, Data: data[:10], MayBeErased: true})
+			store.AppendMessages(entry, &saved.Messages{Key: entry.Key, Offset: 10, Data: data[10:]})
 			encoder.snapshot = state.NewSnapshotWriter()
 		}
 		encoder.encodePart(state, new([]byte))

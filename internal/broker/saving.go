@@ -329,6 +329,7 @@ func (s *shard) saveMessages(entry *saved.Entry) (byteCount int) {
 		return 0
 	}
 	messages := saved.Messages{Key: entry.Key, Offset: offset, PurgeCount: s.state.CountRemovals()}
+	messages.MayBeErased = s.state.MayBeErased(offset)
 	messages.ZeroBytesBefore, messages.ZeroBytesAfter = s.state.CountAdjoiningZeros(offset, length)
 	messages.Data, _ = s.state.AppendRaw(saved.TakeBuffer(int(length)), offset, int(length))
 	s.broker.saver.store.AppendMessages(entry, &messages)

@@ -17,8 +17,9 @@ import (
 //	marker (4 bytes) | checksum (4) | format version (1) | kind (1) | body length (4) | body
 //
 // The checksum is the CRC-32C of the cluster ID, the record's offset in the file, and the bytes after the checksum. So
-// neither another cluster's record nor a payload that imitates one is valid. The data of Messages is an S2 block, since
-// erased messages are zeros, which can be many times the size of a broker's memory.
+// neither another cluster's record nor a payload that imitates one is valid. The data of Messages with MayBeErased is
+// an S2 block, since erased messages are zeros, which can be many times the size of a broker's memory. To compress the
+// others would take longer than to write them (journal/saved-state.md).
 const (
 	recordMarker  = "HLsv"
 	formatVersion = 1
@@ -36,6 +37,7 @@ const (
 	KindInheritance Kind = 1 + iota
 	// KindSnapshot has a snapshot, whose stream is in records of Messages.
 	KindSnapshot
+	kindCompressedMessages
 	kindMessages
 )
 
@@ -77,6 +79,8 @@ type Messages struct {
 	Offset, ZeroBytesBefore, ZeroBytesAfter uint64
 	PurgeCount                              uint32
 	Data                                    []byte
+	// MayBeErased means that Data may have long runs of zeros.
+	MayBeErased bool
 }
 
 // record has the body of a record as fields, followed by data.
@@ -108,6 +112,9 @@ func (m *Messages) buildRecord() record {
 	for _, field := range [...]uint64{m.Offset, m.ZeroBytesBefore, m.ZeroBytesAfter} {
 		fields = wire.AppendUint64(fields, field)
 	}
+	if m.MayBeErased {
+		return record{kindCompressedMessages, fields, [][]byte{m.Data}}
+	}
 	return record{kindMessages, fields, [][]byte{m.Data}}
 }
 
@@ -124,7 +131,7 @@ func computeChecksum(clusterID uint64, offset int, parts ...[]byte) uint32 {
 func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 	offset := 0
 	for _, next := range records {
-		if next.kind == kindMessages {
+		if next.kind == kindCompressedMessages {
 			next.data = [][]byte{s2.Encode(nil, next.data[0])}
 		}
 		bodyBytes := len(next.fields)
@@ -141,7 +148,7 @@ func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 	return parts
 }
 
-// content is a decoded file. The states alias its bytes.
+// content is a decoded file. The states and the messages alias its bytes.
 type content struct {
 	states       []State
 	messages     []Messages
@@ -178,12 +185,15 @@ func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
 func (c *content) addRecord(kind Kind, body []byte) (err error) {
 	r := wire.NewReader(body)
 	key := readKey(&r)
-	if kind == kindMessages {
+	if kind == kindMessages || kind == kindCompressedMessages {
 		messages := Messages{
 			Key: key, PurgeCount: r.ReadUint32(), Offset: r.ReadUint64(), ZeroBytesBefore: r.ReadUint64(),
-			ZeroBytesAfter: r.ReadUint64(),
+			ZeroBytesAfter: r.ReadUint64(), Data: r.ReadRest(), MayBeErased: kind == kindCompressedMessages,
 		}
-		if messages.Data, err = s2.Decode(nil, r.ReadRest()); err == nil {
+		if messages.MayBeErased {
+			messages.Data, err = s2.Decode(nil, messages.Data)
+		}
+		if err == nil {
 			c.messages = append(c.messages, messages)
 		}
 		return err

@@ -15,10 +15,13 @@ func (s *Shard) AppendRaw(buffer []byte, offset uint64, length int) ([]byte, boo
 	return s.store.AppendRaw(buffer, offset, length)
 }
 
+// MayBeErased reports whether a range from offset on may contain or adjoin erased messages.
+func (s *Shard) MayBeErased(offset uint64) bool { return offset <= s.removals.endOffset }
+
 // CountAdjoiningZeros returns the lengths of the zeros on either side of a range that AppendRaw can serve, if they
 // may be erased messages.
 func (s *Shard) CountAdjoiningZeros(offset uint64, length int64) (zeroBytesBefore, zeroBytesAfter uint64) {
-	if offset > s.removals.endOffset {
+	if !s.MayBeErased(offset) {
 		return 0, 0
 	}
 	return s.store.CountZerosBefore(offset), s.store.CountZerosAfter(offset + uint64(length))

@@ -24,8 +24,10 @@ const (
 	// ReservedBytes stay free for the catalog, which shares the file system.
 	ReservedBytes = 64 << 20
 
-	temporaryName    = "incomplete"
-	writeBufferBytes = 256 << 10
+	temporaryName = "incomplete"
+	// writeBufferBytes take about 0.5 ms to write. Beside a busy event loop, one write per time slice of 3 ms still
+	// exceeds the rate at which a broker copies its messages.
+	writeBufferBytes = 512 << 10
 )
 
 // Directory implements saved.Disk. The first write creates it.
@@ -154,11 +156,22 @@ func (d *Directory) writeDurably(path string, parts [][]byte) error {
 		return err
 	}
 	writer := d.writer
-	writer.Reset(file)
+	writer.Reset(yieldingWriter{file})
 	for _, part := range parts {
 		_, _ = writer.Write(part) // Flush returns the first error.
 	}
-	return errors.Join(writer.Flush(), file.Sync(), file.Close())
+	err = errors.Join(writer.Flush(), file.Sync())
+	dropCachedPages(file)
+	return errors.Join(err, file.Close())
+}
+
+// yieldingWriter gives up its CPU after each write. On a host with one node per CPU, it shares that with an event loop,
+// which would otherwise wait for a whole time slice (journal/saved-state.md).
+type yieldingWriter struct{ file *os.File }
+
+func (w yieldingWriter) Write(data []byte) (int, error) {
+	defer yieldCPU()
+	return w.file.Write(data)
 }
 
 // RemoveFiles implements saved.Disk. It also removes what a crash has left of a write.
