@@ -50,11 +50,15 @@ So a file is one more survivor of a [re-creation](inheritance.md), or one more s
 - It deleted the files of running brokers with `--save all`. A shutdown then succeeded, and all 26,130 messages were lost. The store now lists its directory once per interval and at a shutdown.
   For files that are deleted after a shutdown, the exit writes an inventory. One that is always current would need further syncs before every removal.
 - It froze the disk of the catalog's leader just before a shutdown, which gave up during the election with the clients disconnected. That step is now repeated for 30 s.
+- A build without its fsync left 43 files of 0 bytes after a real power cut, and no broker reported them, since an empty file has no damaged record.
 - Expired messages between two shutdowns were reported as lost, in 1 of 400 seeds.
 
 ## Checks
 
-`experiments/saved_state_mutations.py` applies 12 naive variants, and a test fails for each. A record that splits a message during its erasure has no test: files have the encoding of a backfill, and erasure only advances.
+`experiments/saved_state_mutations.py` applies 14 naive variants, and a test fails for each. A record that splits a message during its erasure has no test: files have the encoding of a backfill, and erasure only advances.
+`TestHeirOfAFileEqualsTheHeirOfItsReplica` saves random shards with every kind of state, loads them up to three times with purges in between, and repeats that for four generations.
+Each heir must equal one that has inherited from memory, byte for byte and in every later answer. Without the fix for dead letters, 47 of 60 seeds fail. With it, 2,000 pass:
+the only other difference was the order in which an heir numbers its records, which is arbitrary.
 The simulator's disk stalls, fills, fails, flips bits, truncates and rolls back. 800 seeds with such faults, 500 with shutdowns and 500 with shutdowns and MQTT clients pass.
 
 | Real processes on three cores of a busy machine, one run each | Shutdown | From the start to service |
@@ -89,8 +93,27 @@ until it is within 10% of `off`. The host pauses come with `all`, so its writes 
 A killed process leaves its page cache, and the simulator's disk has only the faults that we thought of. So one machine cannot answer this question:
 when three kernels drop their unsynced writes at once, do the files and the catalog keep the promises of the manual?
 
+Three virtual machines of 2 cores each ran one host with `state` and one with `all`, on ext4, with 64 shards. A fourth sent each cluster 2,000 publishes/s and 100 retained ones, and audited
+a live reader, a checkpoint, two groups and four MQTT sessions. All but the live reader and one group were offline for 8 s of every 11, so that a cut found them behind.
+Each cut hit all three machines at once. The last four had the final writer.
+
+| Cut | Count | Oldest lost retained message | With `all`, oldest lost message |
+|---|---|---|---|
+| Under load | 2 | 4.2 s | 4.3 s |
+| 3 s after the start that followed a cut | 1 | 1.3 s | 1.3 s |
+| With the disks limited to 70 or 150 operations/s; each cut left unfinished files | 3 | 5.4 s | 5.4 s |
+| Within 1 s of a confirmed purge, once with such disks | 3 | 1.5 s | 1.6 s |
+| Within 1 s of the exit after a shutdown | 2 | None | None, also with `state` |
+| 9 s after the start that followed such a shutdown | 1 | 4.3 s | 4.2 s |
+
+No position named two messages. Every message that a reader lacked had a `lost` notice for its shard at that point, or ended the MQTT session. Every surviving retained message was marked.
+None of 3,264 purged messages returned. The catalog needed no `recover`, and kept the retention rules that were set just before the purges.
+As a control, a build without the files' fsync lost everything in one cut, and failed the audit.
+
+A purge makes the brokers save at once, so these cuts probably came after that save. Only the simulator has cut the power before it.
+
 ## Not measured
 
 The cost of a large state, and the capacity with `all`.
 
-No real machine's power was cut: the tests kill processes, which keeps the page cache, and the simulator's disk drops unfinished writes.
+The power cuts were those of virtual machines, whose disks drop unsynced writes but tear no block.

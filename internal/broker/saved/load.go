@@ -80,6 +80,9 @@ func (s *Store) noteDamage(name string, decoded *content, err error) (isReadable
 		s.ReportDamage(fmt.Errorf("read %s: %w", name, err))
 	case decoded.damagedBytes > 0:
 		s.ReportDamage(fmt.Errorf("%d bytes of %s are damaged, or of another cluster", decoded.damagedBytes, name))
+	case len(decoded.states)+len(decoded.messages) == 0:
+		// That remains of a file on a disk that has confirmed a sync without performing it.
+		s.ReportDamage(fmt.Errorf("%s is empty, expected at least one record", name))
 	}
 	return err == nil
 }

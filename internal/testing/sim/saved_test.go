@@ -279,6 +279,23 @@ func TestDamagedFilesServeNothingWrong(t *testing.T) {
 	})
 }
 
+func TestFilesThatAPowerCutHasEmptiedAreReported(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.setRetained("config", "saved")
+		s.runFor(oneDiskLoss)
+		s.stopAllNodes(false)
+		n := s.selectNodes(wire.RoleBroker)[0]
+		for name := range n.disk.files {
+			n.disk.files[name] = nil
+		}
+		s.startAndWait()
+		s.expectRetained("config", "saved", true)
+		if !s.hasSaveProblem(n) {
+			s.abortf("%s has no problem, expected one for its empty files", n.info.Name)
+		}
+	})
+}
+
 func TestDeletedFilesAreReportedAndTheStateIsSavedAgain(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		s.setRetained("config", "saved")
