@@ -276,3 +276,52 @@ func TestStaleBacklogOfAHeavyClientIsRejectedWithoutAProposal(t *testing.T) {
 		t.Errorf("results are %v after %d proposals, expected one busy publish whose successors are not proposed", counts, proposalCount)
 	}
 }
+
+// runBacklogs keeps 25,000 publishes of each heavy client unanswered at a broker that takes 200,000 per second. It
+// returns the longest wait of a publish of light in the last of 3 s, and the number of results in that second.
+func (f *fixture) runBacklogs(light *testClient, heavy ...*testClient) (maxLatency time.Duration, resultCount int) {
+	const backlogCount = 25_000
+	f.serviceTime = 5 * time.Microsecond
+	sentCounts, unansweredCounts := make([]uint64, len(heavy)), make([]int, len(heavy))
+	var lightCount int
+	var sentAt time.Duration
+	for measuredFrom := f.node.Clock.Now + 2*time.Second; f.node.Clock.Now < measuredFrom+time.Second; {
+		if f.node.Clock.Now < measuredFrom {
+			maxLatency, resultCount = 0, 0
+		}
+		for index, c := range heavy {
+			resultCount += len(c.bodies[wire.TypePublishResult])
+			unansweredCounts[index] -= len(c.bodies[wire.TypePublishResult])
+			delete(c.bodies, wire.TypePublishResult)
+			var frames []link.Frame
+			for ; unansweredCounts[index] < backlogCount; unansweredCounts[index]++ {
+				sentCounts[index]++
+				frames = append(frames, f.newPublish(sentCounts[index], "load", 1))
+			}
+			c.send(frames...)
+		}
+		if light != nil && len(light.bodies[wire.TypePublishResult]) == lightCount {
+			lightCount, sentAt = lightCount+1, f.node.Clock.Now
+			light.send(f.newPublish(uint64(lightCount), "trip", 1))
+		}
+		maxLatency = max(maxLatency, f.node.Clock.Now-sentAt)
+		f.RunFor(time.Millisecond)
+	}
+	return maxLatency, resultCount
+}
+
+func TestOverloadAtAHighRateKeepsAShortQueue(t *testing.T) {
+	f := newFixture(t, gateway.Config{})
+	latency, resultCount := f.runBacklogs(f.connect(newHello("")), f.connect(newHello("")), f.connect(newHello("")))
+	if latency > 60*time.Millisecond || resultCount < 190_000 {
+		t.Fatalf("the light client waited %s beside %d results, expected 60ms at most and 190000", latency, resultCount)
+	}
+}
+
+func TestBulkPublisherThatIsAloneIsNoProblem(t *testing.T) {
+	f := newFixture(t, gateway.Config{})
+	_, resultCount := f.runBacklogs(nil, f.connect(newHello("")))
+	if problems := f.gateway.ListProblems(); len(problems) > 0 || resultCount < 190_000 {
+		t.Fatalf("%d results and the problems %v, expected 190000 and none", resultCount, problems)
+	}
+}

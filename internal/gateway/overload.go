@@ -176,7 +176,9 @@ func (c *Client) waitForTurn(queue *windowQueue) {
 	g.statistics.ThrottledCount++
 	// A sample of the waits names the principals that wait most often.
 	const waitsPerReport = 64
-	if g.statistics.ThrottledCount%waitsPerReport == 0 && now-q.overloadStartedAt >= reportedOverloadDuration {
+	// A bulk publisher that is alone at a short queue delays nobody.
+	isOverloaded := now-q.overloadStartedAt >= reportedOverloadDuration && (q.waitingCount > 0 || g.Ingress.HasQueue())
+	if g.statistics.ThrottledCount%waitsPerReport == 0 && isOverloaded {
 		c.ReportRefusal("overload", "is slowed, because the cluster is overloaded and it is among the heaviest publishers")
 	}
 }

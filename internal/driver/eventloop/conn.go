@@ -42,8 +42,10 @@ type conn struct {
 
 	// readable is set while the socket may hold bytes.
 	readable bool
-	hungUp   bool
-	paused   bool
+	// isBulk is set if the last read of a client had bulkReadBytes.
+	isBulk bool
+	hungUp bool
+	paused bool
 	// closing is set from the decision to close on, and closed once the descriptor is released.
 	closing, closed bool
 	// isDrainRequested means that a HandleDrain call is pending; resumed, that HandleData must be called with unconsumed.

@@ -19,11 +19,20 @@ const (
 	// extraPeerReadSlice per iteration (journal/lanes.md).
 	extraPeerReadInterval = 30 * time.Microsecond
 	extraPeerReadSlice    = 500 * time.Microsecond
+	// A client whose last read had bulkReadBytes has a backlog or a high rate, and is read after the others.
+	bulkReadBytes = 8 << 10
+	// A publish causes ten times the work of its read. So while peers have more input than an iteration takes, bulk
+	// clients are left out of up to maxBulkSkipCount iterations in a row, which keeps an overload's queue in the
+	// clients (journal/overload-goodput.md).
+	maxBulkSkipCount = 3
 )
 
 // reader holds the connections that have bytes to read, and the buffers that they share.
 type reader struct {
-	peers, clients fifo.Queue[*conn]
+	peers, clients, bulkClients fifo.Queue[*conn]
+	// hasPeerBacklog is set if a read of the previous iteration left input in a peer's connection.
+	hasPeerBacklog bool
+	bulkSkipCount  int
 	// clientDuration is how long this iteration's client reads took.
 	clientDuration time.Duration
 	// extraPeerDuration is how long its calls of readPeersIfDue took. The next one is due at nextPeerReadAt.
@@ -33,7 +42,7 @@ type reader struct {
 	plaintext [maxPeerReadBytes]byte
 }
 
-func (r *reader) hasWork() bool { return r.peers.Len()+r.clients.Len() > 0 }
+func (r *reader) hasWork() bool { return r.peers.Len()+r.clients.Len()+r.bulkClients.Len() > 0 }
 
 func (c *conn) scheduleRead() {
 	if c.inReadQueue || !c.readable || c.paused || c.closing {
@@ -45,6 +54,8 @@ func (c *conn) scheduleRead() {
 		c.loop.reader.peers.Push(c)
 	case c.flow.IsOpening():
 		c.loop.scheduler.ScheduleRead(&c.flow)
+	case c.isBulk:
+		c.loop.reader.bulkClients.Push(c)
 	default:
 		c.loop.reader.clients.Push(c)
 	}
@@ -55,14 +66,10 @@ func (c *conn) scheduleRead() {
 func (l *Loop) readConnections() {
 	r := &l.reader
 	r.clientDuration, r.extraPeerDuration = 0, 0
-	if r.clients.Len() > 0 {
-		startedAt := l.readTime()
-		for remaining := r.clients.Len(); remaining > 0 && r.clientDuration < readSlice; remaining-- {
-			r.clients.Pop().ReadOnce()
-			l.clock.ClientReads.RecordPop(l.clock.GetRunningTime(), r.clients.Len())
-			now := l.readTime()
-			r.clientDuration = now - startedAt
-			startedAt += l.readPeersIfDue(now)
+	if readsBulk := r.takeBulkTurn(); readsBulk || r.clients.Len() > 0 {
+		l.readClients(&r.clients)
+		if readsBulk {
+			l.readClients(&r.bulkClients)
 		}
 		l.flushRings()
 		// A peer that became readable during the slice would otherwise wait for a whole iteration.
@@ -70,6 +77,39 @@ func (l *Loop) readConnections() {
 	}
 	l.pollRings()
 	l.readPeers()
+}
+
+// takeBulkTurn reports whether this iteration reads bulk clients.
+func (r *reader) takeBulkTurn() bool {
+	mustSkip := r.hasPeerBacklog && r.bulkSkipCount < maxBulkSkipCount
+	r.hasPeerBacklog = false
+	if mustSkip {
+		r.bulkSkipCount++
+		return false
+	}
+	r.bulkSkipCount = 0
+	return r.bulkClients.Len() > 0
+}
+
+// readClients reads the first client of queue, and further ones until the iteration's slice is used.
+func (l *Loop) readClients(queue *fifo.Queue[*conn]) {
+	r := &l.reader
+	if queue.Len() == 0 {
+		return
+	}
+	startedAt := l.readTime() - r.clientDuration
+	for range queue.Len() {
+		queue.Pop().ReadOnce()
+		if queue == &r.clients {
+			l.clock.ClientReads.RecordPop(l.clock.GetRunningTime(), queue.Len())
+		}
+		now := l.readTime()
+		r.clientDuration = now - startedAt
+		startedAt += l.readPeersIfDue(now)
+		if r.clientDuration >= readSlice {
+			return
+		}
+	}
 }
 
 func (l *Loop) readPeers() {
@@ -131,7 +171,9 @@ func (c *conn) ReadOnce() {
 			// A link derives the age and the queueing delay of frames from the clock. After a pause of
 			// this process, an earlier reading would precede the time at which they were sent.
 			c.loop.updateClock()
+			c.loop.reader.hasPeerBacklog = c.loop.reader.hasPeerBacklog || byteCount == len(buffer)
 		} else {
+			c.isBulk = byteCount >= bulkReadBytes
 			c.flow.RecordClientRead(c.readable)
 		}
 		c.receive(buffer[:byteCount])

@@ -55,7 +55,7 @@ func (u *usualRate) haveClientsWaitedFor(now, duration time.Duration) bool {
 	return u.areClientsWaiting(now) && u.lastWaitAt-u.firstWaitAt >= duration
 }
 
-func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue bool) {
+func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasQueue, hasLongQueue bool) {
 	elapsed := min(now-u.updatedAt, usualFallMemory)
 	if u.hasClientWaited {
 		if now-u.lastWaitAt >= queueMemory {
@@ -69,6 +69,9 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasLongQueue 
 		memory := usualRiseMemory
 		if float64(bestCost) < u.cost {
 			memory = usualFallMemory
+		} else if hasQueue {
+			// The rate at the onset of an overload is the capacity, and would admit a standing queue of maxQueue.
+			break
 		}
 		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(memory), 1)
 	case hasLongQueue:

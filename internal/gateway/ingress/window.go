@@ -34,6 +34,10 @@ const (
 	clusterBurstCost = 32 << 10
 	minBurstCost     = 1 << 10
 	maxBurstCost     = 4 << 10
+	// A queue of sufficientQueueCost plus sufficientQueue keeps the brokers busy at any rate. Above the usual rate, a
+	// gateway with a high rate gets no more, since the light clients' publishes would only wait in it.
+	sufficientQueueCost = 4 << 10
+	sufficientQueue     = 10 * time.Millisecond
 	// maxQueuedBytes limits the large payloads in all queues, which brokers hold in their transient memory.
 	maxQueuedBytes = 16 << 20
 	// The means of windowTable are exponential averages over meanLatencySampleCount samples.
@@ -173,11 +177,15 @@ func (i *Ingress) GetFreeCost(w *Window) int64 {
 }
 
 func (t *windowTable) computeFreeCost(w *Window) int64 {
+	// The link delay is left out, since a long queue causes it.
+	networkTime := 2*max(t.total.baseLatency, t.steadyRoundTrip) + t.path.delay
+	freeQueueCost := t.total.computeCostIn(networkTime+sufficientQueue) + sufficientQueueCost - t.total.pendingCost
 	if t.queueExpiresAt == 0 {
 		burstCost := min(max(clusterBurstCost/int64(max(len(t.byLeader), 1)), minBurstCost), maxBurstCost)
-		return t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue/2) + burstCost - t.total.pendingCost
+		freeCost := t.total.computeCostIn(t.getTransitTime(&t.total)+maxQueue/2) - t.total.pendingCost
+		return min(freeCost, freeQueueCost) + burstCost
 	}
-	return min(t.computeFreeTotalCost(), t.computeFreeLeaderCost(w))
+	return min(t.computeFreeTotalCost(), t.computeFreeLeaderCost(w), freeQueueCost)
 }
 
 // getLeaderQueue allows for the shards whose paths have more hops than the mean.
@@ -262,6 +270,9 @@ func (t *windowTable) adaptSlowStart(m *flowMeter, latency, queue time.Duration,
 
 func (t *windowTable) noteQueue(now time.Duration) { t.queueExpiresAt = now + queueMemory }
 
+// HasQueue reports whether acknowledgments have been late, and the publishers have had to wait ever since.
+func (i *Ingress) HasQueue() bool { return i.windows.queueExpiresAt != 0 }
+
 // SetClientsSaturating says whether the packets of this node's clients, and not its proposals, queue at its machine.
 func (i *Ingress) SetClientsSaturating(areSaturating bool) {
 	i.windows.areClientsSaturating = areSaturating
@@ -277,7 +288,8 @@ func (i *Ingress) updateEstimates() {
 	} else if t.usual.isExceeded() {
 		t.excessCount++
 	}
-	t.usual.advanceTime(i.clock.Now, t.total.bestCost, t.meanLatency > t.getTransitTime(&t.total)+leaderQueue+targetQueue)
+	hasLongQueue := t.meanLatency > t.getTransitTime(&t.total)+leaderQueue+targetQueue
+	t.usual.advanceTime(i.clock.Now, t.total.bestCost, t.queueExpiresAt != 0, hasLongQueue)
 }
 
 // updateTransitTime finds the delays that a smaller window would not shorten.
