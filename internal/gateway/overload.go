@@ -83,11 +83,16 @@ type turnRequest struct {
 // AdmitPublish reports whether the client may publish payloadBytes to topic now. Otherwise its reads are paused as by
 // PauseProposals, until its turn.
 func (c *Client) AdmitPublish(topic []byte, payloadBytes int) bool {
+	return c.AdmitToShard(c.gateway.Routes.FindShard(topic), payloadBytes)
+}
+
+// AdmitToShard is AdmitPublish for a caller that has the topic's shard.
+func (c *Client) AdmitToShard(shard wire.ShardID, payloadBytes int) bool {
 	g, q := c.gateway, &c.gateway.overload
 	if g.Ingress == nil {
 		return true
 	}
-	window := g.Ingress.FindWindow(topic)
+	window := g.Ingress.GetWindow(shard)
 	if window == nil {
 		return true
 	}

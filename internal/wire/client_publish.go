@@ -30,6 +30,13 @@ func (f *Publish) Decode(body []byte) error {
 	return r.Finish("publish frame")
 }
 
+// ReadPublishTopic returns the Topic of a Publish frame's body, without decoding the rest. It checks nothing else.
+func ReadPublishTopic(body []byte) []byte {
+	const topicOffset = publishHeaderBytes + 2 + 4
+	r := NewReader(body[min(topicOffset, len(body)):])
+	return r.ReadBytes16()
+}
+
 // PublishResult answers one attempt.
 type PublishResult struct {
 	Counter uint64

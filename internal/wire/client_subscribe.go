@@ -86,8 +86,14 @@ type Message struct {
 
 // Append appends the frame.
 func (f *Message) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeMessage)
-	return EndFrame(append(AppendUint64(AppendUint32(buffer, f.ID), f.Sequence), f.Content...), start)
+	return append(f.AppendHeader(buffer), f.Content...)
+}
+
+// AppendHeader appends what precedes Content.
+func (f *Message) AppendHeader(buffer []byte) []byte {
+	const fieldBytes = 4 + 8
+	buffer = AppendUint32(buffer, uint32(fieldBytes+len(f.Content))<<8|uint32(TypeMessage))
+	return AppendUint64(AppendUint32(buffer, f.ID), f.Sequence)
 }
 
 // Decode parses the frame's body.

@@ -11,6 +11,9 @@ func IsServerHeader(name []byte) bool {
 // OmitServerHeaders returns a client's headers without those of IsServerHeader. It removes rather than refuses them,
 // since programs copy all headers of a message to their answer. It leaves h unchanged, and returns h if that is invalid.
 func (h Headers) OmitServerHeaders() Headers {
+	if len(h) == 0 {
+		return h
+	}
 	hasServerHeader := false
 	for name := range h.All() {
 		hasServerHeader = hasServerHeader || IsServerHeader(name)

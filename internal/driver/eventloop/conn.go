@@ -11,48 +11,50 @@ import (
 // bufferSlack is the room beyond sizeHint that stream.Conn.Buffer promises.
 const bufferSlack = 256
 
-// conn is an established connection. It implements stream.Conn and scheduler.Socket.
+// conn is an established connection. It implements stream.Conn and scheduler.Socket. The fields that each message
+// needs come first, and share two cache lines.
 type conn struct {
-	loop    *Loop
-	handler stream.Handler
-	queue   sendQueue
-	flow    scheduler.Flow
-	// unconsumed holds received bytes that the handler has not consumed, or is nil.
-	unconsumed *chunk
+	loop *Loop
 	// codec is nil unless the connection uses TLS or WebSocket.
 	codec *codec
-	// listener is nil unless a handshake preceded the connection.
-	listener *Listener
-	// ring is nil unless the connection is a link within the host.
-	ring       *ringEnd
-	closeErr   error
-	remote     netip.AddrPort
-	descriptor int
-	// handshakeStartedAt is the time of the accept if a handshake preceded the connection, and otherwise 0.
-	handshakeStartedAt time.Duration
-	// abandonedBytes counts the committed bytes that were discarded after a reset or the close, or were unacknowledged at the close.
-	abandonedBytes int
-	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
-	chargedInputBytes int32
-	isPeer            bool
+	// closing is set from the decision to close on, and closed once the descriptor is released.
+	closing, closed bool
+	isPeer          bool
 	// isReset is set once a write has found that the client is gone. Later writes discard their bytes.
 	isReset bool
-	// The socket's SO_LINGER is 0 while one of these is set.
-	resetsOnClose, resetsOnCrash bool
-
+	// isDrainRequested means that a HandleDrain call is pending; resumed, that HandleData must be called with unconsumed.
+	isDrainRequested, resumed bool
+	paused                    bool
 	// readable is set while the socket may hold bytes.
 	readable bool
+	queue    sendQueue
+	flow     scheduler.Flow
+	// ring is nil unless the connection is a link within the host.
+	ring       *ringEnd
+	descriptor int
+
+	handler stream.Handler
+	// unconsumed holds received bytes that the handler has not consumed, or is nil.
+	unconsumed *chunk
+	// chargedInputBytes is the capacity of unconsumed, as the owner of queue knows it.
+	chargedInputBytes int32
 	// isBulk is set if the last read of a client had bulkReadBytes.
 	isBulk bool
 	hungUp bool
-	paused bool
-	// closing is set from the decision to close on, and closed once the descriptor is released.
-	closing, closed bool
-	// isDrainRequested means that a HandleDrain call is pending; resumed, that HandleData must be called with unconsumed.
-	isDrainRequested, resumed bool
-
 	// The connection is in each of the loop's queues at most once.
 	inReadQueue, inNotifyQueue bool
+
+	// listener is nil unless a handshake preceded the connection.
+	listener *Listener
+	closeErr error
+	remote   netip.AddrPort
+	// handshakeStartedAt is the time of the accept if a handshake preceded the connection, and otherwise 0.
+	handshakeStartedAt time.Duration
+	// abandonedBytes counts the committed bytes that were discarded after a reset or the close, or were unacknowledged
+	// at the close.
+	abandonedBytes int
+	// The socket's SO_LINGER is 0 while one of these is set.
+	resetsOnClose, resetsOnCrash bool
 }
 
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.

@@ -30,7 +30,7 @@ type congestedLink struct {
 
 // admitProposal returns the leader to forward to. Otherwise sink must wait, or the proposal is held.
 func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader link.Session, mustWait bool) {
-	leader = i.routes.GetLeader(shard)
+	leader = i.shards[shard].leader
 	waiters := &i.pendingWaiters
 	switch {
 	case leader == nil:
@@ -42,7 +42,7 @@ func (i *Ingress) admitProposal(sink Sink, shard wire.ShardID) (leader link.Sess
 		}
 		waiters = congested.waiters
 	case i.pending.count >= maxPendingCount:
-	case i.shards[shard].held != nil:
+	case len(i.holding) > 0 && i.shards[shard].held != nil:
 		return nil, false
 	default:
 		return leader, false

@@ -53,7 +53,7 @@ func (i *Ingress) LimitHeldBytes(limitBytes int64) {
 func (i *Ingress) holdProposal(shard wire.ShardID, proposal heldProposal) {
 	state, byteCount := &i.shards[shard], proposal.countBytes()
 	switch {
-	case !state.hasLeader && i.clock.Now-state.leaderlessSince >= failover.HoldTimeout:
+	case state.leader == nil && i.clock.Now-state.leaderlessSince >= failover.HoldTimeout:
 		i.answer(proposal.sink, proposal.tag, wire.StatusUnavailable, wire.Position{}, nil)
 		return
 	case i.statistics.HeldBytes+byteCount > i.heldLimitBytes, state.held != nil && state.held.byteCount+byteCount > maxShardHeldBytes:
@@ -95,7 +95,7 @@ func (i *Ingress) releaseHeldProposals() time.Duration {
 }
 
 func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) (deadline time.Duration) {
-	state, leader, now := &i.shards[shard], i.routes.GetLeader(shard), i.clock.Now
+	state, leader, now := &i.shards[shard], i.shards[shard].leader, i.clock.Now
 	isUnavailable := leader == nil && now >= state.leaderlessSince+failover.HoldTimeout
 	for ; state.held.proposals.Len() > 0; budget-- {
 		proposal := state.held.proposals.Get(0)

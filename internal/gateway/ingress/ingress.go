@@ -60,26 +60,31 @@ type Statistics struct {
 	AcknowledgmentLatency telemetry.Histogram
 }
 
+// shardState fills two cache lines. A proposal and its result need only the first.
 type shardState struct {
 	pending pendingList
+	// leader and isAnsweredLocally are copies from the route table. leader is nil if the shard has no reachable one.
+	leader link.Session
 	// window is that of the shard's leader, or nil. It includes pendingCost.
 	window      *Window
 	pendingCost int64
 	// acknowledgedCookie and acknowledgedAt describe the shard's latest acknowledgment.
 	acknowledgedCookie uint64
 	acknowledgedAt     time.Duration
+	generation         wire.Generation
+	// timeoutCount is the number of timeouts since the last timely acknowledgment.
+	timeoutCount      uint8
+	isAnsweredLocally bool
+	isAbandoning      bool
+
 	// Pending proposals up to abandonedCookie are about to be answered StatusRetry.
 	abandonedCookie uint64
 	leaderlessSince time.Duration
 	// generationSince is the time at which this node learned of generation.
 	generationSince time.Duration
 	// held is nil unless proposals wait for the leader.
-	held       *holdQueue
-	generation wire.Generation
-	// timeoutCount is the number of timeouts since the last timely acknowledgment.
-	timeoutCount uint8
-	hasLeader    bool
-	isAbandoning bool
+	held *holdQueue
+	_    [32]byte
 }
 
 // Ingress is a node's publishing tier.
@@ -91,6 +96,8 @@ type Ingress struct {
 
 	shards  []shardState
 	pending pendingTable
+	// latestGenerationSince is the maximum over shards.
+	latestGenerationSince time.Duration
 	// abandoning lists the shards with isAbandoning, and holding those with a holdQueue.
 	abandoning     fifo.Queue[wire.ShardID]
 	holding        []wire.ShardID
@@ -141,20 +148,20 @@ func (i *Ingress) GetStatistics() Statistics {
 // HandleRouteChange implements route.Observer.
 func (i *Ingress) HandleRouteChange(change route.Change) {
 	state := &i.shards[change.Shard]
-	if state.hasLeader {
+	if state.leader != nil {
 		state.leaderlessSince = i.clock.Now
 	}
-	state.hasLeader = i.routes.GetLeader(change.Shard) != nil
-	if state.hasLeader {
+	if state.leader = i.routes.GetLeader(change.Shard); state.leader != nil {
+		state.isAnsweredLocally = i.routes.IsAnsweredLocally(change.Shard)
 		i.windows.assignShard(i.clock.Now, state, i.routes.GetRoute(change.Shard).Leader)
 	} else {
 		i.windows.assignShard(i.clock.Now, state, 0)
 	}
 	if generation := i.routes.GetRoute(change.Shard).Generation; generation != state.generation {
-		state.generation, state.generationSince = generation, i.clock.Now
+		state.generation, state.generationSince, i.latestGenerationSince = generation, i.clock.Now, i.clock.Now
 	}
 	// A silent link can cause a timeout just before its session ends. That says nothing about the shard's speed.
-	if change.IsNewTerm || change.IsSessionEnd || !state.hasLeader {
+	if change.IsNewTerm || change.IsSessionEnd || state.leader == nil {
 		state.timeoutCount = 0
 	}
 	// A shard that times out is too slow for the extra load of a retry. If its leader stays, the

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -119,7 +120,7 @@ func TestProposeReturnsTheValue(t *testing.T) {
 func TestKeepalivesTakeNoSpaceInAWindow(t *testing.T) {
 	f := newFixture(t)
 	name := []byte("trip/1")
-	window := f.ingress.FindWindow(name)
+	window := f.ingress.GetWindow(f.ingress.FindShard(name))
 	expected := f.ingress.GetFreeCost(window)
 	f.RunOn(f.node.Process, func() {
 		for range 100 {
@@ -347,4 +348,10 @@ func BenchmarkPublish(b *testing.B) {
 		roundTrip()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(sink.resultCount), "ns/publish")
+}
+
+func TestShardStateFillsWholeCacheLines(t *testing.T) {
+	if size := unsafe.Sizeof(shardState{}); size != 128 || shardPrefetchBytes != 64 {
+		t.Fatalf("a shardState has %d bytes and shardPrefetchBytes=%d, expected 128 and 64", size, shardPrefetchBytes)
+	}
 }

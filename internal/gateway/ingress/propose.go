@@ -60,6 +60,11 @@ func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Hea
 // Publish validates and proposes publish. It returns false under backpressure: nothing has happened,
 // and the caller stops reading its client until sink.ResumeProposals.
 func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool) {
+	return i.PublishToShard(sink, tag, i.FindShard(publish.Topic), publish)
+}
+
+// PublishToShard is Publish for a caller that has the result of FindShard.
+func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish *Publish) (isAccepted bool) {
 	sink = i.addWatches(sink, publish.Topic)
 	hasExpiry, err := publish.validate()
 	expected, headers := wire.Position{}, publish.Headers
@@ -70,7 +75,6 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 		i.answer(sink, tag, wire.StatusInvalid, wire.Position{}, []byte(err.Error()))
 		return true
 	}
-	shard := i.routes.FindShard(publish.Topic)
 	if i.isTooOld(shard, publish.TransitAge) {
 		i.answer(sink, tag, wire.StatusTooOld, wire.Position{}, nil)
 		return true
@@ -102,7 +106,8 @@ func (i *Ingress) Publish(sink Sink, tag Tag, publish *Publish) (isAccepted bool
 // isTooOld reports whether a copy that was sent age ago could become a duplicate. Meanwhile the producer
 // may have had a retry acknowledged, which brokers forget after a while, and a new generation never knew.
 func (i *Ingress) isTooOld(shard wire.ShardID, age time.Duration) bool {
-	return age > wire.MaxTransitAge || i.clock.Now-age < i.shards[shard].generationSince
+	sentAt := i.clock.Now - age
+	return age > wire.MaxTransitAge || (sentAt < i.latestGenerationSince && sentAt < i.shards[shard].generationSince)
 }
 
 // Propose proposes a valid encoded command, which it does not retain. It returns false as Publish does.
@@ -134,7 +139,7 @@ func (i *Ingress) beginProposal(
 	propose := wire.Propose{Shard: shard, Generation: state.generation}
 	propose.Cookie = i.pending.add(&state.pending, shard, sink, tag, cost, i.clock.Now)
 	i.windows.addPendingCost(state, int64(cost))
-	if i.routes.IsAnsweredLocally(shard) {
+	if state.isAnsweredLocally {
 		propose.Cookie |= wire.CookieAnswerLocally
 	}
 	return propose.Begin(leader.Buffer(sizeHint))

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
-	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -136,16 +135,8 @@ type windowTable struct {
 	hasLongLinkQueues                         bool
 }
 
-// FindWindow returns the window of the leader of topic's shard, or nil if the shard has no reachable leader.
-func (i *Ingress) FindWindow(topic []byte) *Window {
-	shard := i.routes.FindShard(topic)
-	// Publish reads the whole state and the leader next. Loading them together overlaps three cache misses.
-	prefetch.Value(&i.shards[shard])
-	if i.routes.GetLeader(shard) == nil {
-		return nil
-	}
-	return i.shards[shard].window
-}
+// GetWindow returns the window of the shard's leader, or nil if it has no reachable one.
+func (i *Ingress) GetWindow(shard wire.ShardID) *Window { return i.shards[shard].window }
 
 // GetFreeCost returns the cost that w still admits, for a client that has a publish for it. It may be negative.
 func (i *Ingress) GetFreeCost(w *Window) int64 {

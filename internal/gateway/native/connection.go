@@ -65,6 +65,7 @@ func Accept(g *gateway.Gateway, conn stream.Conn) stream.Handler {
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.NoteData(c.subscriber.CountSubscriptions())
 	c.stall.recordInput(c.gateway.Clock.Now)
+	var lookahead shardLookahead
 	for requestCount := 0; c.CanRead() && consumedBytes < len(data); {
 		frameType, body, frameBytes, err := c.splitFrame(data[consumedBytes:])
 		switch {
@@ -76,7 +77,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 			}
 			return consumedBytes
 		case frameType == wire.TypePublish:
-			err = c.handlePublish(body)
+			err = c.handlePublish(lookahead.takeShard(c.gateway, data[consumedBytes:]), body)
 		case requestCount == requestsPerTurn:
 			c.Yield()
 			return consumedBytes

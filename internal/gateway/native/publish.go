@@ -4,11 +4,42 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-func (c *connection) handlePublish(body []byte) error {
+// shardLookahead has the shards of consecutive publish frames. Finding them together lets the cache misses on their
+// state overlap.
+type shardLookahead struct {
+	shards           [16]wire.ShardID
+	count, nextIndex int
+}
+
+// takeShard returns the shard of the publish frame at the start of data. Each later call is for the next publish frame.
+func (l *shardLookahead) takeShard(g *gateway.Gateway, data []byte) wire.ShardID {
+	if g.Ingress == nil {
+		return 0 // The publish is refused.
+	}
+	if l.nextIndex == l.count {
+		l.findShards(g.Ingress, data)
+	}
+	l.nextIndex++
+	return l.shards[l.nextIndex-1]
+}
+
+func (l *shardLookahead) findShards(tier *ingress.Ingress, data []byte) {
+	for l.count, l.nextIndex = 0, 0; l.count < len(l.shards); l.count++ {
+		frameType, body, frameBytes, _ := wire.SplitFrame(data, wire.MaxClientBodyBytes)
+		if frameType != wire.TypePublish {
+			return
+		}
+		l.shards[l.count], data = tier.FindShard(wire.ReadPublishTopic(body)), data[frameBytes:]
+		tier.PrefetchShard(l.shards[l.count])
+	}
+}
+
+func (c *connection) handlePublish(shard wire.ShardID, body []byte) error {
 	var frame wire.Publish
 	if err := frame.Decode(body); err != nil {
 		return err
@@ -21,7 +52,7 @@ func (c *connection) handlePublish(body []byte) error {
 	transitAge := time.Duration(max(int32(c.getClockMillis()-frame.SentAtMillis), 0)) * time.Millisecond
 	refusal := c.shedPublish(&frame, transitAge)
 	if refusal == nil {
-		if !c.AdmitPublish(frame.Topic, len(frame.Payload)) {
+		if !c.AdmitToShard(shard, len(frame.Payload)) {
 			return nil
 		}
 		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload), len(frame.Headers))
@@ -41,7 +72,7 @@ func (c *connection) handlePublish(body []byte) error {
 		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
 		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers.OmitServerHeaders(), Payload: frame.Payload,
 	}
-	if c.gateway.Ingress.Publish(c, makeTag(&frame), publish) {
+	if c.gateway.Ingress.PublishToShard(c, makeTag(&frame), shard, publish) {
 		c.countAttempt(&frame)
 	} else {
 		c.PauseProposals()

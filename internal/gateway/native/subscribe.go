@@ -99,9 +99,8 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	if !c.CanDeliver(c.subscriber.CountSubscriptions()) {
 		return false
 	}
-	message := wire.Message{ID: subscription.GetID(), Sequence: sequence}
-	buffer := c.BeginDelivery(0, len(content))
-	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	message := &wire.Message{ID: subscription.GetID(), Sequence: sequence, Content: content}
+	c.FinishDelivery(message.AppendHeader(c.BeginDelivery(0, len(content))), content)
 	c.CountDelivery(len(content), func() string { return string(c.gateway.Egress.GetTopicName(subscription)) })
 	return true
 }
