@@ -76,6 +76,7 @@ func (e *Egress) runSweepStep() (hasMoreWork bool) {
 	t.sweepCount = min(t.sweepCount, t.subscriptionCount)
 	if t.sweepCount > 0 {
 		t.sweepCount--
+		e.prefetchSweep(t)
 		e.visitSubscription(e.getTopicSubscription(t, t.sweepCount))
 	}
 	if t.sweepCount > 0 {

@@ -13,6 +13,10 @@ const (
 	topicPrefetchBytes = unsafe.Offsetof(topic{}.shardIndex)
 	// subscriberPrefetchBytes covers a Subscriber and the first fields of the session that embeds it.
 	subscriberPrefetchBytes = 128
+	// sweptPrefetchBytes also covers what a delivery counts. A swept session is rarely in the cache.
+	sweptPrefetchBytes = 320
+	// sweepPrefetchDistance is the number of visits that take as long as a cache miss.
+	sweepPrefetchDistance = 2
 )
 
 // prefetchTopics is the link.Prefetcher of feed messages. It loads their topics, then the subscriptions that are not
@@ -46,4 +50,14 @@ func (e *Egress) prefetchTopics(stage int, frames []wire.RawFrame) (hasNextStage
 		}
 	}
 	return hasNextStage
+}
+
+// prefetchSweep loads what the next visits of a topic's sweep need: a subscription, and an earlier one's subscriber.
+func (e *Egress) prefetchSweep(t *topic) {
+	if index := t.sweepCount - 2*sweepPrefetchDistance; index >= 0 {
+		prefetch.Value(e.getTopicSubscription(t, index))
+	}
+	if index := t.sweepCount - sweepPrefetchDistance; index >= 0 {
+		prefetch.Prefix(e.getSubscriber(e.getTopicSubscription(t, index)), sweptPrefetchBytes)
+	}
 }
