@@ -46,8 +46,9 @@ A notice can still be needless after a call that outlasts the retention window, 
 ## Measurements
 
 Three `serve` hosts with one node each and 1,024 shards shared three CPUs with their clients, on a busy machine. Up to four of the light runs shared them too. Each number is one run. *Before* is d4d5e483 with its own SDK.
+[docs/performance.md](../docs/performance.md#consumer-groups) has the current figures, which were measured under a load average of 50 to 95 from other work.
 
-| Case | Before | Now |
+| Case | Before | The first coordinator |
 |---|---|---|
 | Longest pause after a node's kill: 200 groups of three members, 8,000 deliveries/s | 11.8 s, in the earlier stress test | 0.16, 0.17 and 0.27 s |
 | The same with 1,000 groups | Not run | 1.3 and 1.4 s |
@@ -61,6 +62,9 @@ Three `serve` hosts with one node each and 1,024 shards shared three CPUs with t
 
 The rate also gains from the SDK, which no longer sets a timer for each call, or searches its waiting deliveries for a free shard. Those parts were not measured apart.
 
+On three hosts, with a check of each message, eight later runs made 402,000 to 600,000/s, and four with a lock and a map in the handler 397,000 to 517,000/s. The gateway and the client each got only half a CPU.
+Three of those alternated with the build before the topic scans, which made 398,000 to 601,000/s. No page was scanned twice, and the profile is flat.
+
 In four rolling upgrades under 300 messages/s, two with each SDK, no message was skipped or overlapped, and no token fell. The conversion paused the group for 35 and 152 ms.
 With a host killed 150 ms after the start of `finalize`, it paused for 0.13 and 2.9 s; the latter is a lease's 3 s.
 
@@ -71,6 +75,23 @@ The simulator's model (`group_model_test.go`) fails four scenarios if owners ign
 It missed one silent loss, in which a late acknowledgment of a batch moved a shard's cursor past another topic's unread messages. A scenario with steady traffic found that in 0 of 100 seeds
 with the fix undone, since a worker then always has deliveries beside its call. With bursts, and workers that leave before they have joined again, it does in 39 of 100.
 The model of removals finds RTY-1 in 20 of 20 seeds of the earlier code.
+
+## Many joins and leaves at once
+
+One subject joined 896 groups and disconnected, three times, while another measured its deliveries through the same gateway.
+
+| Build | Longest delay of the other subject |
+|---|---|
+| d4d5e483 | 77 and 82 ms |
+| The first coordinator, with `grantsPerPoll` | 322 and 417 ms. With 3 s instead of 5 s between the steps, 8.9 s |
+| Large heartbeats share a window of 1 MiB; with those 3 s | 27 to 1,225 ms in the joins, and 0.6 to 2.2 s in the leaves |
+| Also, a closed member reports only changed shards and asks for no grants | 41 to 186 ms in the joins, and 50 to 64 ms in the leaves. With 5 s, 79 and 98 ms |
+
+The guess was that the joins were at fault. The profile showed the leaves: each reported 1,024 shards, each tick repeated the unconfirmed 50 KB, and the backlog fed itself.
+The window alone moved the cost to the brokers, which answered each waiting member's tick with the revocation of all its shards.
+
+It did not shorten the failover on saturated CPUs: 4.7 and 8.3 s before, and 2.8 to 6.4 s after. That profile is flat too. Its largest parts that do no delivery are the garbage collector (7%),
+the saving of the groups (4%) and the scan for their lag (4%).
 
 ## Wrong guesses
 
@@ -83,7 +104,6 @@ The model of removals finds RTY-1 in 20 of 20 seeds of the earlier code.
 ## Costs and what was not built
 
 - A home that is lost without a survivor takes the progress of all shards with it, so its groups repeat the retention window after a notice. Before, a lost shard repeated only itself. Running members could restore their own shards.
-- Joins are paced only by `grantsPerPoll`. While one subject joins 896 groups, other clients of its gateway wait up to 322 ms, where the released binary has 77 ms (`group_joins_delay_other_clients.py`, limit 500 ms). Without that bound it was 403 ms, and once 1,009 ms on shared CPUs.
 - An idle member costs four log entries per second, where an idle group cost almost none.
 - A group is evicted only once its messages have expired. Before, a shard kept the cursor of an evicted lease in 20 bytes.
 - The standby connection only keeps the member alive. Taking it as the next connection would save the handshake too.
