@@ -49,5 +49,5 @@ func (p *prefetcher) PrefetchCommand(id wire.ShardID, hint uint64, command []byt
 	p.topics.Add(p.getState(id), topic.Hint(hint), command)
 }
 
-// ContinuePrefetch implements replica.MachinePrefetcher.
-func (p *prefetcher) ContinuePrefetch() bool { return p.topics.Step() }
+// FinishPrefetch implements replica.MachinePrefetcher.
+func (p *prefetcher) FinishPrefetch() { p.topics.Run() }

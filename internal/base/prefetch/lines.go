@@ -8,3 +8,6 @@ import "unsafe"
 //
 //go:noescape
 func loadLines(address unsafe.Pointer, size uintptr)
+
+//go:noescape
+func loadThreeLines(first, second, third unsafe.Pointer)

@@ -13,3 +13,13 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
+
+// func loadThreeLines(first, second, third unsafe.Pointer)
+TEXT ·loadThreeLines(SB), NOSPLIT, $0-24
+	MOVQ       first+0(FP), AX
+	MOVQ       second+8(FP), BX
+	MOVQ       third+16(FP), CX
+	PREFETCHT0 (AX)
+	PREFETCHT0 (BX)
+	PREFETCHT0 (CX)
+	RET

@@ -5,3 +5,5 @@ package prefetch
 import "unsafe"
 
 func loadLines(unsafe.Pointer, uintptr) {}
+
+func loadThreeLines(_, _, _ unsafe.Pointer) {}

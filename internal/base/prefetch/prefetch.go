@@ -15,3 +15,7 @@ func Slice[Type any](elements []Type) {
 	var element Type
 	loadLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(element))
 }
+
+// Lines starts to load the cache lines of three addresses in fewer instructions than Value. A nil one costs a
+// walk of the page table, so a caller with fewer addresses repeats one.
+func Lines(first, second, third unsafe.Pointer) { loadThreeLines(first, second, third) }

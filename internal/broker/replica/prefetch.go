@@ -26,8 +26,8 @@ type MachinePrefetcher interface {
 	PrefetchForApply(shard wire.ShardID)
 	// PrefetchCommand follows PrefetchForApply with the fields of one of those entries.
 	PrefetchCommand(shard wire.ShardID, hint uint64, command []byte)
-	// ContinuePrefetch follows one more level of pointers for those commands, and reports whether any remains.
-	ContinuePrefetch() (hasNextStage bool)
+	// FinishPrefetch follows the pointers for those commands.
+	FinishPrefetch()
 }
 
 // upcomingWrite is a proposal or an append that is about to be handled.
@@ -55,8 +55,7 @@ type prefetchState struct {
 // SetMachinePrefetcher must precede any call of Prefetch.
 func (s *Set) SetMachinePrefetcher(machines MachinePrefetcher) { s.prefetch.machines = machines }
 
-// Prefetch runs one stage of loading what the proposals, appends and progress reports in frames will
-// need, as a link.Prefetcher does.
+// Prefetch loads what the proposals, appends and progress reports in frames will need, as a link.Prefetcher does.
 //
 // Consecutive frames belong to different groups, and all groups together exceed the processor's
 // private cache. Following one pointer at a time for all frames overlaps their cache misses.
@@ -66,15 +65,21 @@ func (s *Set) Prefetch(stage int, frames []wire.RawFrame) (hasNextStage bool) {
 		s.prefetchGroups(frames)
 		return len(p.writes)+len(p.reports) > 0
 	}
-	hasNextStage = p.machines.ContinuePrefetch()
+	p.finish()
+	return false
+}
+
+// finish follows the loads of the groups.
+func (p *prefetchState) finish() {
 	for index := range p.writes {
 		p.writes[index].prefetchLog()
 	}
-	p.writes = p.writes[:0]
-	return p.prefetchReports(stage) || hasNextStage
+	p.prefetchReports()
+	p.machines.FinishPrefetch()
+	p.writes, p.reports = p.writes[:0], p.reports[:0]
 }
 
-// prefetchAwaitedAppends runs all stages for appends that a receipt has accepted.
+// prefetchAwaitedAppends is Prefetch for appends that a receipt has accepted.
 func (s *Set) prefetchAwaitedAppends(accepted []awaitedAppend) {
 	p := &s.prefetch
 	if p.machines == nil {
@@ -84,9 +89,7 @@ func (s *Set) prefetchAwaitedAppends(accepted []awaitedAppend) {
 		accepted[index].group.prefetch()
 		p.reports = append(p.reports, upcomingReport{accepted[index].group, accepted[index].endIndex})
 	}
-	for stage := 1; s.Prefetch(stage, nil); {
-		stage++
-	}
+	p.finish()
 }
 
 func (s *Set) prefetchGroups(frames []wire.RawFrame) {
@@ -145,34 +148,32 @@ func (u *upcomingWrite) prefetchLog() {
 	prefetch.Slice(tail[:min(len(tail), int(u.byteCount), maxPrefetchBytes)])
 }
 
-// prefetchReports runs stage 1 or a later one. It returns true after a stage that may have announced commands.
-func (p *prefetchState) prefetchReports(stage int) (hasNextStage bool) {
-	hasNextStage = len(p.reports) > 0
-	remaining := p.reports[:0]
+func (p *prefetchState) prefetchReports() {
 	for _, u := range p.reports {
-		g := u.group
-		switch {
-		case g.leadership == nil:
-		case stage == 1:
+		if g := u.group; g.leadership != nil {
 			prefetch.Prefix(g.leadership, unsafe.Offsetof(leadership{}.inlineChains))
 			prefetch.Slice(g.log.bounds[g.log.first:min(len(g.log.bounds), g.log.first+maxPrefetchEntryCount)])
-			remaining = append(remaining, u)
-		case stage == 2:
-			for _, f := range g.leadership.followers {
-				prefetch.Prefix(f, unsafe.Offsetof(follower{}.snapshot))
-			}
-			if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
-				entries := g.log.getBytes(g.commitIndex, u.matchIndex)
-				prefetch.Slice(entries[:min(len(entries), maxPrefetchEntryCount*maxPrefetchBytes)])
-				p.machines.PrefetchForApply(g.shard)
-				remaining = append(remaining, u)
-			}
-		default:
-			p.announceCommands(g.shard, g.log.getBytes(g.commitIndex, u.matchIndex))
 		}
 	}
-	p.reports = remaining
-	return hasNextStage
+	committing := p.reports[:0]
+	for _, u := range p.reports {
+		g := u.group
+		if g.leadership == nil {
+			continue
+		}
+		for _, f := range g.leadership.followers {
+			prefetch.Prefix(f, unsafe.Offsetof(follower{}.snapshot))
+		}
+		if u.matchIndex > g.commitIndex && u.matchIndex <= g.log.lastIndex {
+			entries := g.log.getBytes(g.commitIndex, u.matchIndex)
+			prefetch.Slice(entries[:min(len(entries), maxPrefetchEntryCount*maxPrefetchBytes)])
+			p.machines.PrefetchForApply(g.shard)
+			committing = append(committing, u)
+		}
+	}
+	for _, u := range committing {
+		p.announceCommands(u.group.shard, u.group.log.getBytes(u.group.commitIndex, u.matchIndex))
+	}
 }
 
 func (p *prefetchState) announceCommands(shard wire.ShardID, entries []byte) {

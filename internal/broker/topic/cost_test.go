@@ -157,8 +157,7 @@ func (l *load) measureApply(b *testing.B, batchCount int) {
 					prefetch.Prefix(shards[next], topic.HotBytes)
 					prefetcher.Add(shards[next], 0, commands[next])
 				}
-				for prefetcher.Step() {
-				}
+				prefetcher.Run()
 			}
 			l.now += l.interval
 			shards[index].Apply(l.now, commands[index])

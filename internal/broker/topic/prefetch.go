@@ -9,30 +9,21 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// prefetchStage is what the next step loads for a publish.
-type prefetchStage uint8
-
-const (
-	// A publish with a complete Hint starts at stagePages.
-	stageBuckets prefetchStage = iota
-	stagePages
-	stageRecords
-	stageHistory
-	stageRuns
-	stageFinished
-)
-
 // upcomingPublish is a publish whose memory is being loaded.
 type upcomingPublish struct {
 	shard *Shard
 	// A wrong record only wastes loads.
 	topic         *topicRecord
 	producer      *producerRecord
-	hashes        RecordHashes
 	hint          Hint
 	lowestCounter uint64
-	messageBytes  int32
-	stage         prefetchStage
+	messageBytes  int
+}
+
+// upcomingLookup belongs to an upcomingPublish without a complete Hint.
+type upcomingLookup struct {
+	index  int
+	hashes RecordHashes
 }
 
 // Prefetcher loads the memory that upcoming publishes will need, for many of them at once. With many
@@ -43,6 +34,9 @@ type Prefetcher struct {
 	PrefetchTag func(tag uint32)
 
 	upcoming []upcomingPublish
+	lookups  []upcomingLookup
+	// withHistory has the indexes in upcoming of the publishes that will use a producer's history.
+	withHistory []int
 }
 
 // HotBytes is the size of the first fields of a Shard, which each publish uses.
@@ -61,75 +55,81 @@ func PrefetchForProposal(s *Shard) {
 }
 
 // Add notes that command is about to be applied to shard, whose HotBytes the caller prefetches. It does
-// not retain command. No shard may change until Step returns false.
+// not retain command. No shard may change until Run has returned.
 func (p *Prefetcher) Add(shard *Shard, hint Hint, command []byte) {
 	lowestCounter, isPublish := wire.PeekLowestCounter(command)
 	if !isPublish {
 		return
 	}
+	if !hint.isComplete() {
+		p.lookups = append(p.lookups, upcomingLookup{len(p.upcoming), HashRecordKeys(command)})
+	}
 	p.upcoming = append(p.upcoming, upcomingPublish{})
 	u := &p.upcoming[len(p.upcoming)-1]
-	u.shard, u.hint, u.stage = shard, hint, stagePages
 	// The name takes about as much as a stored message's header.
-	u.lowestCounter, u.messageBytes = lowestCounter, int32(len(command)-wire.MinPublishCommandBytes)
-	if !hint.isComplete() {
-		u.hashes, u.stage = HashRecordKeys(command), stageBuckets
-	}
+	u.shard, u.hint, u.lowestCounter, u.messageBytes = shard, hint, lowestCounter, len(command)-wire.MinPublishCommandBytes
 }
 
-// Step follows one more level of pointers for each publish, and reports whether any remains.
-func (p *Prefetcher) Step() (hasNextStep bool) {
+// Run starts the loads for the added publishes. Each of its loops follows the pointers that the previous one loaded.
+func (p *Prefetcher) Run() {
+	for _, lookup := range p.lookups {
+		p.upcoming[lookup.index].shard.PrefetchBuckets(lookup.hashes)
+	}
+	for _, lookup := range p.lookups {
+		u := &p.upcoming[lookup.index]
+		u.hint = u.shard.FindHint(lookup.hashes)
+	}
+	p.prefetchPageEntries()
+	p.prefetchRecords()
+	p.prefetchDependents()
+	for _, index := range p.withHistory {
+		u := &p.upcoming[index]
+		u.shard.producers.prefetchRuns(u.producer)
+	}
+	clear(p.upcoming)
+	p.upcoming, p.lookups, p.withHistory = p.upcoming[:0], p.lookups[:0], p.withHistory[:0]
+}
+
+func (p *Prefetcher) prefetchPageEntries() {
 	for index := range p.upcoming {
 		u := &p.upcoming[index]
-		u.stage = u.step(p.PrefetchTag)
-		hasNextStep = hasNextStep || u.stage != stageFinished
-	}
-	if !hasNextStep {
-		clear(p.upcoming)
-		p.upcoming = p.upcoming[:0]
-	}
-	return hasNextStep
-}
-
-func (u *upcomingPublish) step(prefetchTag func(tag uint32)) (next prefetchStage) {
-	switch s := u.shard; u.stage {
-	case stageBuckets:
-		s.PrefetchBuckets(u.hashes)
-	case stagePages:
-		if !u.hint.isComplete() {
-			u.hint = s.FindHint(u.hashes)
-		}
-		s.topics.prefetchPageEntry(u.hint.getTopicSlot())
-		s.producers.prefetchPageEntry(u.hint.getProducerSlot())
-		if !s.store.HasRoomInChunk(int(u.messageBytes)) {
+		s := u.shard
+		topicEntry := s.topics.locatePageEntry(u.hint.getTopicSlot())
+		prefetch.Lines(topicEntry, s.producers.locatePageEntry(u.hint.getProducerSlot()), topicEntry)
+		if !s.store.HasRoomInChunk(u.messageBytes) {
 			prefetch.Value(&s.streamCharges)
 			s.store.PrefetchChunkList()
 		}
-	case stageRecords:
-		if u.topic = s.topics.peek(u.hint.getTopicSlot()); u.topic != nil {
-			prefetch.Value(u.topic)
+	}
+}
+
+func (p *Prefetcher) prefetchRecords() {
+	for index := range p.upcoming {
+		u := &p.upcoming[index]
+		u.topic, u.producer = u.shard.topics.peek(u.hint.getTopicSlot()), u.shard.producers.peek(u.hint.getProducerSlot())
+		if topic := unsafe.Pointer(u.topic); topic != nil {
+			secondLine := unsafe.Add(topic, unsafe.Sizeof(topicRecord{})/2)
+			prefetch.Lines(topic, secondLine, cmp.Or(unsafe.Pointer(u.producer), topic))
 		}
-		if u.producer = s.producers.peek(u.hint.getProducerSlot()); u.producer != nil {
-			prefetch.Value(u.producer)
+	}
+}
+
+// prefetchDependents also loads the tails of the stores, which would delay the loads that later loops wait for.
+func (p *Prefetcher) prefetchDependents() {
+	for index := range p.upcoming {
+		u := &p.upcoming[index]
+		s := u.shard
+		if u.topic != nil && u.topic.tag != 0 && p.PrefetchTag != nil {
+			p.PrefetchTag(u.topic.tag)
 		}
-	case stageHistory:
-		// These loads come last because nothing depends on them, and they would delay those above.
-		s.store.PrefetchTail(int(u.messageBytes))
-		if !s.store.HasRoomInChunk(int(u.messageBytes)) {
+		if u.producer != nil && s.producers.prefetchHistory(u.producer, u.lowestCounter) {
+			p.withHistory = append(p.withHistory, index)
+		}
+		s.store.PrefetchTail(u.messageBytes)
+		if !s.store.HasRoomInChunk(u.messageBytes) {
 			prefetch.Slice(s.streamCharges[len(s.streamCharges):min(len(s.streamCharges)+1, cap(s.streamCharges))])
 		}
-		if u.topic != nil && u.topic.tag != 0 && prefetchTag != nil {
-			prefetchTag(u.topic.tag)
-		}
-		if u.producer == nil || !s.producers.prefetchHistory(u.producer, u.lowestCounter) {
-			return stageFinished
-		}
-	case stageRuns:
-		s.producers.prefetchRuns(u.producer)
-	case stageFinished:
-		return stageFinished
 	}
-	return u.stage + 1
 }
 
 // prefetchHistory reports whether the next publish will use a history, and starts to load it.

@@ -5,7 +5,6 @@ import (
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/bitset"
-	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 )
 
@@ -57,11 +56,12 @@ func (t *table[Record]) peek(slot int) *Record {
 	return t.get(slot)
 }
 
-// prefetchPageEntry starts to load what peek reads.
-func (t *table[Record]) prefetchPageEntry(slot int) {
+// locatePageEntry returns the address that peek reads, or else that of the table.
+func (t *table[Record]) locatePageEntry(slot int) unsafe.Pointer {
 	if pageIndex := uint(slot) / t.getRecordsPerPage(); pageIndex < uint(len(t.pages)) {
-		prefetch.Value(&t.pages[pageIndex])
+		return unsafe.Pointer(&t.pages[pageIndex])
 	}
+	return unsafe.Pointer(t)
 }
 
 func (t *table[Record]) isFull() bool { return t.used.Count() >= maxSlotCount }
