@@ -163,6 +163,10 @@ func BenchmarkPublish(b *testing.B) {
 		b.Run(fmt.Sprintf("shards=%d/topics=%d/batch=%d", size.shardCount, size.topicCount, size.batchCount), func(b *testing.B) {
 			f := newFixture(b, size.shardCount, Config{MemoryLimitBytes: 1 << 40})
 			f.results = nil
+			for _, n := range f.brokers {
+				// A broker relays the results for a gateway that has yet to report its slow links.
+				f.send(f.gateway, n.links.GetSelf().ID, &wire.SlowBrokers{})
+			}
 			content, random := make([]byte, 200), rand.New(rand.NewPCG(1, 1))
 			sendBatch := func(chooseTopic func() int, isSubscribe bool) {
 				f.gateway.Call(func() {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -159,4 +160,11 @@ func AppendBytes16[Bytes []byte | string](buffer []byte, value Bytes) []byte {
 // AppendBytes32 appends value with a 4-byte length prefix.
 func AppendBytes32(buffer, value []byte) []byte {
 	return append(AppendUint32(buffer, uint32(len(value))), value...)
+}
+
+// extendBuffer appends byteCount bytes of undefined value, which it also returns. The encoders on the path of each
+// message fill those in, which checks the capacity once and not once per field.
+func extendBuffer(buffer []byte, byteCount int) (extended, added []byte) {
+	extended = slices.Grow(buffer, byteCount)[:len(buffer)+byteCount]
+	return extended, extended[len(buffer):]
 }

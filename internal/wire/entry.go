@@ -32,8 +32,14 @@ type Entry struct {
 
 // Append appends the encoded entry, without its hint.
 func (e *Entry) Append(buffer []byte) []byte {
-	buffer = AppendUint64(AppendUint64(AppendUint32(buffer, uint32(len(e.Command))), e.Term), uint64(e.LogTime))
-	return append(AppendUint64(AppendUint64(buffer, uint64(e.Origin)), e.Cookie), e.Command...)
+	buffer, added := extendBuffer(buffer, EntryHeaderBytes)
+	header := (*[EntryHeaderBytes]byte)(added)
+	binary.LittleEndian.PutUint32(header[0:], uint32(len(e.Command)))
+	binary.LittleEndian.PutUint64(header[4:], e.Term)
+	binary.LittleEndian.PutUint64(header[12:], uint64(e.LogTime))
+	binary.LittleEndian.PutUint64(header[20:], uint64(e.Origin))
+	binary.LittleEndian.PutUint64(header[28:], e.Cookie)
+	return append(buffer, e.Command...)
 }
 
 // AddEntryHint modifies an encoded entry that has no hint, unless its term leaves no room. It needs Version6.
@@ -58,8 +64,8 @@ func MeasureEntry(data []byte) int {
 
 // PeekTermAndHint returns two fields of an entry that MeasureEntry has accepted.
 func PeekTermAndHint(encoded []byte) (term, hint uint64) {
-	word := binary.LittleEndian.Uint64(encoded[4:])
-	if binary.LittleEndian.Uint32(encoded)&entryHasHint == 0 {
+	word := binary.LittleEndian.Uint64(encoded[4:12])
+	if binary.LittleEndian.Uint32(encoded[:4])&entryHasHint == 0 {
 		return word, 0
 	}
 	return word % (1 << hintedTermBits), word >> hintedTermBits

@@ -41,12 +41,12 @@ func (h *GroupHeader) Begin(buffer []byte, frameType Type) (extended []byte, sta
 
 // Read parses the header of a frame of frameType.
 func (h *GroupHeader) Read(r *Reader, frameType Type) {
-	h.Shard, h.Generation = ShardID(r.ReadUint16()), Generation(r.ReadUint32())
 	h.MayBeShort = frameType == TypeShortAppend || frameType == TypeShortProgress
 	if h.MayBeShort {
-		h.loadShort(r.ReadUint64())
+		h.readShort(r)
 		return
 	}
+	h.Shard, h.Generation = ShardID(r.ReadUint16()), Generation(r.ReadUint32())
 	h.To, h.From, h.Term = MemberID(r.ReadUint64()), MemberID(r.ReadUint64()), r.ReadUint64()
 }
 
@@ -86,8 +86,7 @@ type Append struct {
 // Append appends the frame.
 func (f *Append) Append(buffer []byte, header *GroupHeader) []byte {
 	if f.fitsShortFrame(header) {
-		buffer, start := header.beginShort(buffer, TypeShortAppend, f.packIndexWord())
-		return EndFrame(append(buffer, f.Entries...), start)
+		return header.appendShort(buffer, TypeShortAppend, f.packIndexWord(), f.Entries)
 	}
 	buffer, start := header.Begin(buffer, TypeAppend)
 	buffer = AppendUint64(AppendUint64(buffer, f.PreviousIndex), f.PreviousTerm)
@@ -156,7 +155,7 @@ type Progress struct {
 // Append appends the frame.
 func (f *Progress) Append(buffer []byte, header *GroupHeader) []byte {
 	if header.fitsShortFrame(f.MatchIndex) {
-		return EndFrame(header.beginShort(buffer, TypeShortProgress, f.MatchIndex<<shortIndexShift|uint64(f.Flags)))
+		return header.appendShort(buffer, TypeShortProgress, f.MatchIndex<<shortIndexShift|uint64(f.Flags), nil)
 	}
 	buffer, start := header.Begin(buffer, TypeProgress)
 	return EndFrame(append(AppendUint64(buffer, f.MatchIndex), byte(f.Flags)), start)

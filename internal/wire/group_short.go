@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 // An append carries about one entry, so its header would be a fifth of the bytes between brokers. TypeShortAppend
 // and TypeShortProgress hold the usual values of an Append and a Progress in bit fields. Any other value needs the
 // long frame. Varints would hold all values, but cost more CPU time (journal/cost-per-publish.md).
@@ -20,14 +22,26 @@ func (h *GroupHeader) fitsShortFrame(index uint64) bool {
 	return h.MayBeShort && uint64(h.To|h.From)>>shortMemberBits|h.Term>>shortTermBits|index>>shortIndexBits == 0
 }
 
-// beginShort appends a short frame up to its entries.
-func (h *GroupHeader) beginShort(buffer []byte, frameType Type, indexWord uint64) (extended []byte, start int) {
-	buffer, start = BeginFrame(buffer, frameType)
-	buffer = AppendUint32(AppendUint16(buffer, uint16(h.Shard)), uint32(h.Generation))
-	return AppendUint64(AppendUint64(buffer, uint64(h.To<<shortMemberBits|h.From)<<shortTermBits|h.Term), indexWord), start
+// appendShort appends a short frame.
+func (h *GroupHeader) appendShort(buffer []byte, frameType Type, indexWord uint64, entries []byte) []byte {
+	buffer, added := extendBuffer(buffer, HeaderBytes+shortBodyBytes)
+	start := (*[HeaderBytes + shortBodyBytes]byte)(added)
+	binary.LittleEndian.PutUint32(start[:], uint32(shortBodyBytes+len(entries))<<8|uint32(frameType))
+	body := start[HeaderBytes:]
+	binary.LittleEndian.PutUint16(body, uint16(h.Shard))
+	binary.LittleEndian.PutUint32(body[2:], uint32(h.Generation))
+	binary.LittleEndian.PutUint64(body[6:], uint64(h.To<<shortMemberBits|h.From)<<shortTermBits|h.Term)
+	binary.LittleEndian.PutUint64(body[shortHeaderBytes:], indexWord)
+	return append(buffer, entries...)
 }
 
-func (h *GroupHeader) loadShort(word uint64) {
+func (h *GroupHeader) readShort(r *Reader) {
+	body := r.ReadBytes(shortHeaderBytes)
+	if len(body) < shortHeaderBytes {
+		return
+	}
+	h.Shard, h.Generation = ShardID(binary.LittleEndian.Uint16(body)), Generation(binary.LittleEndian.Uint32(body[2:]))
+	word := binary.LittleEndian.Uint64(body[6:])
 	members := MemberID(word >> shortTermBits)
 	h.To, h.From, h.Term = members>>shortMemberBits, members%(1<<shortMemberBits), word%(1<<shortTermBits)
 }

@@ -260,12 +260,21 @@ func (g *Group) isHeldByQuorum(index uint64) bool {
 	return g.configurations.getLatest().isQuorum(holders)
 }
 
+// isLogKeptForFollowers is false once the committed entries exceed their limit.
+func (g *Group) isLogKeptForFollowers() bool {
+	if len(g.log.data) <= maxLogBytes {
+		return true
+	}
+	excessBytes := len(g.log.getBytes(g.log.baseIndex, g.commitIndex)) - maxLogBytes
+	return excessBytes <= 0 || g.isLogKeptForSnapshot(excessBytes)
+}
+
 // compactLog discards what every responsive follower holds. An unreachable one is not waited for:
 // if it returns, a snapshot and a backfill cost less than logs that grow during every failover.
 func (g *Group) compactLog() {
 	index := g.commitIndex
 	g.flushSecondaries(index)
-	if excessBytes := len(g.log.getBytes(g.log.baseIndex, index)) - maxLogBytes; excessBytes <= 0 || g.isLogKeptForSnapshot(excessBytes) {
+	if g.isLogKeptForFollowers() {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.
 			heldIndex := max(f.matchIndex, f.snapshotIndex)

@@ -60,6 +60,9 @@ func (l *log) contains(index, term uint64) bool {
 // findBatchEnd returns the last index of a batch in (afterIndex, limitIndex] of at most maxBytes, or
 // of a single larger entry.
 func (l *log) findBatchEnd(afterIndex, limitIndex uint64, maxBytes int) uint64 {
+	if len(l.data) <= maxBytes {
+		return limitIndex
+	}
 	limitOffset := l.getEnd(afterIndex) + maxBytes
 	if l.getEnd(limitIndex) <= limitOffset {
 		return limitIndex
@@ -101,9 +104,12 @@ func (l *log) truncateAfter(index uint64) {
 }
 
 func (l *log) compactThrough(index uint64) {
-	if index <= l.baseIndex {
-		return
+	if index > l.baseIndex {
+		l.discardThrough(index)
 	}
+}
+
+func (l *log) discardThrough(index uint64) {
 	if index > l.lastIndex {
 		invariant.Panicf("compaction index=%d exceeds lastIndex=%d", index, l.lastIndex)
 	}
@@ -112,7 +118,9 @@ func (l *log) compactThrough(index uint64) {
 	l.baseIndex = index
 	// Moving the tail only when it is the smaller part keeps the cost per byte constant. A short log is soon empty.
 	const minMovedOffset = 2 << 10
-	if start := l.bounds[l.first]; start == len(l.data) || start >= max(2*(len(l.data)-start), minMovedOffset) {
+	if index == l.lastIndex {
+		l.data, l.bounds, l.first = l.data[:0], append(l.bounds[:0], 0), 0
+	} else if start := l.bounds[l.first]; start >= max(2*(len(l.data)-start), minMovedOffset) {
 		l.data = l.data[:copy(l.data, l.data[start:])]
 		l.bounds = l.bounds[:copy(l.bounds, l.bounds[l.first:])]
 		l.first = 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/prefetch"
@@ -122,8 +123,10 @@ func (s *Set) prefetchGroups(frames []wire.RawFrame) {
 
 // prefetchGroup starts to load the group of the shard with which body starts. It returns nil if the Set has none.
 func (s *Set) prefetchGroup(body []byte) (wire.ShardID, *Group) {
-	r := wire.NewReader(body)
-	shard := wire.ShardID(r.ReadUint16())
+	if len(body) < 2 {
+		return 0, nil
+	}
+	shard := wire.ShardID(binary.LittleEndian.Uint16(body))
 	if int(shard) >= len(s.groups) || s.groups[shard] == nil {
 		return shard, nil
 	}
@@ -177,7 +180,7 @@ func (p *prefetchState) prefetchReports() {
 }
 
 func (p *prefetchState) announceCommands(shard wire.ShardID, entries []byte) {
-	for range maxPrefetchEntryCount {
+	for count := 0; count < maxPrefetchEntryCount && len(entries) > 0; count++ {
 		size := wire.MeasureEntry(entries)
 		if size == 0 {
 			return
