@@ -95,6 +95,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [node-time-budget](node-time-budget.md) | Where a saturated node spends its time | |
 | [cost-per-publish](cost-per-publish.md) | The CPU time of one publish | |
 | [broker-cache-misses](broker-cache-misses.md) | Prefetching in the broker | |
+| [broker-entry-path](broker-entry-path.md) | Hints, receipts and staggered time marks | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
 | [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that held a killed broker's memory was removed |
 | [threads](threads.md) | Two threads per node, which was slower | |
