@@ -33,6 +33,7 @@ Times of that benchmark were useless: one build took 2.6 to 4.7 µs on different
 | 64 prefetched entries per frame instead of 16; the stores' tails last; what a new chunk needs | 37, 53 and 44 ns, each near the noise |
 | One plain loop per level in the topics' prefetcher, instead of a state per publish | 128 ns in-run; 600 instructions |
 | Headers with one capacity check, and a shorter compaction | 330 instructions |
+| A prefetch for the sweep of the feeds | 100 ns in-run with a retention of 10 s; a window of 10 minutes visits them 30 times less often |
 | **Staggered time marks** | See below |
 
 **A hint decides nothing.** It is an accelerator that apply verifies, so results, snapshots and digests are unchanged, and an outdated hint only costs the

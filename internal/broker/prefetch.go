@@ -51,3 +51,19 @@ func (p *prefetcher) PrefetchCommand(id wire.ShardID, hint uint64, command []byt
 
 // FinishPrefetch implements replica.MachinePrefetcher.
 func (p *prefetcher) FinishPrefetch() { p.topics.Run() }
+
+// prefetchSweptFeeds starts to load the feeds and the records of the next topics that maintainFeeds visits.
+func (s *shard) prefetchSweptFeeds(topicCount int) {
+	const maxTopicCount = 256
+	end := min(s.sweepIndex, len(s.feedTags))
+	if end <= 0 {
+		end = len(s.feedTags)
+	}
+	tags := s.feedTags[max(end-min(topicCount, maxTopicCount), 0):end]
+	for _, tag := range tags {
+		prefetch.Value(s.broker.feeds.get(tag))
+	}
+	for _, tag := range tags {
+		s.state.PrefetchSlot(int(s.broker.feeds.get(tag).slot))
+	}
+}

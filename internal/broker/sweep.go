@@ -134,7 +134,9 @@ func (s *shard) maintain() {
 func (s *shard) maintainFeeds() {
 	b := s.broker
 	visitCount := max(int(b.sweep.refreshInterval/4/sweepPeriod), 1)
-	for remaining := (len(s.feedTags) + visitCount - 1) / visitCount; remaining > 0 && len(s.feedTags) > 0; remaining-- {
+	remaining := (len(s.feedTags) + visitCount - 1) / visitCount
+	s.prefetchSweptFeeds(remaining)
+	for ; remaining > 0 && len(s.feedTags) > 0; remaining-- {
 		// Downwards, because a removal fills its slot with the last tag, which is then already visited.
 		s.sweepIndex--
 		if s.sweepIndex < 0 || s.sweepIndex >= len(s.feedTags) {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 )
 
@@ -61,5 +62,18 @@ func TestOnlyValuesThatFitUseTheShortFrames(t *testing.T) {
 				t.Errorf("the progress report has %d bytes, expected %d", actual, test.expectedProgressBytes)
 			}
 		})
+	}
+}
+
+func TestHintChangesNoOtherFieldOfAnEntry(t *testing.T) {
+	const hint = 1<<EntryHintBits - 1
+	for term, expectedHint := range map[uint64]uint64{1: hint, 1<<hintedTermBits - 1: hint, 1 << hintedTermBits: 0} {
+		expected := Entry{Term: term, LogTime: 2, Origin: 3, Cookie: 4, Hint: expectedHint, Command: TickCommand}
+		encoded := expected.Append(nil)
+		AddEntryHint(encoded, hint)
+		var actual Entry
+		if actual.Load(encoded[:MeasureEntry(encoded)]); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("entry = %+v, expected %+v", actual, expected)
+		}
 	}
 }

@@ -151,3 +151,6 @@ func (t *producerTable) prefetchRuns(record *producerRecord) {
 func (t *producerTable) findNextHistory(record *producerRecord) *history {
 	return &t.histories[cmp.Or(record.historyPlusOne, t.firstFreeHistory)-1]
 }
+
+// PrefetchSlot starts to load what LookupSlot reads.
+func (s *Shard) PrefetchSlot(slot int) { prefetch.Value(s.topics.get(slot)) }
