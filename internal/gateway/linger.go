@@ -4,7 +4,7 @@ import "time"
 
 // A read costs a gateway about as much for one publish as for ten. While its ready sockets queue, it therefore
 // announces a linger: the shortest time between two writes of a service that has unanswered publishes. The reads that
-// this saves shorten the queues by more than the publishes wait. journal/sdk-linger.md has the measurements.
+// this saves shorten the queues by more than the publishes wait. journal/gateway-message-path.md has the measurements.
 const (
 	// lingerPeriod is the time over which the wait of the ready sockets is averaged.
 	lingerPeriod = 50 * time.Millisecond

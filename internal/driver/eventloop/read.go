@@ -23,7 +23,7 @@ const (
 	bulkReadBytes = 8 << 10
 	// A publish causes ten times the work of its read. So while peers have more input than an iteration takes, bulk
 	// clients are left out of up to maxBulkSkipCount iterations in a row, which keeps an overload's queue in the
-	// clients (journal/overload-goodput.md).
+	// clients (journal/short-overload-queues.md).
 	maxBulkSkipCount = 3
 )
 

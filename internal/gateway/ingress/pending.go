@@ -5,6 +5,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -60,6 +61,8 @@ func (t *pendingTable) add(list *pendingList, shard wire.ShardID, sink Sink, tag
 	}
 	entry := &t.entries[slot]
 	t.firstFree = entry.next
+	// With many proposals in flight, even the most recently freed entries leave the cache.
+	prefetch.Value(&t.entries[t.firstFree])
 	t.count++
 	entry.cost = uint32(cost)
 	t.lastCookie = (t.lastCookie>>slotBits+1)<<slotBits&^wire.CookieAnswerLocally | uint64(slot)
