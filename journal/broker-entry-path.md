@@ -3,9 +3,9 @@
 ## Problem
 
 At 390,000 publishes/s on 6 cores, a publish took 6.3 µs in Go, of which 3.9 in the brokers and their links. The goal was 2.5 µs in all.
-The profile was flat: a publish is about 13,000 instructions on three replicas, and it touched about 170 cache lines.
+The profile was flat: a publish is 16,300 instructions on three replicas, without its copies.
 
-**The goal was missed.** The changes below remove about a quarter of the brokers' time. No single part of the rest has more than 5%.
+**The goal was missed.** The changes below leave 12,700 instructions, and remove about a fifth of the brokers' time.
 
 ## Method
 
@@ -52,7 +52,7 @@ For a node's 512 that is a stall of about 30 ms every 24 s, which no run shorter
 | Option | Result |
 |---|---|
 | The hint in 8 bytes after the entry's header | A simulation under a bandwidth cap failed its limit, though that one varies by seed. It now takes the term's unused bits |
-| A shard's first fields in 7 cache lines instead of 11, with the rest of its tables behind pointers | Ratio 2.26 and 2.29 to 2.31 and 2.45. The next commit but one reverts it |
+| A shard's first fields in 7 cache lines instead of 11, with the rest of its tables behind pointers | Ratio 2.26 and 2.29 to 2.31 and 2.45. e4d01102 has it, and 9b0619c6 reverts it |
 | Prefetches of the logs' and stores' tails from the handlers, 1, 2 or 4 entries ahead, instead of in a burst | −24 to +76 ns |
 | An unrolled prefetch loop; `PREFETCHW` for logs; `PREFETCHNTA` for stores | Within the noise; −12; +13 ns |
 | Prefetch batches of 2, 16 and 32 KiB; receipts in batches of 12 and 64 | +171, +3, −21; −19, +12 ns |
@@ -67,10 +67,17 @@ For a node's 512 that is a stall of about 30 ms every 24 s, which no run shorter
 - **I took the brokers for memory-bound,** since prefetch instructions have a fifth of their samples. But a build whose followers copy nothing into their logs gained
   149 ns, and one that stores no message 106. With the prefetch pass in place, the time follows the instruction count.
 - **A probe in C** showed 20 ns per line whatever the prefetch distance. The compiler had removed a function that only prefetched. The real cost is 2 to 5 ns.
-- **I expected 440 ns from fewer cache lines per group and shard,** and got about 150.
+- **I expected 440 ns from fewer cache lines per group and shard,** and got about 150, all from the group.
 
 ## What is left
 
-Of about 11,500 instructions, 3,000 are the prefetch pass, 3,500 apply and store, 2,700 replication, and the rest frames and copies. The optimization profile removes 900.
-Half of that needs fewer layers per entry: one function from the frame to the stored bytes for the usual append, beside the general path. That is a second copy of the
+| Instructions per publish | Before | After |
+|---|---|---|
+| Prefetch pass | 5,200 | 3,400 |
+| Apply and store | 4,300 | 3,400 |
+| Replication | 3,300 | 3,000 |
+| Frames, links, feeds and results | 3,600 | 2,900 |
+
+No source line has 2% of them, and the optimization profile removes another 900. With `--shards 96` the ratio is 2.00 and 1.97 instead of 2.36 and 2.45, which is about 0.45 µs.
+Half of the time needs fewer layers per entry: one function from the frame to the stored bytes for the usual append, beside the general path. That is a second copy of the
 protocol's rules, so it was not built. Page faults cost another 0.4 µs, and up to 1.9 if the hypervisor has to back the memory, but only until the window is full.

@@ -5,7 +5,8 @@
 // the entry is committed, so it applies it without a return trip to the leader. Chains only affect
 // speed: every commit, at a follower or at the leader, counts members that stored the entry in its term.
 // (At the leader, a learner's copy can stand in for that of a voter without memory: see vote_floor.go.)
-// Deliveries wait for the first chain only, so the others get their entries in batches.
+// Deliveries wait for the first chain only, so the others get their entries in batches. Followers report
+// with one frame per group, or with one for many groups (receipt.go).
 //
 // Safety rests on three obligations of the caller:
 //   - A Group is created at most once for a wire.MemberID. Nothing is on disk, so a member that lost
