@@ -116,3 +116,36 @@ All ports shared one queue. After a gateway's death, its services waited behind 
 
 The first version took any hang-up for a close, which failed every TLS test of the portable poller: that one reports a hang-up with each event.
 A handshake that had only read its PROXY header counted as started, and so skipped the backlog's order. It now counts from the server's first write.
+
+A stress test with its own MQTT client ran both builds side by side on a quiet 32-core VM, three times. Before is a20e085d, and after d0c561a3.
+
+| Case | Figure | Before | After |
+|---|---|---|---|
+| A gateway with 9,000 phones is killed, and they dial the other at once | `hivelane pub`, started 1 s later | 3.5, 4.0, 3.7 s | 0.4, 0.3, 0.2 s |
+| | The longest pause of the test's own services | 3.3, 3.4, 3.3 s | 1.5, 1.3, 1.3 s |
+| | The last phone | 6.3, 7.0, 6.3 s | 7.5, 6.8, 6.5 s |
+| 12,000 connections of one node break; the phones wait 1 s, and time out after 3 s | The last phone | 8.0, 7.1, 6.8 s | 9.3, 7.4, 7.1 s |
+| | Wills | 0 | 0 |
+
+The second row **misses** the aim of 0.5 s. Those services share one Go runtime with the 9,000 phones, in which a plain TCP dial took up to 0.7 s. I think that explains the rest, since the
+separate process needs no more than 0.4 s, but did not show it. The benchmark cannot show the fault: its services have dialed before its phones do.
+
+**The order of the backlog does not shorten a storm.** I expected it to, since half of the handshakes had timed out. The new build was 2 to 19% slower in each pair.
+
+## The cost of a connect
+
+A reconnect, with the close before it, takes a gateway 0.59 ms with X25519 and 0.63 ms with X25519MLKEM768, without a profile-guided build. That is 1,700 and 1,600 per second, and the aim of 2,000 is **missed**
+narrowly. An earlier figure of 1,100/s was from cores that the clients shared.
+
+| Part | Share with X25519MLKEM768 |
+|---|---|
+| Key exchange | 26% |
+| The token: its signature, and its JSON | 12%, 4% |
+| The certificate's signature | 6% |
+| System calls, half of them writes to brokers | 20% |
+| Allocation and marking | 13% |
+
+| Option | Verdict |
+|---|---|
+| Reusing the goroutines, whose stacks grow in each handshake | Built, and not committed. Growing and shrinking took 3.6 and 1.5% instead of 2.3 and 3.4% |
+| No post-quantum key exchange | Rejected: it gains at most 12%, and weakens the default |

@@ -52,3 +52,40 @@ All servers shared one core of a busy machine, with 32 shards, so these runs say
 
 The phones' pause includes their own wait of 1 s, and grows with the handshakes per core. The 120 groups do not scale down, so their entries are a large part of these counts.
 A further run had eight faults of all kinds in 95 s, far more reconnects, and trips of 30 s. It was correct too.
+
+## Capacity
+
+The aim was scale 0.075 on 20 cores, with small topics under 5 ms and surge topics under 50. The first runs had 15 ms at 0.03 and 31 ms at 0.05, and were overloaded at 0.075.
+
+**The cause was the brokers' garbage collector.** Sessions and wills are heap objects, so a broker had 180 MB to mark at 0.05, and it made 45 MB of garbage per second. It marked for 500 ms of every 5 s, in slices of
+over 10 ms, and a message passes at least two brokers. A gateway marked for 150 ms of every 16 s. I first suspected the gateways, which a profile with one gateway and idle brokers had suggested.
+
+| Change | Its own gain, in a heap profile of 20 s at a small scale |
+|---|---|
+| The saver reuses its buffers, in pools by size, and a group's state needs no second buffer | The saver had been half of a broker's garbage. One list of buffers was tried first, and failed with 120 groups, whose home shards are far larger than the others |
+| A group's progress is decoded into a slice, with a yield after each group | 35 MB to 8 |
+| A record is overwritten in place | 7.5 MB to none. Its value is still copied, since results alias it |
+| A gateway's batches and session records reuse their buffers | 32 MB for the batches and 12 for the records, of 169 |
+| No TLS read that finds no record | A gateway's 15 MB to 5, at three quarters of the load. A broker's 23 MB stayed |
+| The loop parks in every mark phase, and not only after a handshake | Not measured by itself |
+| A scan of the clients takes 64 per step instead of 256, and `SO_LINGER` is a raw system call | Not measured by themselves |
+
+Each row below is one run of 10 to 24 s on a quiet 32-core VM. The p99 is in ms.
+
+| Build | Scale | Brokers + gateways | Dispatch | Trips | Surge |
+|---|---|---|---|---|---|
+| Before | 0.03 | 5 + 15, on five hosts | 15; 18 | 16; 17 | 33; 22 |
+| | 0.05 | The same | 31; 32 | 25; 27 | 68; 61 |
+| With about half of these changes | 0.05 | The same, on a VM that paused for up to 73 ms | 209 | 216 | 232 |
+| | 0.05 | 6 + 14, on three hosts | 18 | 14 | 45 |
+| | 0.05 | 9 + 11, on three hosts | 12 | 5.4 | 75 |
+| With all, and a second generator process for the services | 0.03 | 9 + 11 | 3.0 | 2.5 | 28 |
+| | 0.04 | 9 + 11 | 2.2 | 2.9 | 53 |
+
+So the layout and the generator changed with the code, and the table does not separate them. The benchmark's own choice of layout gives brokers too few cores, since it does not count their sessions.
+
+**0.075 is out of reach on 20 cores.** Its 253,000 connections need 14 gateways under a limit of 20,000 files, which leaves 6 brokers, and those missed 5 ms at 0.05. The surge topics depend on the number of
+gateways, since each delivery is a write of about 11 µs. Not built: records without pointers, which would shorten the marking.
+
+**Faults.** `real-phones-failover.toml` at 0.02, with its faults twice as fast, was correct: 18,076 broken connections, 4,401 wills, and none of them for a phone that had dialed in time. Services paused for 0.35 s.
+Phones paused for up to 6.5 s, which **misses** 2 s and was not traced. At scale 0.001 on two cores it was 3.8 s, at the kill of a machine.
