@@ -54,6 +54,13 @@ On one core, a new subscriber of 100,000 topics with five messages each got exac
 - **A latest-only topic would take every slot that a PUBACK frees,** because egress offers an ordinary topic's message a round later. It now asks for a turn while another waits.
 - **A repeated SUBSCRIBE sent a retained message that the window also held,** and then its live copy. One of 5,000 MQTT seeds found that.
 
-## Left open
+## A location whose topic is forgotten
 
-A pin records that a forgotten topic matched, but not which one. So a wildcard with topics of both kinds gets a gap once a missed location's topic is forgotten.
+A pin recorded that a forgotten topic had matched, but not which one. So a session on `trip/42/#` ended if it had missed only a location and stayed away for some minutes longer than the window.
+
+| Option | Result |
+|---|---|
+| A second pin, with its own key, for a wildcard with topics of both kinds | Not built. It doubles those sessions' pins, and a session that is offline when the rule is set has none |
+| **A second offset in each pin, which ignores the topics of latest-only rules** | Chosen. A pin takes 56 bytes instead of 48, and the shards learn which rules are latest-only |
+
+A topic counts by the rules at the time at which it is forgotten, or its cluster is shut down.

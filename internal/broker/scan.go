@@ -28,6 +28,7 @@ func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
 	selector := makeSelector(request)
+	selector.Excluded = request.latestOnly
 	if cursor.Generation != 0 && (s == nil || cursor.Generation < s.generation) {
 		// After a restart, the current generation knows whether the reader needs an archive.
 		if hasState && !s.state.IsInheriting() && s.state.ExplainScanGap(selector, cursor) == wire.GapRestart {

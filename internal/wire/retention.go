@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// MaxRetentionRuleCount bounds the rules, each of which visits the messages of every shard once.
@@ -16,7 +19,7 @@ type RetentionRule struct {
 	Filter    string        `json:"filter"`
 	Retention time.Duration `json:"retention"`
 	// IsMQTTLatestOnly makes the topics latest-only for MQTT subscriptions, apart from shared ones and those at QoS 2. It
-	// needs Version6. Only gateways use it, so no command has it.
+	// needs Version6.
 	IsMQTTLatestOnly bool `json:"mqtt_latest_only,omitzero"`
 }
 
@@ -28,11 +31,17 @@ type RetentionPolicy struct {
 	Rules []RetentionRule `json:"rules"`
 }
 
-// Append appends a CommandSetRetention.
+// Append appends a CommandSetRetention. It ends with the index of each rule with IsMQTTLatestOnly, so a policy without
+// one has the format of the previous release.
 func (p *RetentionPolicy) Append(buffer []byte) []byte {
 	buffer = append(AppendUint64(append(buffer, byte(CommandSetRetention)), p.Version), byte(len(p.Rules)))
 	for _, rule := range p.Rules {
 		buffer = AppendUint64(AppendBytes16(buffer, rule.Filter), uint64(rule.Retention))
+	}
+	for index, rule := range p.Rules {
+		if rule.IsMQTTLatestOnly {
+			buffer = append(buffer, byte(index))
+		}
 	}
 	return buffer
 }
@@ -44,6 +53,14 @@ func (p *RetentionPolicy) Decode(command []byte) error {
 	p.Version, p.Rules = r.ReadUint64(), nil
 	for range r.ReadUint8() {
 		p.Rules = append(p.Rules, RetentionRule{Filter: r.ReadString(), Retention: time.Duration(r.ReadUint64())})
+	}
+	for minIndex := 0; r.HasMore(); {
+		index := int(r.ReadUint8())
+		if index < minIndex || index >= len(p.Rules) {
+			return fmt.Errorf("%w retention command: latest-only rule has index %d, expected %d to %d",
+				ErrMalformed, index, minIndex, len(p.Rules)-1)
+		}
+		p.Rules[index].IsMQTTLatestOnly, minIndex = true, index+1
 	}
 	return r.Finish("retention command")
 }

@@ -109,7 +109,8 @@ func (s *Shard) mayHaveForgottenMatch(selector Selector, offset uint64) bool {
 	}
 	query := NewFilterQuery(selector.Filter)
 	index, found := set.find(string(selector.Filter))
-	return offset < s.findPinnedOffset(&query) && (!found || offset < set.filters[index].forgottenOffset)
+	return offset < s.findPinnedOffset(&query, selector.getPinScope()) &&
+		(!found || offset < set.filters[index].forgottenOffset)
 }
 
 // findStart answers a wire.RecordGetOrStart for a key that has no record. pattern may be empty.

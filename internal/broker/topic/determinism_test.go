@@ -179,7 +179,9 @@ func (g *commandGenerator) drawPolicy() []byte {
 	policy := wire.RetentionPolicy{Version: g.policyVersion}
 	for _, index := range g.random.Perm(len(determinismFilters))[:g.random.IntN(3)] {
 		lifetime := wire.MinRuleRetention + time.Duration(g.random.IntN(8))*time.Second
-		policy.Rules = append(policy.Rules, wire.RetentionRule{Filter: determinismFilters[index], Retention: lifetime})
+		policy.Rules = append(policy.Rules, wire.RetentionRule{
+			Filter: determinismFilters[index], Retention: lifetime, IsMQTTLatestOnly: lifetime%(2*time.Second) == 0,
+		})
 	}
 	return policy.Append(nil)
 }

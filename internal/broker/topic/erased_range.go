@@ -24,8 +24,16 @@ type Selector struct {
 	GroupID []byte
 	// Key, unless it is wire.WholeShardKey, selects only the topics with that key, and their redeliveries.
 	Key wire.TopicKey
-	// Excluded selects topics that count as no match.
+	// Excluded selects the reader's latest-only topics, which count as no match. Unless it is empty, it covers those of
+	// the retention rules.
 	Excluded filter.List
+}
+
+func (s Selector) getPinScope() pinScope {
+	if len(s.Excluded) > 0 {
+		return ordinaryTopics
+	}
+	return allTopics
 }
 
 func (s Selector) equals(other Selector) bool {

@@ -17,8 +17,9 @@ import (
 // A pin keeps just enough of a topic's or a filter's history beyond the retention window to tell a
 // returning subscriber whether it missed a message. Without one, the answer is always "maybe": a gap.
 //
-// A topic's pin extends the life of its record. A filter's pin is one offset, which rises when the shard forgets a
+// A topic's pin extends the life of its record. A filter's pin has an offset, which rises when the shard forgets a
 // matching topic. Until then that topic's record has the answer (erased_range.go), so a publish never touches a pin.
+// A second offset ignores the topics that a rule makes latest-only, since an MQTT session may miss those.
 //
 // Sessions with the same filter share a pin, so none can release it. Instead, a shard at its limit replaces an old
 // pin, preferably of a principal that has many.
@@ -34,11 +35,34 @@ const (
 	ownerBucketCount    = 256
 )
 
+// pinScope selects the matching topics that an offset of a pin accounts for.
+type pinScope int
+
+const (
+	allTopics pinScope = iota
+	// ordinaryTopics omits those that were latest-only by a rule when the shard forgot them, or stopped.
+	ordinaryTopics
+	pinScopeCount
+)
+
+// pinOffsets is indexed by pinScope.
+type pinOffsets [pinScopeCount]uint64
+
+func makePinOffsets(offset uint64) pinOffsets { return pinOffsets{offset, offset} }
+
+// countScopes returns the number of the scopes, from allTopics on, that include the topic name.
+func (s *Shard) countScopes(name []byte) pinScope {
+	if s.removals.isLatestOnly(name) {
+		return ordinaryTopics
+	}
+	return pinScopeCount
+}
+
 type pinRecord struct {
 	key filter.PinKey
-	// forgottenOffset is the offset from which no forgotten topic had a match.
-	forgottenOffset uint64
-	expiresAt       time.Duration
+	// forgottenOffsets has the offsets from which no forgotten topic had a match.
+	forgottenOffsets pinOffsets
+	expiresAt        time.Duration
 	// principal created the pin and is charged for it.
 	principal fairshare.Key
 }
@@ -180,7 +204,7 @@ func (s *Shard) pinFilter(request wire.FilterPin, limitCount int) {
 		return
 	}
 	principal := fairshare.DecodePrincipal(request.Principal)
-	added := pinRecord{key, s.records.filters.forgottenOffset, expiresAt, principal.Key}
+	added := pinRecord{key, makePinOffsets(s.records.filters.forgottenOffset), expiresAt, principal.Key}
 	if s.pins.used.Count() >= limitCount {
 		evicted := s.pins.selectEvictedSlot(&added)
 		if evicted == noSlot {
@@ -232,19 +256,21 @@ func (s *Shard) raisePins(name []byte, endOffset uint64) {
 		return
 	}
 	for slot := range s.pins.iterateMatches(name) {
-		pin := s.pins.get(slot)
-		pin.forgottenOffset = max(pin.forgottenOffset, endOffset)
+		offsets := &s.pins.get(slot).forgottenOffsets
+		for scope := range s.countScopes(name) {
+			offsets[scope] = max(offsets[scope], endOffset)
+		}
 	}
 }
 
 // findPinnedOffset returns an offset from which no forgotten topic had a match of query, apart from redeliveries.
-func (s *Shard) findPinnedOffset(query *FilterQuery) uint64 {
+func (s *Shard) findPinnedOffset(query *FilterQuery, scope pinScope) uint64 {
 	offset := s.records.filters.forgottenOffset
 	if offset == 0 {
 		return 0
 	}
 	if pin := s.pins.findHashed(query.pinKey, query.pinHash); pin != nil {
-		return pin.forgottenOffset
+		return pin.forgottenOffsets[scope]
 	}
 	return offset
 }
@@ -274,11 +300,14 @@ var pinSnapshotSection = snapshotSection{
 	appendEntry: func(s *Shard, buffer []byte, slot int) []byte {
 		pin := s.pins.get(slot)
 		buffer = wire.AppendUint64(wire.AppendUint32(buffer, uint32(slot)), uint64(pin.key))
-		return appendPrincipal(appendTime(wire.AppendUint64(buffer, pin.forgottenOffset), pin.expiresAt), pin.principal)
+		for _, offset := range pin.forgottenOffsets {
+			buffer = wire.AppendUint64(buffer, offset)
+		}
+		return appendPrincipal(appendTime(buffer, pin.expiresAt), pin.principal)
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
-		slot := int(r.ReadUint32())
-		pin := pinRecord{filter.PinKey(r.ReadUint64()), r.ReadUint64(), readTime(r), readPrincipal(r)}
+		slot, key := int(r.ReadUint32()), filter.PinKey(r.ReadUint64())
+		pin := pinRecord{key, pinOffsets{r.ReadUint64(), r.ReadUint64()}, readTime(r), readPrincipal(r)}
 		if isTruncated(r) || slot >= maxPinCount || s.pins.used.Contains(slot) || s.pins.find(pin.key) != nil {
 			return newSnapshotError("pin %#x with slot=%d is a duplicate or out of range", pin.key, slot)
 		}

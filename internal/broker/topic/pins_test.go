@@ -92,3 +92,43 @@ func TestSubjectAtTheLimitReplacesItsOwnOldPins(t *testing.T) {
 	checkEqual(t, "pins of the trips", countPins("trip/%d/#", 0), limitCount-lightCount)
 	checkEqual(t, "pins of the newest trips", countPins("trip/%d/#", heavyCount-50), 50)
 }
+
+func TestPinTellsLatestOnlyTopicsFromOthers(t *testing.T) {
+	const locations = "trip/+/location"
+	rule := wire.RetentionRule{Filter: locations, Retention: wire.MinRuleRetention, IsMQTTLatestOnly: true}
+	all := topic.Selector{Filter: []byte("trip/1/#")}
+	ordinary := topic.Selector{Filter: all.Filter, Excluded: filter.List{[]byte(locations)}}
+	// The stop either follows the deletion of the topics, or precedes their expiry.
+	for _, idleTime := range []time.Duration{time.Hour, 0} {
+		source := newFixture(t, topic.Config{})
+		source.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: []wire.RetentionRule{rule}}).Append(nil))
+		source.Apply(0, wire.PinCommand{Filter: all.Filter, Lifetime: 24 * time.Hour}.Append(nil))
+		source.publish("trip/1/event", encodeContent("x"))
+		beforeEvent := wire.ShardCursor{Generation: testGeneration}
+		afterEvent := wire.ShardCursor{Generation: testGeneration, Offset: source.GetEndOffset()}
+		source.publish("trip/1/location", encodeContent("x"))
+		source.advance(idleTime)
+		if idleTime > 0 {
+			checkEqual(t, "topics after the idle time", source.CountTopics(), 0)
+			findGap := func(selector topic.Selector, cursor wire.ShardCursor) wire.GapReason {
+				reason, _ := source.FindExpiredMatch(selector, cursor.Offset, wire.RemovalCheck{})
+				return reason
+			}
+			checkEqual(t, "gap of a location", findGap(all, afterEvent), wire.GapExpired)
+			checkEqual(t, "gap of a latest-only location", findGap(ordinary, afterEvent), wire.GapNone)
+			checkEqual(t, "gap of an event", findGap(ordinary, beforeEvent), wire.GapExpired)
+		}
+		source.Apply(source.now, []byte{byte(wire.CommandStop)})
+
+		f := newFixture(t, topic.Config{
+			Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
+		})
+		inheritance, _ := source.BuildInheritance(0, 1<<20)
+		f.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+		checkEqual(t, "gap without the archive of a stored location", f.ExplainScanGap(ordinary, afterEvent), wire.GapLost)
+		f.Apply(2*testRetention, tickCommand)
+		checkEqual(t, "restart gap of a location", f.ExplainScanGap(all, afterEvent), wire.GapExpired)
+		checkEqual(t, "restart gap of a latest-only location", f.ExplainScanGap(ordinary, afterEvent), wire.GapRestart)
+		checkEqual(t, "restart gap of an event", f.ExplainScanGap(ordinary, beforeEvent), wire.GapExpired)
+	}
+}

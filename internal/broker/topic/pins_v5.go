@@ -124,7 +124,7 @@ func (s *Shard) convertVersion5Pins() {
 		isExact := filter.HasExactPinKey(command.Filter) && s.pins.find(filter.PinKey(request.Key)) == nil
 		s.pinFilter(request, maxPinCount)
 		if isExact {
-			s.pins.find(filter.PinKey(request.Key)).forgottenOffset = min(offset, forgottenOffset)
+			s.pins.find(filter.PinKey(request.Key)).forgottenOffsets = makePinOffsets(min(offset, forgottenOffset))
 		}
 	}
 	s.releaseVersion5Pins()

@@ -22,13 +22,22 @@ const (
 	// expiryMargin covers the difference between the log time and the ages of the archives on other brokers.
 	expiryMargin = 30 * time.Second
 	// restartMarkBytes estimates an element of restartHistory's maps.
-	restartMarkBytes = 48
+	restartMarkBytes = 64
 )
 
 // endedGeneration is one that was stopped age before the current one started.
 type endedGeneration struct {
 	end wire.ShardCursor
 	age time.Duration
+}
+
+// pinEnd is indexed by pinScope.
+type pinEnd [pinScopeCount]wire.ShardCursor
+
+func readPinEnd(r *wire.Reader) pinEnd { return pinEnd{readCursor(r), readCursor(r)} }
+
+func appendPinEnd(buffer []byte, end pinEnd) []byte {
+	return appendCursor(appendCursor(buffer, end[allTopics]), end[ordinaryTopics])
 }
 
 type restartHistory struct {
@@ -39,7 +48,7 @@ type restartHistory struct {
 	// topicHeads has, by slot, the position of the topic's last message in those generations.
 	topicHeads map[int]wire.Position
 	// pinEnds has, by slot, a cursor from which they had no match of the pin. redeliveryEnd is that of all redeliveries.
-	pinEnds       map[int]wire.ShardCursor
+	pinEnds       map[int]pinEnd
 	redeliveryEnd wire.ShardCursor
 }
 
@@ -154,22 +163,31 @@ func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.
 			break
 		}
 	}
-	end := s.findMatchEnd(s.pins.findSlot(filter.ComputePinKey(selector.Filter)))
-	if len(selector.GroupID) > 0 {
-		end = selectLater(end, s.restarts.redeliveryEnd)
+	ends := s.findMatchEnd(s.pins.findSlot(filter.ComputePinKey(selector.Filter)))
+	explainScope := func(scope pinScope) wire.GapReason {
+		end := ends[scope]
+		if len(selector.GroupID) > 0 {
+			end = selectLater(end, s.restarts.redeliveryEnd)
+		}
+		if cursor.Compare(end) >= 0 {
+			end.Generation = 0
+		}
+		return s.explainGap(cursor.Generation, end.Generation)
 	}
-	if cursor.Compare(end) >= 0 {
-		end.Generation = 0
+	// A latest-only topic counts until it has expired, so that the reader gets its newest message from an archive.
+	if reason := explainScope(allTopics); reason != wire.GapExpired {
+		return reason
 	}
-	return s.explainGap(cursor.Generation, end.Generation)
+	return explainScope(selector.getPinScope())
 }
 
 // findMatchEnd returns a cursor from which the ended generations had no match of the pin in slot, which may be noSlot.
-func (s *Shard) findMatchEnd(slot int) wire.ShardCursor {
+func (s *Shard) findMatchEnd(slot int) pinEnd {
 	if end, found := s.restarts.pinEnds[slot]; found {
 		return end
 	}
-	return s.restarts.findMessageEnd()
+	end := s.restarts.findMessageEnd()
+	return pinEnd{end, end}
 }
 
 func selectLater(a, b wire.ShardCursor) wire.ShardCursor {
@@ -210,7 +228,7 @@ func readRestartHeader(r *wire.Reader) restartHistory {
 		h.generations = append(h.generations, endedGeneration{readCursor(r), readTime(r)})
 	}
 	if len(h.generations) > 0 {
-		h.topicHeads, h.pinEnds = map[int]wire.Position{}, map[int]wire.ShardCursor{}
+		h.topicHeads, h.pinEnds = map[int]wire.Position{}, map[int]pinEnd{}
 	}
 	return h
 }
@@ -252,7 +270,8 @@ func (s *Shard) appendRestartEntry(buffer []byte, index int) []byte {
 			offset = s.records.filters.forgottenOffset
 		}
 		return s.appendInheritedPin(buffer, pinRecord{
-			key: filter.ComputePinKey(pattern), forgottenOffset: offset, expiresAt: s.now + wire.GroupRecordLifetime,
+			key: filter.ComputePinKey(pattern), forgottenOffsets: makePinOffsets(offset),
+			expiresAt: s.now + wire.GroupRecordLifetime,
 		})
 	case slot >= 0 && s.topics.used.Contains(slot):
 		return s.appendInheritedTopic(buffer, slot)
@@ -261,8 +280,11 @@ func (s *Shard) appendRestartEntry(buffer []byte, index int) []byte {
 }
 
 func (s *Shard) appendInheritedPin(buffer []byte, pin pinRecord) []byte {
-	buffer = wire.AppendUint64(append(buffer, inheritedPin), uint64(pin.key))
-	buffer = appendCursor(buffer, s.extendEnd(s.findMatchEnd(s.pins.findSlot(pin.key)), pin.forgottenOffset))
+	end := s.findMatchEnd(s.pins.findSlot(pin.key))
+	for scope, offset := range pin.forgottenOffsets {
+		end[scope] = s.extendEnd(end[scope], offset)
+	}
+	buffer = appendPinEnd(wire.AppendUint64(append(buffer, inheritedPin), uint64(pin.key)), end)
 	return appendPrincipal(appendTime(buffer, pin.expiresAt-s.now), pin.principal)
 }
 
@@ -274,7 +296,9 @@ func (s *Shard) appendInheritedTopic(buffer []byte, slot int) []byte {
 	} else if found {
 		head = earlierHead
 	}
-	buffer = wire.AppendBytes16(append(buffer, inheritedTopic), s.topics.getName(slot, record))
+	name := s.topics.getName(slot, record)
+	// The next generation may apply this entry before it has the rules.
+	buffer = append(wire.AppendBytes16(append(buffer, inheritedTopic), name), byte(s.countScopes(name)))
 	buffer = appendCursor(wire.AppendPosition(buffer, head), s.extendEnd(wire.ShardCursor{}, endOffset))
 	return appendPrincipal(appendTime(buffer, record.expiresAt-s.now), record.principal)
 }
@@ -289,12 +313,13 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 			s.restarts = history
 		}
 	case inheritedPin:
-		key, end, lifetime, principal := filter.PinKey(r.ReadUint64()), readCursor(r), readTime(r), readPrincipal(r)
+		key, end, lifetime, principal := filter.PinKey(r.ReadUint64()), readPinEnd(r), readTime(r), readPrincipal(r)
 		if s.followsRestart() && !isTruncated(r) {
 			s.inheritPin(pinRecord{key: key, expiresAt: s.now + lifetime, principal: principal}, end)
 		}
 	default:
-		name, head, end := r.ReadBytes16(), r.ReadPosition(), readCursor(r)
+		name, scopeCount := r.ReadBytes16(), min(pinScope(r.ReadUint8()), pinScopeCount)
+		head, end := r.ReadPosition(), readCursor(r)
 		lifetime, principal := readTime(r), readPrincipal(r)
 		if !s.followsRestart() || isTruncated(r) || !isValidName(name) {
 			break
@@ -302,12 +327,12 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 		if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
 			record.expiresAt, s.restarts.topicHeads[slot] = max(record.expiresAt, s.now+lifetime), head
 		}
-		s.raiseMatchEnds(name, end)
+		s.raiseMatchEnds(name, scopeCount, end)
 	}
 	return !isTruncated(r)
 }
 
-func (s *Shard) inheritPin(pin pinRecord, end wire.ShardCursor) {
+func (s *Shard) inheritPin(pin pinRecord, end pinEnd) {
 	slot := s.pins.findSlot(pin.key)
 	if slot == noSlot && s.pins.used.Count() < maxPinCount {
 		slot = s.pins.used.FindFirstClear()
@@ -319,20 +344,27 @@ func (s *Shard) inheritPin(pin pinRecord, end wire.ShardCursor) {
 	}
 	s.pins.get(slot).expiresAt = max(s.pins.get(slot).expiresAt, pin.expiresAt)
 	// Each of two ends is a valid bound.
-	if other, found := s.restarts.pinEnds[slot]; !found || end.Compare(other) < 0 {
-		s.restarts.pinEnds[slot] = end
+	other, found := s.restarts.pinEnds[slot]
+	for scope := range pinScopeCount {
+		if found && other[scope].Compare(end[scope]) < 0 {
+			end[scope] = other[scope]
+		}
 	}
+	s.restarts.pinEnds[slot] = end
 }
 
-func (s *Shard) raiseMatchEnds(name []byte, end wire.ShardCursor) {
+func (s *Shard) raiseMatchEnds(name []byte, scopeCount pinScope, end wire.ShardCursor) {
 	h := &s.restarts
 	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
 		h.redeliveryEnd = selectLater(h.redeliveryEnd, end)
 		return
 	}
 	for slot := range s.pins.iterateMatches(name) {
-		if earlier, found := h.pinEnds[slot]; found {
-			h.pinEnds[slot] = selectLater(earlier, end)
+		if raised, found := h.pinEnds[slot]; found {
+			for scope := range scopeCount {
+				raised[scope] = selectLater(raised[scope], end)
+			}
+			h.pinEnds[slot] = raised
 		}
 	}
 }
@@ -349,10 +381,10 @@ var restartSnapshotSection = snapshotSection{
 	},
 	findEntry: func(s *Shard, index int) int { return findKey(s.restarts.pinEnds, index, s.pins.used.Limit()) },
 	appendEntry: func(s *Shard, buffer []byte, slot int) []byte {
-		return appendCursor(wire.AppendUint32(buffer, uint32(slot)), s.restarts.pinEnds[slot])
+		return appendPinEnd(wire.AppendUint32(buffer, uint32(slot)), s.restarts.pinEnds[slot])
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
-		slot, end := int(r.ReadUint32()), readCursor(r)
+		slot, end := int(r.ReadUint32()), readPinEnd(r)
 		if isTruncated(r) || !s.followsRestart() || !s.pins.used.Contains(slot) {
 			return newSnapshotError("slot %d has the end of a pin, but no pin or no restart", slot)
 		}

@@ -30,6 +30,8 @@ type retentionSchedule struct {
 	retention time.Duration
 	// expiredAge is a lower bound of the age of the messages that the rule has removed.
 	expiredAge time.Duration
+	// isLatestOnly is wire.RetentionRule.IsMQTTLatestOnly.
+	isLatestOnly bool
 	// samples is ascending and after the rule's endOffset. Every later message was appended before nextSampleAt.
 	samples      []streamSample
 	nextSampleAt time.Duration
@@ -92,6 +94,12 @@ func (s *Shard) FindEarliestOffset(pattern []byte) (offset uint64, minAge time.D
 	return offset, minAge
 }
 
+// isLatestOnly reports whether a rule makes the topic name latest-only for MQTT.
+func (s *removalSet) isLatestOnly(name []byte) bool {
+	s.matches = s.trie.AppendMatches(s.matches[:0], name)
+	return slices.ContainsFunc(s.matches, func(rule *removalRule) bool { return rule.schedule.isLatestOnly })
+}
+
 func (s *Shard) isInvalidRule(rule wire.RetentionRule) bool {
 	if rule.Retention < wire.MinRuleRetention || rule.Retention > s.config.Retention {
 		return true
@@ -116,7 +124,7 @@ func (s *Shard) applySetRetention(command []byte) wire.Status {
 		}
 	}
 	set.deleteEndedRules(s.GetStartOffset())
-	// A rule that finds no room leaves the version unchanged, so the leader proposes the policy again.
+	// A rule that is not set completely leaves the version unchanged, so the leader proposes the policy again.
 	isComplete := true
 	for _, requested := range policy.Rules {
 		isComplete = s.setRule(requested) && isComplete
@@ -128,7 +136,8 @@ func (s *Shard) applySetRetention(command []byte) wire.Status {
 	return wire.StatusAcknowledged
 }
 
-// setRule returns false if the shard has too many rules. Under a new rule, the age of existing messages counts from now.
+// setRule returns false if the shard has too many rules, or has yet to reach the version that requested needs. Under a
+// new rule, the age of existing messages counts from now.
 func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	set := &s.removals
 	rule := set.findRetentionRule(requested.Filter)
@@ -139,12 +148,13 @@ func (s *Shard) setRule(requested wire.RetentionRule) bool {
 		rule = &removalRule{filter: requested.Filter, reason: wire.GapExpired}
 		set.add(rule)
 	}
+	rule.schedule.isLatestOnly = requested.IsMQTTLatestOnly && s.version >= wire.Version6
 	if rule.schedule.retention != requested.Retention {
 		rule.schedule.retention = requested.Retention
 		rule.addSample(s.now, s.GetEndOffset())
 		rule.schedule.scheduleSample(s.now)
 	}
-	return true
+	return rule.schedule.isLatestOnly == requested.IsMQTTLatestOnly
 }
 
 // restartSampling follows the first append to an empty stream, which took no samples.
@@ -227,6 +237,9 @@ func (s *Shard) appendRetentionRule(buffer []byte, index int) []byte {
 	for _, sample := range schedule.samples {
 		buffer = wire.AppendUint64(appendTime(buffer, sample.takenAt), sample.endOffset)
 	}
+	if s.version >= wire.Version6 {
+		buffer = wire.AppendBool(buffer, schedule.isLatestOnly)
+	}
 	return buffer
 }
 
@@ -240,6 +253,7 @@ func (s *Shard) readRetentionRule(r *wire.Reader) error {
 		lastOffset, isInOrder = sample.endOffset, isInOrder && sample.endOffset > lastOffset
 		rule.schedule.samples = append(rule.schedule.samples, sample)
 	}
+	rule.schedule.isLatestOnly = s.version >= wire.Version6 && r.ReadBool()
 	set := &s.removals
 	isNew := set.countRules(wire.GapExpired) < wire.MaxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
 	if isTruncated(r) || !isInOrder || lastOffset > s.GetEndOffset() || !isNew || filter.Validate(rule.filter) != nil {

@@ -42,9 +42,10 @@ func (t *table[Record]) getRecordsPerPage() uint {
 // get returns the record in a used slot.
 func (t *table[Record]) get(slot int) *Record {
 	var record Record
-	offset := uint(slot) * uint(unsafe.Sizeof(record))
+	recordsPerPage := retention.ChunkBytes / unsafe.Sizeof(record)
 	// Indexing the chunk instead would add a nil check, which reads its first byte: one more cache miss.
-	return (*Record)(unsafe.Add(unsafe.Pointer(t.pages[offset/retention.ChunkBytes].chunk), offset%retention.ChunkBytes))
+	return (*Record)(unsafe.Add(
+		unsafe.Pointer(t.pages[uintptr(slot)/recordsPerPage].chunk), uintptr(slot)%recordsPerPage*unsafe.Sizeof(record)))
 }
 
 // peek returns the record in any slot. For one that is not used, the result is nil or a zero record.

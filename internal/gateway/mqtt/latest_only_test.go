@@ -168,6 +168,22 @@ func TestOnlyAnExpiredEventEndsASessionUnderTheRule(t *testing.T) {
 	}
 }
 
+func TestForgottenLocationEndsNoSession(t *testing.T) {
+	for _, filter := range []string{"trip/1/#", "trip/+/+"} {
+		c := newClusterWithLocationRule(t)
+		rider := c.connect(0, "rider", withSession(3600))
+		rider.subscribe(filter)
+		rider.closeSocket()
+		c.connect(1, "driver").publish("trip/1/location", "expired")
+		c.run(testRetention + 6*time.Minute)
+		rider = c.resume(1, "rider", withSession(3600))
+		c.run(locationRetention)
+		checkEqual(t, "isClosed after a forgotten location", rider.isClosed, false)
+		c.connect(1, "dispatcher").publish("trip/1/event", "accepted")
+		rider.expectPayloads("accepted")
+	}
+}
+
 func TestLatestOnlyTopicAndEventsShareOneSlot(t *testing.T) {
 	for _, filters := range [][2]string{{"location", "event"}, {"location/#", "event"}, {"location", "event/#"}} {
 		c := newCluster(t, 1, gateway.Config{})
