@@ -5,10 +5,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/base/flow"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -20,16 +18,7 @@ const (
 	maxWindowBytes = 4 << 20
 	// slotBytes is the memory of a topic's entry besides its name and its message.
 	slotBytes = 256
-	// framingBytes estimates what a protocol adds to a message's topic and content.
-	framingBytes = 56
 )
-
-// flowPolicy limits the unacknowledged bytes, since one message for each of many topics would still fill a slow link.
-// At 64 kbit/s, it lets them queue for about 0.4 s.
-var flowPolicy = flow.Policy{
-	BaseSize: 1536, MaxSize: maxWindowBytes, QueueDelay: 100 * time.Millisecond, RoundTripGain: 1,
-	MaxRoundTrip: 2 * time.Second, RoundTripMemory: 10 * time.Second, MaxRoundTripIncrease: 50 * time.Millisecond,
-}
 
 // WindowSink is the Sink of a Window.
 type WindowSink interface {
@@ -46,17 +35,16 @@ type WindowSink interface {
 //
 // The filter's cursors thus pass held messages. A resume must start at FindResumeCursor.
 type Window struct {
-	clock *stream.Clock
-	sink  WindowSink
+	sink WindowSink
 	// slots has the topics that have a message in flight, a held one, or both.
 	slots map[string]*slot
 	// ready has the slots with a held message and none in flight.
 	ready fifo.Queue[*slot]
 	// heldByShard lists each shard's slots with a held message, by that message's offset. It has no empty list.
 	heldByShard map[wire.ShardID]*list.List
-	flow        flow.Window
+	budget      Budget
 
-	inFlightBytes, memoryBytes int
+	memoryBytes int
 	// resumeBytes is the memoryBytes at which the filter may continue, while isFull.
 	resumeBytes int
 	isFull      bool
@@ -69,15 +57,14 @@ type slot struct {
 	// held is valid while element is its entry in heldByShard. Its Topic is unset.
 	held    Message
 	element *list.Element
-	// sentBytes is 0 unless a message is in flight.
-	sentBytes int
-	sentAt    time.Duration
+	// sent is zero unless a message is in flight.
+	sent Charge
 }
 
 // NewWindow returns an empty Window.
 func NewWindow(clock *stream.Clock, sink WindowSink) *Window {
 	return &Window{
-		clock: clock, sink: sink, flow: flow.NewWindow(&flowPolicy),
+		sink: sink, budget: NewBudget(clock),
 		slots: make(map[string]*slot), heldByShard: make(map[wire.ShardID]*list.List),
 	}
 }
@@ -129,12 +116,11 @@ func (w *Window) chargeBytes(byteCount int) {
 }
 
 func (w *Window) canSend() bool {
-	return int64(w.inFlightBytes) < w.flow.ComputeSize(w.clock.Now) && w.sink.CanSend()
+	return w.budget.CountFreeBytes() > 0 && w.sink.CanSend()
 }
 
 func (w *Window) send(s *slot, message *Message) {
-	s.sentBytes, s.sentAt = framingBytes+len(message.Topic)+len(message.Content), w.clock.Now
-	w.inFlightBytes += s.sentBytes
+	s.sent = w.budget.ChargeMessage(message)
 	w.sink.Send(*message, s)
 }
 
@@ -147,7 +133,7 @@ func (w *Window) hold(s *slot, message *wire.FilterMessage) {
 	if s.element != nil {
 		s.held.SkippedCount++
 		held.MoveToBack(s.element)
-	} else if s.element = held.PushBack(s); s.sentBytes == 0 {
+	} else if s.element = held.PushBack(s); s.sent.ByteCount == 0 {
 		w.ready.Push(s)
 	}
 	if cap(s.held.Content) > 2*len(message.Content) {
@@ -160,19 +146,14 @@ func (w *Window) hold(s *slot, message *wire.FilterMessage) {
 // Acknowledge implements Receipt.
 func (s *slot) Acknowledge() {
 	w := s.window
-	if s.sentBytes == 0 {
+	if s.sent.ByteCount == 0 {
 		invariant.Panicf("topic %q is acknowledged without a message in flight", s.topic)
 	}
 	if w.sink == nil {
 		return
 	}
-	// A Transit acknowledges some messages at once, which says nothing about the network.
-	if now := w.clock.Now; now > s.sentAt {
-		w.flow.RecordRoundTrip(now, now-s.sentAt)
-	}
-	w.flow.RecordDelivery(w.clock.Now, int64(s.sentBytes))
-	w.inFlightBytes -= s.sentBytes
-	if s.sentBytes = 0; s.element != nil {
+	w.budget.ReleaseCharge(s.sent)
+	if s.sent = (Charge{}); s.element != nil {
 		w.ready.Push(s)
 	} else {
 		delete(w.slots, s.topic)

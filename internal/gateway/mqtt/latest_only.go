@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"container/list"
 	"maps"
 	"time"
 
@@ -25,6 +26,10 @@ type latestSet struct {
 	bySubscription map[*subscription]*latestSource
 	// acknowledged has the sources that may send again.
 	acknowledged fifo.Queue[*latestSource]
+	// budget, waiting and hasGrantTimer are described in latest_budget.go.
+	budget        latest.Budget
+	waiting       list.List
+	hasGrantTimer bool
 	// lastID is the highest origin.latestID so far.
 	lastID      uint32
 	windowBytes int
@@ -44,6 +49,11 @@ type latestSource struct {
 	transit  latest.Transit
 	// finalCursors are the window's resume cursors at the close of the connection.
 	finalCursors map[wire.ShardID]wire.ShardCursor
+	// inFlightBytes is the source's part of latestSet.budget.
+	inFlightBytes, lastSentBytes int
+	budgetState                  budgetState
+	// waitingEntry is valid while budgetState is budgetWaiting.
+	waitingEntry *list.Element
 	// isSending is set during Send, whose caller continues by itself after an acknowledgment.
 	isSending, isAcknowledged, isClosed bool
 }
@@ -112,7 +122,9 @@ func (o *outbox) updateLatestSource(s *subscription) (hasChanged bool) {
 	o.removeLatestSource(s)
 	if filters != nil {
 		if o.latest == nil {
-			o.latest = &latestSet{bySubscription: make(map[*subscription]*latestSource)}
+			o.latest = &latestSet{
+				bySubscription: make(map[*subscription]*latestSource), budget: latest.NewBudget(o.client.server.clock),
+			}
 		}
 		source := &latestSource{subscription: s, outbox: o, filters: filters, receipts: make(map[uint32]latest.Receipt)}
 		if o.latest.bySubscription[s] = source; filter.HasWildcard(s.filter) {
@@ -137,6 +149,7 @@ func (l *latestSource) close() {
 	if l.isClosed {
 		return
 	}
+	l.leaveBudget()
 	if l.isClosed = true; l.window != nil {
 		l.finalCursors = maps.Collect(l.window.ListResumeCursors())
 		l.window.Close()
@@ -202,16 +215,23 @@ func (l *latestSource) resume() {
 	}
 }
 
-// resumeAcknowledgedSources precedes the turns. A source that sent at once would take every slot that an
-// acknowledgment frees, since egress offers the waiting messages of ordinary topics only in a later round.
+// resumeAcknowledgedSources precedes the turns.
 func (o *outbox) resumeAcknowledgedSources() {
 	for o.latest.acknowledged.Len() > 0 {
 		source := o.latest.acknowledged.Pop()
-		if source.isAcknowledged = false; o.isEgressBlocked && !source.isClosed {
-			o.requestTurn(source.subscription)
-		} else {
-			source.resume()
-		}
+		source.isAcknowledged = false
+		o.resumeInTurn(source)
+	}
+	o.grantBudget()
+}
+
+// resumeInTurn lets blocked topics go first. A source that sent at once would take every slot that an acknowledgment
+// frees, since egress offers the waiting messages of ordinary topics only in a later round.
+func (o *outbox) resumeInTurn(source *latestSource) {
+	if o.isEgressBlocked && !source.isClosed {
+		o.requestTurn(source.subscription)
+	} else {
+		source.resume()
 	}
 }
 
@@ -269,13 +289,13 @@ func (l *latestSource) continueTransit(delay time.Duration) {
 }
 
 // CanSend implements latest.Sink.
-func (l *latestSource) CanSend() bool { return l.subscription.checkCapacity() }
+func (l *latestSource) CanSend() bool { return l.subscription.checkCapacity() && l.checkBudget() }
 
 // Send implements latest.Sink.
 func (l *latestSource) Send(message latest.Message, receipt latest.Receipt) {
 	s, o := l.subscription, l.outbox
 	o.latest.lastID = max(o.latest.lastID+1, 1)
-	l.receipts[o.latest.lastID] = receipt
+	l.receipts[o.latest.lastID] = l.chargeBudget(&message, receipt)
 	next := delivery{
 		origin: origin{subscription: s, cursorIndex: message.Span.Shard, latestID: o.latest.lastID},
 		topic:  message.Topic, position: message.Position, content: message.Content,

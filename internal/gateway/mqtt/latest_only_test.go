@@ -184,6 +184,44 @@ func TestForgottenLocationEndsNoSession(t *testing.T) {
 	}
 }
 
+func TestLatestOnlySubscriptionsShareOneBudget(t *testing.T) {
+	const carCount, maxInFlightCount = 40, 8
+	for _, format := range []string{"trip/%d/location", "trip/%d/#"} {
+		c := newClusterWithLocationRule(t)
+		rider, driver := c.connect(0, "rider"), c.connect(1, "driver")
+		rider.subscribe("event")
+		for car := range carCount {
+			rider.subscribe(fmt.Sprintf(format, car))
+		}
+		for car := range carCount {
+			driver.publish(fmt.Sprintf("trip/%d/location", car), strings.Repeat("l", 200))
+		}
+		driver.publish("event", "arrived")
+		messages, payloads := rider.receiveWithoutPuback()
+		if len(messages) > maxInFlightCount || !strings.Contains(payloads, "arrived") {
+			t.Fatalf("%s: %d messages are in flight, expected the event among at most %d",
+				format, len(messages), maxInFlightCount)
+		}
+
+		// The others follow, also if the subscriptions that fill the budget end without a PUBACK.
+		topics, unsubscribe := map[string]bool{}, &packets.Unsubscribe{PacketID: 1000}
+		for _, message := range messages {
+			var car int
+			if _, err := fmt.Sscanf(message.Topic, "trip/%d/location", &car); err == nil {
+				unsubscribe.Topics = append(unsubscribe.Topics, fmt.Sprintf(format, car))
+			}
+			topics[message.Topic] = true
+		}
+		rider.send(unsubscribe)
+		expect[*packets.Unsuback](rider)
+		for len(topics) <= carCount {
+			message := expect[*packets.Publish](rider)
+			topics[message.Topic] = true
+			rider.send(&packets.Puback{PacketID: message.PacketID})
+		}
+	}
+}
+
 func TestLatestOnlyTopicAndEventsShareOneSlot(t *testing.T) {
 	for _, filters := range [][2]string{{"location", "event"}, {"location/#", "event"}, {"location", "event/#"}} {
 		c := newCluster(t, 1, gateway.Config{})
