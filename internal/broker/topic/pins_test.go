@@ -125,7 +125,7 @@ func TestPinTellsLatestOnlyTopicsFromOthers(t *testing.T) {
 		})
 		inheritance, _ := source.BuildInheritance(0, 1<<20)
 		f.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
-		checkEqual(t, "gap without the archive of a stored location", f.ExplainScanGap(ordinary, afterEvent), wire.GapLost)
+		checkEqual(t, "gap of a location without its archive", f.ExplainScanGap(ordinary, afterEvent), wire.GapLost)
 		f.Apply(2*testRetention, tickCommand)
 		checkEqual(t, "restart gap of a location", f.ExplainScanGap(all, afterEvent), wire.GapExpired)
 		checkEqual(t, "restart gap of a latest-only location", f.ExplainScanGap(ordinary, afterEvent), wire.GapRestart)
