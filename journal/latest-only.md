@@ -53,6 +53,8 @@ On one core, a new subscriber of 100,000 topics with five messages each got exac
 - **Dropping watermarks altogether** would turn each shutdown into a `lost` notice, since a shard without a pin judges a cursor by the end of its stream.
 - **A latest-only topic would take every slot that a PUBACK frees,** because egress offers an ordinary topic's message a round later. It now asks for a turn while another waits.
 - **A repeated SUBSCRIBE sent a retained message that the window also held,** and then its live copy. One of 5,000 MQTT seeds found that.
+- **A limit per wildcard is not enough for many subscriptions.** With those 60 topics as 60 subscriptions at QoS 1, events took 2.0 s in the median and up to 2.7 s. An MQTT connection's subscriptions now share one limit.
+  The SDK's do not: it acknowledges after the handler, so one slow handler would stop the others.
 
 ## A location whose topic is forgotten
 
@@ -64,3 +66,4 @@ A pin recorded that a forgotten topic had matched, but not which one. So a sessi
 | **A second offset in each pin, which ignores the topics of latest-only rules** | Chosen. A pin takes 56 bytes instead of 48, and the shards learn which rules are latest-only |
 
 A topic counts by the rules at the time at which it is forgotten, or its cluster is shut down.
+After a shutdown, even a wholly latest-only wildcard had got that gap once the archive had expired, since only the scans within a generation knew the mode.

@@ -130,5 +130,7 @@ func TestPinTellsLatestOnlyTopicsFromOthers(t *testing.T) {
 		checkEqual(t, "restart gap of a location", f.ExplainScanGap(all, afterEvent), wire.GapExpired)
 		checkEqual(t, "restart gap of a latest-only location", f.ExplainScanGap(ordinary, afterEvent), wire.GapRestart)
 		checkEqual(t, "restart gap of an event", f.ExplainScanGap(ordinary, beforeEvent), wire.GapExpired)
+		latestOnly := topic.Selector{Filter: all.Filter, Excluded: filter.List{all.Filter}}
+		checkEqual(t, "restart gap of a latest-only filter", f.ExplainScanGap(latestOnly, beforeEvent), wire.GapRestart)
 	}
 }

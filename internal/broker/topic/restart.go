@@ -178,6 +178,9 @@ func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.
 	if reason := explainScope(allTopics); reason != wire.GapExpired {
 		return reason
 	}
+	if selector.Excluded.Matches(selector.Filter) {
+		return wire.GapRestart
+	}
 	return explainScope(selector.getPinScope())
 }
 
