@@ -55,6 +55,8 @@ On one core, a new subscriber of 100,000 topics with five messages each got exac
 - **A repeated SUBSCRIBE sent a retained message that the window also held,** and then its live copy. One of 5,000 MQTT seeds found that.
 - **A limit per wildcard is not enough for many subscriptions.** With those 60 topics as 60 subscriptions at QoS 1, events took 2.0 s in the median and up to 2.7 s. An MQTT connection's subscriptions now share one limit.
   The SDK's do not: it acknowledges after the handler, so one slow handler would stop the others.
+- **The messages of one TLS record are acknowledged together,** which passed for a fast link and permitted a larger record. Events then took up to 1.3 s beside 60 topics. A late acknowledgment now counts in proportion to its delay.
+  In two runs each with one wildcard, 60 wildcards and 60 topics, events took 0.3 to 0.4 s in the median and at most 0.6 s, and locations 0.8 s and at most 2.6 s. About 9% fewer locations arrive.
 
 ## A location whose topic is forgotten
 

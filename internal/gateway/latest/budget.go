@@ -46,11 +46,17 @@ func (b *Budget) ChargeMessage(message *Message) Charge {
 
 // ReleaseCharge follows the acknowledgment of a message.
 func (b *Budget) ReleaseCharge(charge Charge) {
+	roundTrip, deliveredBytes := b.clock.Now-charge.sentAt, int64(charge.ByteCount)
 	// A Transit acknowledges some messages at once, which says nothing about the network.
-	if now := b.clock.Now; now > charge.sentAt {
-		b.flow.RecordRoundTrip(now, now-charge.sentAt)
+	if roundTrip > 0 {
+		b.flow.RecordRoundTrip(b.clock.Now, roundTrip)
 	}
-	b.flow.RecordDelivery(b.clock.Now, int64(charge.ByteCount))
+	// The messages of a TLS record are acknowledged together. If they all counted as recent, each record would permit a
+	// larger one, however long it took.
+	if horizon := b.flow.GetRoundTrip() + flowPolicy.QueueDelay; roundTrip > horizon {
+		deliveredBytes = deliveredBytes * int64(horizon) / int64(roundTrip)
+	}
+	b.flow.RecordDelivery(b.clock.Now, deliveredBytes)
 	b.CancelBytes(charge.ByteCount)
 }
 
