@@ -26,6 +26,8 @@ const (
 	maxFlushIntervalPerLink = time.Millisecond
 	// minFlushInterval is the shortest interval that is worth a timer.
 	minFlushInterval = time.Millisecond
+	// maxFlushesPerPoll spreads the writes of hundreds of trunks over several iterations.
+	maxFlushesPerPoll = 32
 	// maxHeldBytes is written at once, since a longer write saves no packet.
 	maxHeldBytes = 32 << 10
 	// minCompressedBytes is the smallest write that has enough repetition to be worth compressing.
@@ -191,9 +193,15 @@ func (m *Manager) FlushDueFrames() time.Duration {
 	}
 	remaining := p.holding[:0]
 	p.deadline = stream.Never
-	for _, q := range p.holding {
+	flushCount := 0
+	for index, q := range p.holding {
+		if flushCount == maxFlushesPerPoll {
+			remaining, p.deadline = append(remaining, p.holding[index:]...), m.clock.Now
+			break
+		}
 		if q.getFlushTime() <= m.clock.Now {
 			q.Flush()
+			flushCount++
 		}
 		q.isListed = len(q.held) > 0
 		if q.isListed {

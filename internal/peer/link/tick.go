@@ -23,7 +23,7 @@ const (
 	// tickTolerance exceeds the drift between the wall clock and the monotonic clock within a heartbeat period.
 	tickTolerance = time.Millisecond
 	// maxVisitsPerPoll sessions take about 0.1 ms if none is in the CPU's cache.
-	maxVisitsPerPoll = 192
+	maxVisitsPerPoll = 128
 )
 
 // tickStage continues one stage from tickState.itemIndex, and reports whether it has finished.

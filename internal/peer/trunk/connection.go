@@ -242,10 +242,12 @@ func (c *connection) sendFrame(frame link.Frame) {
 	c.sentAt = c.trunks.clock.GetRunningTime()
 }
 
+// checkConnections continues the current check of all connections.
 func (t *Trunks) checkConnections() {
-	now := t.clock.GetRunningTime()
+	now, end := t.clock.GetRunningTime(), min(t.owner.uncheckedCount, len(t.owner.connections))
+	t.owner.uncheckedCount = max(end-maxTrunksPerPoll, 0)
 	// close removes only its own connection, so the lower indexes stay valid.
-	for _, c := range slices.Backward(t.owner.connections) {
+	for _, c := range slices.Backward(t.owner.connections[t.owner.uncheckedCount:end]) {
 		timeout := openingTimeout
 		if c.state == connectionOpen {
 			timeout = silenceTimeout

@@ -22,8 +22,6 @@ const (
 	maxDialsPerTick = 4
 	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
 	ringWait = 300 * time.Millisecond
-	// maxPlannedRoutesPerPoll bounds one Poll. The links' tick of a cluster with more routes has several Polls.
-	maxPlannedRoutesPerPoll = 64
 )
 
 var errMovedToTrunk = errors.New("the session moves into a trunk")
@@ -212,7 +210,7 @@ func (t *Trunks) continuePlan() {
 	if len(p.unplannedRoutes) == 0 {
 		return
 	}
-	ranking, routeCount := t.rankSiblings(), min(len(p.unplannedRoutes), maxPlannedRoutesPerPoll)
+	ranking, routeCount := t.rankSiblings(), min(len(p.unplannedRoutes), maxTrunksPerPoll)
 	for _, r := range p.unplannedRoutes[:routeCount] {
 		if t.table.routesByID[r.ID] == r {
 			t.rebalanceOwner(ranking, r)

@@ -26,6 +26,8 @@ type sibling struct {
 // ownerState is what a node needs to own trunks.
 type ownerState struct {
 	connections []*connection
+	// uncheckedCount is the number of connections, from the first, that the current check has yet to visit.
+	uncheckedCount int
 	// siblings is sorted by handle.
 	siblings   []sibling
 	lastHandle wire.EndpointHandle

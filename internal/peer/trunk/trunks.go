@@ -29,6 +29,10 @@ import (
 // checkInterval spaces the timers' checks on a busy node. An idle one checks at its links' tick.
 const checkInterval = 25 * time.Millisecond
 
+// maxTrunksPerPoll bounds the part of a check or a plan that one Poll does. With more trunks than that, the links' tick
+// and the heartbeats that arrive cause enough Polls for the rest.
+const maxTrunksPerPoll = 32
+
 // Config holds the dependencies and the setting of a node's Trunks.
 type Config struct {
 	Cluster wire.Cluster
@@ -94,9 +98,13 @@ func (t *Trunks) Poll() {
 	t.dialMissingTrunks()
 	t.continuePlan()
 	if t.clock.Now < t.nextCheckAt {
+		t.checkConnections()
 		return
 	}
 	t.nextCheckAt = t.clock.Now + checkInterval
+	if t.owner.uncheckedCount == 0 {
+		t.owner.uncheckedCount = len(t.owner.connections)
+	}
 	t.checkConnections()
 	t.replaceStalledOwners()
 	t.endUnreachableTunnels()
