@@ -29,6 +29,9 @@ const maxFounderCount = 5
 // maxPolledNodeCount keeps the readiness probes of hundreds of nodes from taking the CPU time that their start needs.
 const maxPolledNodeCount = 16
 
+// maxStartingGatewayCount is the number of nodes without the broker role that start at once.
+const maxStartingGatewayCount = 48
+
 // The offsets of a node's ports.
 const (
 	clientPortOffset = iota
@@ -75,12 +78,22 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		}
 		listener.Close()
 	}
-	for _, node := range c.Nodes {
-		if err := node.Start(); err != nil {
+	// Each gateway dials every broker. If hundreds do so at once on a few CPUs, their handshakes time out, and the
+	// redials then keep the brokers from answering any.
+	batchSize := len(c.FindNodes(RoleBroker)) + maxStartingGatewayCount
+	for remaining := c.Nodes; len(remaining) > 0; batchSize = maxStartingGatewayCount {
+		batch := remaining[:min(batchSize, len(remaining))]
+		for _, node := range batch {
+			if err := node.Start(); err != nil {
+				return err
+			}
+		}
+		if err := waitUntilNodesAreReady(ctx, batch); err != nil {
 			return err
 		}
+		remaining = remaining[len(batch):]
 	}
-	return c.WaitUntilReady(ctx)
+	return nil
 }
 
 // Plan reserves the ports and builds the commands, and starts no node. The caller must call Close.
@@ -259,10 +272,12 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 }
 
 // WaitUntilReady waits until every node has answered /readyz with success.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+func (c *Cluster) WaitUntilReady(ctx context.Context) error { return waitUntilNodesAreReady(ctx, c.Nodes) }
+
+func waitUntilNodesAreReady(ctx context.Context, nodes []*Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPolledNodeCount)
-	for _, node := range c.Nodes {
+	for _, node := range nodes {
 		group.Go(func() error { return node.WaitUntilReady(ctx) })
 	}
 	return group.Wait()
