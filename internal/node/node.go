@@ -211,6 +211,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		Seeds: slices.Concat(n.config.Bootstrap, n.config.Join),
 		Clock: n.loop.GetClock(), Network: n.loop, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 		TrunkCount: trunkCount, Broker: n.config.Broker, Gateway: n.config.Gateway,
+		ExpectsSiblings:  n.config.Supervision != nil && n.config.Supervision.Table.NodeCount.Load() > 1,
 		MaxDrainDuration: n.config.computeMaxDrainDuration(), ListRetentionRules: n.agent.ListRetentionRules,
 	})
 	// A broker of that catalog exits anyway, and any other must keep its replicas.

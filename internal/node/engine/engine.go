@@ -42,10 +42,11 @@ type Config struct {
 	Network stream.Network
 	Random  *rand.Rand
 	Logger  *slog.Logger
-	// TrunkCount is trunk.Config.TrunkCount.
-	TrunkCount int
-	Broker     broker.Config
-	Gateway    gateway.Config
+	// TrunkCount and ExpectsSiblings are those of trunk.Config.
+	TrunkCount      int
+	ExpectsSiblings bool
+	Broker          broker.Config
+	Gateway         gateway.Config
 	// MaxDrainDuration is that of group.Config.
 	MaxDrainDuration time.Duration
 	// ListRetentionRules is that of gateway.Dependencies.
@@ -84,6 +85,7 @@ func New(config Config) *Engine {
 	})}
 	e.Trunks = trunk.New(trunk.Config{
 		Cluster: config.Cluster, Links: e.Links, Clock: clock, Network: config.Network, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount,
+		ExpectsSiblings: config.ExpectsSiblings,
 	})
 	if roles.Has(wire.RoleBroker) {
 		e.Broker = broker.New(broker.Dependencies{

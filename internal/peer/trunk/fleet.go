@@ -92,7 +92,7 @@ func (t *Trunks) countTrunks(withBrokers, other *machine) int {
 	f := t.planner.fleet
 	machineCount, ownerCount := len(f.machines), min(withBrokers.countOwners(), other.countOwners())
 	switch {
-	case withBrokers == other || withBrokers.countNodes()*other.countNodes() == 1:
+	case withBrokers == other, withBrokers.countNodes()*other.countNodes() == 1 && !t.config.ExpectsSiblings:
 		return 0
 	case t.config.TrunkCount != Automatic:
 		return min(t.config.TrunkCount, ownerCount)

@@ -402,3 +402,20 @@ func TestStartWithoutAFaultTakesNoTrunkOver(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstNodeOfAHostUsesTrunksBeforeItsSiblingsJoin(t *testing.T) {
+	shape := linktest.Shape{BrokerHostCount: maxDirectLinkCount + 2, NodesPerHost: 1}
+	f := linktest.Start(t, 1, shape, func(n *testNode) *Trunks {
+		trunks := New(Config{
+			Cluster: wire.Cluster{ReplicaCount: 3}, Links: n.Links, Clock: &n.Clock, Network: n.Process,
+			Random: n.Fleet.Random, Logger: n.Fleet.Logger, TrunkCount: Automatic, ExpectsSiblings: true,
+		})
+		n.AcceptPeer = trunks.Accept
+		return trunks
+	})
+	for _, n := range f.Nodes {
+		if count := n.Transport.statistics.TunnelCount; count != shape.BrokerHostCount {
+			t.Errorf("%s has %d tunnels, expected %d", n.Address, count, shape.BrokerHostCount)
+		}
+	}
+}

@@ -43,6 +43,9 @@ type Config struct {
 	Logger  *slog.Logger
 	// TrunkCount is the number of trunks between two hosts, or Automatic. With 0 this node dials none.
 	TrunkCount int
+	// ExpectsSiblings is set if this node's host runs further nodes. They can join later, and sessions that had got
+	// sockets until then would take minutes to move into trunks in a large cluster.
+	ExpectsSiblings bool
 }
 
 // Statistics are the counters of a node's Trunks.
