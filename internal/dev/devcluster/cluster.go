@@ -272,7 +272,9 @@ func (c *Cluster) buildCommand(node *Node, founders []string, options *Options) 
 }
 
 // WaitUntilReady waits until every node has answered /readyz with success.
-func (c *Cluster) WaitUntilReady(ctx context.Context) error { return waitUntilNodesAreReady(ctx, c.Nodes) }
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	return waitUntilNodesAreReady(ctx, c.Nodes)
+}
 
 func waitUntilNodesAreReady(ctx context.Context, nodes []*Node) error {
 	group, ctx := errgroup.WithContext(ctx)
