@@ -18,9 +18,10 @@ type shardReader interface {
 // feedSink is a Member as a filterfeed.Sink.
 type feedSink Member
 
+// checkCapacity leaves a blocked feed blocked, since only Member.Resume continues the subscription.
 func (k *feedSink) checkCapacity() bool {
 	(*Member)(k).setStalledBytes(k.stalledBytes)
-	k.isFeedBlocked = k.queuedBytes-k.stalledBytes >= maxQueuedBytes
+	k.isFeedBlocked = k.isFeedBlocked || k.queuedBytes-k.stalledBytes >= maxQueuedBytes
 	if k.isFeedBlocked {
 		k.coordination.handleFullQueues()
 	}

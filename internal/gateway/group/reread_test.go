@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -174,5 +175,39 @@ func TestManyBlockedTopicsOfACrowdedShardAreReadInOrder(t *testing.T) {
 	}
 	for _, topic := range topics[:blockedCount] {
 		h.checkEqual(fmt.Sprint("messages of ", topic), payloads[topic], append([]string{"first"}, backlog...))
+	}
+}
+
+// Slow calls make the member drop and reread their topics' queues. A page of a reread can then arrive while the feed is
+// blocked, and the queues are no longer quite full.
+func TestRereadDuringFullQueuesDoesNotStallTheFeed(t *testing.T) {
+	const topicsPerShard, messagesPerTopic = 4, 40
+	const expectedCount = 2 * topicsPerShard * messagesPerTopic
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			h, random := newHarness(t, 0, wire.Version6), rand.New(rand.NewPCG(seed, 0))
+			topics := append(findTopics(0, topicsPerShard), findTopics(1, topicsPerShard)...)
+			for range messagesPerTopic {
+				for _, topic := range topics {
+					h.publishTo(topic, listNumbers(1, 30_000)...)
+				}
+			}
+			w, acknowledgedCount := h.joinTopicWorker(1), 0
+			h.process.Input.BytesPerSecond = 8_000_000
+			for step := 0; step < 3000 && acknowledgedCount < expectedCount; step++ {
+				h.runFor(20 * time.Millisecond)
+				topic := topics[random.IntN(len(topics))]
+				index := slices.IndexFunc(w.received, func(m receivedMessage) bool { return string(m.Topic) == topic })
+				if index >= 0 {
+					finished := w.received[index]
+					w.received = slices.Delete(w.received, index, index+1)
+					w.finishBatch(wire.GroupAcknowledged, finished)
+					acknowledgedCount++
+				}
+			}
+			if acknowledgedCount != expectedCount {
+				t.Errorf("the deliveries end after %d messages, expected %d", acknowledgedCount, expectedCount)
+			}
+		})
 	}
 }
