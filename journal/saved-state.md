@@ -86,7 +86,41 @@ done; done
 Every run was correct. Steal was at most 0.02%, the longest host pause 8.6 ms, and the calibration loop took 32 to 51 ms.
 
 `state` has no measurable cost here, but this workload has no retained messages, sessions or groups. `all` multiplies the p99 by six or more, and stays off by default
-until it is within 10% of `off`. The host pauses come with `all`, so its writes probably cause them; that was not investigated.
+until it is within 10% of `off`.
+
+### Why `all` was slow
+
+With one node per CPU, the writer shares a CPU with an event loop. In a profile it took 7% of a node's time, 4% of it to compress, in time slices of milliseconds.
+These runs have that load for 12 s, without profile-guided optimization. The p99 is that of the worst group, and every run was correct.
+
+| Variant | p99, ms |
+|---|---|
+| `off` | 7.1, 5.9 |
+| `all` as above | 45, 36 |
+| With a reused buffer for the compression, as in the next four | 43 |
+| `O_DIRECT`; dropping the cached pages | 53, 36; 43, 63 |
+| `O_DIRECT` with a permanent second processor; with `SCHED_BATCH` | 41; 56 |
+| `O_DIRECT` with a nice value of 10 | 22 |
+| Compressing, but writing empty files | 32 |
+| `off`, on a later commit and another machine, as are the next two | 4.2, 3.3, 3.7 |
+| **Chosen:** compress only erased ranges, yield after each 512 KiB, drop the cached pages | 15, 13, 9.5 |
+| The same, with the writers on four further CPUs | 13, 11 |
+
+So garbage and the disk were wrong guesses. The three changes were not timed apart in this load. Beside a thread that only spins, yields cut the stalls above 1 ms from 2.4 to 0.2 ms per 4 MiB,
+and dropping the pages cut the writer's time from 5.9 to 3.4 ms. Further CPUs gain under a fifth, so none is reserved; the writer may already use any CPU of its host.
+`all` still has three times the p99 of `off`, and the rest is unexplained. Random payloads do not compress, so the files' size is unchanged here; others now take more space.
+
+### A large state
+
+`real-phones.toml --scale=0.01` has 33,700 connections, with sessions and wills, and 120 groups. A temporary patch also retained each trip's messages under 16 names, about 60,000 in all.
+Both modes ran at once for 14 s, each on 16 of the 32 CPUs with 6 for the servers. That is below capacity. The first two rounds were disturbed by the machine's other tenants.
+
+| `--save` | p99 of the riders, ms | p99 of the worst group, ms | Data and logs, MiB |
+|---|---|---|---|
+| `off` | 7.1, 3.4, 1.7 | 45, 48, 40 | 1 |
+| `state` | 5.5, 2.4, 2.2 | 51, 42, 38 | 159 to 161 |
+
+The medians of `state` are no higher, but the noise exceeds 10%. In the quiet round, five of the seven groups had a p99 that was 0.5 to 0.7 ms higher.
 
 ## Power cuts of real machines
 
@@ -114,6 +148,6 @@ A purge makes the brokers save at once, so these cuts probably came after that s
 
 ## Not measured
 
-The cost of a large state, and the capacity with `all`.
+The cost of a large state at capacity, and the capacity with `all`.
 
 The power cuts were those of virtual machines, whose disks drop unsynced writes but tear no block.
