@@ -38,7 +38,8 @@ The best one is about the time that a ready socket waits anyway, so the gateway 
 | Peers are read every 100 µs instead of 30 | +8, +4% | −8, +10% | No |
 | A quantum that is 50 µs longer; 25 µs shorter | +12, +13%; +1, +3% | −5, +6%; −8, +21% | No |
 
-The reads' kernel time fell from 2.4 to 1.2 µs per publish. A client that waits for each acknowledgment never lingers.
+The reads' kernel time fell from 2.4 to 1.2 µs per publish. A client that waits for each acknowledgment never lingers. With whole SDK connections
+(`--service-sdk`) at 150,000 and 210,000/s on 3 cores, the linger changed nothing; at the higher load the generator's 4 cores were full.
 
 ## Tables
 
@@ -67,10 +68,20 @@ Each 2 MiB of heap growth is a huge page, and a cold one stalls the loop for 7 m
 That is less than the ballast in the two minutes between the runtime's forced collections. A heap on small pages had a p99.9 of 20, 13 and 10 ms instead of 17, 16 and 12 at
 540,000/s on an idle VM, and a median of 4.7, 2.8 and 2.6 instead of 3.6, 2.7 and 2.2. So the huge pages stay.
 
+**Five minutes at 450,000/s** on 6 cores, with a retention of 40 s, in one run on the busy VM. The median second had a p99 of 3.1 ms, and a node made 0.5 MB/s of garbage once its window was full.
+
+| Seconds | p99, ms |
+|---|---|
+| Those of the three later rounds of collections | 7.3, 5.2, 7.9 |
+| 38 of the 300, nearly all while other programs preempted a node | 10 to 243 |
+
+In the worst two, a backlog made the logs and queues grow by 30 MB per node, and the cold huge pages for that prolonged it. **That feedback is the largest known loss in the tail.**
+
 ## What limits a fan-out
 
 40 topics published at one instant to 4,530 phones per core, on 3 cores. A write to a cold socket took 12 to 13.6 µs in the kernel, of which half is the loopback receiver.
-That alone is 54 to 62 ms, so 50 ms needs fewer phones per core, or receivers on other machines. The p99 was 118 ms before the sweep's prefetch and 114 after it, in one run each on the busy VM.
+That alone is 54 to 62 ms, so 50 ms needs fewer phones per core, or receivers on other machines. The p99 was 67 and 67 ms, against 63 and 61 for d4d5e483 with its optimization profile.
+My first runs had 114 ms, because the benchmark had put four nodes on the three cores.
 
 ## The p99 at low load
 

@@ -32,7 +32,7 @@ Steal was at most 0.9%. The host paused a server core once, for 6.4 ms, and a ge
 
 - The machine's speed varied more than the commits differ, so these runs neither show nor exclude a cost at capacity. At both high loads, d4d5e483 had
   a p99 under 5 ms in one run of three, and 9f7186df in none. On another machine, 9f7186df had it in [three longer runs of three](saved-state.md#cost-at-capacity) at 352,000.
-- At 1,500 publishes/s the median is the same, but the p99 of 9f7186df was higher in every round. The cause was not investigated.
+- At 1,500 publishes/s the median is the same, but the p99 of 9f7186df was higher in every round. [The saver's flushes](gateway-message-path.md#the-p99-at-low-load) raise it slightly.
 - Both used 16.9 µs of CPU per publish at 352,000, and 15.2 to 15.3 µs at 390,000. That is six busy cores divided by the rate: it includes spinning, and compares nothing.
 
 No capacity search was run, and no MQTT client.

@@ -40,7 +40,7 @@ against 2.2 to 2.9 before. Such a client now waits for turns, so the gateway rep
 | **That, and bulk clients are read in one iteration of four while peers have a backlog** | 877, 812, 819 | 14, 17, 16 |
 | Those, and 8,192 publishes at the usual rate too once acknowledgments are 30 ms late | 839, 807, 733 | 14, 15, 15 |
 
-The last would also throttle all publishers for one slow host, and was dropped. Reading light clients first had taken that p50 from 84 to 160 ms down to these values.
+The last would also throttle all publishers for one slow host, and was dropped. Before light clients were read first, that p50 had been 84 to 160 ms, on the busy VM.
 
 ## What remains
 
