@@ -170,9 +170,7 @@ func (o *outbox) queueDelivery(copied *delivery) {
 // dropDeliveries frees those of a subscription that is being removed.
 func (o *outbox) dropDeliveries(removed *subscription) {
 	if !readsAllShards(removed.filter) {
-		// Egress may have nothing else to offer, and the topics' turn would wait for its timeout.
-		o.resumeEgress()
-		o.endTopicTurn()
+		o.resumeOtherTopics()
 	}
 	for shard := range removed.listCursors {
 		o.releaseWithheldDeliveries(removed, shard)
@@ -180,6 +178,13 @@ func (o *outbox) dropDeliveries(removed *subscription) {
 	for removed.turn != nil && removed.turn.deliveries.Len() > 0 {
 		o.client.releaseCopy(o.backlog.popDelivery(removed.turn).reference)
 	}
+}
+
+// resumeOtherTopics follows the removal of a topic from egress. That may have nothing else to offer, and the topics'
+// turn would wait for its timeout.
+func (o *outbox) resumeOtherTopics() {
+	o.resumeEgress()
+	o.endTopicTurn()
 }
 
 // hasBacklogCapacity reports whether a wildcard may offer another frame.
@@ -200,6 +205,9 @@ func (o *outbox) offerTopicMessage(next *delivery) (isSent bool) {
 	hasTurn := b == nil || o.hasTurn(source, b.topics)
 	isSent = source.holdCount == 0 && hasTurn && o.sendDelivery(next)
 	o.isEgressBlocked = !isSent
+	if source.holdCount > 0 {
+		o.client.server.schedule(0, source.suspendHeldTopic)
+	}
 	if o.backlog.hasTurns() {
 		o.requestTurn(nil)
 		o.endTopicTurn()

@@ -116,7 +116,8 @@ func (o *outbox) listUndelivered(yield func(*origin) bool) {
 
 // hasWaitingMessages implements windowSink.
 func (o *outbox) hasWaitingMessages() bool {
-	return o.isEgressBlocked || o.backlog.hasTurns() || o.backlog.getWithheldBytes() > 0
+	b := o.backlog
+	return o.isEgressBlocked || b.hasTurns() || b.getWithheldBytes() > 0 || (b != nil && len(b.scans) > 0)
 }
 
 // sendOrQueue takes a message that cannot wait behind its cursor.

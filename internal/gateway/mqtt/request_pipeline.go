@@ -334,7 +334,7 @@ func (q *requestPipeline) activateEntry(granted *entry) {
 	}
 	q.queue.pins.pinSubscription(target)
 	switch {
-	case !readsAllShards(target.filter) && (granted.isNew || hasChangedMode):
+	case !readsAllShards(target.filter) && (granted.isNew || hasChangedMode || target.isSuspended()):
 		q.client.server.gateway.Egress.Unsubscribe(&q.client.subscriber, target.id)
 		q.set.startTopic(target, granted.head)
 	case readsAllShards(target.filter) || q.set.outbox.latest.find(target) != nil:

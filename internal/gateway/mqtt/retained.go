@@ -91,6 +91,9 @@ func (r *retainedScan) start() {
 			}
 			target.cancelRetainedScan()
 			target.holdCount--
+			if target.isSuspended() {
+				target.set.startTopic(target, wire.Position{})
+			}
 			o.latest.find(target).resume()
 			o.session.countCursorChange()
 		}

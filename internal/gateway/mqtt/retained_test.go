@@ -217,3 +217,53 @@ func TestStalledSubscribersBoundTheirPagesAndDelayNoOther(t *testing.T) {
 		checkEqual(t, "deliveries", formatPayloads(messages[fmt.Sprint("a/b/c/d/e/f/g/", index)]), fmt.Sprint(index, "*"))
 	}
 }
+
+// A replica without a majority still has the later messages of a topic whose retained message cannot be read.
+func TestUnreadRetainedMessageDelaysNoOtherTopic(t *testing.T) {
+	c := newWillCluster(t)
+	available, driver := findTopic("offers/", 0), c.connect(1, findClientID(0, "driver"))
+	driver.retain(c.topic, "state")
+	rider := c.connect(0, c.clientID, withSession(60))
+	rider.subscribe(available)
+	rider.subscribe(c.topic)
+	rider.closeSocket()
+	driver.publish(c.topic, "1", "2")
+	c.run(time.Second)
+	c.interruptWillShard(20 * time.Second)
+	c.run(5 * time.Second)
+
+	rider = c.resume(0, c.clientID, withSession(60))
+	messages := rider.recordMessages()
+	c.run(5 * time.Second)
+	driver.publish(available, "1", "2", "3")
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "available topic", formatPayloads(messages[available]), "1 2 3")
+	checkEqual(t, "unavailable topic", formatPayloads(messages[c.topic]), "")
+	c.run(15 * time.Second)
+	driver.publish(c.topic, "3")
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "topic after its outage", formatPayloads(messages[c.topic]), "state* 1 2 3")
+}
+
+// The SUBACK of the repeated topic waits for the wildcard, which waits for the unavailable shard.
+func TestRepeatedSubscribeInAnOutageDelaysNoOtherTopic(t *testing.T) {
+	c := newWillCluster(t)
+	repeated, other := findTopic("trip/", 0), findTopic("offers/", 0)
+	driver, rider := c.connect(1, findClientID(0, "driver")), c.connect(0, c.clientID, withSession(3600))
+	rider.subscribe(repeated)
+	rider.subscribe(other)
+	messages := rider.recordMessages()
+	c.interruptWillShard(20 * time.Second)
+	rider.send(&packets.Subscribe{
+		PacketID: 9, Subscriptions: []packets.SubOptions{{Topic: repeated, QoS: 1}, {Topic: "city/+", QoS: 1}},
+	})
+	c.run(20 * time.Millisecond)
+	driver.publish(repeated, "1", "2")
+	driver.publish(other, "1", "2")
+	c.run(20 * time.Millisecond)
+	checkEqual(t, "packets besides deliveries", len(rider.received), 0)
+	checkEqual(t, "other topic", formatPayloads(messages[other]), "1 2")
+	expect[*packets.Suback](rider)
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "repeated topic", formatPayloads(messages[repeated]), "1 2")
+}

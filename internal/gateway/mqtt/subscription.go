@@ -103,6 +103,23 @@ func (s *subscriptionSet) startTopic(started *subscription, head wire.Position) 
 	}
 }
 
+// suspendHeldTopic follows the refusal of a held topic's message, after which egress offers no other topic's either.
+// The hold can last as long as an outage, so the topic leaves egress, and the end of the hold starts it again.
+func (s *subscription) suspendHeldTopic() {
+	c, o := s.set.client, s.set.outbox
+	if !c.IsClosed() && !s.isRemoved && s.holdCount > 0 {
+		c.server.gateway.Egress.Unsubscribe(&c.subscriber, s.id)
+		o.resumeOtherTopics()
+		o.resumeDeliveries()
+	}
+}
+
+// isSuspended reports whether the subscription is to a topic, and has no source of messages.
+func (s *subscription) isSuspended() bool {
+	return !readsAllShards(s.filter) && s.set.outbox.latest.find(s) == nil &&
+		s.set.client.subscriber.FindSubscription(s.id) == nil
+}
+
 // openFilter applies start to the shards without a cursor.
 func (s *subscriptionSet) openFilter(opened *subscription, start wire.Start) *packet.Error {
 	if isShared(opened.filter) {
