@@ -325,3 +325,13 @@ func TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// Nine of the releases fit into the first second, and the last five are always serial.
+func TestCopiesOfAShortBacklogDirectlyFollowTheirOriginals(t *testing.T) {
+	const messageCount = 14
+	c := newCluster(t, 1, gateway.Config{})
+	stored := c.interruptQoS2Backlog(messageCount, 1, withSession(300))
+	delivered, _, _ := c.resume(1, "rider", withSession(300)).answerInRoundTrips(stored)
+	checkEqual(t, "deliveries", len(delivered), 2*messageCount)
+	checkEqual(t, "runs of equal deliveries", len(slices.Compact(delivered)), messageCount)
+}
