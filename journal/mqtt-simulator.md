@@ -74,6 +74,21 @@ nor any bug of tokens, quotas, memory, TLS or shared subscriptions. So the tests
 A first workload drew every action and most faults in each seed, and missed MQTT-8, SES-2 and VSE-4 in 600 seeds. Each seed now draws a few kinds of each, aims faults just before
 a client's action, and mixes topics with wildcards. That found SES-2 and VSE-4 within 600 seeds, and RCD-5 only later than the first, which found it at seed 185.
 
+## Delays
+
+The model first checked only that a message arrives in the end, or before a connection that has been idle for 2 s ends. Each packet of a client resumes its deliveries, so a PINGREQ hid a missing wake-up.
+The rule `delivery-delay` allows a connection without faults and without unacknowledged deliveries about 0.4 s for its next one.
+
+| Removed wake-up | Failing seeds of 150, all by this rule |
+|---|---|
+| A topic's message does not end the topics' turn | 14 |
+| The end of that turn resumes nothing | 3 |
+| A queued gap notice resumes nothing | 2 |
+| The end of a retained message's read resumes nothing | 0 |
+
+It is suspended while any shard is unavailable, and says nothing of one subscription's share. So it misses a bug that a test on real processes found: a topic that waited for its retained message
+on an unavailable shard stopped the connection's other topics (`TestUnreadRetainedMessageDelaysNoOtherTopic`).
+
 ## Coverage of `internal/gateway/mqtt`
 
 | Statements, at 07056f9b | `TestSessionsSurviveFaults`, 60 seeds | `TestMQTTSeeds`, 600 seeds |

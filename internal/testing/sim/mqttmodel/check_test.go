@@ -360,8 +360,73 @@ var retainedCases = []ruleCase{
 	}},
 }
 
+var delayCases = []ruleCase{
+	{"a delivery waits for the next request", RuleDeliveryDelay, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.openAndSubscribe(0)
+		s.publish(false, "a")
+		s.wait(choose(isWrong, 100*time.Millisecond, time.Second))
+		rider.add(Sent, Packet{Type: Pingreq})
+		rider.add(Received, Packet{Type: Pingresp})
+		rider.receiveAtQoS0("a")
+	}},
+	{"a delivery waits without a fault", RuleDeliveryDelay, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.openAndSubscribe(0)
+		s.publish(false, "a")
+		s.addFault(ScopeBrokers)
+		s.wait(choose(isWrong, time.Second, 2*time.Second))
+		rider.receiveAtQoS0("a")
+	}},
+	{"a delivery waits after a PUBACK", RuleDeliveryDelay, func(s *script, rider *scriptedClient, isWrong bool) {
+		rider.openAndSubscribe(1)
+		s.publish(false, "a", "b")
+		rider.receive(Packet{ID: 1, QoS: 1, Payload: "a"})
+		s.wait(choose(isWrong, time.Second, 0))
+		rider.add(Sent, Packet{Type: Puback, ID: 1})
+		s.wait(choose(isWrong, 0, time.Second))
+		rider.receive(Packet{ID: 2, QoS: 1, Payload: "b"})
+	}},
+}
+
+var latestOnlyCases = []ruleCase{
+	{"a message waits for its successor", RuleDeliveryDelay, func(s *script, rider *scriptedClient, isWrong bool) {
+		s.LatestOnlyRule = "ride/#"
+		rider.openAndSubscribe(0)
+		s.publish(false, "a")
+		s.wait(choose(isWrong, 0, time.Second))
+		rider.subscribe("idle", 0)
+		s.publish(false, "b")
+		rider.receiveAtQoS0("b")
+	}},
+	{"a message precedes a PUBACK", RuleOneUnacknowledged, func(s *script, rider *scriptedClient, isWrong bool) {
+		s.LatestOnlyRule = choose(isWrong, "", "ride/#")
+		rider.openAndSubscribe(1)
+		s.publish(false, "a", "b")
+		rider.receive(Packet{ID: 1, QoS: 1, Payload: "a"})
+		rider.receive(Packet{ID: 2, QoS: 1, Payload: "b"})
+	}},
+	{"a resume repeats an older message", RuleNeverOlder, func(s *script, rider *scriptedClient, isWrong bool) {
+		s.LatestOnlyRule = "ride/#"
+		rider.openAndSubscribe(0)
+		s.publish(false, "a")
+		rider.receiveAtQoS0("a")
+		s.publish(false, "b")
+		rider.receiveAtQoS0("b")
+		rider.reopen(0, true)
+		rider.receiveAtQoS0(choose(isWrong, "b", "a"))
+	}},
+	{"the newest message is repeated without DUP", RuleRepetition, func(s *script, rider *scriptedClient, isWrong bool) {
+		s.LatestOnlyRule = "ride/#"
+		rider.openAndSubscribe(1)
+		s.publish(false, "a")
+		rider.receive(Packet{ID: 1, QoS: 1, Payload: "a"})
+		rider.reopen(0, true)
+		rider.receive(Packet{ID: 1, QoS: 1, Payload: "a", Duplicate: !isWrong})
+	}},
+}
+
 func TestEachRuleRejectsOnlyTheWrongHistory(t *testing.T) {
-	tests := slices.Concat(publishCases, protocolCases, willCases, sessionCases, deliveryCases, retainedCases)
+	tests := slices.Concat(publishCases, protocolCases, willCases, sessionCases, deliveryCases, retainedCases,
+		delayCases, latestOnlyCases)
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			for _, isWrong := range []bool{false, true} {

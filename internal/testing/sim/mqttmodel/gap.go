@@ -18,8 +18,13 @@ const (
 
 // isOwed reports whether the stream's client must get the entry with the index, or a notice that it has not got yet.
 func (s *session) isOwed(flow *stream, index int) bool {
+	return s.isOwedAt(flow, index, Never)
+}
+
+// isOwedAt is isOwed without regard to the entries that were sent after the given time.
+func (s *session) isOwedAt(flow *stream, index int, at time.Duration) bool {
 	stored := flow.stored[index]
-	if s.isLatestOnly(flow) && !s.isNewest(flow, index) {
+	if s.isLatestOnly(flow) && !flow.isNewest(index, at) {
 		return false
 	}
 	if !flow.isDistinct(index) || stored.sentAt <= flow.excusedUntil {

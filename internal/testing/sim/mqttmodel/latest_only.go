@@ -1,6 +1,9 @@
 package mqttmodel
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The rules of latest-only subscriptions. RuleDelivered owes them only each topic's newest message, unless that has
 // expired, and RuleFalseGap and RuleSessionKept allow them no gap besides a loss.
@@ -25,8 +28,8 @@ func (s *session) selectsLatest(sub *subscription, name string) bool {
 }
 
 // isNewest is false if the observer of the topic may have missed a later entry.
-func (s *session) isNewest(flow *stream, index int) bool {
-	return index == len(flow.stored)-1 && !flow.HasGap
+func (t *topic) isNewest(index int, at time.Duration) bool {
+	return !t.HasGap && (index == len(t.stored)-1 || t.getSentAt(index+1) > at)
 }
 
 func (s *session) checkLatestDelivery(flow *stream, d *delivery, index int) {
@@ -44,8 +47,23 @@ func (s *session) checkLatestDelivery(flow *stream, d *delivery, index int) {
 // mayRepeatAfterSkip reports whether d may repeat previous although that has arrived. A resume starts before the oldest
 // latest-only message that the client lacked, and so repeats the later ones of a wildcard, besides others at QoS 0.
 func (s *session) mayRepeatAfterSkip(flow *stream, previous, d *delivery) bool {
-	sub := flow.subscription
-	hasLatestStream := slices.ContainsFunc(sub.streams, s.isLatestOnly)
-	isRepeatable := s.isLatestOnly(flow) || (d.QoS > 0 && d.Duplicate) || s.current.connect.HasPositions
-	return previous.connection != d.connection && sub.Text != flow.Topic && hasLatestStream && isRepeatable
+	isRepeatable := d.Duplicate || (d.QoS == 0 && (s.isLatestOnly(flow) || s.current.connect.HasPositions))
+	mayLackEarlier := func(other *stream) bool {
+		return other != flow && s.isLatestOnly(other) && s.mayLackEntry(other, previous.Time, d.Time)
+	}
+	return previous.connection != d.connection && isRepeatable &&
+		slices.ContainsFunc(flow.subscription.streams, mayLackEarlier)
+}
+
+// mayLackEntry reports whether the session may hold, at the given time, a latest-only entry from before sentBefore.
+func (s *session) mayLackEntry(flow *stream, sentBefore, at time.Duration) bool {
+	for index := range slices.Backward(flow.stored) {
+		if d := flow.deliveries[index]; d != nil && s.isSettled(d, at) {
+			return flow.HasGap
+		}
+		if flow.getSentAt(index) < sentBefore {
+			return true
+		}
+	}
+	return flow.HasGap
 }

@@ -96,7 +96,10 @@ func (s *session) checkOwedRetained(flow *stream, endIndex int, at time.Duration
 	mayBeLive := sub.RetainHandling == RetainedIfNew && sub.retainedRequestCount > 1 &&
 		flow.getStoredAt(current) > sub.requestedAt
 	hasExpiredSilently := s.isLatestOnly(flow) && flow.getSentAt(current)+s.Retention <= at
-	if mayBeLive && (flow.getSentAt(current) <= flow.noticedUntil || hasExpiredSilently) {
+	// Once the SUBSCRIBE has got a retained message, its replacements are owed only live too.
+	isReplacement := flow.retained.seenIndex != noIndex && flow.getStoredAt(current) > sub.requestedAt
+	if (mayBeLive && flow.getSentAt(current) <= flow.noticedUntil) ||
+		(hasExpiredSilently && (mayBeLive || isReplacement)) {
 		return
 	}
 	if !hasArrived && !flow.stored[current].mayBeDropped(s.current, at) && s.untoldGap == nil && !s.mayEndByGap(at) {

@@ -35,6 +35,8 @@ type session struct {
 	payloadsByID map[uint16]string
 	// unanswered has the current connection's deliveries that the client has yet to acknowledge, in order.
 	unanswered []*delivery
+	// advancedAt is the time of the last transfer that advancesDeliveries.
+	advancedAt time.Duration
 	// untoldGap describes a message that the session has skipped without a gap notice, or is nil.
 	untoldGap *Violation
 }
@@ -45,8 +47,13 @@ func (k *checker) checkSession(connections []*connection) {
 	for _, c := range connections {
 		s.beginConnection(c)
 		for _, transfer := range c.Transfers {
+			if advancesDeliveries(transfer) {
+				s.checkDeliveryDelay(transfer.Time)
+				s.advancedAt = transfer.Time
+			}
 			s.handleTransfer(transfer)
 		}
+		s.checkDeliveryDelay(c.getLeftAt())
 		s.checkClose()
 		s.checkProgress()
 		if c.isAccepted() {
