@@ -9,6 +9,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -133,16 +134,49 @@ func TestDisconnectInALongOutageCancelsTheWill(t *testing.T) {
 	c.dispatch.expectPayloads()
 }
 
+// moveNoticesToShard restarts the first gateway until its takeover notices are on shard.
+func (c *cluster) moveNoticesToShard(shard wire.ShardID) {
+	for wire.HashToShard([]byte(wire.TakeoverTopicPrefix+c.gateways[0].engine.Gateway.Self.ID.String()),
+		testShardCount) != shard {
+		c.gateways[0].Kill()
+		c.gateways[0] = c.startGateway(c.gateways[0].Address)
+		c.run(time.Second)
+	}
+}
+
+func TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway(t *testing.T) {
+	for noticeShard, isUnavailable := range map[wire.ShardID]bool{0: false, 3: true} {
+		c := newWillCluster(t)
+		c.moveNoticesToShard(noticeShard)
+		willTopic := findTopic("status/", 0)
+		c.dispatch = c.connect(1, findClientID(0, "dispatch"))
+		c.dispatch.subscribe(willTopic)
+		driver := c.connect(0, c.clientID, withSession(600), withWill(willTopic, 0))
+		driver.subscribe(findTopic("offers/", 0))
+		c.interruptWillShard(time.Minute)
+		c.run(4 * time.Second)
+		counter := makeUser("producer_id", "meter", "counter", "1")
+		driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
+		driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 2, Properties: counter})
+		driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+		c.run(time.Second)
+		_, answer := c.tryConnect(1, c.clientID, withSession(600))
+		c.run(time.Second)
+		if willCount := len(c.dispatch.received); isUnavailable {
+			knownbug.Expect(t, "TMQ-1", answer.SessionPresent || willCount > 0,
+				"Session Present is %t, and %d wills are published", answer.SessionPresent, willCount)
+		} else {
+			checkEqual(t, "Session Present", answer.SessionPresent, false)
+			checkEqual(t, "wills", willCount, 0)
+		}
+	}
+}
+
 func TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable(t *testing.T) {
 	// The owner of an idle session saves it every 15 s or more, and checks it every 3 s.
 	for outage, timeout := range map[time.Duration]time.Duration{4200 * time.Millisecond: 3 * time.Second, time.Minute: 4 * time.Second} {
 		c := newWillCluster(t)
-		for wire.HashToShard([]byte("$hivelane/takeover/"+c.gateways[0].engine.Gateway.Self.ID.String()),
-			testShardCount) != 3 {
-			c.gateways[0].Kill()
-			c.gateways[0] = c.startGateway(c.gateways[0].Address)
-			c.run(time.Second)
-		}
+		c.moveNoticesToShard(3)
 		c.interruptWillShard(outage)
 		c.run(4 * time.Second)
 		replaced := c.connect(0, c.clientID)
