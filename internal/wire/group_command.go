@@ -111,11 +111,15 @@ func (r *Reader) readCursor() ShardCursor {
 	return ShardCursor{Generation: Generation(r.ReadUint32()), Offset: r.ReadUint64()}
 }
 
+// IdleRange is a part of a shard's stream in which a topic has no message. It may be zero.
+type IdleRange struct{ Start, End ShardCursor }
+
 // BlockedTopic is a topic whose progress differs from that of its shard.
 type BlockedTopic struct {
 	Key TopicKey
 	// Cursor precedes its first unfinished message. It has none between LastEnd and the shard's cursor.
 	Cursor, LastEnd ShardCursor
+	Idle            IdleRange
 	// Failure is the history of that message's attempts, which only gateways decode. It may be empty.
 	Failure []byte
 }
@@ -126,13 +130,16 @@ type BlockedTopics []byte
 // Add appends one topic.
 func (l BlockedTopics) Add(topic *BlockedTopic) BlockedTopics {
 	buffer := appendCursor(appendCursor(AppendUint64(l, uint64(topic.Key)), topic.Cursor), topic.LastEnd)
+	buffer = appendCursor(appendCursor(buffer, topic.Idle.Start), topic.Idle.End)
 	return AppendBytes16(buffer, topic.Failure)
 }
 
 // All is an iterator over the topics. Each Failure aliases the list.
 func (l BlockedTopics) All(yield func(BlockedTopic) bool) {
 	for r := NewReader(l); r.HasMore(); {
-		topic := BlockedTopic{TopicKey(r.ReadUint64()), r.readCursor(), r.readCursor(), r.ReadBytes16()}
+		topic := BlockedTopic{
+			TopicKey(r.ReadUint64()), r.readCursor(), r.readCursor(), IdleRange{r.readCursor(), r.readCursor()}, r.ReadBytes16(),
+		}
 		if r.failed || !yield(topic) {
 			return
 		}
@@ -148,7 +155,7 @@ type ShardProgress struct {
 	// IsGapPending means that earlier progress may be lost, and that no member has acknowledged the notice.
 	IsGapPending bool
 	Topics       BlockedTopics
-	// Digests has results of AppendMessageDigest.
+	// Digests names messages by their ComputeMessageDigest. Only gateways decode it.
 	Digests []byte
 }
 

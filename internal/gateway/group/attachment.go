@@ -181,8 +181,10 @@ func (a *attachment) announceLeave() {
 	}
 	for o := range a.listShards {
 		switch {
+		case o.late != nil && a.keepsShards:
+			o.markChanged() // Only its last report has all the digests.
 		case a.keepsShards:
-		case m.state != memberClosed || len(o.strands) > 0 || o.notice != nil:
+		case m.state != memberClosed || len(o.strands) > 0 || o.notice != nil || o.late != nil:
 			o.release(0)
 		case o.front != o.settledEnd:
 			// The last heartbeat frees all shards, so an idle one needs no report unless its cursor has moved.

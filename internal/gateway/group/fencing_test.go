@@ -56,9 +56,12 @@ func TestPausedGatewayDoesNotUndoADeletion(t *testing.T) {
 }
 
 // deleteGroupOfLaterJoin follows a deletion. A join that a coordinator has confirmed only since is ordered after it,
-// and has created a new group.
+// so it must be the working member of a new group.
 func (r *joinRecorder) deleteGroupOfLaterJoin(wasConfirmed bool) {
 	if !wasConfirmed && r.result == "confirmed" && r.gateway.Groups.HasCoordinators() {
+		r.checkEqual("records of the new group", r.countGroupRecords(), 1)
+		r.checkEqual("a deletion finds the member", strings.Contains(fmt.Sprint(r.deleteGroup()), "connected members"), true)
+		r.expectBatch("")
 		r.closeMember(group.Left)
 		r.checkEqual("error", r.deleteGroup(), nil)
 	}

@@ -211,7 +211,7 @@ func (a *attachment) addShardReports(command *wire.GroupCommand, sent *sentHeart
 	sent.shards = make([]reportedShard, 0, len(a.changedShards))
 	pageBytes := 0
 	for index, o := range a.changedShards {
-		report := o.buildReport()
+		report := o.buildReport(false)
 		pageBytes += shardReportBytes + len(report.Topics) + len(report.Digests)
 		if index > 0 && pageBytes > wire.GroupPageBytes {
 			omitted := a.changedShards[index:]

@@ -52,3 +52,65 @@ func TestLateAcknowledgmentOfABatchSkipsNoOtherTopic(t *testing.T) {
 		})
 	}
 }
+
+// startCallsAndKillGateway returns a delivery of each payload, of which the coordinator knows nothing.
+func (h *harness) startCallsAndKillGateway(topic string, payloads ...string) []receivedMessage {
+	killed := h.addGateway()
+	w := killed.joinTopicWorker(1)
+	w.grantCredit(len(payloads), 1)
+	h.publishTo(topic, payloads...)
+	h.checkEqual("deliveries", len(w.received), len(payloads))
+	killed.process.Kill()
+	return w.takeBatch()
+}
+
+// The worker reports a call while its topic waits for another. The shard delivers a second topic, and then moves.
+func TestLateAcknowledgmentOutlastsAMoveAfterAnotherDelivery(t *testing.T) {
+	for name, reason := range map[string]group.CloseReason{"leave": group.Left, "reconnect": group.Moved} {
+		t.Run(name, func(t *testing.T) {
+			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+			batch := h.startCallsAndKillGateway(topics[0], "handled")
+			w := h.joinTopicWorker(1, wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)})
+			w.reportLateBatch(batch)
+			h.publishTo(topics[1], "other")
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("other#1")...)
+			h.runFor(time.Second)
+			w.closeMember(reason)
+			w = h.joinTopicWorker(1)
+			h.publishTo(topics[0], "next")
+			h.runFor(time.Second)
+			w.expectBatch("next#1")
+		})
+	}
+}
+
+// A worker that has had "a" again must also get "b" again, or the topic would end with an older message.
+func TestLateAcknowledgmentPassesNoMessageAfterARepeatedOneOfAnEarlierOwner(t *testing.T) {
+	h := newHarness(t, 0, wire.Version6)
+	batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
+	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
+	w := h.joinTopicWorker(1, call)
+	w.reportLateBatch(batch[1:])
+	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+	h.runFor(time.Second)
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("a#1 b#1")[0])
+	w.closeMember(group.Left)
+	h.joinTopicWorker(2).expectBatch("b#1")
+}
+
+// The first report names a message that the cursor has passed, so its digest stays unread.
+func TestLateAcknowledgmentAppliesAfterAnEarlierOneAndADelivery(t *testing.T) {
+	h, topic := newHarness(t, 0, wire.Version6), findTopic(0)
+	w := h.joinTopicWorker(1)
+	h.publishTo(topic, "first")
+	batch := w.takeBatch()
+	w.finishBatch(wire.GroupAcknowledged, batch...)
+	w.reportLateBatch(batch)
+	h.publishTo(topic, "second")
+	batch = w.expectBatch("second#1")
+	w.requestRetry(batch[0], time.Second)
+	w.reportLateBatch(batch)
+	h.publishTo(topic, "third")
+	h.runFor(2 * time.Second)
+	w.expectBatch("third#1")
+}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A shard starts no further topic while it has maxShardStrandCount, which bounds its report to about 800 KB, or
+	// A shard starts no further topic while it has maxShardStrandCount, which bounds its report to about 900 KB, or
 	// while its part of maxFailingStrandCount have failed. That part is minShardFailingCount at least.
 	maxShardStrandCount   = 4096
 	maxFailingStrandCount = 64 << 10
@@ -21,6 +21,8 @@ type topicState struct {
 	key wire.TopicKey
 	// The topic has no message between lastEnd and the shard's front.
 	lastEnd wire.ShardCursor
+	// idle precedes the last message for which the shard has created the topic anew (recordIdleRange).
+	idle wire.IdleRange
 	// reread is nil unless the strand is open and lacks a message before the front.
 	reread *reread
 	// gapEnd is zero unless a reread has found a gap up to there, whose notice is not acknowledged. That notice ends at
@@ -80,10 +82,10 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	a.recordAssignmentChange(o.id, wire.Position{Epoch: token.Epoch, Sequence: grant.Tenure})
 	for topic := range grant.Topics.All {
 		s := o.addStrand(topic.Key, topic.Cursor)
-		s.lastEnd, s.failure = topic.LastEnd, decodeFailure(topic.Failure)
+		s.lastEnd, s.idle, s.failure = topic.LastEnd, topic.Idle, decodeFailure(topic.Failure)
 		s.startAfterDelay()
 	}
-	o.addDigests(grant.Digests)
+	o.restoreDigests(grant.Digests)
 	if o.isGapPending {
 		o.addGap(wire.GapNoCheckpoint, o.front, o.gapReceipt)
 	}
@@ -218,7 +220,7 @@ func (o *ownedShard) findOldestCursor() wire.ShardCursor {
 
 // buildReport uses the earliest cursor that covers the acknowledgments and the failures. So a topic that only waits
 // for its turn needs no entry.
-func (o *ownedShard) buildReport() wire.ShardReport {
+func (o *ownedShard) buildReport(isReleasing bool) wire.ShardReport {
 	if o.isReleased {
 		return *o.finalReport
 	}
@@ -238,13 +240,12 @@ func (o *ownedShard) buildReport() wire.ShardReport {
 	for _, s := range o.strands {
 		if s.cursor.Compare(o.settledEnd) < 0 && s.cursor.Compare(s.lastEnd) < 0 {
 			report.Topics = report.Topics.Add(&wire.BlockedTopic{
-				Key: s.key, Cursor: s.cursor, LastEnd: selectEarlier(s.lastEnd, o.settledEnd), Failure: s.failure.encode(),
+				Key: s.key, Cursor: s.cursor, LastEnd: selectEarlier(s.lastEnd, o.settledEnd), Idle: s.idle,
+				Failure: s.failure.encode(),
 			})
 		}
 	}
-	if o.late != nil && len(o.late.repeatedKeys) == 0 {
-		report.Digests = o.late.encoded
-	}
+	report.Digests = o.encodeDigests(isReleasing || o.attachment.member.state >= memberClosed)
 	return report
 }
 
@@ -267,7 +268,7 @@ func (o *ownedShard) release(borrowerRank int) {
 		}
 	}
 	o.markChanged()
-	o.finalReport = new(o.buildReport())
+	o.finalReport = new(o.buildReport(true))
 	o.finalReport.IsReleased, o.finalReport.BorrowerRank = true, uint16(borrowerRank)
 	o.isReleased = true
 	o.stopReading()

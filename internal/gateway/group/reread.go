@@ -26,8 +26,25 @@ type rereads struct {
 	runningRereadCount int
 }
 
+// recordIdleRange precedes the update of lastEnd for a message of the feed. A shard forgets a topic whose messages have
+// all expired, as they do in a long call, and its next message then starts a new epoch. A reread from before that one
+// would get a gap for any other forgotten topic, although the feed has shown that this topic lacks nothing.
+func (o *ownedShard) recordIdleRange(s *strand, message *wire.FilterMessage) {
+	if message.Position.Sequence != 1 {
+		return
+	}
+	// A report limits lastEnd to the shard's cursor, so the next owner can receive the same message again.
+	if s.idle.End.Compare(s.lastEnd) < 0 {
+		s.idle.Start = s.lastEnd
+	}
+	s.idle.End = o.front
+}
+
 // openStream implements strandSource.
 func (o *ownedShard) openStream(s *strand, _ bool) {
+	if s.receivedEnd.Compare(s.idle.Start) >= 0 {
+		s.receivedEnd = selectLater(s.receivedEnd, selectEarlier(s.idle.End, s.lastEnd))
+	}
 	if s.receivedEnd.Compare(s.lastEnd) >= 0 {
 		o.handleQueueChange(s)
 		s.continueIfIdle()

@@ -211,3 +211,64 @@ func TestRereadDuringFullQueuesDoesNotStallTheFeed(t *testing.T) {
 		})
 	}
 }
+
+// The topic's next message waits for a call, during which the shard forgets that topic and another one.
+func TestCallThatOutlastsTheRetentionWindowGivesNoNeedlessNotice(t *testing.T) {
+	const retention = 10 * time.Second
+	for _, test := range []struct {
+		name string
+		// Each step is a publish of "next", a move of the shard, or the end of the call.
+		steps []string
+	}{
+		{"move before the publish", []string{"move", "publish", "finish"}},
+		{"move after the publish", []string{"publish", "move", "finish"}},
+		{"two moves", []string{"move", "publish", "move", "finish"}},
+		{"move after a later acknowledgment", []string{"move", "publish", "other", "move", "finish"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+			caller := h.joinTopicWorker(1)
+			caller.grantCredit(1, 1)
+			h.publishTo(topics[0], "slow")
+			running, owner := caller.takeBatch(), caller
+			h.publishTo(topics[1], "handled")
+			caller.finishBatch(wire.GroupAcknowledged, caller.expectBatch("handled#1")...)
+			h.runFor(10 * retention)
+			for _, step := range test.steps {
+				switch step {
+				case "move":
+					h.runOnGateway(func() { owner.member.Drain(nil) })
+					owner.finishBatch(wire.GroupReturned, owner.takeBatch()...)
+					owner = h.joinTopicWorker(owner.client + 1)
+				case "publish":
+					h.publishTo(topics[0], "next")
+				case "other":
+					h.publishTo(topics[1], "other")
+					owner.finishBatch(wire.GroupAcknowledged, owner.expectBatch("other#1")...)
+				case "finish":
+					caller.finishBatch(wire.GroupAcknowledged, running...)
+				}
+				h.runFor(time.Second)
+			}
+			owner.expectBatch("next#1")
+		})
+	}
+}
+
+func TestMessageThatExpiresDuringACallGetsItsNotice(t *testing.T) {
+	const retention = 10 * time.Second
+	h, topic := newHarness(t, retention, wire.Version6), findTopic(0)
+	caller := h.joinTopicWorker(1)
+	h.publishTo(topic, "slow")
+	running := caller.takeBatch()
+	h.runOnGateway(func() { caller.member.Drain(nil) })
+	owner := h.joinTopicWorker(2)
+	for _, payload := range []string{"lost", "next"} {
+		h.runFor(10 * retention)
+		h.publishTo(topic, payload)
+	}
+	caller.finishBatch(wire.GroupAcknowledged, running...)
+	h.runFor(time.Second)
+	owner.finishBatch(wire.GroupAcknowledged, owner.expectBatch("expired[0]")...)
+	owner.expectBatch("next#1")
+}

@@ -147,6 +147,7 @@ func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 	switch {
 	case s != nil:
 		o.updateReceivedEnd(s)
+		o.recordIdleRange(s, message)
 		s.lastEnd = end
 	case o.canAddStrand():
 		s = o.startStrand(key, end)
