@@ -107,11 +107,6 @@ func (c *CheckpointChange) Decode(value []byte) error {
 	return nil
 }
 
-// IsCheckpointDeletion reports whether an encoded CheckpointChange has the mode CheckpointDelete.
-func IsCheckpointDeletion(change []byte) bool {
-	return len(change) > 0 && CheckpointMode(change[0]) == CheckpointDelete
-}
-
 // CheckpointConflicts has the shards whose cursors a change has left alone. The record has none for AbsentShards.
 type CheckpointConflicts struct{ StoredShards, AbsentShards ShardList }
 

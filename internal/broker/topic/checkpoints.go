@@ -55,9 +55,8 @@ func (s *Shard) storeCursors(
 ) (status wire.Status, conflicts wire.CheckpointConflicts) {
 	// A client that has been told of no revision since the last deletion must not undo it.
 	deletionRevision, storedCount, isChanged := s.deletions.findVersion(command.Key)+1, len(stored.Cursors), false
-	compareShards := func(a, b wire.RevisedCursor) int { return cmp.Compare(a.Shard, b.Shard) }
 	for _, cursor := range change.Cursors {
-		index, found := slices.BinarySearchFunc(stored.Cursors[:storedCount], cursor, compareShards)
+		index, found := slices.BinarySearchFunc(stored.Cursors[:storedCount], cursor, compareCursorShards)
 		isCurrent := change.Generation == s.config.Generation && cursor.Revision >= deletionRevision
 		written := wire.RevisedCursor{Span: cursor.Span, Revision: s.getCheckpointRevision() + 1}
 		switch {
@@ -82,7 +81,7 @@ func (s *Shard) storeCursors(
 	if !isChanged {
 		return wire.StatusAcknowledged, conflicts
 	}
-	slices.SortFunc(stored.Cursors, compareShards)
+	slices.SortFunc(stored.Cursors, compareCursorShards)
 	stored.Name, stored.Generation = change.Name, s.config.Generation
 	write := wire.RecordCommand{
 		Operation: wire.RecordPut, Key: command.Key, Value: stored.Append(nil), Owner: command.Owner,
@@ -92,4 +91,29 @@ func (s *Shard) storeCursors(
 		return wire.StatusMemoryLimit, conflicts
 	}
 	return s.updateRecord(s.findRecord(command.Key), &write), conflicts
+}
+
+func compareCursorShards(a, b wire.RevisedCursor) int { return cmp.Compare(a.Shard, b.Shard) }
+
+// estimateCheckpointDemand is that of a put of the record with the cursors that the change adds. The change's own size
+// says nothing, since it has only some of the record's cursors.
+func (s *Shard) estimateCheckpointDemand(command *wire.RecordCommand) Demand {
+	var change wire.CheckpointChange
+	var merged wire.CheckpointRecord
+	if change.Decode(command.Value) != nil || change.Mode == wire.CheckpointDelete {
+		return Demand{Principal: decodeOwner(command.Owner)}
+	}
+	if record := s.records.byKey[string(command.Key)]; record != nil {
+		_ = merged.Decode(record.value) // changeCheckpoint refuses a change of a malformed record.
+	}
+	stored := merged.Cursors
+	for _, cursor := range change.Cursors {
+		if _, found := slices.BinarySearchFunc(stored, cursor, compareCursorShards); !found {
+			merged.Cursors = append(merged.Cursors, cursor)
+		}
+	}
+	merged.Name = change.Name
+	return s.estimateRecordDemand(&wire.RecordCommand{
+		Operation: wire.RecordPut, Key: command.Key, Owner: command.Owner, Value: merged.Append(nil),
+	})
 }

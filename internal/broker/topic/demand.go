@@ -135,6 +135,9 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if groupID, isRunning := bytes.CutPrefix(command.Key, []byte(wire.GroupRunningPrefix)); isRunning && s.records.byKey[wire.GroupLeasePrefix+string(groupID)] != nil {
 		return Demand{}
 	}
+	if command.Operation == wire.RecordChangeCheckpoint {
+		return s.estimateCheckpointDemand(command)
+	}
 	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
 	isWrite := command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
@@ -164,10 +167,7 @@ func (s *Shard) isUnappliedVersion(version wire.RecordVersion) bool {
 
 func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {
 	switch command.Operation {
-	case wire.RecordPut, wire.RecordSwap, wire.RecordChangeCheckpoint:
-		if command.Operation == wire.RecordChangeCheckpoint && wire.IsCheckpointDeletion(command.Value) {
-			return 0
-		}
+	case wire.RecordPut, wire.RecordSwap:
 		stored := s.records.byKey[string(command.Key)]
 		storedBytes := stored.getUsage().bytes
 		writtenBytes := int64(len(command.Key)+len(command.Owner)+len(command.Value)+len(command.WillTopic)) + entryOverheadBytes
