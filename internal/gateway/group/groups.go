@@ -22,6 +22,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -74,7 +75,9 @@ type Groups struct {
 	memberships map[string]*membership
 	// heartbeats is indexed by shard, and has nil where no membership needs one.
 	heartbeats [heartbeatShardCount]*heartbeat
-	timers     timer.Queue[func()]
+	// timers has nil for each of immediateTasks.
+	timers         timer.Queue[func()]
+	immediateTasks fifo.Queue[func()]
 	// heartbeatPacer has the large heartbeats (heartbeat_pacing.go), which must not wait behind creations in pacer.
 	pacer, heartbeatPacer pacer
 	statistics            Statistics
@@ -114,6 +117,9 @@ func (t *Groups) Poll() time.Duration {
 		if !isDue {
 			break
 		}
+		if task == nil {
+			task = t.immediateTasks.Pop()
+		}
 		task()
 	}
 	for t.heartbeatPacer.getDeadline(t.getTime()) <= t.getTime() {
@@ -133,8 +139,16 @@ func (t *Groups) HasCoordinators() bool {
 
 func (t *Groups) getTime() time.Duration { return t.config.Clock.Now }
 
-// schedule runs task after delay, and never inside the call of another tier.
-func (t *Groups) schedule(delay time.Duration, task func()) { t.timers.Add(t.getTime()+delay, task) }
+// schedule runs task after delay, and never inside the call of another tier. Tasks without a delay run in the order of
+// their calls, which timers with one deadline would not. So the rejection of a heartbeat that follows its member's
+// leave, for example, cannot overtake the answer to that leave.
+func (t *Groups) schedule(delay time.Duration, task func()) {
+	if delay == 0 {
+		t.immediateTasks.Push(task)
+		task = nil
+	}
+	t.timers.Add(t.getTime()+delay, task)
+}
 
 // scheduleAligned runs task at the next multiple of interval. Periodic tasks thereby share one wake-up, and their
 // proposals one packet per broker.

@@ -321,7 +321,7 @@ func (o *ownedShard) waitBeforeStart(s *strand, start func()) {
 	}
 }
 
-// runDueStarts keeps the order of a grant's topics, which timers with one deadline would not.
+// runDueStarts makes one task of a grant's topics, which can far exceed tasksPerPoll.
 func (a *attachment) runDueStarts() {
 	starts := a.dueStarts
 	a.dueStarts = nil
