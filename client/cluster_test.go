@@ -400,10 +400,11 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 		defer named.Close()
 		return named.SaveCheckpointAt(ctx, cursor)
 	}
-	for index := 0; index <= 4096 && err == nil; index++ {
-		err = saveAs(ann, strconv.Itoa(index))
+	// The first is same-name.
+	for number := 2; number <= 4096; number++ {
+		check(t, saveAs(ann, strconv.Itoa(number)))
 	}
-	if !errors.Is(err, client.ErrSubjectQuota) {
+	if err := saveAs(ann, "4097"); !errors.Is(err, client.ErrSubjectQuota) {
 		t.Errorf("save of 4,097 checkpoints: error = %v, expected ErrSubjectQuota", err)
 	}
 	check(t, saveAs(bob, "another"))

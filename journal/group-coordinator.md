@@ -41,7 +41,21 @@ The broker reads a range of up to 32 KiB directly. For a longer one it follows t
 65,536 topics; in a larger shard it reads the stream. A member has 16 pages in flight, and its topics take turns.
 
 A shard remembers only one offset per filter for the topics that it has forgotten. So a delivery without success moves its topic's cursor to the start of the message.
-A notice can still be needless after a call that outlasts the retention window, if the topic's next message was not delivered during it.
+A call that outlasted the retention window still gave a needless notice, if the topic's next message was not delivered during it. The shard has then forgotten the topic, so that message has the
+sequence 1. A blocked topic's progress has the range before its last such message, and a reread skips it. One range suffices, since everything before it has expired.
+Recording the range wherever a queue is discarded was rejected: after a failure, the cursor precedes a message that is in no queue.
+
+## Late acknowledgments of a shard that moves again
+
+A digest does not tell its topic. Once a topic has had a message that no digest names, its later ones must be repeated too, or it would end with an older message.
+
+| Option | Result |
+|---|---|
+| Drop the digests from the report after any delivery (built first) | A second move repeated their messages. Within one owner, a stale digest also made it ignore later reports for the delivered topics |
+| Store the delivered topics with the digests | Every later report was useless for those topics |
+| Number the reports, and store for each topic the count at its last delivery (chosen) | A delivery overrides only the earlier reports |
+
+Most digests name messages that the cursor has passed, and stay for 15 s. So only an owner's last report lists the topics; by calculation, 100,000 busy topics would otherwise add 5 MB/s of heartbeats.
 
 ## Measurements
 

@@ -18,7 +18,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
 | Filters | Five gap notices in 9.4 million deliveries named messages that a group or a session had received. By reading, a scan reports a purge only for a removed match after its cursor, so that cursor was behind: a resume from an older save, or [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md). Not reproduced |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
-| Groups | A shard's late acknowledgments are dropped if it moves again after one other delivery, and their unread messages are then repeated. In the simulator that took a gateway's stop and a deploy at once. Storing the repeated topics with the digests made every later report useless |
 
 ## Traced without a find
 

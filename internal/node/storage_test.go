@@ -14,6 +14,7 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
@@ -26,10 +27,14 @@ type securedCluster struct {
 	credentials string
 }
 
+const securedShardCount = 16
+
 func startSecuredCluster(t *testing.T) *securedCluster {
 	credentials := t.TempDir()
 	requireSuccess(t, auth.Generate(credentials, nil))
-	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Shards: 16, BrokerMemoryBytes: 32 << 20, Credentials: credentials})
+	cluster := devclustertest.Start(t, devcluster.Options{
+		Brokers: 3, Gateways: 1, Shards: securedShardCount, BrokerMemoryBytes: 32 << 20, Credentials: credentials,
+	})
 	return &securedCluster{t: t, gateway: cluster.FindNodes(devcluster.RoleEgress)[0], credentials: credentials}
 }
 
@@ -126,6 +131,8 @@ func TestRunawaySubjectIsRefusedNamedAndPurged(t *testing.T) {
 func TestCheckpointIsDeletedByTheSDKAndTheCommandLine(t *testing.T) {
 	c, ctx := startSecuredCluster(t), newTestContext(t)
 	conn := c.connect("dispatch")
+	// A save also pins the filter on each shard, 250 ms later. Other readers share those pins, so they stay.
+	const pinBytes = securedShardCount * topic.PinBytes
 	for _, deleteCheckpoint := range []func(){
 		func() { requireSuccess(t, conn.DeleteCheckpoint(ctx, "trip/#", "workers")) },
 		func() {
@@ -142,8 +149,8 @@ func TestCheckpointIsDeletedByTheSDKAndTheCommandLine(t *testing.T) {
 			break
 		}
 		requireSuccess(t, subscription.SaveCheckpoint(ctx))
-		waitUntil(t, "the checkpoint is stored", func() bool { return c.readUsage().Total.RecordBytes > 0 })
+		waitUntil(t, "the checkpoint is stored", func() bool { return c.readUsage().Total.RecordBytes > pinBytes })
 		deleteCheckpoint()
-		waitUntil(t, "no checkpoint remains", func() bool { return c.readUsage().Total.RecordBytes == 0 })
+		waitUntil(t, "only the pins remain", func() bool { return c.readUsage().Total.RecordBytes == pinBytes })
 	}
 }
