@@ -234,7 +234,7 @@ func (b *Broker) scanWithLimiter(
 	state *topic.Shard, cursor wire.ShardCursor, request *scanRequest, limiter *ageLimiter, overdue overdueRanges,
 ) wire.ScanResult {
 	selector, expiry := makeSelector(request), wire.GapNone
-	latest := b.makeLatestSelection(request)
+	latest := b.makeLatestSelection(request, cursor.Generation)
 	mayHaveExpired := cursor.Offset < state.GetStartOffset() && !latest.coversFilter
 	if mayHaveExpired && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
 		var check wire.RemovalCheck

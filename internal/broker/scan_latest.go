@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -11,17 +13,23 @@ type latestSelection struct {
 	filters filter.List
 	// coversFilter means that every topic of the scan is selected, so no removal needs to be looked for.
 	coversFilter bool
-	// current is the state of the shard's current generation, or nil. The scan may be of an archive.
-	current *topic.Shard
+	// later has the states of the generations after the scanned one, which may be an archive.
+	later []*topic.Shard
 }
 
-func (b *Broker) makeLatestSelection(request *scanRequest) latestSelection {
+func (b *Broker) makeLatestSelection(request *scanRequest, scanned wire.Generation) latestSelection {
 	selection := latestSelection{filters: request.latestOnly, coversFilter: request.latestOnly.Matches(request.Filter)}
 	if len(selection.filters) == 0 {
 		return selection
 	}
-	if s := b.shards[request.Shard]; s != nil && s.group.HasState() {
-		selection.current = &s.state
+	for _, archived := range b.listLaterArchives(request.Shard, scanned) {
+		// Any other archive may lack its newest messages.
+		if archived.state.IsStopped() {
+			selection.later = append(selection.later, &archived.state)
+		}
+	}
+	if s := b.shards[request.Shard]; s != nil && s.group.HasState() && s.generation > scanned {
+		selection.later = append(selection.later, &s.state)
 	}
 	return selection
 }
@@ -37,9 +45,8 @@ func (l *latestSelection) omitsMessage(scanned *topic.Shard, message *topic.Mess
 	if !l.filters.Matches(message.Topic) {
 		return false
 	}
-	hasLaterGeneration := l.current != nil && l.current != scanned
 	return message.Removal != wire.GapNone || hasSuccessor(scanned, message) ||
-		(hasLaterGeneration && hasSuccessor(l.current, message))
+		slices.ContainsFunc(l.later, func(state *topic.Shard) bool { return hasSuccessor(state, message) })
 }
 
 func hasSuccessor(state *topic.Shard, message *topic.Message) bool {

@@ -6,13 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/retention"
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // scanLatest reads a shard from its start as a gateway does. It returns the messages as TOPIC:SEQUENCE.
-func (s purgedShard) scanLatest(t *testing.T, pattern, selected string) (messages []string, gapCount, resultCount int) {
+func (s purgedShard) scanLatest(
+	t *testing.T, pattern, selected string, later ...*archive,
+) (messages []string, gapCount, resultCount int) {
 	b := &Broker{cluster: wire.Cluster{ShardCount: 1}, shards: make([]*shard, 1)}
+	b.archives = [][]*archive{later}
 	request := scanRequest{latestOnly: filter.List{[]byte(selected)}}
 	request.Filter, request.Cursor = []byte(pattern), wire.ShardCursor{Generation: 1}
 	for ; request.Cursor.Offset < s.GetEndOffset(); resultCount++ {
@@ -72,8 +77,8 @@ func TestLatestScanReportsRemovalsOnlyOfOtherTopics(t *testing.T) {
 		"expiry":                   func(s purgedShard) { s.advanceTime(70 * time.Second) },
 	} {
 		state := newPurgedShard()
-		for _, topic := range []string{"trip/1/location", "trip/2/location", "trip/2/event", "trip/1/location"} {
-			state.publish(topic, 10)
+		for _, name := range []string{"trip/1/location", "trip/2/location", "trip/2/event", "trip/1/location"} {
+			state.publish(name, 10)
 		}
 		remove(state)
 		for pattern, expectedGapCount := range map[string]int{"trip/+/location": 0, "trip/1/#": 0, "trip/2/#": 1} {
@@ -83,5 +88,20 @@ func TestLatestScanReportsRemovalsOnlyOfOtherTopics(t *testing.T) {
 					name, pattern, messages, gapCount, expectedGapCount)
 			}
 		}
+	}
+}
+
+func TestLatestScanOmitsAMessageWithASuccessorInALaterArchive(t *testing.T) {
+	later := &archive{shard: &shard{generation: 2}}
+	later.state = *topic.New(topic.Config{Generation: 2, Retention: time.Minute, Pool: retention.NewPool(false)})
+	later.state.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+	purgedShard{&later.state}.publish("trip/1/location", 10)
+	later.state.Apply(0, []byte{byte(wire.CommandStop)})
+	first := newPurgedShard()
+	first.publish("trip/1/location", 10)
+	first.publish("trip/2/location", 10)
+	messages, _, _ := first.scanLatest(t, "trip/#", "trip/#", later)
+	if expected := []string{"trip/2/location:1"}; !slices.Equal(messages, expected) {
+		t.Errorf("the scan of the first generation has %v, expected %v", messages, expected)
 	}
 }
