@@ -107,6 +107,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [mqtt-stock-clients](mqtt-stock-clients.md) | What a stock MQTT client does after a close | |
 | [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
+| [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
 
 ## Operation
