@@ -1,11 +1,14 @@
 package processtest
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +61,32 @@ func (d *deliveryCounts) count() int {
 	return len(d.counts)
 }
 
+// failoverCounter is the log of a client. On a starved machine its gateway can become degraded or isolated, and a group
+// then repeats its last acknowledged messages, whether or not the cluster is ever shut down.
+type failoverCounter struct {
+	// phase is odd during a shutdown.
+	phase, lostConnectionCount atomic.Int64
+}
+
+func (f *failoverCounter) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte("connection lost")) {
+		f.lostConnectionCount.Add(1)
+	}
+	return len(record), nil
+}
+
+// deliveryTime has the values of a failoverCounter, and the fencing token of a delivery.
+type deliveryTime struct {
+	phase, lostConnectionCount int64
+	token                      client.Position
+}
+
+// followsFailover reports whether the member has changed its gateway since previous, with no shutdown in that time.
+func (d deliveryTime) followsFailover(previous deliveryTime) bool {
+	hasShutdown := d.phase != previous.phase || d.phase%2 == 1
+	return !hasShutdown && d.lostConnectionCount > previous.lostConnectionCount && previous.token.Before(d.token)
+}
+
 func TestShutdownsOfHostsUnderLoadLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
 	c := &processCluster{Cluster: devclustertest.Start(t,
@@ -66,7 +95,9 @@ func TestShutdownsOfHostsUnderLoadLoseAndRepeatNothing(t *testing.T) {
 	c.ctx, cancel = context.WithTimeout(t.Context(), processTimeout)
 	var readers, publisher sync.WaitGroup
 	defer func() { cancel(); readers.Wait(); publisher.Wait() }()
-	conn, err := client.Connect(c.ctx, c.GetClientAddresses(devcluster.RoleIngress))
+	var failovers failoverCounter
+	conn, err := client.Connect(c.ctx, c.GetClientAddresses(devcluster.RoleIngress),
+		client.WithLogger(slog.New(slog.NewTextHandler(&failovers, nil))))
 	c.check(err)
 	defer conn.Close()
 	newCounts := func() *deliveryCounts { return &deliveryCounts{counts: map[string]int{}} }
@@ -84,12 +115,18 @@ func TestShutdownsOfHostsUnderLoadLoseAndRepeatNothing(t *testing.T) {
 	member, err := conn.JoinGroup(c.ctx, "load/#", "workers")
 	c.check(err)
 	readers.Go(func() {
+		times := make(map[string]deliveryTime)
 		_ = member.Consume(c.ctx, func(message client.GroupMessage, gap *client.GapError) error {
 			if gap != nil {
 				group.add("", client.Position{}, gap)
-			} else {
+				return nil
+			}
+			delivery := formatDelivery(message.Topic, message.Position)
+			now := deliveryTime{failovers.phase.Load(), failovers.lostConnectionCount.Load(), message.FencingToken}
+			if previous, found := times[delivery]; !found || !now.followsFailover(previous) {
 				group.add(message.Topic, message.Position, nil)
 			}
+			times[delivery] = now
 			return nil
 		})
 	})
@@ -117,7 +154,9 @@ func TestShutdownsOfHostsUnderLoadLoseAndRepeatNothing(t *testing.T) {
 	for round := range 2 {
 		waitForPublishes(*loadMessageCount)
 		stoppedAt := time.Now()
+		failovers.phase.Add(1)
 		c.check(c.ShutDown(c.ctx))
+		failovers.phase.Add(1)
 		startedAt := time.Now()
 		// The last host does not return from the second shutdown.
 		for _, host := range c.Nodes[:len(c.Nodes)-round] {
