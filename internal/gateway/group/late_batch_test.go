@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -113,4 +114,18 @@ func TestLateAcknowledgmentAppliesAfterAnEarlierOneAndADelivery(t *testing.T) {
 	h.publishTo(topic, "third")
 	h.runFor(2 * time.Second)
 	w.expectBatch("third#1")
+}
+
+func TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice(t *testing.T) {
+	const retention = 10 * time.Second
+	h := newHarness(t, retention, wire.Version6)
+	batch := h.startCallsAndKillGateway(findTopic(0), "handled")
+	h.runFor(2 * retention)
+	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
+	w := h.joinTopicWorker(1, call)
+	w.reportLateBatch(batch)
+	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+	h.runFor(time.Second)
+	deliveries := fmt.Sprint(w.takeBatch())
+	knownbug.Expect(t, "RTY-3", deliveries == "[expired[0]]", "the deliveries are %s", deliveries)
 }
