@@ -107,7 +107,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FOP-3](bugs/bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |
 | [FOP-4](bugs/bug-FOP-4-lag-ratio-ignores-a-short-rule.md) | fixed | A consumer's share of the window ignored its messages under a shorter rule | `TestWindowRatioIsThatOfTheMessageClosestToItsExpiry` |
 | [FSD-1](bugs/bug-FSD-1-first-cursor-of-a-checkpoint.md) | fixed | The first cursor of a checkpoint subscription was empty | `TestFirstCursorOfACheckpointIsItsStart` |
-| [FSD-2](bugs/bug-FSD-2-discarded-tab-loses-its-route.md) | fixed | The rider page lost the locations of a discarded tab | `TestDiscardedTabKeepsItsRoute` |
+| [FSD-2](bugs/bug-FSD-2-discarded-tab-loses-its-route.md) | fixed | The rider page lost the locations of a discarded tab | `TestPageSurvivesRefusalsReloadsAndGaps` |
 | [FSD-3](bugs/bug-FSD-3-early-revocation-skips-the-wait.md) | fixed | A join during a takeover skips the wait for a running call | `TestTakeoverThatEndsEarlyLeavesItsWaitToTheNextHolder` |
 | [FSD-4](bugs/bug-FSD-4-running-notice-is-not-announced.md) | fixed | The shards of a running gap notice move without waiting for it | `TestCallWithAGapNoticeAnnouncesItsShards`, `TestMovedWorkerKeepsTheShardsOfItsGapNotice` |
 | [FSD-5](bugs/bug-FSD-5-replacement-in-a-full-group.md) | fixed | A group of 512 refused the replacement of a member that had left | `TestFullGroupAdmitsOnlyTheReplacementOfAMember` |
@@ -229,7 +229,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [KIT-6](bugs/bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
 | [KIT-7](bugs/bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
-| [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestPythonWorkerIsInTheSameGroup` |
+| [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestDriverSurvivesInvalidMessages` |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | open | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |

@@ -1,7 +1,7 @@
 # FSD-2: the rider page lost the locations of a discarded tab
 
 - **State:** fixed
-- **Test:** `TestDiscardedTabKeepsItsRoute` in `examples/rider`
+- **Test:** `TestPageSurvivesRefusalsReloadsAndGaps` in `examples`, for the page's list of events, which has replaced its route
 - **Change:** The rider example saves its position together with its route.
 
 Found by an independent model tester in Chromium. After a hidden tab's process was killed, 79 locations were neither on the route nor counted as missed.
