@@ -130,19 +130,19 @@ A stress test with its own MQTT client ran both builds side by side on a quiet 3
 The second row **misses** the aim of 0.5 s. Those services share one Go runtime with the 9,000 phones, in which a plain TCP dial took up to 0.7 s. I think that explains the rest, since the
 separate process needs no more than 0.4 s, but did not show it. The benchmark cannot show the fault: its services have dialed before its phones do.
 
-**The order of the backlog does not shorten a storm.** I expected it to, since half of the handshakes had timed out. The new build was 2 to 19% slower in each pair.
+**The order of the backlog does not shorten a storm.** I expected it to, since half of the handshakes had timed out. With 12,000 phones, the new build was 4 to 16% slower in each pair. It stays for the phones that arrive during a backlog, which no longer wait behind it.
 
 ## The cost of a connect
 
 A reconnect, with the close before it, takes a gateway 0.59 ms with X25519 and 0.63 ms with X25519MLKEM768, without a profile-guided build. That is 1,700 and 1,600 per second, and the aim of 2,000 is **missed**
-narrowly. An earlier figure of 1,100/s was from cores that the clients shared.
+narrowly. The release d4d5e483 is as fast in this test, so an earlier figure of 1,100/s was that of a busier machine.
 
 | Part | Share with X25519MLKEM768 |
 |---|---|
 | Key exchange | 26% |
 | The token: its signature, and its JSON | 12%, 4% |
 | The certificate's signature | 6% |
-| System calls, half of them writes to brokers | 20% |
+| System calls, half of them the loop's writes | 20% |
 | Allocation and marking | 13% |
 
 | Option | Verdict |
