@@ -48,6 +48,9 @@ A host whose output to its peers was delayed by 380 or 1,100 ms failed `/acceptz
 
 - **False detections at full load.** With 3,400 real phones and two balancers on those two CPUs, one run of 40 s had none. In another, which ended in its setup, one balancer marked a host down
   that had no connections yet. Each false detection is a reconnect storm, so this needs an idle machine.
+  Two attempts with 135,000 phones and 16 balancers on a 32-core VM both ended in their setup, which is itself a storm. In the first, each balancer had four threads on four shared CPUs, and there were 10 false detections
+  with checks of up to 249 ms. In the second, each had one thread on half a CPU, and there were 2, on a VM whose hypervisor paused it for up to 98 ms in the next run; the setup failed because a CONNACK took over 5 s.
+  Whether the balancers or the hosts were late was not separated. So the aim of no false detection at full load is **not shown**, and a storm may cause them.
 - **Large hosts.** 50 phones reconnect at once here. The pause of thousands is bound by [handshakes](handshakes.md), which the balancer does not shorten.
 - **A delayed host** ([K43](bugs/bug-K43-phone-on-a-delayed-gateway.md)). The kernel had no netem.
 - **Repeated crashes of the admin process.** The checks wait in its port's backlog, and one SIGKILL closed no connection in three runs. A second restart waits 1 s, which should close them all.

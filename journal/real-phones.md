@@ -81,6 +81,9 @@ Each row below is one run of 10 to 24 s on a quiet 32-core VM. The p99 is in ms.
 | | 0.05 | 9 + 11, on three hosts | 12 | 5.4 | 75 |
 | With all, and a second generator process for the services | 0.03 | 9 + 11 | 3.0 | 2.5 | 28 |
 | | 0.04 | 9 + 11 | 2.2 | 2.9 | 53 |
+| | 0.075 | 6 + 15, on a VM that paused for up to 63 ms | 277 | 1,070 | 1,141 |
+
+On that last VM, three runs at 0.035 had a worst small topic of 201, 19 and 4.9 ms, with pauses of the host of 98, 65 and 0 ms. Only the third passed.
 
 So the layout and the generator changed with the code, and the table does not separate them. The benchmark's own choice of layout gives brokers too few cores, since it does not count their sessions.
 
