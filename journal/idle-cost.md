@@ -83,4 +83,5 @@ The load was `verify --server` at 2,000 publishes/s, without will clients, and w
 An idle host under a packet limit recovered from short pauses and from one of 2 s, and a cluster from 3 s at a quarter of its packet rate; one run each.
 Every simulator scenario ran for about 100 seeds before these changes and 80 after them, with other changes in between. Five scenarios failed in some seed before, and eight after.
 Of the four new ones, `TestHostRestartsOnANetworkThatWasAlwaysDistant` fails 2 of 200 seeds before and 3 after. `TestThreeRandomBottlenecksInARow` (2.3 s, twice) and `TestFairlySharedCapOnOneBroker` (2.05 s, once) were not compared further.
-`TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired` fails 12 of 200 seeds. It began to fail between the changes here, in a commit that is not yet identified.
+`TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired` failed 12 of 200 seeds, and none without the stagger of the time marks. That looked like a silent loss, but in all 12 the reader had
+received both messages: it reads in the order of expiry, so the last shard could come before its pause. The test now publishes there after the stagger's range, and checks every message.

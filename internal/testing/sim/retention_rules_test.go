@@ -127,6 +127,8 @@ func TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired(t *testing.T)
 				lastTopic = topic
 			}
 		}
+		// A reader takes messages in the order of their expiry, which the shards stagger by up to 1% of the retention.
+		s.runFor(s.config.Retention / 100)
 		publishTo(lastTopic, 1)
 		read := reader.readHistory("city/+/location", time.Minute)
 		s.runUntil(time.Second, func() bool { return len(read.delivered) > 0 })
@@ -136,6 +138,14 @@ func TestSlowReaderFromTheEarliestMessageLearnsWhatARuleHasExpired(t *testing.T)
 		s.runFor(7 * time.Second)
 		reader.sockets.addReadPause(-1)
 		s.runFor(3 * time.Second)
+		for key := range r.published {
+			switch isDelivered := read.delivered[key]; {
+			case isDelivered && key.topic == lastTopic:
+				s.abortf("the reader got %+v, expected no scan of the last shard before the pause ends", key)
+			case !isDelivered && !read.gapShards[wire.HashToShard([]byte(key.topic), 64)]:
+				s.abortf("the reader got neither %+v nor a gap notice for its shard", key)
+			}
+		}
 		if !read.gapShards[63] {
 			s.abortf("the reader got no gap notice for the message that was published and expired during its pause")
 		}
