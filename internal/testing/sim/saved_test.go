@@ -34,6 +34,8 @@ func configureSaves(mode broker.SaveMode) func(*Config) {
 // propose sends a command to the leader of shard 0, and lets it commit.
 func (s *Simulation) propose(command []byte) {
 	gateway, leaderID := s.getGateway(0), s.findLeader(0).info.ID
+	// After a start, another gateway may have served a publish before this one has its link.
+	s.runUntil(time.Second, func() bool { return gateway.engine.Links.GetPeer(leaderID) != nil })
 	proposal := &wire.Propose{Generation: s.catalog.state.Shards[0].Generation, Command: command}
 	gateway.process.Call(func() { gateway.engine.Links.GetPeer(leaderID).Send(proposal) })
 	s.runFor(100 * time.Millisecond)
