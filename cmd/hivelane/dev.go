@@ -173,10 +173,11 @@ func checkDevDirectory(directory string, explicit wire.Cluster) error {
 
 func printDevCluster(output io.Writer, cluster *devcluster.Cluster, credentialDirectory string) {
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "NODE\tMACHINE\tPID\tCLIENT\tMQTT\tADMIN")
+	fmt.Fprintln(table, "NODE\tMACHINE\tPID\tCLIENT\tMQTT\tWEBSOCKET\tADMIN")
 	for _, node := range cluster.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\n", node.Name, node.Machine, node.GetPID(),
-			cmp.Or(node.ClientAddress, "-"), cmp.Or(node.MQTTAddress, "-"), node.AdminAddress)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", node.Name, node.Machine, node.GetPID(),
+			cmp.Or(node.ClientAddress, "-"), cmp.Or(node.MQTTAddress, "-"), cmp.Or(node.WebSocketURL, "-"),
+			node.AdminAddress)
 	}
 	table.Flush()
 
