@@ -179,6 +179,18 @@ var publishCases = []ruleCase{
 	}},
 }
 
+// writeSupersededCounter publishes "a" with a counter, and "b" on the next connection. The first one then gets 0x83.
+func writeSupersededCounter(s *script, rider *scriptedClient, hasSecondCounter bool, storedPayloads ...string) {
+	rider.open(false)
+	rider.sendPublish(Packet{ID: 1, QoS: 1, Payload: "a", HasCounter: true})
+	first := *rider
+	rider.reopen(time.Second, true)
+	rider.sendPublish(Packet{ID: 2, QoS: 1, Payload: "b", HasCounter: hasSecondCounter})
+	s.store(storedPayloads...)
+	rider.add(Received, Packet{Type: Puback, ID: 2})
+	first.add(Discarded, Packet{Type: Disconnect, Reason: reasonCounterTooLow})
+}
+
 var protocolCases = []ruleCase{
 	{"a PUBACK overtakes another", RuleAnswer, func(s *script, _ *scriptedClient, isWrong bool) {
 		s.driver.sendPublish(Packet{ID: 1, QoS: 1, Payload: "a"})
@@ -194,6 +206,12 @@ var protocolCases = []ruleCase{
 			s.driver.add(Received, Packet{Type: Disconnect, Reason: 0x88})
 		}
 		s.driver.ClosedByServerAt = s.now
+	}},
+	{"the highest counter is too low", RuleRefusal, func(s *script, rider *scriptedClient, isWrong bool) {
+		writeSupersededCounter(s, rider, !isWrong, "b")
+	}},
+	{"a stored counter is too low", RuleRefusal, func(s *script, rider *scriptedClient, isWrong bool) {
+		writeSupersededCounter(s, rider, true, choose(isWrong, []string{"b"}, []string{"a", "b"})...)
 	}},
 	{"the Receive Maximum is exceeded", RuleFlowControl, func(s *script, rider *scriptedClient, isWrong bool) {
 		rider.connect.ReceiveMaximum = choose[uint16](isWrong, 2, 1)

@@ -38,6 +38,7 @@ func (t Type) String() string { return typeNames[t] }
 const (
 	ReasonDisconnectWithWill = 0x04
 	reasonFirstFailure       = 0x80
+	reasonCounterTooLow      = 0x83
 	reasonSessionTakenOver   = 0x8e
 )
 

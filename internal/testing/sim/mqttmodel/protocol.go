@@ -1,6 +1,9 @@
 package mqttmodel
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // The rules that concern a single connection.
 const (
@@ -48,6 +51,11 @@ func (k *checker) checkAnswers(c *connection) {
 		}
 		previous = transfer.Type
 		isPermitted := transfer.Reason == reasonSessionTakenOver || transfer.Type == Pubcomp || transfer.Type == Pubrel
+		if transfer.Type == Disconnect && transfer.Reason == reasonCounterTooLow {
+			isPermitted = slices.ContainsFunc(unanswered, func(request Transfer) bool {
+				return k.isCounterSuperseded(c, request.Packet, transfer.Time)
+			})
+		}
 		if transfer.Reason >= reasonFirstFailure && !isPermitted && !k.hasLoss(0, transfer.Time) {
 			k.report(RuleRefusal, c, transfer.Time, "got %v", transfer.Packet)
 		}
@@ -71,6 +79,18 @@ func (k *checker) checkAnswers(c *connection) {
 			k.report(RuleAnswer, c, request.Time, "%v has no answer", request.Packet)
 		}
 	}
+}
+
+// isCounterSuperseded reports whether request is a publish of c that was never stored, because a later connection may
+// have stored a higher counter on its topic by the given time. A paused gateway can propose it that late.
+func (k *checker) isCounterSuperseded(c *connection, request *Packet, at time.Duration) bool {
+	if sent := k.findMessage(request); !request.HasCounter || (sent != nil && len(sent.indexes) > 0) {
+		return false
+	}
+	return slices.ContainsFunc(k.findTopic(request.Topic).stored, func(stored *message) bool {
+		isFromLaterConnection := stored != nil && stored.sender.client == c.client && stored.sender != c
+		return isFromLaterConnection && stored.HasCounter && stored.Serial > request.Serial && stored.sentAt < at
+	})
 }
 
 func (k *checker) checkFlowControl(c *connection) {
