@@ -83,6 +83,9 @@ In the worst two, a backlog made the logs and queues grow by 30 MB per node, and
 That alone is 54 to 62 ms, so 50 ms needs fewer phones per core, or receivers on other machines. The p99 was 67 and 67 ms, against 63 and 61 for d4d5e483 with its optimization profile.
 My first runs had 114 ms, because the benchmark had put four nodes on the three cores.
 
+On an idle VM it was 79, 77 and 87 ms against 76, 78 and 78, so the sweep's prefetch shows nothing end to end. One topic with 200,000 subscribers took 197 and 199 ms on 20 cores against
+192 and 199, and 193 in one run on 25 cores, which leaves 7 for the generator. **Both goals, 50 and 125 ms, were missed.** `peak.toml` at 0.04 had a p99 of 0.84 and 12 ms against 0.77 and 11, in one run each.
+
 ## The p99 at low load
 
 At 1,500 publishes/s it was 0.30, 0.21 and 0.27 ms, against 0.19, 0.24 and 0.20 with `--save off` and 0.23, 0.18 and 0.37 for d4d5e483. The medians were equal.

@@ -42,6 +42,21 @@ against 2.2 to 2.9 before. Such a client now waits for turns, so the gateway rep
 
 The last would also throttle all publishers for one slow host, and was dropped. Before light clients were read first, that p50 had been 84 to 160 ms, on the busy VM.
 
+## Result
+
+Commit c8d71f30, with the brokers' changes and a new optimization profile. 1,050,000/s were offered to 6 cores of an idle VM, in three alternating rounds.
+
+| Build | Thousand publishes/s | Thousand failed requests |
+|---|---|---|
+| c8d71f30 | 810, 906, 885 | 110, 57, 296 |
+| d4d5e483 | 711, 710, 763 | 1,104, 893, 785 |
+| 8b2de0e | 691, 762, 747 | 839, 676, 681 |
+
+**The goal of 1,000,000/s was missed.** An earlier series had shown 15% less goodput for d4d5e483 than for 8b2de0e. It did not reproduce, and one build's runs differ by up to 25%.
+d4d5e483 did have more failed requests in every round; that was not traced.
+
+The light client beside 48 bulk publishers waited at most 92 and 128 ms in two runs with the final limit, including the onset, and none of its publishes failed.
+
 ## What remains
 
 - An overloaded node spends 4 µs per publish in Go and 2 in the kernel, so 6 cores cannot reach 1,000,000/s with any admission.

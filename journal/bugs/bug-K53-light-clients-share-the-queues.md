@@ -10,6 +10,6 @@ From the project's earlier records. The light client passes the gateway within 2
 
 **Failed attempt.** A queue of 15 ms passes the test, with 18 ms. But at three times the capacity of five simulated hosts, the light p99 was still 0.22 s, and the goodput fell to 89% of the capacity in both seeds, below the promised 90%.
 
-**At high rates** the queue is now [limited in publishes](../short-overload-queues.md), which took a light client beside 48 bulk publishers from 2 s to 0.05 s, and 0.3 s at the onset.
+**At high rates** the queue is now [limited in publishes](../short-overload-queues.md), which took a light client beside 48 bulk publishers from 2 s to under 0.1 s, and 0.1 to 0.3 s at the onset.
 
 The fleet with 73% goodput and 131 unknown outcomes could not be run again.

@@ -16,3 +16,6 @@ From the project's earlier records. In the test, two messages of 1 MiB per secon
 | At a third of the link's rate | 5 to 6 ms |
 
 So splitting alone misses the limit. The senders must also interleave or pace the parts below a link's rate, which they do not know.
+
+**On a fast network** the delay is a few milliseconds. With `large-messages.toml` at 0.25, the small topics' p99 was 2.3, 2.3 and 2.2 ms on plain loopback. On a busy machine, with one token bucket of 10 Gbit/s
+for the traffic of all hosts and clients together, it was 4.8 and 9.5 ms, against 0.4 and 3.4 without the large messages. A link of 10 Gbit/s per host lies between the two, and was not run.
