@@ -395,15 +395,21 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 
 	cursor := mustSubscribe(t, ann, "a/#", client.WithPartition(0, 3)).Cursor()
 	saveAs := func(conn *client.Conn, name string) error {
-		named := mustSubscribe(t, conn, "a/#", client.WithPartition(0, 3),
+		named, err := conn.Subscribe(ctx, "a/#", client.WithPartition(0, 3),
 			client.WithCheckpoint(name), client.WithCheckpointInterval(0))
+		if err != nil {
+			return err
+		}
 		defer named.Close()
 		return named.SaveCheckpointAt(ctx, cursor)
 	}
-	// The first is same-name.
+	// The first is same-name. In sequence, the round trips would exceed clusterTimeout on a busy machine.
+	var saves errgroup.Group
+	saves.SetLimit(32)
 	for number := 2; number <= 4096; number++ {
-		check(t, saveAs(ann, strconv.Itoa(number)))
+		saves.Go(func() error { return saveAs(ann, strconv.Itoa(number)) })
 	}
+	check(t, saves.Wait())
 	if err := saveAs(ann, "4097"); !errors.Is(err, client.ErrSubjectQuota) {
 		t.Errorf("save of 4,097 checkpoints: error = %v, expected ErrSubjectQuota", err)
 	}
