@@ -129,3 +129,48 @@ func TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 	deliveries := fmt.Sprint(w.takeBatch())
 	knownbug.Expect(t, "RTY-3", deliveries == "[expired[0]]", "the deliveries are %s", deliveries)
 }
+
+// Each case adds a real loss to the history of RTY-3. The worker's report is the same.
+func TestLateAcknowledgmentHidesNoOtherExpiredMessage(t *testing.T) {
+	const retention = 10 * time.Second
+	topics := findTopics(0, 2)
+	for name, published := range map[string]struct {
+		topics       []string
+		handledIndex int
+	}{
+		"earlier message of another topic": {[]string{topics[1], topics[0]}, 1},
+		"later message of another topic":   {[]string{topics[0], topics[1]}, 0},
+		"later message of the same topic":  {[]string{topics[0], topics[0]}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, retention, wire.Version6)
+			killed := h.addGateway()
+			w := killed.joinTopicWorker(1)
+			w.grantCredit(2, 2)
+			for _, topic := range published.topics {
+				h.publishTo(topic, "job")
+			}
+			handled := w.expectBatch("job#1 job#1")[published.handledIndex]
+			killed.process.Kill()
+			h.runFor(2 * retention)
+			call := wire.GroupCall{Key: wire.ComputeTopicKey(handled.Topic)}
+			w = h.joinTopicWorker(1, call)
+			w.reportLateBatch([]receivedMessage{handled})
+			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+			h.runFor(time.Second)
+			w.expectBatch("expired[0]")
+		})
+	}
+}
+
+// The worker dies with its gateway, so nobody knows whether its call has succeeded.
+func TestExpiredMessageWithAnUnknownResultGivesANotice(t *testing.T) {
+	const retention = 10 * time.Second
+	h := newHarness(t, retention, wire.Version6)
+	h.startCallsAndKillGateway(findTopic(0), "unknown")
+	h.runFor(2 * retention)
+	w := h.joinTopicWorker(2)
+	// The group's clock has stood still without a member, so the dead one times out only now.
+	h.runFor(3 * time.Second)
+	w.expectBatch("expired[0]")
+}
