@@ -69,6 +69,22 @@ For a node's 512 that is a stall of about 30 ms every 24 s, which no run shorter
 - **A probe in C** showed 20 ns per line whatever the prefetch distance. The compiler had removed a function that only prefetched. The real cost is 2 to 5 ns.
 - **I expected 440 ns from fewer cache lines per group and shard,** and got about 150, all from the group.
 
+## Result
+
+Commit d40942b9, which also has the [gateways' changes](gateway-message-path.md), alternated with d4d5e483 on an idle VM. Each had its own generator, and every run was correct.
+
+| Three rounds | d40942b9 | d4d5e483 |
+|---|---|---|
+| Thousand publishes/s on 6 cores with a p99 under 5 ms; core NATS had 292, 292 and 265 | 402, 402, 442 | 429, 390, 390 |
+| p99 at 442,000 and at 429,000/s | 6.7, 6.9, 3.3 | 4.5, 25, 20 |
+| p99 at 537,000/s; at 591,000/s | 8.6, 9.4, 6.0; 7.7, 6.3, 7.4 | |
+| p50 at 1,500/s | 0.090, 0.102, 0.098 | 0.098, 0.093, 0.093 |
+| p99 at 1,500/s | 0.47, 0.48, 0.35 | 0.25, 0.30, 0.24 |
+
+**The target of 650,000/s within 5 ms was missed, and the capacity at that limit has not measurably moved.** The p99 is nearly constant from 440,000 to 590,000/s, so CPU time
+is no longer what fails the limit there. What does was not isolated; the linger of up to 1.5 ms is the first thing to vary. The higher p99 at low load
+[predates these changes](protocol-6-cost.md). The longest pause after a kill was 67 and 103 ms with the brokers' changes and 114 and 92 without, on the busy VM.
+
 ## What is left
 
 | Instructions per publish | Before | After |
