@@ -25,7 +25,7 @@ type bulkWork struct {
 }
 
 func (e *Egress) scheduleSubscriber(subscriber *Subscriber) {
-	if !subscriber.isScheduled && !subscriber.isBlocked && subscriber.runnable.first != nil {
+	if !subscriber.isScheduled && !subscriber.isBlocked && subscriber.findNextRunnable() != nil {
 		subscriber.isScheduled = true
 		e.bulk.subscribers.Push(subscriber)
 		e.network.Schedule(&e.bulk.catchUpJob)

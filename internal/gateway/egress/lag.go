@@ -6,8 +6,21 @@ import "github.com/hivelane/hivelane/internal/wire"
 // the Subscriber's other lagging subscriptions wait.
 const maxSubscriberFetchBytes = 4 << 20
 
+// A Subscriber's lagging subscriptions take turns in two queues. A turn can last for a page, so a quiet topic would
+// wait for many of those in a single queue. The queues alternate, so that neither starves the other.
+type lagQueue uint8
+
+const (
+	// queueNearHead has the subscriptions that lack at most maxNearHeadCount messages.
+	queueNearHead lagQueue = iota
+	queueBacklog
+	queueCount
+
+	maxNearHeadCount = 4
+)
+
 // lagState is the state of a subscription that has left the feed. It is in the waiters of its fetch
-// if it has one, and otherwise in its Subscriber's runnable list.
+// if it has one, and otherwise in its Subscriber's runnable list of its queue.
 type lagState struct {
 	subscription   *Subscription
 	subscriber     *Subscriber
@@ -21,10 +34,32 @@ type lagState struct {
 	// costBytes is the fetch's share of maxSubscriberFetchBytes. A retry has none, so that an
 	// unavailable shard delays only its own topics.
 	costBytes int32
-	plan      pagePlan
+	queue     lagQueue
+	// isOvertaken is set in queueBacklog from the progress of a subscription in queueNearHead until its own.
+	isOvertaken bool
+	plan        pagePlan
 	// turn orders the runnable list, and lasts through a fetch. cursorAtTurn is the cursor when it was drawn.
 	turn         uint64
 	cursorAtTurn wire.Position
+}
+
+func (l *lagState) getRunnableList() *lagList { return &l.subscriber.runnable[l.queue] }
+
+// findNextRunnable returns nil if no subscription is runnable.
+func (s *Subscriber) findNextRunnable() *lagState {
+	nearHead, backlog := s.runnable[queueNearHead].first, s.runnable[queueBacklog].first
+	if nearHead == nil || (backlog != nil && backlog.isOvertaken) {
+		return backlog
+	}
+	return nearHead
+}
+
+// recordProgress lets the other queue go next.
+func (l *lagState) recordProgress() {
+	l.isOvertaken = false
+	if backlog := l.subscriber.runnable[queueBacklog].first; backlog != nil && l.queue == queueNearHead {
+		backlog.isOvertaken = true
+	}
 }
 
 type lagList struct{ first, last *lagState }
@@ -75,11 +110,24 @@ func (e *Egress) beginLag(s *Subscription) {
 	e.scheduleSubscriber(lag.subscriber)
 }
 
-// queueTurn puts a subscription behind all others of its Subscriber.
+func (e *Egress) selectQueue(s *Subscription) lagQueue {
+	if count, _ := e.MeasureLag(s); count <= maxNearHeadCount && s.isConfirmed && e.getTopic(s).isOpen {
+		return queueNearHead
+	}
+	return queueBacklog
+}
+
+// passTurn takes a runnable subscription.
+func (e *Egress) passTurn(lag *lagState) {
+	lag.getRunnableList().remove(lag)
+	e.queueTurn(lag)
+}
+
+// queueTurn puts a subscription behind all others of its Subscriber in the queue for its lag.
 func (e *Egress) queueTurn(lag *lagState) {
 	e.lastTurn++
-	lag.turn, lag.cursorAtTurn = e.lastTurn, lag.subscription.cursor
-	lag.subscriber.runnable.pushBack(lag)
+	lag.turn, lag.cursorAtTurn, lag.queue = e.lastTurn, lag.subscription.cursor, e.selectQueue(lag.subscription)
+	lag.getRunnableList().pushBack(lag)
 }
 
 func (e *Egress) endLag(s *Subscription) {
@@ -87,7 +135,7 @@ func (e *Egress) endLag(s *Subscription) {
 	if lag.fetch != nil {
 		e.leaveFetch(lag)
 	}
-	lag.subscriber.runnable.remove(lag)
+	lag.getRunnableList().remove(lag)
 	e.lags.release(&s.lag)
 	t := e.getTopic(s)
 	t.laggingCount--
@@ -102,36 +150,45 @@ func (e *Egress) leaveFetch(lag *lagState) {
 	subscriber.fetchingBytes -= lag.costBytes
 	lag.fetch.waiters.remove(lag)
 	lag.fetch, lag.costBytes = nil, 0
-	subscriber.runnable.insertByTurn(lag)
+	lag.getRunnableList().insertByTurn(lag)
 	e.scheduleSubscriber(subscriber)
 }
 
-// runSubscriber gives one turn to a Subscriber's first runnable subscription.
+// runSubscriber gives one turn to a Subscriber's next runnable subscription.
 func (e *Egress) runSubscriber(subscriber *Subscriber) {
 	subscriber.isScheduled = false
-	lag := subscriber.runnable.first
+	lag := subscriber.findNextRunnable()
 	if lag == nil || subscriber.isBlocked {
 		return
 	}
-	switch e.advanceCursor(lag.subscription) {
+	if lag.queue == queueNearHead && e.selectQueue(lag.subscription) == queueBacklog {
+		// Its topic has advanced while it waited.
+		e.passTurn(lag)
+		e.scheduleSubscriber(subscriber)
+		return
+	}
+	previousCursor := lag.subscription.cursor
+	result := e.advanceCursor(lag.subscription)
+	if lag.subscription.cursor != previousCursor {
+		lag.recordProgress()
+	}
+	switch result {
 	case progressCaughtUp:
 		e.endLag(lag.subscription)
 	case progressInterrupted:
 		if lag.page == nil {
-			subscriber.runnable.remove(lag)
-			e.queueTurn(lag)
+			e.passTurn(lag)
 		}
 	case progressNeedsFetch:
 		if lag.subscription.cursor != lag.cursorAtTurn {
 			// A turn has one page at most, or topics that never catch up would starve the others.
-			subscriber.runnable.remove(lag)
-			e.queueTurn(lag)
+			e.passTurn(lag)
 			break
 		}
 		if lag.failureCount == 0 && subscriber.fetchingBytes >= maxSubscriberFetchBytes {
 			return
 		}
-		subscriber.runnable.remove(lag)
+		lag.getRunnableList().remove(lag)
 		e.joinFetch(lag)
 	}
 	e.scheduleSubscriber(subscriber)

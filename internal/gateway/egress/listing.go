@@ -17,9 +17,11 @@ func (s *Subscriber) ListSubscriptions() iter.Seq[*Subscription] {
 // for the sink, or nil. Lagging subscriptions take turns, so those few stand for all.
 func (s *Subscriber) FindOldestLagging() (oldest *Subscription) {
 	const maxExaminedCount = 16
-	for lag, count := s.runnable.first, 0; lag != nil && count < maxExaminedCount; lag, count = lag.next, count+1 {
-		if oldest == nil || lag.oldestUnixMicro < s.egress.lags.load(oldest.lag).oldestUnixMicro {
-			oldest = lag.subscription
+	for _, list := range s.runnable {
+		for lag, count := list.first, 0; lag != nil && count < maxExaminedCount; lag, count = lag.next, count+1 {
+			if oldest == nil || lag.oldestUnixMicro < s.egress.lags.load(oldest.lag).oldestUnixMicro {
+				oldest = lag.subscription
+			}
 		}
 	}
 	return oldest

@@ -47,7 +47,7 @@ type Subscriber struct {
 	// resumedAt is the time of the last ResumeSubscriber.
 	resumedAt time.Duration
 	// runnable has the lagging subscriptions that do not wait for a fetch.
-	runnable      lagList
+	runnable      [queueCount]lagList
 	subscriptions []slot[Subscription]
 	byID          map[uint32]slot[Subscription]
 	// egress and slot are valid while there are subscriptions.

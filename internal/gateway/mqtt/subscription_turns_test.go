@@ -44,6 +44,59 @@ func TestBacklogOfOneSubscriptionStarvesNoOther(t *testing.T) {
 	}
 }
 
+func TestQuietTopicPassesTheBacklogsOfOtherTopics(t *testing.T) {
+	t.Parallel()
+	const topicCount, backlogCount, maxDeliveryCount = 30, 20, 12
+	for _, isResumed := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		monitor, sensor := c.connect(0, "monitor", withSession(600), withReceiveMaximum(1)), c.connect(1, "sensor")
+		for index := range topicCount {
+			monitor.subscribe(fmt.Sprint("bulk/", index))
+		}
+		monitor.subscribe("alarm")
+		for index := range topicCount * backlogCount {
+			sensor.publish(fmt.Sprint("bulk/", index%topicCount), "reading")
+		}
+		if isResumed {
+			monitor.closeSocket()
+			monitor = c.resume(1, "monitor", withSession(600), withReceiveMaximum(1))
+		}
+		c.run(time.Second)
+		sensor.publish("alarm", "1", "2", "3")
+		var alarms []string
+		for range maxDeliveryCount {
+			message := expect[*packets.Publish](monitor)
+			if message.Topic == "alarm" {
+				alarms = append(alarms, string(message.Payload))
+			}
+			monitor.send(&packets.Puback{PacketID: message.PacketID})
+		}
+		checkEqual(t, fmt.Sprint("alarms with isResumed=", isResumed), fmt.Sprint(alarms), "[1 2 3]")
+	}
+}
+
+func TestTopicThatStaysNearItsHeadStarvesNoBacklog(t *testing.T) {
+	const backlogCount = 20
+	c := newCluster(t, 1, gateway.Config{})
+	monitor, sensor := c.connect(0, "monitor", withReceiveMaximum(1)), c.connect(1, "sensor")
+	monitor.subscribe("bulk")
+	monitor.subscribe("live")
+	sensor.publish("live", "1", "2", "3")
+	sensor.publish("bulk", make([]string, backlogCount)...)
+	bulkCount := 0
+	for range 3 * backlogCount {
+		message := expect[*packets.Publish](monitor)
+		if message.Topic == "bulk" {
+			bulkCount++
+		} else {
+			sensor.publish("live", "next")
+		}
+		c.run(10 * time.Millisecond)
+		monitor.send(&packets.Puback{PacketID: message.PacketID})
+	}
+	checkEqual(t, "deliveries of the backlog", bulkCount, backlogCount)
+}
+
 func TestTopicMessagesBehindAWildcardsBacklogFollowAResume(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	monitor, sensor := c.connect(0, "monitor", withSession(600), withReceiveMaximum(1)), c.connect(1, "sensor")
