@@ -423,7 +423,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SYS-12](bugs/bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
 | [SYS-13](bugs/bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bugs/bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
-| [TMQ-1](bugs/bug-TMQ-1-unread-disconnect-misses-a-takeover.md) | open | An unread DISCONNECT misses a takeover on another gateway | `TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway` |
+| [TMQ-1](bugs/bug-TMQ-1-unread-disconnect-misses-a-takeover.md) | fixed | An unread DISCONNECT missed a takeover on another gateway | `TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway` |
 | [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |

@@ -82,7 +82,7 @@ const (
 // SessionKeyPrefix starts the key of an MQTT session's record.
 const SessionKeyPrefix = "mqtt/session/"
 
-// TakeoverTopicPrefix starts the topic on which a gateway learns that one of its MQTT connections is replaced.
+// TakeoverTopicPrefix starts the topics on which a gateway learns that one of its MQTT connections is replaced.
 const TakeoverTopicPrefix = "$hivelane/takeover/"
 
 // These flags of RecordCommand.WillFlags are for a record that is no will.

@@ -86,8 +86,8 @@ func (c *connection) closeAfterOutcomes(cause *packet.Error) { c.inbox.closeAfte
 
 // DelayClose implements gateway.CloseDelayer.
 func (c *connection) DelayClose() bool {
-	isWaiting, isForced := c.decoder.state == inputWaiting, c.client.isTakenOver || c.client.move >= moveAwaitsDisconnect
-	needsDisconnect := (c.will.isPending() && (isWaiting || isForced)) || (c.session.isPersistent() && isWaiting)
+	isForced := c.client.isTakenOver || c.client.move >= moveAwaitsDisconnect
+	needsDisconnect := c.mayHideDisconnect() || (c.will.isPending() && isForced)
 	if c.client.phase != phaseConnected || !needsDisconnect {
 		return false
 	}

@@ -68,6 +68,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 		c.client.NoteData(c.client.subscriber.CountSubscriptions())
 		c.session.checkLease()
 		consumedBytes = c.decoder.decode(data, c)
+		c.watchWaitingInput()
 		c.inbox.closeSaveBatch()
 		c.outbox.expediteAcknowledgments()
 		c.outbox.window.releaseDeliveries()

@@ -60,6 +60,8 @@ type decoder struct {
 	state          inputState
 	// hasUnhandledInput is set while a packet is incomplete or waits, and hasSkippedData by input since the last check.
 	hasUnhandledInput, hasSkippedData bool
+	// isWaitWatched is set while a checkWaitingInput is scheduled.
+	isWaitWatched bool
 }
 
 // setState leaves inputSkipped as it is, since any packet can cause a close.

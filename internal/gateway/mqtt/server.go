@@ -95,6 +95,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 		clockDeadlines: make(map[string]time.Duration), batches: batcher{open: make(map[wire.ShardID]*recordBatch)},
 	}
+	s.notices.initialize(s)
 	s.tasks.job = stream.Job{Class: stream.Handshake, RunStep: s.tasks.runNext}
 	s.searches.job = stream.Job{Class: stream.CatchUp, RunStep: s.searches.runNext}
 	return s

@@ -158,6 +158,7 @@ func (h *handshake) awaitRelease(stored *sessionRecord) (isWaiting bool) {
 				h.releasableSince = s.clock.Now
 			}
 		})
+		h.sendShardNotice(stored)
 	}
 	deadline := min(h.releasableSince, h.noticedAt+maxReleaseExtension) + releaseTimeout
 	if s.gateway.Routes.IsBrokerUnlinked(stored.ownerNode) {

@@ -22,16 +22,20 @@ func (s *Server) sendTakeoverNotice(stored *sessionRecord, done func()) {
 		s.closeReplacedConnection(stored.owner)
 		done()
 	default:
-		content := wire.Content{
-			UnixMicro: s.clock.UnixMicro, Publisher: []byte(noticePublisher), Payload: wire.AppendUint64(nil, stored.owner),
-		}
-		notice := wire.PublishCommand{
-			Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
-			Topic: formatNoticeTopic(stored.ownerNode), Content: content.Append(nil),
-		}
-		deadline := s.clock.Now + s.getFollowUpDelay() + s.getSaveInterval()
-		s.proposeNotice(s.gateway.Ingress.FindShard(notice.Topic), notice.Append(nil), deadline, done)
+		s.publishNotice(formatNoticeTopic(stored.ownerNode), stored.owner, done)
 	}
+}
+
+func (s *Server) publishNotice(topic []byte, token uint64, done func()) {
+	content := wire.Content{
+		UnixMicro: s.clock.UnixMicro, Publisher: []byte(noticePublisher), Payload: wire.AppendUint64(nil, token),
+	}
+	notice := wire.PublishCommand{
+		Producer: s.drawID(), PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1},
+		Topic: topic, Content: content.Append(nil),
+	}
+	deadline := s.clock.Now + s.getFollowUpDelay() + s.getSaveInterval()
+	s.proposeNotice(s.gateway.Ingress.FindShard(topic), notice.Append(nil), deadline, done)
 }
 
 // proposeNotice repeats a failed notice until deadline, by which the owner has found out otherwise.
@@ -44,20 +48,33 @@ func (s *Server) proposeNotice(shard wire.ShardID, command []byte, deadline time
 	})
 }
 
+// gatewayNoticeID is the subscription to formatNoticeTopic. Those of the shards (shard_notice.go) follow it.
+const gatewayNoticeID = 0
+
 // noticeSink receives the takeover notices for this gateway.
 type noticeSink struct {
 	server     *Server
 	subscriber egress.Subscriber
+	// watchCounts has, by their session's shard, the number of connections with decoder.isWaitWatched.
+	watchCounts map[wire.ShardID]int
+	// suffixes is the cache of findShardNoticeTopic.
+	suffixes map[noticeAddress]uint64
+}
+
+func (n *noticeSink) initialize(s *Server) {
+	n.server, n.subscriber.Sink = s, n
+	n.watchCounts, n.suffixes = make(map[wire.ShardID]int), make(map[noticeAddress]uint64)
 }
 
 func (s *Server) subscribeToNotices() {
-	if s.notices.subscriber.CountSubscriptions() == 0 {
-		s.notices.server, s.notices.subscriber.Sink = s, &s.notices
-		// Only a malformed request fails.
-		_ = s.gateway.Egress.Subscribe(&s.notices.subscriber, &wire.Subscribe{
-			Start: wire.StartEarliest, Topic: formatNoticeTopic(s.gateway.Self.ID),
-		})
+	if s.notices.subscriber.FindSubscription(gatewayNoticeID) == nil {
+		s.notices.subscribe(gatewayNoticeID, formatNoticeTopic(s.gateway.Self.ID))
 	}
+}
+
+func (n *noticeSink) subscribe(id uint32, topic []byte) {
+	request := wire.Subscribe{ID: id, Start: wire.StartEarliest, Topic: topic}
+	_ = n.server.gateway.Egress.Subscribe(&n.subscriber, &request) // Only a malformed request fails.
 }
 
 // DeliverMessage implements egress.Sink.
@@ -76,8 +93,8 @@ func (*noticeSink) ConfirmSubscription(*egress.Subscription) {}
 // ReportGap implements egress.Sink.
 func (*noticeSink) ReportGap(*egress.Subscription, wire.GapReason) {}
 
-// FailSubscription implements egress.Sink. The next CONNECT subscribes again.
+// FailSubscription implements egress.Sink. The next CONNECT or checkWaitingInput subscribes again.
 func (*noticeSink) FailSubscription(*egress.Subscription, wire.Status, string) {}
 
-// AppendPrincipal implements egress.Sink. The gateway's own topic is charged to nobody.
+// AppendPrincipal implements egress.Sink. The gateway's own topics are charged to nobody.
 func (*noticeSink) AppendPrincipal(buffer []byte) []byte { return buffer }

@@ -9,7 +9,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -23,8 +22,11 @@ type willCluster struct {
 
 func newWillCluster(t *testing.T) *willCluster { return newWillClusterWithRetention(t, testRetention) }
 
-func newWillClusterWithRetention(t *testing.T, retention time.Duration) *willCluster {
-	c := &willCluster{cluster: newClusterWithRetention(t, 1, gateway.Config{}, 6, retention), clientID: findClientID(0, ""), topic: findTopic("status/", 3)}
+func newWillClusterWithRetention(t *testing.T, retention time.Duration, options ...func(*cluster)) *willCluster {
+	c := &willCluster{
+		cluster:  newClusterWithRetention(t, 1, gateway.Config{}, 6, retention, options...),
+		clientID: findClientID(0, ""), topic: findTopic("status/", 3),
+	}
 	c.dispatch = c.connect(1, findClientID(0, "dispatch"))
 	c.dispatch.subscribe(c.topic)
 	return c
@@ -145,30 +147,44 @@ func (c *cluster) moveNoticesToShard(shard wire.ShardID) {
 }
 
 func TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway(t *testing.T) {
-	for noticeShard, isUnavailable := range map[wire.ShardID]bool{0: false, 3: true} {
-		c := newWillCluster(t)
-		c.moveNoticesToShard(noticeShard)
-		willTopic := findTopic("status/", 0)
-		c.dispatch = c.connect(1, findClientID(0, "dispatch"))
-		c.dispatch.subscribe(willTopic)
-		driver := c.connect(0, c.clientID, withSession(600), withWill(willTopic, 0))
-		driver.subscribe(findTopic("offers/", 0))
-		c.interruptWillShard(time.Minute)
-		c.run(4 * time.Second)
-		counter := makeUser("producer_id", "meter", "counter", "1")
-		driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
-		driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 2, Properties: counter})
-		driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
-		c.run(time.Second)
-		_, answer := c.tryConnect(1, c.clientID, withSession(600))
-		c.run(time.Second)
-		if willCount := len(c.dispatch.received); isUnavailable {
-			knownbug.Expect(t, "TMQ-1", answer.SessionPresent || willCount > 0,
-				"Session Present is %t, and %d wills are published", answer.SessionPresent, willCount)
-		} else {
+	t.Parallel()
+	for _, test := range []struct {
+		name        string
+		version     int
+		noticeShard wire.ShardID
+		// absence is the time from the DISCONNECT to the next CONNECT.
+		absence time.Duration
+	}{
+		{name: "notice shard is available", absence: time.Second},
+		{name: "notice shard is unavailable", noticeShard: 3, absence: time.Second},
+		{name: "before the subscription", noticeShard: 3},
+		{name: "after a second check", noticeShard: 3, absence: 12 * time.Second},
+		{name: "before the finalization", version: wire.MinPeerProtocolVersion, noticeShard: 3, absence: time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := newWillClusterWithRetention(t, testRetention, func(c *cluster) { c.finalizedVersion = test.version })
+			c.moveNoticesToShard(test.noticeShard)
+			willTopic := findTopic("status/", 0)
+			c.dispatch = c.connect(1, findClientID(0, "dispatch"))
+			c.dispatch.subscribe(willTopic)
+			driver := c.connect(0, c.clientID, withSession(600), withWill(willTopic, 0))
+			driver.subscribe(findTopic("offers/", 0))
+			c.interruptWillShard(time.Minute)
+			c.run(4 * time.Second)
+			counter := makeUser("producer_id", "meter", "counter", "1")
+			driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1})
+			driver.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 2, Properties: counter})
+			driver.send(&packets.Disconnect{Properties: &packets.Properties{SessionExpiryInterval: new(uint32(0))}})
+			c.run(test.absence)
+			_, answer := c.tryConnect(1, c.clientID, withSession(600))
+			c.run(time.Second)
 			checkEqual(t, "Session Present", answer.SessionPresent, false)
-			checkEqual(t, "wills", willCount, 0)
-		}
+			checkEqual(t, "wills", len(c.dispatch.received), 0)
+
+			c.run(15 * time.Second)
+			statistics := c.gateways[0].engine.Gateway.Egress.GetStatistics()
+			checkEqual(t, "notice subscriptions of the first gateway", statistics.SubscriptionCount, 1)
+		})
 	}
 }
 
