@@ -71,7 +71,7 @@ Two parts of the rule were wrong:
 **Among exact topics,** egress has the turns, and one lasts for a page. With 200 topics that were 20 messages behind and 3 ms per acknowledgment, a quiet topic waited over 11 s.
 A turn of one message would still cost 0.6 s there, and let the fetched pages go stale; that was not built. Topics that lack at most 4 messages now have their own queue, and the wait was at most 0.08 s.
 With strict priority, a topic that stays near its head starved a backlog, so the queues alternate. A topic that falls further behind waits with the backlogs.
-In the simulator, four catch-ups of 200 topics took the same time within 0.2%. Real processes on a loaded machine were too noisy to show less than about 20%: in six runs each,
+In the simulator, twelve catch-ups of 200 topics took the same time within 1.3%, and the four that needed fetches made equally many. Real processes on a loaded machine were too noisy to show less than about 20%: in six runs each,
 300,000 messages on 200 topics took 0.68 to 1.31 s before and 0.85 to 1.34 s after, and 46,000 on 900 topics took 0.15 to 0.25 s and 0.14 to 0.23 s.
 
 ## One producer per session
