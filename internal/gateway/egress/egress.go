@@ -106,6 +106,7 @@ func New(config Config) *Egress {
 	e.links.Handle(wire.TypeOpenRelayFeed, e.handleOpenFeed)
 	e.links.Handle(wire.TypeCloseRelayFeed, e.handleCloseFeed)
 	e.links.Observe(e)
+	e.links.ObserveQuarantine(func() { e.relays.checkAt = e.clock.Now })
 	e.links.AddPrefetcher(e.prefetchTopics)
 	e.routes.Observe(e)
 	return e

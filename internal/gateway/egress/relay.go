@@ -48,6 +48,8 @@ type relayTable struct {
 	// topics have a relayState.
 	topics  []*topic
 	checkAt time.Duration
+	// wasOutlier is link.Manager.IsOutlier as of the last check.
+	wasOutlier bool
 }
 
 func (table *relayTable) getDeadline() time.Duration {
@@ -123,6 +125,9 @@ func (e *Egress) leaveParent(t *topic) {
 func (e *Egress) checkParent(t *topic) {
 	relay := e.getRelay(t)
 	switch peer, source := e.links.GetPeer(relay.parent), e.topics.getSource(t); {
+	case peer != nil && peer.IsQuarantined():
+		e.leaveParent(t)
+		return
 	case source == nil && peer != nil:
 		e.openFeed(t, peer, t.head)
 	case source == nil && e.clock.Now-relay.waitingSince >= relayTimeout, source != nil && source.IsClosed():
@@ -133,18 +138,24 @@ func (e *Egress) checkParent(t *topic) {
 	e.links.Connect(relay.parent, relay.parentAddress)
 }
 
+// canServeChild is false if this node is slow and peer has a faster path. A node on the same host has none.
+func (e *Egress) canServeChild(peer link.Session) bool {
+	return !peer.IsClosed() && (!e.links.IsOutlier() || peer.GetInfo().SharesMachineWith(new(e.links.GetSelf())))
+}
+
 func (e *Egress) checkRelays() {
 	table, now := &e.relays, e.clock.Now
-	if len(table.topics) == 0 || now < table.checkAt {
+	if len(table.topics) == 0 || (now < table.checkAt && table.wasOutlier == e.links.IsOutlier()) {
 		return
 	}
+	table.wasOutlier = e.links.IsOutlier()
 	checkAt := now + parentRenewalInterval
 	table.topics = slices.DeleteFunc(table.topics, func(t *topic) bool {
 		relay := e.getRelay(t)
 		if !t.isOpen && now-relay.waitingSince >= relayTimeout {
 			e.closeChildren(t, func(relayChild) bool { return true })
 		}
-		e.closeChildren(t, func(child relayChild) bool { return child.peer.IsClosed() })
+		e.closeChildren(t, func(child relayChild) bool { return !e.canServeChild(child.peer) })
 		e.closeTopicIfUnused(t)
 		if t.isClosed() || (t.isOpen && !e.hasParent(t) && !e.hasChildren(t)) {
 			e.topics.relays.release(&t.relay)
@@ -214,7 +225,7 @@ func (e *Egress) handleOpenFeed(peer link.Session, body []byte) error {
 	if t != nil {
 		e.removeChild(t, peer)
 	}
-	if t == nil || !t.isOpen {
+	if t == nil || !t.isOpen || !e.canServeChild(peer) {
 		peer.Send(&wire.FeedClosed{Feed: open.Feed})
 		return nil
 	}
