@@ -108,6 +108,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
+| [redial](redial.md) | Backing off from brokers whose CPUs are saturated | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
 
 ## Operation

@@ -64,7 +64,7 @@ The other trunks' two packets per second remain quadratic, because a gateway mus
 | 256 hosts: 579,000 sessions ended with frames over 10 s old | Probably the announcements: each gateway sent each change of its unlinked brokers to all brokers, which is cubic | A budget per check. That cause was then no longer among the frequent ones, but the cluster still did not start |
 | 128 hosts: 8,300 sessions moved into trunks over 30 s | The first nodes of all hosts join first, and a pair of single nodes gets a socket | A node knows that its host has more. With 40 hosts, 131 sessions moved |
 | 940 gateways: `dev` crashed at the start | Probably the limit of 32,768 process IDs, at about 28 threads per process | `dev` gives each node one processor if they outnumber the CPUs |
-| 940 gateways: 1.5 million sessions replaced | A dialer replaces a socket without a handshake after 1.3 s, without backoff, and the redials took the brokers' CPU time | `dev` starts them in batches. **The redial is unchanged** |
+| 940 gateways: 1.5 million sessions replaced | A dialer replaces a socket without a handshake after 1.3 s, without backoff, and the redials took the brokers' CPU time | `dev` starts them in batches. Gateways now [back off](redial.md) |
 
 With 256 hosts of two nodes, 32 cores stayed saturated for the 70 s of the attempt, and sessions kept timing out. That was before trunks were used from the start, and was not tried again.
 
@@ -76,7 +76,7 @@ The load was `verify --server` at 2,000 publishes/s, without will clients, and w
 - **192 hosts** had no election without a fault, and lost no session between running nodes before the zone, and 14 after it. The zone's pause was not measured: by a mistake in the selection, all of the clients' gateways were in that zone.
 - **60 brokers and 940 gateways** collapsed at the first kill, and did not recover in 35 s. All 32 cores were busy, running nodes lost 98,000 sessions in 6 s, and most of all ends were replacements by a redial.
   Probably the kill's routes and announcements used up the free cores, and the redials without backoff then sustained the overload. A fleet's brokers have cores of their own, but that was not tested.
-  The next step is a backoff of the handshake's timeout, which must keep a resumed node from finding itself isolated.
+  A backoff was not enough ([redial.md](redial.md)).
 
 ## Checks
 

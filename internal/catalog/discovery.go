@@ -128,6 +128,9 @@ func callAllWithTimeouts[T any](
 func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough func(*reply[description]) bool) []reply[description] {
 	a.mutex.Lock()
 	message := request{Kind: kindDescribe, DirectoryVersion: a.directory.Version, BanVersion: new(a.bans.Version)}
+	// Any broker's answer serves a gateway, so a relay is of no more use than its own answer. While brokers are too
+	// slow to answer, the searches would multiply every gateway's connections by five.
+	message.skipsRouteSearch = !a.isBroker
 	if a.state != nil {
 		message.StateVersion = a.state.Version
 	}

@@ -88,6 +88,8 @@ type request struct {
 	VoterID uint64 `json:"voter_id,omitempty"`
 	// Relay is set for kindRelay.
 	Relay relayTarget `json:"relay,omitzero"`
+	// skipsRouteSearch is not sent. It keeps a failure from starting a search for a relay.
+	skipsRouteSearch bool
 }
 
 type response struct {
@@ -203,7 +205,7 @@ func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address string, message request, body any) (net.Conn, header, error) {
 	target := relayTarget{Address: address, IsRaft: message.Kind == kindRaft}
 	conn, sender, err := a.openOnRoute(ctx, dial, a.getRelay(address), target, message, body)
-	if sender.Node.Address != address && !errors.Is(err, context.Canceled) {
+	if sender.Node.Address != address && !errors.Is(err, context.Canceled) && !message.skipsRouteSearch {
 		a.handleRouteFailure(address, 0)
 	}
 	return conn, sender, err

@@ -160,6 +160,30 @@ func TestSearchForADeadBrokerSpreadsOnlyToItsMaximumDepth(t *testing.T) {
 	}
 }
 
+func TestDiscoveryByAGatewaySearchesNoRoutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var dialCount atomic.Int64
+		dialSlowBroker := func(ctx context.Context, _ string) (net.Conn, error) {
+			dialCount.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		a := newAgent(Config{
+			Self: wire.NodeInfo{Roles: wire.RoleIngress}, Logger: slog.New(slog.DiscardHandler), DialRPC: dialSlowBroker,
+		})
+		defer a.Close()
+		a.identity.Cluster.ID = 1
+		for index := range 5 {
+			a.directory.Brokers = append(a.directory.Brokers, wire.NodeInfo{Address: fmt.Sprintf("broker-%d:1", index)})
+		}
+		a.describePeers(t.Context(), a.listPeerAddresses(), nil)
+		time.Sleep(relayRecheckInterval)
+		if expected := int64(len(a.directory.Brokers)); dialCount.Load() != expected {
+			t.Errorf("dialCount = %d, expected %d", dialCount.Load(), expected)
+		}
+	})
+}
+
 func TestRouteSearchesAreRarerWhileTheSessionWorks(t *testing.T) {
 	const duration = 2 * relayRecheckInterval
 	for isSessionWorking, interval := range map[bool]time.Duration{true: relayRecheckInterval, false: routeSearchInterval} {

@@ -120,6 +120,7 @@ func (m *Manager) checkSession(peer *Peer) {
 			// The wait replaces the backoff. A hung node must find a connection from every peer when it resumes, or
 			// the late ones would find themselves isolated.
 			peer.target.nextDialAt = now
+			peer.target.timeouts.recordTimeout(now)
 		}
 	}
 }
@@ -127,10 +128,14 @@ func (m *Manager) checkSession(peer *Peer) {
 // getHandshakeTimeout is shorter for the dialer, which dials again only after it. Both ends send their handshake at
 // once, so by then the other end has ended the session for lack of a heartbeat. A new tunnel would wait in the same trunk.
 func (p *Peer) getHandshakeTimeout() time.Duration {
-	if p.isDialer && p.tunnel == nil {
-		return failover.MaxGatewayLinkTimeout
+	if !p.isDialer {
+		return handshakeTimeout
 	}
-	return handshakeTimeout
+	backoff := min(p.manager.computeTimeoutBackoff(p.target.timeouts.getCount(p.clock.Now)), maxHandshakeTimeout)
+	if p.tunnel != nil {
+		return max(handshakeTimeout, backoff)
+	}
+	return max(failover.MaxGatewayLinkTimeout, backoff)
 }
 
 func (m *Manager) selectTiming(peer *Peer) *timing {
@@ -221,6 +226,9 @@ func (p *Peer) closeAfterTimeout(cause error) {
 		resetter.ResetOnClose()
 	}
 	p.close(cause)
+	if p.target != nil {
+		p.manager.delayRedial(p.target)
+	}
 }
 
 func (m *Manager) sendHeartbeat(peer *Peer) {

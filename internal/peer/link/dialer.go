@@ -37,12 +37,13 @@ type dialTarget struct {
 	// failureCount is the number of dials since the last established session, plus the shortSessionCount before that.
 	failureCount, shortSessionCount int
 	nextDialAt, lastSessionEndAt    time.Duration
+	timeouts                        timeoutHistory
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {
 	if t.node != node {
 		t.node, t.nextDialAt = node, 0
-		t.failureCount, t.shortSessionCount = 0, 0
+		t.failureCount, t.shortSessionCount, t.timeouts = 0, 0, timeoutHistory{}
 	}
 }
 
@@ -93,6 +94,9 @@ func (m *Manager) continueDials() bool {
 		}
 		target := m.targets[index]
 		m.checkTarget(target, hasBroker)
+		if target.isListed && target.timeouts.getCount(m.clock.Now) > 0 {
+			m.tick.totals.timedOutTargetCount++
+		}
 		if !target.isListed && !target.isSeed && !target.isActive && m.clock.Now >= target.demandedUntil {
 			delete(m.targetsByAddress, target.address)
 			m.targets = slices.Delete(m.targets, index, index+1)

@@ -84,7 +84,9 @@ type Manager struct {
 	targets          []*dialTarget
 	targetsByAddress map[string]*dialTarget
 	isDialDue        bool
-	directory        wire.Directory
+	// timedOutTargetCount is the number of listed brokers with a recent timeout, as of the last tick.
+	timedOutTargetCount int
+	directory           wire.Directory
 	// directoryRequestedAt spaces the requests, so that one broker answers rather than all of them.
 	directoryRequestedAt time.Duration
 	// unlinkedBrokers is the result of ListUnlinkedBrokers while hasUnlinkedBrokersCached is set.

@@ -17,6 +17,7 @@ const maxHandshakeBytes = 8 << 10
 
 var (
 	errDuplicateSession = errors.New("the node has another session")
+	errAbandonedDial    = errors.New("the dialer has closed the connection")
 	errUnusedSession    = errors.New("the link is no longer used")
 )
 
@@ -222,6 +223,11 @@ func (p *Peer) handleHandshake(frameType wire.Type, body []byte) error {
 		return fmt.Errorf("the node belongs to cluster %016x, and this node to cluster %016x", handshake.ClusterID, m.config.ClusterID)
 	case p.Info.ID == 0:
 		return errors.New("the node's ID is 0")
+	}
+	if socket, isSocket := p.conn.(stream.Conn); isSocket && !p.isDialer && stream.HasPeerClosed(socket) {
+		// A node that has fallen behind finds several of these per dialer, and their sessions would keep it behind.
+		p.close(errAbandonedDial)
+		return nil
 	}
 	p.version = version
 	if existing := m.peers[p.Info.ID]; existing != nil {

@@ -63,6 +63,8 @@ type sessionTotals struct {
 	silences    silenceTotals
 	// slowLinkCount of the remoteBrokerCount sessions with brokers on other machines queue for a slow round trip.
 	remoteBrokerCount, slowLinkCount int
+	// timedOutTargetCount is summed by the last stage, for the next tick.
+	timedOutTargetCount int
 }
 
 // selectTickPhase lets all nodes of a host tick together, so that their heartbeats share a packet. All brokers do so
@@ -99,6 +101,7 @@ func (m *Manager) continueTick() time.Duration {
 
 func (m *Manager) startTick() {
 	t := &m.tick
+	m.timedOutTargetCount = t.totals.timedOutTargetCount
 	t.startedAt, t.interval, t.stageIndex, t.totals = m.clock.Now, longTickInterval, 0, sessionTotals{}
 	if m.config.Self.Roles.Has(wire.RoleBroker) && !m.isClusterLarge() {
 		t.interval = shortTickInterval

@@ -45,6 +45,9 @@ func (w *World) SetBudget(host string, budget Budget) {
 	}
 }
 
+// ChargeCPU lengthens the current loop iteration by duration, for work whose cost no Budget describes.
+func (p *Process) ChargeCPU(duration time.Duration) { p.spendTime(duration) }
+
 // GetTraffic returns the totals so far.
 func (w *World) GetTraffic() Traffic { return w.traffic }
 
