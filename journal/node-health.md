@@ -13,7 +13,7 @@ At 4feb343, client moves had two detectors and a backoff, accepting and `/readyz
 
 ## Design
 
-`docs/architecture.md` has the rules. The reasons:
+[The architecture](../docs/architecture.md#failure) has the rules, and [the reference](../docs/configuration.md#fixed-thresholds) their thresholds. The reasons:
 
 | Choice | Reason |
 |---|---|

@@ -13,7 +13,7 @@ that reconnected while it was slow looked healthy. Both are removed.
 ## Design
 
 One measurement, the round trip to each broker's host, gives two levels: suspected and quarantined (`internal/peer/link/slow_host.go`).
-`docs/architecture.md` has the rules. The reasons:
+[The architecture](../docs/architecture.md#failure) has the rules, and [the reference](../docs/configuration.md#fixed-thresholds) their thresholds. The reasons:
 
 | Choice | Reason |
 |---|---|
