@@ -99,7 +99,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [gateway-message-path](gateway-message-path.md) | The linger, egress without pointers, and what limits a fan-out | |
 | [short-overload-queues](short-overload-queues.md) | Goodput and light clients in an overload at high rates | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
-| [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that held a killed broker's memory was removed |
+| [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that holds a killed broker's memory was removed, and returned for MQTT clients |
 | [threads](threads.md) | Two threads per node, which was slower | |
 | [lanes](lanes.md) | Few busy links per node | |
 | [rings](rings.md) | Links in shared memory within a machine | |

@@ -22,6 +22,11 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
 | Filters | Five gap notices in 9.4 million deliveries named messages that a group or a session had received. By reading, a scan reports a purge only for a removed match after its cursor, so that cursor was behind: a resume from an older save, or [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md). Not reproduced |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
+| Simulator | `TestGroupRepeatsNothingInARollingDeploy` fails 6 of 200 seeds at its last check, because one worker owns only shards without a topic. The check is wrong for that assignment |
+| Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 2 of 200 seeds, and 1 at a20e085d. `TestPreemptedGatewayRejectsNoPhone` fails 3 of 200, in which the gateway reports no preemption |
+| Filters | By reading, a wildcard with latest-only and ordinary topics can get a false gap if a repeated event expires |
+| Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
+| Memory | 1,050 stalled readers raised a node to 523 MiB, with a limit of 512 MiB |
 
 ## Traced without a find
 
