@@ -44,13 +44,36 @@ No run lost a message or a session.
 
 A host whose output to its peers was delayed by 380 or 1,100 ms failed `/acceptz` within 1 s and throughout 30 s, and the other hosts never did. At 154 ms it stayed healthy.
 
+## False detections
+
+Two attempts with 135,000 phones and 16 balancers on a 32-core VM ended in their setup, with 10 and 2 false detections. To separate late hosts from a late balancer, a probe on a CPU of its own
+fetched each host's `/acceptz` over a new TLS connection every 50 ms. The load was `real-phones.toml` at 0.008, which is 27,000 connections, through four balancers of one thread each.
+
+| CPU per balancer | False detections | With the other checks below | The probe's slowest answer |
+|---|---|---|---|
+| A quarter; every setup failed | 21, 10, 9 | 15, 22, 28 | 35 ms |
+| A half | 5 | 6 | 97 ms, while the probe itself stalled |
+| One, about half of it used | 0 | 0 | 50 ms |
+
+**The hosts answer in time, and HAProxy is late.** Its checks share an event loop with the clients, and a check over TLS needs several round trips through it. A false detection adds reconnects, so the overload continues:
+with half a CPU the first failed checks came with the traffic, after the setup, and 53,797 connections broke. Even with a whole CPU, one check per host failed when all clients closed at the end of the run.
+
+I tried settings on a model without Hivelane: 9,000 clients dial at once through one HAProxy thread to an echo server, four times per run, while a trivial TLS server on an idle CPU answers the checks.
+
+| Settings | False detections per run | Verdict |
+|---|---|---|
+| As shipped | 3, 0, 1, 2, 2, 0, 0 | |
+| `timeout check 1s` | 2 | The TLS handshake still has only `inter` |
+| `nice 1024` for clients, `tune.maxpollevents 20000`, `tune.sched.low-latency on` | 11 | Worse |
+| The other checks: `fastinter 10ms fall 3`, `timeout check 300ms` | 0, 0, 0, 3, 0, 0 | A silent or hung host paused phones for 1.57 to 1.70 s in six runs. I expected a gain, but the real load above showed none. Not shipped |
+| Those and `maxconnrate 3000` | 0 in six runs | Not shipped. The right rate depends on the CPUs, it lengthens each storm, and it does not limit traffic |
+
+So the file is unchanged, and the manual says how much CPU time a balancer needs. That is no fix: any timeout that fits the pause limit is within reach of an overloaded loop.
+Not built: a second HAProxy process without clients that makes the checks, and that the first asks with `agent-check`. HAProxy takes no missing answer of an agent for a failure, so its own delay could close nothing.
+
 ## What is not known
 
-- **False detections at full load.** With 3,400 real phones and two balancers on those two CPUs, one run of 40 s had none. In another, which ended in its setup, one balancer marked a host down
-  that had no connections yet. Each false detection is a reconnect storm, so this needs an idle machine.
-  Two attempts with 135,000 phones and 16 balancers on a 32-core VM both ended in their setup, which is itself a storm. In the first, each balancer had four threads on four shared CPUs, and there were 10 false detections
-  with checks of up to 249 ms. In the second, each had one thread on half a CPU, and there were 2, on a VM whose hypervisor paused it for up to 98 ms in the next run; the setup failed because a CONNACK took over 5 s.
-  Whether the balancers or the hosts were late was not separated. So the aim of no false detection at full load is **not shown**, and a storm may cause them.
+- **False detections at full load.** No run with enough CPUs for its balancers had more than 27,000 phones or 8 s of traffic, or a real failure, whose storm adds to their load. So that aim is **not shown**.
 - **Large hosts.** 50 phones reconnect at once here. The pause of thousands is bound by [handshakes](handshakes.md), which the balancer does not shorten.
 - **A delayed host** ([K43](bugs/bug-K43-phone-on-a-delayed-gateway.md)). The kernel had no netem.
 - **Repeated crashes of the admin process.** The checks wait in its port's backlog, and one SIGKILL closed no connection in three runs. A second restart waits 1 s, which should close them all.

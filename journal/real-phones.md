@@ -91,4 +91,36 @@ So the layout and the generator changed with the code, and the table does not se
 gateways, since each delivery is a write of about 11 µs. Not built: records without pointers, which would shorten the marking.
 
 **Faults.** `real-phones-failover.toml` at 0.02, with its faults twice as fast, was correct: 18,076 broken connections, 4,401 wills, and none of them for a phone that had dialed in time. Services paused for 0.35 s.
-Phones paused for up to 6.5 s, which **misses** 2 s and was not traced. At scale 0.001 on two cores it was 3.8 s, at the kill of a machine.
+Phones paused for up to 6.5 s, which **misses** 2 s. At scale 0.001 on two cores it was 3.8 s, at the kill of a machine.
+
+## The pause of phones after a kill
+
+In the timeline of the run at 0.001, the long pauses follow the two faults that kill a gateway. So I ran only those, 12 s apart and for 5 s each, at 0.02: 5 brokers and 15 gateways on 20 cores of a quiet 32-core VM.
+A temporary patch made each phone log its dials, the end of its TLS handshake and its CONNACK. A second patch made it dial a random other gateway first. Each variant ran once, and both were correct.
+
+| Fault | The phone dials | Phones | CONNACK after the fault: median, last | Attempts that timed out after 5 s |
+|---|---|---|---|---|
+| A machine with three gateways | The next address | 13,451 | 3.9, 7.6 s | 1,883 |
+| | A random one | 13,451 | 1.9, 3.4 s | 0 |
+| Then one gateway | The next address | 8,483 | 6.8, 11.8 s | 4,224 |
+| | A random one | 6,054 | 1.5, 2.0 s | 0 |
+
+The second fault hits a gateway that has taken phones in the first, so its counts differ. Services paused for at most 0.14 s.
+
+| Step | Time, with the next address |
+|---|---|
+| The phone's own wait, and the generator's delay | 1.1 to 1.4 s at the median, and at most 1.7 s |
+| **The handshake backlog** | Up to 4.7 s per attempt |
+| From the handshake to the CONNACK | 0.26 s at the median, which matches `releaseTimeout`, the wait for the dead gateway's connection; at most 0.8 s |
+| From the CONNACK to the delivery | Not logged. The longest pause, 11.74 s, was no longer than the last CONNACK, 11.78 s |
+
+The rows are from the two gateways and the two generator processes per fault that I printed.
+
+**The cause is the backlog of one core.** The generator's phones take the next address, so all 4,500 of a gateway go to the same other one, while most gateways get none. That core finished about 4,000 handshakes in 4.7 s,
+or 850 per second beside its traffic. The oldest, which a [long backlog serves last](handshakes.md#classes), timed out and queued at the next gateway. The SDK orders its addresses at random, and the balancer takes the hosts in turn, so neither does this.
+
+**Spreading does not reach 2 s either.** The wait of 1 s and `releaseTimeout` leave 0.75 s, or about 640 handshakes per core, and the machine's kill gave each surviving core about 1,100.
+That is the limit that the [sizing procedure](../docs/capacity.md#sizing) describes, so there is no new known issue. The generator is unchanged, since spreading would make the workload easier.
+Not tried: to end `releaseTimeout` early when the previous gateway is known to be dead, which would save up to 0.25 s.
+
+At 0.005 on five shared cores of a busy machine, spreading gained nothing: 5.5 and 6.1 s without it, and 5.6 and 7.2 s with it. Three gateways that share their cores have no idle one to spread to.
