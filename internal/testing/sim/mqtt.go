@@ -37,7 +37,7 @@ func (o *topicObserver) handleEvent(event *clientcore.Event) {
 	case event.Kind == clientcore.EventSubscribed:
 		o.isConfirmed = true
 	case event.Kind == clientcore.EventGap:
-		o.log.HasGap = true
+		o.log.HasGap, o.log.LastGapAt = true, o.sim.world.Now()
 		o.sim.logger.Info("observed gap", "topic", o.log.Topic, "reason", event.Reason)
 	case event.Kind == clientcore.EventMessage && content.Decode(event.Content) == nil:
 		entry := mqttmodel.Entry{Position: event.Position, Payload: string(content.Payload), ObservedAt: o.sim.world.Now()}

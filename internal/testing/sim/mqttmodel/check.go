@@ -46,11 +46,13 @@ func Check(history *History, now time.Duration) []Violation {
 	}
 	k.indexTopics(slices.Concat(clients...))
 	for _, connections := range clients {
+		k.checkPublishes(connections)
+	}
+	for _, connections := range clients {
 		for _, c := range connections {
 			k.checkProtocol(c)
 			k.checkWill(c)
 		}
-		k.checkPublishes(connections)
 		k.checkSession(connections)
 	}
 	slices.SortStableFunc(k.violations, func(a, b Violation) int { return cmp.Compare(a.Time, b.Time) })

@@ -66,6 +66,7 @@ func (s *script) publish(isRetained bool, payloads ...string) {
 // missEntries replaces the observer's first entryCount entries by a gap.
 func (s *script) missEntries(entryCount int) {
 	s.Logs[0].Entries, s.Logs[0].HasGap = s.Logs[0].Entries[entryCount:], true
+	s.Logs[0].LastGapAt = s.now
 }
 
 func (s *script) addFault(scope Scope) {
@@ -276,6 +277,25 @@ var sessionCases = []ruleCase{
 	}},
 }
 
+// writeMissedFirstCopy stores "a", "b" and a repetition of "a", and the observer misses the first entry. rider has no
+// positions, and gets the first two. The second copy is permitted only if the driver's session has ended.
+func writeMissedFirstCopy(s *script, rider *scriptedClient, isSessionPresent bool) {
+	rider.open(false)
+	rider.sendPublish(Packet{Payload: "b"})
+	rider.subscribe("ride/+", 0)
+	s.driver.sendPublish(Packet{ID: 1, QoS: 2, Payload: "a"})
+	s.store("a", "b")
+	for _, payload := range []string{"a", "b"} {
+		rider.add(Received, Packet{Type: Publish, Topic: testTopic, Payload: payload})
+	}
+	rider.close()
+	s.driver.reopen(time.Second, isSessionPresent)
+	s.driver.sendPublish(Packet{ID: 1, QoS: 2, Payload: "a", Duplicate: true})
+	s.store("a")
+	s.driver.add(Received, Packet{Type: Pubrec, ID: 1})
+	s.missEntries(1)
+}
+
 var deliveryCases = []ruleCase{
 	{"a resume skips a message", RuleDelivered, func(s *script, rider *scriptedClient, isWrong bool) {
 		rider.openAndSubscribe(0)
@@ -303,6 +323,14 @@ var deliveryCases = []ruleCase{
 		}
 		s.driver.add(Received, Packet{Type: Puback, ID: 1})
 		s.missEntries(1)
+	}},
+	{"a session permits no missed copy", RuleDeliveryOrder, func(s *script, rider *scriptedClient, isWrong bool) {
+		writeMissedFirstCopy(s, rider, isWrong)
+	}},
+	{"an earlier gap hides no copy", RuleDeliveryOrder, func(s *script, rider *scriptedClient, isWrong bool) {
+		gapAt := s.now
+		writeMissedFirstCopy(s, rider, false)
+		s.Logs[0].LastGapAt = choose(isWrong, s.now, gapAt)
 	}},
 	{"an unobserved message is repeated", RuleDeliveryOrder, func(s *script, rider *scriptedClient, isWrong bool) {
 		rider.connect.HasPositions = true

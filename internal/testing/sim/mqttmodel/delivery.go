@@ -100,7 +100,7 @@ func (s *session) handleDelivery(transfer Transfer) {
 	case flow == nil:
 		s.report(RuleSubscribed, s.current, d.Time, "no filter matches %v", d.Packet)
 	case sent == nil || d.Direction == Discarded: // A removal has no identity.
-	case !s.checkMessage(flow, d, sent) || len(sent.indexes) != 1:
+	case !s.checkMessage(flow, d, sent) || !sent.hasOneCopy():
 	case d.Retain:
 		s.handleRetainedDelivery(flow, d, sent.indexes[0], isRecognized)
 	default:
@@ -142,7 +142,7 @@ func (s *session) checkMessage(flow *stream, d *delivery, sent *message) bool {
 	sub, c := flow.subscription, s.current
 	hasPosition := func(index int) bool { return flow.Entries[index].Position == d.GetPosition(0) }
 	isLogComplete := !flow.HasGap && !s.hasLoss(sent.sentAt, s.now)
-	isExpired := sent.Expiry > 0 && len(sent.indexes) == 1 &&
+	isExpired := sent.Expiry > 0 && sent.hasOneCopy() &&
 		flow.getStoredAt(sent.indexes[0])+sent.Expiry+timerTimeout < d.Time
 	switch {
 	case len(sent.indexes) == 0 && isLogComplete:

@@ -89,6 +89,8 @@ type Log struct {
 	Entries []Entry
 	// HasGap means that the subscriber got a gap notice, so Entries may be incomplete.
 	HasGap bool
+	// LastGapAt is the time of the last gap notice, so it follows the storing of every missed entry.
+	LastGapAt time.Duration
 }
 
 // Entry is a stored message.

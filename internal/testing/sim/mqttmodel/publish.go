@@ -19,7 +19,7 @@ const (
 	RulePublishOrder Rule = "publish-order"
 )
 
-// checkPublishes takes the connections of one client.
+// checkPublishes takes the connections of one client. It sets mayHaveMissedCopy, which the other checks read.
 func (k *checker) checkPublishes(connections []*connection) {
 	// permittedCounts has the number of copies that each message may have, and sentOrder each topic's transmissions.
 	permittedCounts, sentOrder := map[*message]int{}, map[string][]*message{}
@@ -42,6 +42,10 @@ func (k *checker) checkPublishes(connections []*connection) {
 			sentOrder[will.Topic], permittedCounts[will] = append(sentOrder[will.Topic], will), 1
 		}
 		visitAcknowledgments(c, func(publish *Packet, answer Transfer) { k.checkAcknowledgment(c, publish, answer) })
+	}
+	for sent, permittedCount := range permittedCounts {
+		precedesGap := sent.sentAt < k.findTopic(sent.Topic).LastGapAt
+		sent.mayHaveMissedCopy = precedesGap && permittedCount > max(len(sent.indexes), 1)
 	}
 	for _, t := range k.topics {
 		k.checkStoredMessages(t, sentOrder[t.Topic], permittedCounts)

@@ -20,7 +20,12 @@ type message struct {
 	acknowledgedAt time.Duration
 	// indexes locates its copies in the topic's entries.
 	indexes []int
+	// mayHaveMissedCopy is set if a repetition may be stored again, and the observer may have missed a copy in a gap.
+	mayHaveMissedCopy bool
 }
+
+// hasOneCopy reports whether every delivery of m is one of the entry at indexes[0].
+func (m *message) hasOneCopy() bool { return len(m.indexes) == 1 && !m.mayHaveMissedCopy }
 
 func (m *message) isWill() bool { return m.Packet == m.sender.connect.Will }
 
@@ -51,7 +56,7 @@ type topic struct {
 
 // isDistinct reports whether a delivery's payload identifies the entry with the index.
 func (t *topic) isDistinct(index int) bool {
-	return t.stored[index] != nil && len(t.stored[index].indexes) == 1
+	return t.stored[index] != nil && t.stored[index].hasOneCopy()
 }
 
 // isRetained reports whether the entry with the index replaced or removed the retained message.
@@ -153,7 +158,7 @@ func completeLog(log *Log, connections []*connection) *Log {
 		}
 		visitAcknowledgments(c, addEntry)
 	}
-	return &Log{Topic: log.Topic, Entries: entries, HasGap: true}
+	return &Log{Topic: log.Topic, Entries: entries, HasGap: true, LastGapAt: log.LastGapAt}
 }
 
 // visitAcknowledgments calls visit for each publish of c that got a successful PUBACK or PUBREC.
