@@ -24,6 +24,10 @@ const (
 	scrapeTimeout = 5 * time.Second
 	// faultScrapeLead is how long before a fault the brokers are read, since a killed one takes its counter with it.
 	faultScrapeLead = 200 * time.Millisecond
+	// A scrape delays a busy node's messages for about 100 ms, which would decide the p99 of a short run. So the first
+	// and the last one are outside the measurement, as far as the warm-up allows (journal/tail-at-capacity.md).
+	firstScrapeLead = 500 * time.Millisecond
+	lastScrapeDelay = 50 * time.Millisecond
 )
 
 // brokerProcess names one run of a broker. node is empty unless the address is that of a `hivelane serve`.
@@ -36,13 +40,14 @@ type brokerCounters struct {
 	committedEntryCount, replicaCount, leaderCount float64
 }
 
-// measureLogEntryRate reads the brokers' metrics at both ends of the measurement and before each fault, and at no
+// measureLogEntryRate reads the brokers' metrics before and after the measurement and before each fault, and at no
 // other time, because a scrape interrupts an event loop. It sets logEntryRate unless the first scrape fails.
 func (r *run) measureLogEntryRate(ctx context.Context) {
 	if len(r.options.AdminAddresses) == 0 {
 		return
 	}
-	times := []time.Duration{0, r.plan.End}
+	firstScrapeTime := max(r.plan.Begin, -firstScrapeLead)
+	times := []time.Duration{firstScrapeTime, r.plan.End + lastScrapeDelay}
 	for _, fault := range r.plan.Faults {
 		if len(fault.Ends) > 0 && fault.Start > faultScrapeLead {
 			times = append(times, fault.Start-faultScrapeLead)
@@ -66,7 +71,7 @@ func (r *run) measureLogEntryRate(ctx context.Context) {
 		}
 		maps.Copy(latest, counters)
 	}
-	r.logEntryRate = countLogEntries(first, latest) / r.plan.End.Seconds()
+	r.logEntryRate = countLogEntries(first, latest) / (r.plan.End - firstScrapeTime).Seconds()
 }
 
 // countLogEntries counts each entry once, although each replica of its shard commits it.
