@@ -82,7 +82,7 @@ Commit d40942b9, which also has the [gateways' changes](gateway-message-path.md)
 | p99 at 1,500/s | 0.47, 0.48, 0.35 | 0.25, 0.30, 0.24 |
 
 **The target of 650,000/s within 5 ms was missed, and the capacity at that limit has not measurably moved.** The p99 is nearly constant from 440,000 to 590,000/s, so CPU time
-is no longer what fails the limit there. What does was not isolated; the linger of up to 1.5 ms is the first thing to vary. The higher p99 at low load
+is no longer what fails the limit there. [tail-at-capacity](tail-at-capacity.md) corrects that: the benchmark scraped only this build, and the p99 does grow with the load. The higher p99 at low load
 [predates these changes](protocol-6-cost.md). The longest pause after a kill was 67 and 103 ms with the brokers' changes and 114 and 92 without, on the busy VM.
 
 ## What is left
