@@ -67,11 +67,14 @@ func (s *confirmation) hasEvidence() bool {
 func (s *session) recordConfirmingPacket(packetType packet.Type, mayBePipelined, isAnswered bool) {
 	state := &s.confirmation
 	hadEvidence := state.hasEvidence()
+	// A client also sends a DISCONNECT to abort its handshake, with the CONNACK in transit or unread. So it marks the
+	// end of the queue only if an earlier packet followed the CONNACK.
+	isFinalDisconnect := packetType == packet.TypeDisconnect && isAnswered && state.hasReadConnack
 	state.hasReadConnack = state.hasReadConnack || !s.mayPrecedeConnack(packetType, mayBePipelined)
 	// A second PINGREQ in a row shows that the client has read all earlier answers, and has no more publishes queued.
 	// A library that awaits an answer is still in its queue, whatever it sends.
 	isPing := packetType == packet.TypePingreq
-	hasLeftQueue := (isPing && state.followsIdlePing) || (packetType == packet.TypeDisconnect && isAnswered) ||
+	hasLeftQueue := (isPing && state.followsIdlePing) || isFinalDisconnect ||
 		s.client.getAge() > maxQueuedPublishDuration
 	isSubscribe := packetType == packet.TypeSubscribe
 	state.hasHandledConnack = state.hasHandledConnack || isSubscribe || (state.hasReadConnack && hasLeftQueue)

@@ -118,6 +118,20 @@ func TestClientThatNoLongerSubscribesGetsItsSessionBack(t *testing.T) {
 	}
 }
 
+// The gateway cannot distinguish this DISCONNECT from one that the client sent with the CONNACK in transit or unread.
+func TestDisconnectAloneHidesNoGap(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	c.resumeAfterGap(func(*client) {}).expectPlainClose()
+	driver := c.connect(0, "driver", withSession(600))
+	driver.send(new(packets.Disconnect))
+	driver.closeSocket()
+
+	// connect requires Session Present = 0, and resume requires 1.
+	c.connect(1, "driver", withSession(600)).subscribe("fares")
+	c.resume(0, "driver", withSession(600))
+}
+
 func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	dispatch := c.connect(1, "dispatch")
