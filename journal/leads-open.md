@@ -27,6 +27,7 @@ Independent model testers named these, and had no time for them. None is confirm
 | Filters | By reading, a wildcard with latest-only and ordinary topics can get a false gap if a repeated event expires |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
 | Memory | 1,050 stalled readers raised a node to 523 MiB, with a limit of 512 MiB |
+| MQTT | By reading, a gateway infers that a packet follows the CONNACK from TCP's acknowledgment. A client that subscribes while Session Present = 0 is unread in its socket, and then closes, could confirm the new session without learning of the old one's end |
 
 ## Traced without a find
 
