@@ -120,7 +120,8 @@ The rows are from the two gateways and the two generator processes per fault tha
 or 850 per second beside its traffic. The oldest, which a [long backlog serves last](handshakes.md#classes), timed out and queued at the next gateway. The SDK orders its addresses at random, and the balancer takes the hosts in turn, so neither does this.
 
 **Spreading does not reach 2 s either.** The wait of 1 s and `releaseTimeout` leave 0.75 s, or about 640 handshakes per core, and the machine's kill gave each surviving core about 1,100.
-That is the limit that the [sizing procedure](../docs/capacity.md#sizing) describes, so there is no new known issue. The generator is unchanged, since spreading would make the workload easier.
+That is the limit that the [sizing procedure](../docs/capacity.md#sizing) describes, so there is no new known issue.
+The generator now spreads its phones, since real ones come through a balancer or DNS. That makes the workload easier: the shorter pause is a change of the generator, and no gain of the product.
 Not tried: to end `releaseTimeout` early when the previous gateway is known to be dead, which would save up to 0.25 s.
 
 At 0.005 on five shared cores of a busy machine, spreading gained nothing: 5.5 and 6.1 s without it, and 5.6 and 7.2 s with it. Three gateways that share their cores have no idle one to spread to.

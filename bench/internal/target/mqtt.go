@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	mathrand "math/rand/v2"
 	"time"
 	"unsafe"
 
@@ -86,9 +87,10 @@ type mqttConnection struct {
 	options   ConnectOptions
 	tlsConfig *tls.Config
 	// clientID is the same after a reconnect, since a server orders publishes per client ID.
-	clientID     string
-	token        string
-	attemptCount int
+	clientID string
+	token    string
+	// addressIndex is the index in options.Addresses of the current attempt, or of the next one.
+	addressIndex int
 	// connected receives the result of Connect, and is nil afterwards.
 	connected chan error
 }
@@ -171,8 +173,7 @@ func (m *mqttConnection) handleTimer(now time.Duration) {
 }
 
 func (m *mqttConnection) openStream(now time.Duration) {
-	address := m.options.Addresses[m.attemptCount%len(m.options.Addresses)]
-	m.attemptCount++
+	address := m.options.Addresses[m.addressIndex]
 	m.timerDeadline, m.output = now+mqttConnectTimeout, m.appendConnect(nil)
 	if m.options.DialPolled == nil {
 		m.stream = startDialedStream(m, address)
@@ -186,7 +187,7 @@ func (m *mqttConnection) openStream(now time.Duration) {
 // handleFailure ends Connect once every address has failed. Later, the report shows the outage as a pause.
 func (m *mqttConnection) handleFailure(now time.Duration, err error) {
 	m.closeStream(now+m.getReconnectDelay(), failover.MaxPause)
-	if m.connected != nil && m.attemptCount >= len(m.options.Addresses) {
+	if m.connected != nil && m.addressIndex == 0 {
 		m.connected <- err
 		m.connected, m.isClosed = nil, true
 	}
@@ -213,6 +214,17 @@ func (m *mqttConnection) closeStream(nextAttemptTime, uncertainty time.Duration)
 	}
 	clear(m.publishes)
 	clear(m.subscribes)
+	m.chooseNextAddress()
+}
+
+// chooseNextAddress tries the addresses in order until the first CONNACK. Afterwards it takes any other one at random,
+// as a load balancer or DNS would. Otherwise all phones of a failed gateway would dial the same successor.
+func (m *mqttConnection) chooseNextAddress() {
+	count, step := len(m.options.Addresses), 1
+	if m.connected == nil && count > 1 {
+		step += mathrand.IntN(count - 1)
+	}
+	m.addressIndex = (m.addressIndex + step) % count
 }
 
 func (m *mqttConnection) allocatePacketID() uint16 {
