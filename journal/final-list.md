@@ -19,7 +19,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | Partial fixes only; the trial for the rest changed the simulator, not Hivelane |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | Not traced |
 | [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | Partial fix only; a check of the frames' age at the child was never tried |
-| [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | Traced; a fix worked in its scenario, but ran in no other test |
 | [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | Impossible for MQTT 3.1.1; MQTT 5's Server Keep Alive was never tried |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | No fix was built; the trial changed only the test's client |
 

@@ -90,8 +90,8 @@ type liveness struct {
 	wasReportedAsOutlier bool
 	// isAnnouncementDue makes the next tick send a heartbeat, for the version of the directory.
 	isAnnouncementDue bool
-	// isOverdue is set by updateOverdue.
-	isOverdue bool
+	// isOverdue is set by updateOverdue, and hasMissedHeartbeat by updateSilence.
+	isOverdue, hasMissedHeartbeat bool
 }
 
 // updateSilence runs once per tick.
@@ -101,8 +101,11 @@ func (p *Peer) updateSilence() {
 	if silence < state.currentSilence {
 		state.longestSilence = max(state.longestSilence, state.currentSilence)
 	}
-	state.currentSilence = silence
+	state.currentSilence, state.hasMissedHeartbeat = silence, silence > p.GetHeartbeatPeriod()*3/2
 }
+
+// HasMissedHeartbeat implements Session.
+func (p *Peer) HasMissedHeartbeat() bool { return p.liveness.hasMissedHeartbeat }
 
 // checkSession runs once per tick, after the hosts have been compared.
 func (m *Manager) checkSession(peer *Peer) {

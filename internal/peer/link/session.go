@@ -32,6 +32,8 @@ type Session interface {
 
 	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
 	GetMaxFrameAge() time.Duration
+	// HasMissedHeartbeat reports whether nothing had arrived for 1.5 heartbeat periods at the last tick.
+	HasMissedHeartbeat() bool
 	// IsClosed reports whether the session has ended.
 	IsClosed() bool
 	// IsLocal reports whether the session is with this node itself, or passes through shared memory. Its

@@ -48,9 +48,9 @@ func (s *Simulation) cutCommitPoint() (longest time.Duration) {
 	return longest
 }
 
-// The bug shows if the gateway's session times out before the commit point's, which is so for half of the seeds.
+// PAU-11 showed if the gateway's session times out before the commit point's, which is so for half of the seeds.
 func TestAcknowledgmentsAfterACutFromTheCommitPoint(t *testing.T) {
-	const seedCount, maxAcknowledgmentDelay = 6, 2600 * time.Millisecond
+	const seedCount = 6
 	t.Parallel()
 	for _, shape := range []struct{ replicaCount, brokerCount int }{{3, 4}, {5, 18}} {
 		t.Run(fmt.Sprint("brokers=", shape.brokerCount), func(t *testing.T) {
@@ -63,10 +63,9 @@ func TestAcknowledgmentsAfterACutFromTheCommitPoint(t *testing.T) {
 			for seed := range uint64(seedCount) {
 				measurePause(t, seed+1, configure, func(s *Simulation) { longest = max(longest, s.cutCommitPoint()) })
 			}
-			if longest > maxAcknowledgmentDelay {
-				t.Errorf("an acknowledgment took %s, expected at most %s", longest, maxAcknowledgmentDelay)
+			if longest > failover.MaxPause {
+				t.Errorf("an acknowledgment took %s, expected at most %s", longest, failover.MaxPause)
 			}
-			expectKnownPause(t, "PAU-11", longest)
 		})
 	}
 }
