@@ -90,3 +90,17 @@ and stores 446 now that the gateways share a quarter. An eighth would store more
 
 With only kills, `verify --hosts 4 --cores 2` paused for 5 to 21 ms in 15 faults: a node, a crash loop, a supervisor or a whole host. A kill in the seconds after another host
 had been slow paused for 480 to 890 ms. The likely cause is that voters refuse a quarantined candidate for 400 ms even if only it has the latest entries; that was not confirmed.
+
+## Runs of the files in `deploy/`
+
+Process tests on one machine cover hosts, their restarts and the move from `hivelane node`. The runs below used three emulated Debian 12 machines with two
+cores, 32 shards, `--spin off`, TLS and tokens, under `hivelane verify` at 100 publishes/s. Each ran once.
+
+| File | Run or checked | Not run |
+|---|---|---|
+| systemd unit | Under systemd 252: a rolling upgrade, `systemctl restart` on all hosts at once, and paused nodes. Nothing was lost; one subscription paused for 2.05 s, above the limit. Without load, the stop of the whole cluster. | A reboot; `systemctl reload`; `gateway.toml` |
+| Dockerfile | Its entry point under runc, as process 1 and user 65532, on a read-only root without capabilities | `docker build`, the base image, Docker |
+| Kubernetes manifests | The containers' arguments with one core each, under runc as above, with a rolling restart: nothing lost, longest pause 0.6 s. Strict decoding with the 1.37 API types; `kubectl kustomize` | Kubernetes itself: probes, Services, volumes and rollouts |
+| HAProxy configuration | HAProxy 2.6 before three hosts in network namespaces, with MQTT clients: a silent host, a hung host, a hung node and a drain | Its systemd unit; full load; SDK and WebSocket clients |
+| Alert rules | `promtool test rules`; every metric exists | Alertmanager |
+| Grafana dashboard | Every query on a Prometheus server that scraped a cluster | Grafana |
