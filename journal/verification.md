@@ -488,3 +488,40 @@ unit tests remain the guards of those three. Removing each again fails a direct 
 
 The first attempt at the `expired` test passed: a subscriber that stays gets a late touch in time. The notice needs one that
 leaves at once and resumes near the end of the window.
+
+## Tests of the cases that random faults rarely reach
+
+| | Case | Test in `internal/testing/sim`, or in `internal/dev/verify` (v) |
+|---|---|---|
+| P1 | An entry of an earlier term is on a majority | `TestEntryOfAnEarlierTermOnAMajorityIsNotCommitted` |
+| P1 | The last copy of a message is an unapplied log entry when a snapshot arrives | `TestSnapshotKeepsTheLastCopyInAFollowersLog` |
+| P1 | A replica restarts at once, and the next dies when it is ready | `TestSecondReplicaDiesOnceTheRestartedOneIsReady`, `TestEveryBrokerIsRestartedInTurnWithoutClosingAConnection` (v) |
+| P1 | A restarted broker is still copying messages | `TestRestartedBrokerIsNotReadyDuringASlowBackfill` |
+| P1 | Brokers crash while links to the catalog's leader are broken | `TestCrashesAreRepairedWhileLinksToTheCatalogLeaderAreBroken`, `TestCatalogWorksThroughBrokenLinks` in `internal/catalog` |
+| P1 | A node, a supervisor or a host fails; machines move to `serve` | `TestHostsSurviveTheirFaultsUnderLoad`, `TestMachinesMoveToServeByARollingRestart` (v) |
+| P1 | Two of five replicas fail | `TestTwoOfFiveReplicasFailUnderLoad` (v) |
+| P1 | Every interleaving of commit, election and reconfiguration in a small shard | `TestProtocolHasNoViolation` in `internal/broker/replica/model` |
+| P1 | Shutdowns, power cuts and bad disks | `TestSeedsWithShutdowns`, `TestSeedsWithFaultyDisks`, `TestHeirOfAFileEqualsTheHeirOfItsReplica`, `TestShutdownsOfHostsUnderLoadLoseAndRepeatNothing` |
+| P2 | A resent batch is half duplicate and half new | `TestResentBatchIsHalfDuplicateAndHalfNew` |
+| P2 | Replicas start from snapshots among wills, expiring retained messages and pins; one diverges | `TestPresenceTrafficSeeds`, `TestDivergedReplicasAreReportedAndRebuilt`, `TestRestoredReplicasApplyIdentically` in `internal/broker/topic` |
+| P2 | A copy arrives minutes late, or after a loss | `TestLateCopyIsNotAppendedAgain` |
+| P2 | A topic expires and every replica is replaced | `TestNoPositionIsReusedAfterExpiryAndReplacement` |
+| P2 | Conditional publishes and reads of a retained message race, and must be linearizable | `TestSeedsWithConditionalWriters` |
+| P3 | A publish follows a confirmation at once, while leaders die | `TestPublishAtTheInstantOfConfirmationWhileLeadersDie` |
+| P3 | Narrow and wide filters join and resume beside faults, purges and rules | `TestFiltersJoinAndResumeUnderFaultsAndRemovals` |
+| P3 | The last message before a silence is lost on its way to egress | `TestLastMessageIsLostBetweenBrokerAndEgress`, `TestSourceCancelsAFeedThatWouldMissTheLastMessage` |
+| P3 | An egress node and the leader fail together | `TestEgressAndLeaderDieTogether`, `TestLeaderAndGatewayFailTogetherUnderLoad` (v) |
+| P3 | Latest-only subscribers are slow, restart, or resume on a replica that lags | `TestLatestOnlySeeds`, `TestLatestOnlyResumeFromAnOldCursorTakesNoMessageFromALaggingReplica` |
+| P4 | A resume just inside and after the window | `TestResumeOfAnIdleTopicAtTheEndOfTheWindow`, `TestResumeAfterTheWindow` |
+| P4 | A feed opens on a follower that was paused or isolated for minutes | `TestFollowerWithALaggingLogTimeCausesNoEarlyExpiry` |
+| P4 | Memory is full, or should return after expiry | `TestRunawayPublisherIsRefusedBeforeOtherTopics`, `TestOnlyTheRunawayClientIsRefusedEvenAfterEveryBrokerHasRestarted`, `TestPurgeRemovesExactlyItsMatchesOnEveryReplica`, `TestMemoryReturnsAfterEachRound` |
+| P5 | A retry reaches a leader that is cut off | `TestLeaderThatIsCutOffAcknowledgesNoRetry` |
+| P5 | More than f replicas, or all, are lost | `TestLossOfAMajorityRefusesAndThenReportsTheGap`, `TestLossOfEverySourceDuringABackfill`, `TestCheckpointOutlivesTheLossOfAMajority`, `TestLossOfAMajorityAndThenOfTheWholeCluster` (v) |
+| P5 | A removed candidate's term stays above the leader's | `TestRouteOfARemovedCandidateDoesNotHideTheLeader` |
+| P5 | A gateway has no link to the leader | `TestGatewayWithoutALinkToTheLeaderServesThroughAFollower` |
+| P5 | The pause after each kind of fault | `TestPauseAfterOneFault`, `TestPauseAfterTwoKillsInQuickSuccession` |
+| P5 | A second fault follows the first, or coincides with it | `TestPauseAfterConsecutiveFaults`, `TestPauseAfterTwoBrokersFallSilentTogether` |
+| P5 | A leader, follower, source or proxy is slow | `TestLatencyRecoversWhileOneBrokerStaysSlow`, `TestSlowLeaderOfAHotTopicIsReplaced`, `TestSlowProxyIsReplaced`, `TestFairlySharedCapOnOneBroker`, `TestOneSlowLinkBetweenAGatewayAndALeaderIsBypassed`, `TestOnlyASlowLeaderCausesAnElection` |
+| P5 | All of a host's output is delayed; a catch-up reads from a capped broker | `TestDelayOfAllOutputOfOneHost`, `TestCatchUpFromACappedBrokerDelaysNoLiveMessage` |
+| P5 | A broker dies and no client connection closes | `TestKillingABrokerClosesNoClientConnection` |
+| P5 | Largest messages and a state transfer saturate the links for a minute | `TestSaturatedLinksCauseNoElection` |
