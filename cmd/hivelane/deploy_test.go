@@ -27,7 +27,13 @@ func readFile(t *testing.T, path ...string) string {
 
 func checkNodeArguments(t *testing.T, arguments []string) {
 	t.Helper()
-	if exitCode, _, stderr := executeInProcess(t, append(arguments, "--check-config")...); exitCode != exitSuccess {
+	// This machine has neither the sample's addresses nor its directories, which are checked after the settings.
+	if exitCode, _, stderr := executeInProcess(t, append(arguments, "--check-config")...); exitCode == exitUsage {
+		t.Errorf("%v: %s", arguments, stderr)
+	}
+	arguments = append(arguments, "--check-config", "--listen", "127.0.0.1", "--data-dir", t.TempDir(),
+		"--credentials", generateNodeCredentials(t))
+	if exitCode, _, stderr := executeInProcess(t, arguments...); exitCode != exitSuccess {
 		t.Errorf("%v: %s", arguments, stderr)
 	}
 }

@@ -69,8 +69,9 @@ until its stop is safe. To stop a whole cluster, use 'hivelane shutdown'.`,
 		}
 		f.config.ExplicitSettings = selectExplicitSettings(flags, f.config.Cluster)
 		if *checkOnly {
-			if err := catalog.CheckSavedSettings(f.config.ExplicitSettings, f.config.DataDirectory); err != nil {
-				return usageError{err}
+			plan := supervisor.NodePlan{Name: f.config.Name, Roles: f.config.Roles, DataDirectory: f.config.DataDirectory}
+			if err := checkStart(&f.config, f.config.ExplicitSettings, plan); err != nil {
+				return err
 			}
 			return printSettings(command.OutOrStdout(), flags)
 		}
@@ -108,7 +109,24 @@ func (f *nodeFlags) resolveSafeStop(flags *pflag.FlagSet) {
 }
 
 func addCheckConfigFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("check-config", false, "validate the settings, print them as a configuration file and exit")
+	return command.Flags().Bool("check-config", false,
+		"run the checks of a start, print the settings as a configuration file and exit")
+}
+
+// checkStart runs the checks that the start of the planned nodes would run after Resolve.
+func checkStart(config *node.Config, explicit wire.Cluster, plans ...supervisor.NodePlan) error {
+	for _, plan := range plans {
+		if !plan.Roles.Has(wire.RoleBroker) {
+			continue
+		}
+		if err := catalog.CheckSavedSettings(explicit, plan.DataDirectory); err != nil {
+			return usageError{err}
+		}
+		if err := catalog.CheckDataDirectory(plan.DataDirectory, plan.Name); err != nil {
+			return err
+		}
+	}
+	return config.CheckMachine()
 }
 
 // selectExplicitSettings returns the settings that a flag, a variable or the configuration file has set, and zero for the others.

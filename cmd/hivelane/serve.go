@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/node/supervisor"
 )
 
@@ -82,12 +81,10 @@ At its first start, the host takes over the brokers of 'hivelane node' whose dat
 		if !*checkOnly {
 			return f.runHost(command.Context(), &config, command.ErrOrStderr())
 		}
+		if err := checkStart(&config.Node, selectExplicitSettings(flags, f.config.Cluster), config.Nodes...); err != nil {
+			return err
+		}
 		for _, plan := range config.Nodes {
-			if plan.DataDirectory != "" {
-				if err := catalog.CheckSavedSettings(selectExplicitSettings(flags, f.config.Cluster), plan.DataDirectory); err != nil {
-					return usageError{err}
-				}
-			}
 			fmt.Fprintf(command.OutOrStdout(), "# node %s: %s\n", plan.Name, strings.Join(plan.Roles.ListNames(), ","))
 		}
 		return printSettings(command.OutOrStdout(), flags)

@@ -77,7 +77,7 @@ func TestSecuredClusterEnforcesTokens(t *testing.T) {
 	expectCommand(t, 0, "", append(undrain, "--admin-token-file", getPath(auth.AdminTokenPath))...)
 }
 
-// --check-config applies the same validation as a start, and binds and dials nothing.
+// --check-config applies the same validation as a start, and dials nothing.
 func TestListenerBeyondLoopbackNeedsCredentials(t *testing.T) {
 	directory := t.TempDir()
 	expectCommand(t, 0, "", "credentials", directory)

@@ -89,6 +89,17 @@ func Load(ctx context.Context, config Config) (*Credentials, error) {
 	return credentials, nil
 }
 
+// CheckDirectory returns the error that Load would. It fetches no JWKS, since Load does not depend on that fetch.
+func CheckDirectory(config Config) error {
+	config.Logger = slog.New(slog.DiscardHandler)
+	if config.JWKSURL != "" {
+		_, err := LoadForAdminPort(config)
+		return cmp.Or(err, config.ValidateJWKS())
+	}
+	_, err := Load(context.Background(), config)
+	return err
+}
+
 // LoadForAdminPort is Load without the keys that verify clients' tokens.
 func LoadForAdminPort(config Config) (*Credentials, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())

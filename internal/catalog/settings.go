@@ -1,8 +1,14 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -42,6 +48,24 @@ func CheckSavedSettings(explicit wire.Cluster, path string) error {
 	}
 	if err := CheckSettings(explicit, saved.Cluster); err != nil {
 		return fmt.Errorf("the data directory %s belongs to an existing cluster: %w", path, err)
+	}
+	return nil
+}
+
+// CheckDataDirectory returns the error with which the broker of that name would refuse the directory at path, which may
+// be in use or absent. It writes nothing.
+func CheckDataDirectory(path, name string) error {
+	saved, err := (&dataDirectory{path: path}).loadIdentity(name)
+	if err != nil || saved.Cluster.ID != 0 {
+		return err // A member of a cluster starts on a read-only disk too.
+	}
+	existing := path
+	for _, err := os.Stat(existing); errors.Is(err, fs.ErrNotExist) && existing != filepath.Dir(existing); {
+		existing = filepath.Dir(existing)
+		_, err = os.Stat(existing)
+	}
+	if err := unix.Access(existing, unix.W_OK|unix.X_OK); err != nil {
+		return fmt.Errorf("this user cannot create the files of the data directory %s in %s: %w", path, existing, err)
 	}
 	return nil
 }

@@ -96,6 +96,25 @@ func (c *Config) resolveAddresses() error {
 	return nil
 }
 
+// validateDistinctPorts refuses two listeners on one port. With --reuse-port, both would get the other's clients.
+func (c *Config) validateDistinctPorts() error {
+	listeners := c.listListeners()
+	for index, listener := range listeners {
+		host, port, err := net.SplitHostPort(*listener.address)
+		if err != nil || port == "0" {
+			continue
+		}
+		for _, other := range listeners[:index] {
+			otherHost, otherPort, _ := net.SplitHostPort(*other.address)
+			if port == otherPort && (host == otherHost || isWildcardHost(host) || isWildcardHost(otherHost)) {
+				return fmt.Errorf("%s %s and %s %s have the same port",
+					other.flag, *other.address, listener.flag, *listener.address)
+			}
+		}
+	}
+	return nil
+}
+
 // listenerSetting describes one of a node's listen addresses.
 type listenerSetting struct {
 	flag       string

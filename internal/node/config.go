@@ -101,7 +101,7 @@ func (c *Config) servesClients() bool { return c.Roles.Has(wire.RoleIngress | wi
 func (c *Config) Resolve() error {
 	addressError := c.resolveAddresses()
 	if addressError == nil {
-		addressError = c.validateExposure()
+		addressError = errors.Join(c.validateDistinctPorts(), c.validateExposure())
 	}
 	return errors.Join(c.resolveIdentity(), c.validateMembership(), addressError, c.ResolveLimits(), c.Gateway.Validate(),
 		c.validateOrigins(),
