@@ -13,6 +13,7 @@ func (c *SaveConfig) getMaxSavedAge() time.Duration { return c.Interval * 5 / 3 
 
 // SaveStatistics describe a broker's files.
 type SaveStatistics struct {
+	IsEnabled bool
 	// Age is the time since the disk last had all that the broker holds. A power cut would lose that much.
 	Age time.Duration
 	// IsFailing is about writes. HasDamage is set for a while after files were found damaged or missing.
@@ -40,7 +41,7 @@ func (b *Broker) GetSaveStatistics() SaveStatistics {
 	}
 	store, age := b.saver.store, b.clock.Now-b.findOldestSave()
 	return SaveStatistics{
-		Age: age, IsFailing: store.GetError() != nil || age > b.config.Save.getMaxSavedAge(),
+		IsEnabled: true, Age: age, IsFailing: store.GetError() != nil || age > b.config.Save.getMaxSavedAge(),
 		HasDamage: store.GetDamage() != nil, WrittenBytes: store.CountWrittenBytes(), LoadedBytes: b.loading.loadedBytes,
 	}
 }

@@ -44,6 +44,9 @@ func (n *node) sampleActivity(ctx context.Context) (*admin.Activity, error) {
 	elapsed, lag := time.Since(start), n.getSubscriberLag()
 	seconds := elapsed.Seconds()
 	activity.LaggingClients = lag.clients
+	if saves := &last.saves; saves.IsEnabled {
+		activity.Save = &admin.SaveStatus{AgeMillis: saves.Age.Milliseconds(), IsFailing: saves.IsFailing || saves.HasDamage}
+	}
 	activity.Traffic = admin.Traffic{
 		PublishesPerSecond:  float64(last.gateway.PublishCount-first.gateway.PublishCount) / seconds,
 		RefusalsPerSecond:   float64(last.gateway.RefusedPublishCount-first.gateway.RefusedPublishCount) / seconds,

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,8 +14,10 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/testing/browsertest"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // topicReportFixture looks at topics through the command line and the dashboard.
@@ -98,6 +104,65 @@ func TestTopicReportHasOnlyThatTopicsLags(t *testing.T) {
 	f.waitForReport("trip/2", `(?s)50 +group +"billing".*50 +checkpoint +"export"`)
 	f.waitForReport("trip/3", `(?s)\n0s +0 +"service".*\n0s +0 +group`)
 	f.checkPage("topic", "trip/2", `/about 50[^]*billing\s+group\s+trip\/\+\s+\S+ m?s\s+50/`)
+}
+
+func TestPageShowsSavesShardKeysAndDeadLetters(t *testing.T) {
+	keys, err := wire.ParseShardKeys("trip/+")
+	requireSuccess(t, err)
+	f, ctx := newTopicReportFixture(t, devcluster.Options{ShardKeys: keys}), newTestContext(t)
+	member, err := f.conn.JoinGroup(ctx, "trip/#", "billing", client.WithMaxAttempts(2))
+	requireSuccess(t, err)
+	var consumer sync.WaitGroup
+	t.Cleanup(consumer.Wait)
+	consumer.Go(func() {
+		_ = member.Consume(t.Context(), func(message client.GroupMessage, _ *client.GapError) error {
+			if len(message.Payload) == 0 {
+				return nil
+			}
+			return client.RetryAfter(time.Millisecond)
+		})
+	})
+	const letterCount = 3
+	for trip := range letterCount {
+		_, err := f.conn.Publish(ctx, fmt.Sprintf("trip/%d/fare", trip), []byte("secret"))
+		requireSuccess(t, err)
+	}
+	waitForOutput(t, fmt.Sprintf(`"dead_letter_count":%d`, letterCount), func() string {
+		// A group gives a message up only if others succeed.
+		_, err := f.conn.Publish(ctx, "trip/valid", nil)
+		requireSuccess(t, err)
+		_, output := runCommand(t, "groups", "--json", "--admin", f.node.AdminAddress)
+		return output
+	})
+
+	page := browsertest.OpenPage(t, f.node.GetAdminURL())
+	waitForText := func(pattern string) { page.WaitUntil(pattern + `.test(document.body.innerText)`) }
+	clickLink := func(view string) {
+		link := fmt.Sprintf(`document.querySelector("a[href^='#%s']")`, view)
+		page.WaitUntil(link + " !== null")
+		page.Evaluate(link + ".click()")
+	}
+	waitForText(`/Saved state\s+[\d.]+ m?s\s+old at most, on 1 of 1 broker/`)
+	clickLink("nodes")
+	waitForText(`/Dashboard[^]*Saved state[^]*[\d.]+ m?s old/`)
+	page.SaveScreenshot("nodes")
+	clickLink("groups")
+	clickLink("dead-letters")
+	waitForText(`/3 of 3 dead letters[^]*billing[^]*trip\/\d+\/fare/`)
+	page.SaveScreenshot("dead-letters")
+	page.Evaluate(`document.querySelector("#detail-content td a").click()`)
+	waitForText(`/Shard key\s+trip\/\+\s+only these levels/`)
+	page.SaveScreenshot("shard-key")
+
+	// A viewer token permits this call, so it must have no payload.
+	request := strings.NewReader(`{"name": "billing"}`)
+	response, err := http.Post(f.node.GetAdminURL()+admin.DeadLettersPath, "application/json", request)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || !bytes.Contains(body, []byte("/fare")) || bytes.Contains(body, []byte("payload")) {
+		t.Errorf("%s returned %s (%v), expected topics and no payload", admin.DeadLettersPath, body, err)
+	}
 }
 
 func TestClientIsFoundByEachOfItsLabels(t *testing.T) {

@@ -10,7 +10,10 @@ import (
 
 // queryPaths take a POST because they have parameters, and change nothing. Every other POST is logged and needs the
 // admin token, so a new action needs no code for either.
-var queryPaths = []string{UsagePath, ClientsPath, ClosedClientsPath, GroupsPath, ConsumersPath, TopicPath, SettingsPath, RefreshReportsPath}
+var queryPaths = []string{
+	UsagePath, ClientsPath, ClosedClientsPath, GroupsPath, ConsumersPath, DeadLettersPath, TopicPath, SettingsPath,
+	RefreshReportsPath,
+}
 
 func isQuery(request *http.Request) bool {
 	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead

@@ -133,6 +133,7 @@ func (c *Consumers) AddPeerRoutes(mux *http.ServeMux) {
 func (c *Consumers) addAdminRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+ConsumersPath, newRequestHandler(c.List))
 	mux.Handle("POST "+GroupCommandPath, newRequestHandler(c.forwardCommand))
+	mux.Handle("POST "+DeadLettersPath, newRequestHandler(c.listDeadLetters))
 }
 
 // List returns the cluster's consumers with their backlogs. That takes two rounds, since only one shard has a

@@ -72,6 +72,14 @@ type TopLoads struct {
 	Publishers      []telemetry.Load `json:"publishers"`
 }
 
+// SaveStatus describes the saved state of one broker.
+type SaveStatus struct {
+	// AgeMillis is the time since the disk last had all that the broker saves.
+	AgeMillis int64 `json:"age_ms"`
+	// IsFailing is set while the disk fails, is too slow, or has damaged its files.
+	IsFailing bool `json:"failing"`
+}
+
 // Activity is one node's measurement over one SampleWindow.
 type Activity struct {
 	Name string `json:"name"`
@@ -80,6 +88,8 @@ type Activity struct {
 	LaggingClients        []gateway.ClientInfo `json:"lagging_clients,omitempty"`
 	AcknowledgmentLatency telemetry.Histogram  `json:"acknowledgment_latency"`
 	DeliveryLatency       telemetry.Histogram  `json:"delivery_latency"`
+	// Save is nil on a node that saves nothing.
+	Save *SaveStatus `json:"save,omitempty"`
 }
 
 // NodeOverview is one node of an Overview.
@@ -97,6 +107,7 @@ type NodeOverview struct {
 	// Error is set if the node did not answer, and then Traffic is zero.
 	Error string `json:"error,omitempty"`
 	Traffic
+	Save *SaveStatus `json:"save,omitempty"`
 }
 
 // Latency summarizes a histogram.
@@ -267,7 +278,7 @@ func buildOverview(status *control.Status, readActivity func(*control.NodeStatus
 		if err := readActivity(&node, &activity); err != nil {
 			listed.Error = err.Error()
 		} else {
-			listed.Traffic = activity.Traffic
+			listed.Traffic, listed.Save = activity.Traffic, activity.Save
 			total.add(&activity)
 		}
 		overview.Nodes = append(overview.Nodes, listed)

@@ -7,7 +7,7 @@ import { createFleet } from "./nodes.js";
 import { createClientLink, createLoadTable } from "./tables.js";
 
 /** @import { Sample } from "./chart.js" */
-/** @import { Health, Overview } from "./types.js" */
+/** @import { Health, NodeOverview, Overview } from "./types.js" */
 
 /** The view that shows the cause of a problem, by its reason. */
 const causeViews = new Map([
@@ -17,6 +17,7 @@ const causeViews = new Map([
   ["publishes_refused", "storage"],
   ["broker_memory_full", "storage"],
   ["no_room", "storage"],
+  ["save_failed", "nodes"],
   ["broker_down", "nodes"],
   ["gateway_down", "nodes"],
 ]);
@@ -42,6 +43,17 @@ export function renderHealth({ health, problems, problem_details: details }) {
   }));
 }
 
+/** @type {(nodes: NodeOverview[]) => HTMLElement} */
+function createSaveFigure(nodes) {
+  const brokerCount = nodes.filter((node) => node.roles.includes("broker")).length;
+  const saves = nodes.flatMap((node) => node.save ?? []);
+  if (saves.length === 0) return createFigure("Saved state", "–", "no broker reports a save");
+  const age = Math.max(...saves.map((save) => save.age_ms));
+  const failingCount = saves.filter((save) => save.failing).length;
+  const note = `old at most, on ${saves.length} of ${formatQuantity(brokerCount, "broker")}`;
+  return createFigure("Saved state", formatDuration(age), failingCount > 0 ? `${note}; ${failingCount} failing` : note);
+}
+
 /** @type {(overview: Overview) => HTMLElement[]} */
 function createFigures(overview) {
   const { total, delivery_latency: delivery, acknowledgment_latency: acknowledgment } = overview;
@@ -54,6 +66,7 @@ function createFigures(overview) {
     createFigure("Shards", overview.shard_count.toLocaleString("en"),
       `${overview.unavailable_shard_count} unavailable, ${overview.under_replicated_shard_count} under-replicated`),
     createFigure("Broker memory", formatBytes(total.memory_bytes), `of ${formatBytes(total.memory_limit_bytes)}`),
+    createSaveFigure(overview.nodes),
   ];
 }
 

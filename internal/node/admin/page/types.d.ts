@@ -22,6 +22,7 @@ export interface NodeOverview extends Traffic {
   admin_address: string;
   state: string;
   error?: string;
+  save?: { age_ms: number; failing: boolean };
 }
 
 export interface Load {
@@ -106,6 +107,19 @@ export interface ConsumerList {
   missing_shard_count: number;
 }
 
+export interface DeadLetter {
+  topic: string;
+  position: string;
+  reason: string;
+  attempts: number;
+  given_up_at: string;
+}
+
+export interface DeadLetterPage {
+  dead_letters: DeadLetter[];
+  next?: object;
+}
+
 export interface UsageRow {
   name: string;
   bytes: number;
@@ -135,6 +149,7 @@ export interface StoredMessage {
 
 export interface TopicReport {
   shard: number;
+  shard_key?: string;
   available: boolean;
   leader: string;
   replicas: string[];

@@ -6,7 +6,8 @@ import { formatBytes, formatCount, formatDuration, formatQuantity, formatRate, f
 import { isFailed, sortNodes } from "./nodes.js";
 import { createClientLink, createClientTable, createLoadTable, createMessageTable, createSubscriptionTable, formatRoute } from "./tables.js";
 
-/** @import { ClientList, ConsumerList, Overview, SettingList, TopicReport, Usage } from "./types.js" */
+/** @import { ClientList, Consumer, ConsumerList, DeadLetter, DeadLetterPage } from "./types.js" */
+/** @import { NodeOverview, Overview, SettingList, TopicReport, Usage } from "./types.js" */
 /** @typedef {(argument: string) => Promise<HTMLElement[]>} View */
 
 const maxRowCount = 50;
@@ -51,7 +52,10 @@ async function loadTopic(topic) {
         : ""),
       createFigure("Subscribers", formatCount(report.subscriber_count), "including filters and groups"),
       createFigure(`Shard ${report.shard}`, report.available ? "Available" : "Unavailable", report.replicas.map((name) =>
-        name + (name === report.leader ? " (leader)" : "") + (report.in_sync.includes(name) ? "" : " (not in sync)")).join(", "))),
+        name + (name === report.leader ? " (leader)" : "") + (report.in_sync.includes(name) ? "" : " (not in sync)")).join(", ")),
+      report.shard_key
+        ? createFigure("Shard key", report.shard_key, "only these levels select the shard")
+        : createFigure("Shard key", "None", "the whole name selects the shard")),
     createPanel("Publishers in the last second", createLoadTable(report.publishers, "Client", maxRowCount),
       ...(subjects ? [createElement("div", "note", "The latest messages are from ", createName(subjects))] : [])),
     createPanel("Subscribers by their lag in this topic", createSubscriptionTable(report.subscribers)),
@@ -104,6 +108,41 @@ async function loadClients(argument) {
   ];
 }
 
+/** @type {(consumer: Consumer) => HTMLElement | string} */
+const createDeadLetterLink = ({ id, dead_letter_count: count }) =>
+  (count > 0 ? createLink("dead-letters", id, formatCount(count)) : "0");
+
+/** @type {View} */
+async function loadDeadLetters(groupID) {
+  /** @type {ConsumerList} */
+  const { consumers } = await callNode("v1/consumers", { name: groupID });
+  const group = consumers?.find((consumer) => consumer.type === "group");
+  if (group === undefined) throw new Error("This group does not exist, or its shard does not answer.");
+  /** @type {DeadLetter[]} */
+  const letters = [];
+  /** @type {object | undefined} */
+  let cursor;
+  do {
+    /** @type {DeadLetterPage} */
+    const page = await callNode("v1/dead-letters", { name: group.name || group.id, filter: group.filter, cursor });
+    letters.push(...page.dead_letters);
+    cursor = page.next;
+  } while (cursor !== undefined && letters.length < maxRowCount);
+  const shown = letters.slice(0, maxRowCount);
+  const totalCount = Math.max(group.dead_letter_count, letters.length);
+  return [createPanel(`${shown.length} of ${formatQuantity(totalCount, "dead letter")}`,
+    createElement("div", "toolbar", "Group", createName(group.name || group.id), "on", createName(group.filter)),
+    createTable(shown, "None", [
+      ["Given up", (letter) => formatTime(letter.given_up_at), "number"],
+      ["Topic", (letter) => createLink("topic", letter.topic)],
+      ["Position", (letter) => letter.position, "number"],
+      ["Reason", (letter) => letter.reason],
+      ["Attempts", (letter) => formatCount(letter.attempts), "number"],
+    ]),
+    createElement("div", "note", "“hivelane group dead-letters” lists all of them with their payloads. " +
+      "“hivelane group redeliver” retries them, and “hivelane group discard” deletes them."))];
+}
+
 /** @type {View} */
 async function loadGroups(argument) {
   const sort = argument || "lag";
@@ -127,7 +166,7 @@ async function loadGroups(argument) {
       ["Pending", (consumer) => formatCount(consumer.pending_count), "number"],
       ["Lag", (consumer) => formatDuration(consumer.lag_ms), "number"],
       ["Of its window", (consumer) => `${Math.round(100 * consumer.window_ratio)}%`, "number"],
-      ["Dead letters", (consumer) => formatCount(consumer.dead_letter_count), "number"],
+      ["Dead letters", createDeadLetterLink, "number"],
     ])),
     createPanel("Members", createTable(sortRows(connected.members ?? []), "None", [
       ["Group", (member) => createName(member.group)],
@@ -158,6 +197,13 @@ async function loadStorage(filter) {
   ];
 }
 
+/** @type {(node: NodeOverview) => HTMLElement | string} */
+function createSaveCell({ save }) {
+  if (save === undefined) return "–";
+  const age = `${formatDuration(save.age_ms)} old`;
+  return save.failing ? createElement("span", "critical", `failing, ${age}`) : age;
+}
+
 /** @type {View} */
 async function loadNodes(machine) {
   /** @type {Overview} */
@@ -173,6 +219,7 @@ async function loadNodes(machine) {
     ["CPU", (node) => `${Math.round(100 * node.cpu_cores)}%`, "number"],
     ["Leaders", (node) => formatCount(node.leader_count), "number"],
     ["Memory", (node) => formatBytes(node.memory_bytes), "number"],
+    ["Saved state", createSaveCell, "number"],
     ["Connections", (node) => formatCount(node.connection_count), "number"],
   ]))];
 }
@@ -199,6 +246,7 @@ export const views = new Map([
   ["client", { formatTitle: (subject) => `Client ${subject}`, loadContent: loadClient }],
   ["clients", { formatTitle: () => "Clients", loadContent: loadClients }],
   ["groups", { formatTitle: () => "Groups", loadContent: loadGroups }],
+  ["dead-letters", { formatTitle: () => "Dead letters", loadContent: loadDeadLetters }],
   ["storage", { formatTitle: (filter) => `Storage ${filter}`, loadContent: loadStorage }],
   ["nodes", { formatTitle: (machine) => (machine ? `Nodes of ${machine}` : "Nodes"), loadContent: loadNodes }],
   ["settings", { formatTitle: (node) => (node ? `Settings of ${node}` : "Settings"), loadContent: loadSettings }],
