@@ -10,3 +10,6 @@ The new generation has the same state whether the topic had a retained message o
 No write could end it, since nobody knows the names of the lost topics. A notice that lasts forever tells nothing, and one that ends after some time only moves the silence.
 
 Subscribers that were connected, or resume from a position, get the `lost` gap of the stream.
+
+`TestRolledBackCatalogIsReportedAndRebuiltFromTheSurvivor` met this case by accident in 2 of 12 runs on starved CPUs: it isolated its survivor about 20 ms after the publish, whose acknowledgment needs only the two other brokers.
+With a trial wait of 1 s, none of 30 runs did. That test and `TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt` now wait until the survivor has applied the message; their assertions are unchanged.

@@ -2,6 +2,7 @@ package processtest
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,12 +26,26 @@ func (c *processCluster) retainMessages(topics ...string) {
 	c.waitUntilSettled()
 }
 
+// waitUntilReplicated waits until broker has applied addedTopicCount topics beside those of publishToAll. An
+// acknowledgment needs only the two other brokers, and a settled status does not wait for the newest entries.
+func (c *processCluster) waitUntilReplicated(broker *devcluster.Node, addedTopicCount int) {
+	c.t.Helper()
+	expected := fmt.Sprintf("\nhivelane_broker_topics %d\n", topicCount+addedTopicCount)
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		metrics, err := broker.FetchAdminPath(c.ctx, "/metrics")
+		if c.check(err); strings.Contains(string(metrics), expected) {
+			return
+		}
+	}
+}
+
 // checkInheritedTopics requires exactly the expected retained messages below "state".
 func (c *processCluster) checkInheritedTopics(expected ...string) {
 	c.t.Helper()
 	messages, err := c.conn.ReadRetained(c.ctx, "state/#")
 	if gap, isGap := errors.AsType[*client.GapError](err); !isGap || gap.Reason != client.GapLost {
-		c.t.Fatalf("ReadRetained returned the error %v, expected a gap with the reason lost", err)
+		c.t.Fatalf("ReadRetained returned %d messages and the error %v, expected a gap with the reason lost",
+			len(messages), err)
 	}
 	var topics []string
 	for _, message := range messages {
@@ -47,6 +62,7 @@ func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
 	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 4, PeerProxy: true})
 	survivor, others := c.brokers[2], c.brokers[:2]
 	c.retainMessages("state/kept", "state/purged")
+	c.waitUntilReplicated(survivor, 2)
 	c.Isolate(survivor)
 	for tryCommand(t, c.addAdminFlag([]string{"purge", "other", "--yes"})...) != nil {
 		c.check(c.ctx.Err())
@@ -118,6 +134,7 @@ func TestRolledBackCatalogIsReportedAndRebuiltFromTheSurvivor(t *testing.T) {
 	restores := []func(){c.takeSnapshot(restored[0]), c.takeSnapshot(restored[1])}
 	c.run(0, "", "retention", "set", "location/#", "30s")
 	c.retainMessages("state/kept")
+	c.waitUntilReplicated(survivor, 1)
 	// The survivor's Raft log is the longest, so it must not take part in the election.
 	c.Isolate(survivor)
 	c.kill(restored...)
