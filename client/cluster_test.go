@@ -398,7 +398,8 @@ func TestFiltersAndCheckpointsAreBoundToTheToken(t *testing.T) {
 		named, err := conn.Subscribe(ctx, "a/#", client.WithPartition(0, 3),
 			client.WithCheckpoint(name), client.WithCheckpointInterval(0))
 		if err != nil {
-			return err
+			// Without the wrapped error, only the save can match ErrSubjectQuota.
+			return errors.New("subscribe: " + err.Error())
 		}
 		defer named.Close()
 		return named.SaveCheckpointAt(ctx, cursor)

@@ -60,3 +60,9 @@ the space was freed.
   a crash. The index is now compared with the snapshot's name.
 - The first version let `recover --catalog` run on a broker with a failed disk. It would make every broker abandon the catalog and then fail to store the new one.
 - The log is a write too: the event loop logged straight to stderr. Records now pass through a bounded queue.
+
+## The update to raft 1.8.0 and bbolt 1.5.1
+
+Neither changes a format or a message. Three nodes of d4d5e483 were upgraded one at a time, all killed and rolled back, and all killed and started as a mixed cluster.
+After 330 further changes, each had a snapshot, and each in turn lost its directory and caught up, as the old or the new release. In that one run, every stage became healthy and kept every retention rule.
+raft-boltdb, which only the tests use, stays at 2.3.0: 2.3.1 imports a package that the go-metrics of raft 1.8.0 has removed.

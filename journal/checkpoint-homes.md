@@ -36,3 +36,8 @@ The old records stay until they expire, and apply to each shard for which no hom
 - The limit of 4,096 checkpoints counts per shard, as before, but a shard now has only a part of them. A subject's share of the memory still bounds the sum.
 - Gaps behind the window are exact by a pin, which the first save of each connection renews: one more entry per shard, shared by the filters of 250 ms.
 - A connection's first save of a new checkpoint still reads every shard, for the conversion.
+
+## Review of the changed quota test
+
+b2e62a23 made the 4,095 saves of `TestFiltersAndCheckpointsAreBoundToTheToken` concurrent. A model that had not written the change read it. The count, the timeout and the exact limit were kept,
+but it was looser in one point: a refused `Subscribe` could now satisfy the check for `ErrSubjectQuota`, which only the save could before. That is closed again.

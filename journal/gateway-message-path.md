@@ -53,6 +53,9 @@ The reads' kernel time fell from 2.4 to 1.2 µs per publish. A client that waits
 **Subscriptions in a table of their own were slower.** A message then read two cache lines instead of four, but the second had to wait for the first, and egress with its
 prefetch took 440 ns instead of 260. The first subscription is now part of its topic's record again.
 
+A model that had not written these changes reviewed their tests. The test of the topic's size is stricter than before: it still requires 256 bytes, and also no pointer. `expectNoState` counts every table.
+Nothing checked that a subscription is free of pointers; `TestSubscriptionHasNoPointer` now does.
+
 Not built: one fixed header from ingress to egress. All decoders and encoders of the gateway take about 0.2 µs together, most of it the first access to the bytes.
 
 ## Garbage

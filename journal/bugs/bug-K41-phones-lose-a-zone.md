@@ -16,3 +16,6 @@ so any change of the simulation's random draws could fail it. The share of 0.4% 
 **Failed attempt.** Eight dials, 125 ms apart, would leave 0.02%. But a phone then dials 16 times in 2 minutes while every server is silent, and 13 times with six dials. `TestDialsBackOffWhileEveryServerIsSilent` permits 12, since those dials can sustain an overload.
 
 **Behind the [load balancer](../load-balancer.md).** A phone has one address, and HAProxy dials only hosts that answer its checks, so the cause is absent. That was measured with MQTT clients and one silent host, not with SDK phones or a zone.
+
+**Review of the changed tests,** by a model that had not written them: as strict as before. The count of dials is still exact, within the same 0.9 s, and the limit of 12 dials in 2 minutes is unchanged.
+The phone has 24 servers instead of 16, since five dials pass a third of 16 and the expected failure would have passed for a fix.

@@ -30,6 +30,12 @@ func TestTopicFillsWholeCacheLinesWithoutPointers(t *testing.T) {
 	}
 }
 
+func TestSubscriptionHasNoPointer(t *testing.T) {
+	if hasPointer(reflect.TypeFor[Subscription]()) {
+		t.Fatal("a Subscription has a pointer, so the collector scans every one")
+	}
+}
+
 func TestTopicTableFindsShortAndLongNamesWithEqualHashes(t *testing.T) {
 	table, random := newTopicTable(), rand.New(rand.NewPCG(1, 1))
 	table.hashName = func(name []byte) uint64 { return uint64(len(name) % 3) }
