@@ -239,3 +239,44 @@ would only move that limit. The drain now ends once nothing has arrived for 20 s
 
 Random bodies were slices at 65,536 offsets of one pool, so they overlapped, and a compressor could have gained from that. Each body is now generated. With DEFLATE,
 1,000 random bodies do not shrink, and JSON ones shrink to less than half.
+
+## The resulting design
+
+- **Open loop.** The file, the seed and the scale fix every send time, and latency counts from that time. So a generator that is behind, as `send_lag_ms` and `receive_lag_ms` show, can only make a result worse.
+  A server that stops reading also raises `send_lag_ms`, and `resume_latency_ms` includes the generator's delay in starting many reconnects.
+- **Checking.** Each client logs about 3 bytes per publish and 7 per delivery. Afterwards all logs are compared with each other and with the schedule, without sampling.
+- **Processes.** Each has one thread and at most 19,000 sockets. Hot topics' phones, and services if cores suffice, have their own, so that a fan-out delays no other client.
+  Raise `--generator-processes` for reconnect storms with `--tls`.
+- **Clients.** One event loop drives a process's MQTT clients and the SDK's protocol core. A client with a read limit or a pending `disconnect` fault uses the whole SDK, as all do with `--phone-sdk` and `--service-sdk`.
+  MQTT phones send a PUBACK after the waiting deliveries of the others, and resume their TLS sessions. NATS clients use NATS's library; compare `arrival_latency_ms` with the latency to see whether it is the limit.
+  An MQTT phone whose connection fails dials another address at random, as behind a load balancer or DNS. Its pause after a gateway's failure depends on that spreading, which is the generator's and not the server's.
+- **Garbage.** Processes collect, with a warning, only if together they exceed half of the free memory. NATS's library needs about 400 bytes per delivery.
+- **Waiting.** Over loopback, a server would pay for waking a reader. So generators poll, every 250 µs on a shared core, and their `cpu_s` is no measure of load.
+  They sleep on workers and with fewer than 4 cores, unless `--generator-wait` overrides that.
+- **Long delays.** The JSON report lists the slowest acknowledgments and deliveries above 1 s. A message in both lists was delayed before its commit,
+  so compare its gateway's `hivelane_throttled_publishers_total` and its socket's `total_retrans`.
+- **Virtual machines.** The benchmark touches a run's memory beforehand, so that no target pays for the hypervisor's page faults. Above a `steal_percent` of about 2, the tail latency describes the host.
+  Compare only runs that alternate on one machine.
+
+### The default layout of the servers
+
+Hivelane runs as one `hivelane node` process per core. If the workload has no phones and no server faults, every node has all
+three roles. Otherwise the cores are divided between brokers and gateways by the workload's traffic,
+with at least 3 brokers (5 if brokers fail) and a gateway per 17,000 connections, plus spares for faults. If the cores
+are too few for that and no server fails, each gateway takes 18,700 connections and the brokers take the rest. Beyond that,
+nodes share cores. These connection counts allow for a low limit on open files, and are no limit of a gateway. Each broker defines a machine, and the gateways are spread over those.
+`--brokers`, `--gateways`, `--ingress`, `--egress` and `--combined` set the counts. `--hivelane-binary` selects another
+build, such as an older commit.
+
+`--hosts N` divides the server cores among N simulated machines. Each has its own cores and its share of the nodes, and a
+shard's replicas are on distinct ones. NATS gets the same hosts, with at least one server on each. The report names the `layout`.
+Each Hivelane host is one `hivelane serve`, whose supervisor and admin process count toward the servers' CPU time; `--brokers`
+is rounded to the same `--broker-cores` on each. A fault on a role then hits one node, which its host restarts at once, and
+`isolate` hits that node's whole host. `--plain-nodes` starts `hivelane node` processes instead, for a build without `serve`.
+
+### Where the generator saturates
+
+The null server only numbers, acknowledges and delivers, so this run shows what the machine and the generator add to any result
+at that load. It is one process, and takes at most 17,000 connections. A generator core saturates at about 170,000 publishes/s of
+`backend.toml`, and its lag grows well before that. With 14 cores, the p99 of `send_lag_ms` and of `receive_lag_ms` is 1.2 to 2 ms at
+1.1 million publishes/s, and 2 to 4 ms at 1.5 million (five runs of 3 s on a quiet 32-core VM).
