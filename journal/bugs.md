@@ -94,7 +94,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | fixed | Each repeated QoS 2 delivery took a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
 | [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
 | [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
-| [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | open | A message that expires during its call gives a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice` |
+| [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |
+| [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
 | [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |

@@ -118,6 +118,8 @@ type scanMatches struct {
 	frames   []byte
 	// Each match's span starts where the previous one ends; 0 stands for the start of the range.
 	span wire.Span
+	// firstOffset is the start of the first message in frames.
+	firstOffset uint64
 	// removedOffset is the end of the last removed match before the messages, or 0, and removal their reason.
 	removedOffset uint64
 	removal       wire.GapReason
@@ -145,6 +147,9 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 		m.span.EndOffset = message.Offset
 		m.isComplete = true
 	case message.Removal == wire.GapNone:
+		if len(m.frames) == 0 {
+			m.firstOffset = message.Offset
+		}
 		m.span.StartOffset, m.span.EndOffset = m.span.EndOffset, message.EndOffset
 		if m.selector.Key != wire.WholeShardKey {
 			m.span.StartOffset = message.Offset
@@ -189,6 +194,18 @@ func (m *scanMatches) addRemoval(endOffset uint64, reason wire.GapReason) {
 func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 	if receipt, possible := m.state.BuildGapReceipt(m.selector.Filter, offset); receipt != 0 && possible == reason {
 		m.check = receipt.ConvertToCheck()
+	}
+}
+
+// addRemovedHeads also extends the gap up to the result's first message, since a notice can stand for removed matches
+// that follow the first erased range.
+func (m *scanMatches) addRemovedHeads(result *wire.ScanResult, offset uint64) {
+	gapEndOffset := result.Range.EndOffset
+	if len(m.frames) > 0 {
+		gapEndOffset = m.firstOffset
+	}
+	if result.RemovedHeads = m.state.ListRemovedHeads(m.selector, offset, gapEndOffset); result.RemovedHeads != nil {
+		result.Range.StartOffset = gapEndOffset
 	}
 }
 
@@ -281,6 +298,10 @@ func (b *Broker) scanWithLimiter(
 		matches.completeCheck(span.StartOffset, first.Gap)
 	}
 	result := wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
+	isRemoval := first.Gap == wire.GapExpired || first.Gap == wire.GapPurged
+	if isRemoval && request.acceptsRemovedHeads && cursor == request.Cursor && !request.AcceptLoss {
+		matches.addRemovedHeads(&result, cursor.Offset)
+	}
 	if limiter != nil && limiter.isExceeded {
 		result.IsDeferred, result.DeferredAge = true, limiter.age
 	}

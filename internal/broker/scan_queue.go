@@ -31,6 +31,8 @@ type scanRequest struct {
 	// latestOnly and minEnd are zero without a wire.LatestScan.
 	latestOnly filter.List
 	minEnd     wire.ShardCursor
+	// acceptsRemovedHeads is set for a consumer group on a gateway that can decode them.
+	acceptsRemovedHeads bool
 }
 
 // decode retains the frame's body.
@@ -70,6 +72,7 @@ func (b *Broker) queueScan(peer link.Session, frame wire.RawFrame) error {
 	if id := request.Shard; int(id) >= len(b.shards) {
 		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, id, len(b.shards))
 	}
+	request.acceptsRemovedHeads = len(request.GroupID) > 0 && peer.GetVersion() >= wire.Version6
 	b.filters.scans.waiting.Push(queuedScan{peer, request})
 	b.network.Schedule(&b.filters.scans.job)
 	return nil

@@ -182,10 +182,23 @@ type ScanResult struct {
 	// IsDeferred means that a ScanAgeLimit has ended Range before a match, which has DeferredAge.
 	IsDeferred  bool
 	DeferredAge time.Duration
+	// RemovedHeads is empty, or names each topic with a removed match after the cursor. All of those matches then precede
+	// Range. Only the scan of a consumer group gets any, from Version6 on.
+	RemovedHeads []RemovedHead
 	// Range is the part of the stream that was read. It can be empty while Check is pending, or with IsDeferred.
 	Range Span
 	// Messages holds the range's matches as whole FilterMessage frames.
 	Messages []byte
+}
+
+// MaxRemovedHeadCount limits ScanResult.RemovedHeads.
+const MaxRemovedHeadCount = 64
+
+// RemovedHead is the last removed message of one epoch of a topic.
+type RemovedHead struct {
+	Key TopicKey
+	// Digest is the result of ComputeMessageDigest.
+	Digest uint64
 }
 
 // These are escapes in a ScanResult's gap byte. Gap and RuleRetention follow both, and Check follows checkedGap.
@@ -194,13 +207,23 @@ const (
 	extendedGap GapReason = 0xff
 )
 
-// deferredStatus is an escape in a ScanResult's status byte, which IsDeferred, DeferredAge and Status follow.
-const deferredStatus FetchStatus = 0xff
+// These are escapes in a ScanResult's status byte. RemovedHeads and another status byte follow removedHeadsStatus.
+// IsDeferred, DeferredAge and Status follow deferredStatus.
+const (
+	removedHeadsStatus FetchStatus = 0xfe
+	deferredStatus     FetchStatus = 0xff
+)
 
 // Append appends the frame.
 func (f *ScanResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScanResult)
-	if f.IsDeferred || f.DeferredAge != 0 || f.Status == deferredStatus {
+	if len(f.RemovedHeads) > 0 {
+		buffer = append(buffer, byte(removedHeadsStatus), byte(len(f.RemovedHeads)))
+		for _, head := range f.RemovedHeads {
+			buffer = AppendUint64(AppendUint64(buffer, uint64(head.Key)), head.Digest)
+		}
+	}
+	if f.IsDeferred || f.DeferredAge != 0 || f.Status >= removedHeadsStatus {
 		buffer = AppendUint64(AppendBool(append(buffer, byte(deferredStatus)), f.IsDeferred), uint64(f.DeferredAge))
 	}
 	buffer = append(buffer, byte(f.Status))
@@ -219,6 +242,12 @@ func (f *ScanResult) Append(buffer []byte) []byte {
 func (f *ScanResult) Decode(body []byte) error {
 	r := NewReader(body)
 	*f = ScanResult{Status: FetchStatus(r.ReadUint8())}
+	if f.Status == removedHeadsStatus {
+		for range r.ReadUint8() {
+			f.RemovedHeads = append(f.RemovedHeads, RemovedHead{TopicKey(r.ReadUint64()), r.ReadUint64()})
+		}
+		f.Status = FetchStatus(r.ReadUint8())
+	}
 	if f.Status == deferredStatus {
 		f.IsDeferred, f.DeferredAge, f.Status = r.ReadBool(), time.Duration(r.ReadUint64()), FetchStatus(r.ReadUint8())
 	}

@@ -1,35 +1,30 @@
 # RTY-3: a message that expires during its call gives a needless notice after its gateway's failure
 
-- **State:** open
-- **Test:** `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice` in `internal/gateway/group`
-- **Known issue:** If a message expires during its call, and the member's gateway fails before it has stored the success, the group gets an `expired` notice although it has missed nothing. Keep the retention of a group's topics above its longest call.
+- **State:** fixed
+- **Test:** `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice` and `TestLateAcknowledgmentOfALongCallDecidesTheNotice` in `internal/gateway/group`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` in `internal/testing/sim`
+- **Symptom:** The group gets an `expired` notice, although the worker has survived and has reported its success to the next gateway.
 
-What remains of the needless notices after [long calls](../group-coordinator.md#reading-a-blocked-topic). A handover or a gateway's planned stop gives none.
+A success that no gateway hears of is [RTY-3b](bug-RTY-3b-unreported-success-of-an-expired-message.md).
 
-**Cause.** The stored cursor precedes the message. The worker's late acknowledgment names it by a digest, which the next owner can match only with a message that it reads.
-The broker says only that a match has expired, and not how many. So the next owner has the same inputs as if a further message had expired undelivered, which needs the notice.
+**Cause.** The stored cursor precedes the message. The worker's late acknowledgment names it by a digest, which the next owner could match only with a message that it read.
+The broker said only that a match had expired. So the next owner had the same inputs as if a further message had expired undelivered, which needs the notice
+(`TestLateAcknowledgmentHidesNoOtherExpiredMessage`).
 
-## No fix can remove every such notice
+| Option | Verdict |
+|---|---|
+| Heartbeats store the digests and the end of each running call | Not built. It needs a blocked topic in the report for each call, and misses a call that no heartbeat has listed |
+| Each delivery carries its range of the shard, and the worker returns it | Not built. It adds bytes to each delivery, and a client's cursor would move the group's |
+| The scan names the last removed message of each topic (chosen) | The broker decides what is missing, and a digest can only excuse the message that it names. Whatever the broker cannot list gives the notice |
 
-Take two runs that are equal until the end of one call, whose message has expired by then. In the first, the call succeeds, and the worker's result reaches only its gateway.
-In the second, the worker dies just before it has done the work. In both, the worker and the gateway then fail, before any further write.
+**Fix.** A group's scan result lists up to 64 such messages, or none. A topic needs no notice if its listed message has a late digest, since a worker starts a message only after the topic's earlier ones.
+The first form of that idea had three flaws:
 
-Every surviving process has the same state in both runs, whatever was stored before the call's end. So the next owner does the same in both.
-In the second, the message is neither handled nor readable, which needs the notice. So the first gets it too. Storing each result before the next delivery does not help, since the gateway can fail before that write.
-Without the expiry, the same uncertainty repeats the message. `TestExpiredMessageWithAnUnknownResultGivesANotice` has the required notice.
+- **A shard forgets a topic** soon after its last message has expired. Each replica now keeps the last forgotten ones in 4 KiB, and the offset from which that list is complete. It is local, so it changes no snapshot.
+- **The feed finds the gap while the call still runs.** A notice that waited would stop the shard's other topics, until they expired too. So the feed leaves the gap to the rereads of the named topics, which already wait for the call.
+- **A notice also stands for removed messages after its range.** The list is therefore given only if all of them precede the result's first message.
 
-## A worker that survives
+The simulator then still found needless notices in 6 of 30 seeds, for calls that ended just before or after the gateway's failure. Their ordinary acknowledgment was lost.
+The SDK now keeps the successful calls of at least 1 s for 3 s, and reports them again after a reconnect. That also saves their repetition (`TestSlowCallThatEndsAtItsGatewaysFailureIsNotRepeated`).
+Faster calls are left out, since each report costs the coordinator a result, and holds its topics meanwhile.
 
-That proof does not cover this bug's test, in which the worker reports its success to the next gateway. But that report is not enough.
-Let the gateway also have delivered an earlier message of another topic, which the worker has not handled, and which expires too. The stored cursor, the report and the broker's last expired match
-are then the same as if that message had not matched the filter. Only the failed gateway knew the difference. So no rule of the next owner alone is safe.
-`TestLateAcknowledgmentHidesNoOtherExpiredMessage` has that loss and two later ones.
-
-The gateway would have to pass that knowledge on before it fails. No option was built:
-
-| Option | Cost | Still a needless notice |
-|---|---|---|
-| Heartbeats store the digests and the end of each running call | A blocked topic in the report for each call | A call that no heartbeat has listed, as in the test, and any success whose ordinary acknowledgment dies with the gateway |
-| Each delivery carries its range of the shard, and the worker keeps its results until the coordinator has confirmed them | New client frames, bytes in each delivery, and a client's cursor moves the group's | MQTT members, earlier SDKs, and a worker that dies too |
-
-Either one moves a cursor without a read, where an error is a silent loss. The notice would still only mean that a message may be unhandled, which [the manual](../../docs/group-operations.md#gaps-behind-the-window) now says.
+1,000 seeds pass. Without the list, 29 of 40 fail. If any late digest excuses a listed message, 22 of 40 do.

@@ -128,20 +128,26 @@ func (s *Store) FindOffset(chain *Chain, sequence, purgedOffset uint64) (offset 
 	return messages[len(messages)-1].offset, wire.GapNone
 }
 
-// FindLastOffsetBefore returns the offset of a topic's last message before end. It reads no message before end, so
-// those may be erased or expired. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
-// nextOffset is that of the topic's first message from end on, or EndOffset.
-func (s *Store) FindLastOffsetBefore(chain *Chain, end uint64) (offset, nextOffset uint64, gap wire.GapReason) {
+// LastMessage is the result of FindLastBefore.
+type LastMessage struct {
+	Offset, Sequence uint64
+	// NextOffset is that of the topic's next message, or EndOffset.
+	NextOffset uint64
+}
+
+// FindLastBefore locates a topic's last message before end. It reads no message before end, so those may be erased or
+// expired. gap is wire.GapExpired if there is none, and wire.GapLost if its link is in a missing range.
+func (s *Store) FindLastBefore(chain *Chain, end uint64) (last LastMessage, gap wire.GapReason) {
 	switch messages, _, gap := s.findMessages(chain, 1, end); {
 	case gap == wire.GapLost:
-		return 0, end, gap
+		return LastMessage{NextOffset: end}, gap
 	case len(messages) == 0:
-		return chain.headOffset, s.GetEndOffset(), wire.GapNone
+		return LastMessage{chain.headOffset, chain.Sequence, s.GetEndOffset()}, wire.GapNone
 	case gap == wire.GapNone:
-		return 0, messages[len(messages)-1].offset, wire.GapExpired
+		return LastMessage{NextOffset: messages[len(messages)-1].offset}, wire.GapExpired
 	default:
 		oldest := messages[len(messages)-1]
-		return oldest.offset - oldest.backDistance, oldest.offset, wire.GapNone
+		return LastMessage{oldest.offset - oldest.backDistance, oldest.sequence - 1, oldest.offset}, wire.GapNone
 	}
 }
 

@@ -169,6 +169,7 @@ var consumerFilterSnapshotSection = snapshotSection{
 	},
 	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
 		s.records.filters.forgottenOffset = r.ReadUint64()
+		s.forgotten.omittedOffset = s.records.filters.forgottenOffset
 		return readEntryCount(s, r)
 	},
 	findEntry: func(s *Shard, index int) int {

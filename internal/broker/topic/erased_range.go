@@ -179,12 +179,12 @@ func (s *Shard) findRemovalInTopic(slot int, selector Selector, offset uint64) (
 	if removedOffset <= offset {
 		return wire.GapNone, offset
 	}
-	lastOffset, nextOffset, gap := s.store.FindLastOffsetBefore(&record.chain, removedOffset)
+	last, gap := s.store.FindLastBefore(&record.chain, removedOffset)
 	switch {
 	case gap == wire.GapLost:
 		return gap, offset
-	case gap == wire.GapNone && lastOffset >= offset:
+	case gap == wire.GapNone && last.Offset >= offset:
 		return reason, offset
 	}
-	return wire.GapNone, nextOffset
+	return wire.GapNone, last.NextOffset
 }

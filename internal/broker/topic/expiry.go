@@ -116,6 +116,7 @@ func (s *Shard) expireTopic(slot int) {
 	tag := record.tag
 	if record.chain.Sequence > 0 {
 		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
+		s.forgotten.add(s.topics.getName(slot, record), s.getHead(record), record.chain.GetHeadOffset())
 		s.recordForgottenSuccessors(s.topics.getName(slot, record), s.getHead(record))
 	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))

@@ -184,12 +184,12 @@ func (f *MatchFinder) SkipToMatch(offset uint64, skipsRemoved bool) uint64 {
 // removed messages may be erased, so only a scan finds the first of those.
 func (f *MatchFinder) findNextOffset(topic *matchingTopic, offset uint64, skipsRemoved bool) uint64 {
 	end := max(offset, topic.removedOffset)
-	lastOffset, nextOffset, gap := f.shard.store.FindLastOffsetBefore(&topic.record.chain, end)
-	hasRemovedMatch := gap == wire.GapNone && lastOffset >= offset
+	last, gap := f.shard.store.FindLastBefore(&topic.record.chain, end)
+	hasRemovedMatch := gap == wire.GapNone && last.Offset >= offset
 	if gap == wire.GapLost || (hasRemovedMatch && !skipsRemoved) {
 		return offset
 	}
-	return nextOffset
+	return last.NextOffset
 }
 
 // searchMatchingSlots is searchTopics for a selector whose topics are in slots.

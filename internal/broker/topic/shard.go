@@ -95,6 +95,7 @@ type Shard struct {
 	// recordChargeBytes is the sum of the charges for topics and producers.
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
+	forgotten         forgottenTopics
 	pins              pinTable
 	filterPins        filterPinSet
 	overflowPin       overflowPin

@@ -41,6 +41,22 @@ type heldGap struct {
 	isReported bool
 }
 
+func compareGaps(first, second heldGap) int {
+	return cmp.Or(cmp.Compare(first.result.Gap, second.result.Gap), cmp.Compare(first.shardIndex, second.shardIndex))
+}
+
+// FindRemovedHeads returns the wire.ScanResult.RemovedHeads of one shard in the notice that the sink is receiving.
+func (s *Subscription) FindRemovedHeads(reason wire.GapReason, shard wire.ShardID) []wire.RemovedHead {
+	if s.gapBatch == nil {
+		return nil
+	}
+	target := heldGap{shardIndex: s.feed.partition.GetShardIndex(shard), result: wire.ScanResult{Gap: reason}}
+	if index, found := slices.BinarySearchFunc(s.gapBatch.gaps, target, compareGaps); found {
+		return s.gapBatch.gaps[index].result.RemovedHeads
+	}
+	return nil
+}
+
 // holdGap does not retain result.
 func (s *Subscription) holdGap(index int, result *wire.ScanResult) {
 	t := s.feed.tier
@@ -102,9 +118,7 @@ func (s *Subscription) deliverGapBatch() {
 		return
 	}
 	s.recordDelayedShards(mayFindGap)
-	slices.SortFunc(b.gaps, func(first, second heldGap) int {
-		return cmp.Or(cmp.Compare(first.result.Gap, second.result.Gap), cmp.Compare(first.shardIndex, second.shardIndex))
-	})
+	slices.SortFunc(b.gaps, compareGaps)
 	for len(b.gaps) > 0 {
 		count := 1
 		for count < len(b.gaps) && b.gaps[count].result.Gap == b.gaps[0].result.Gap {

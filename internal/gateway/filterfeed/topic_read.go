@@ -16,6 +16,8 @@ type TopicPage struct {
 	// Gap, unless it is wire.GapNone, says why the topic's messages before the start of Range are gone.
 	Gap     wire.GapReason
 	Receipt wire.GapReceipt
+	// RemovedHeads is that of the wire.ScanResult with the gap.
+	RemovedHeads []wire.RemovedHead
 	// Range ends after the request's Cursor, and can end after its End.
 	Range  wire.Span
 	frames []byte
@@ -107,7 +109,7 @@ func (r *TopicRead) handleFailedRound() (hasOpenFeed bool) {
 func (r *TopicRead) deliverPage(result *wire.ScanResult, hasGap bool) {
 	page := TopicPage{Range: result.Range, frames: result.Messages}
 	if hasGap {
-		page.Gap, page.Receipt = result.Gap, result.Check.GetReceipt()
+		page.Gap, page.Receipt, page.RemovedHeads = result.Gap, result.Check.GetReceipt(), result.RemovedHeads
 		r.scanner.feed.tier.statistics.GapCount++
 	}
 	if r.Close(); !r.selection.isClosed {

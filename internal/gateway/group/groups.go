@@ -11,7 +11,7 @@
 // only after its acknowledgment (delivery.go). A failure rewinds one strand (failure.go), which reads its topic again
 // (reread.go). Repeated failures lead to another member (offer.go), and with evidence against an outage to a dead
 // letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
-// (dead_letter_operations.go).
+// (dead_letter_operations.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group

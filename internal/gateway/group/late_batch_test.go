@@ -126,8 +126,7 @@ func TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 	w.reportLateBatch(batch)
 	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
 	h.runFor(time.Second)
-	deliveries := fmt.Sprint(w.takeBatch())
-	knownbug.Expect(t, "RTY-3", deliveries == "[expired[0]]", "the deliveries are %s", deliveries)
+	w.expectBatch("")
 }
 
 // Each case adds a real loss to the history of RTY-3. The worker's report is the same.
@@ -173,4 +172,86 @@ func TestExpiredMessageWithAnUnknownResultGivesANotice(t *testing.T) {
 	// The group's clock has stood still without a member, so the dead one times out only now.
 	h.runFor(3 * time.Second)
 	w.expectBatch("expired[0]")
+}
+
+// The gateway dies during a call on "handled", and the worker joins again at once. The call ends after its message
+// has been removed.
+func TestLateAcknowledgmentOfALongCallDecidesTheNotice(t *testing.T) {
+	const retention = 10 * time.Second
+	for _, test := range []struct {
+		name string
+		// joinDelay precedes the next join, and endDelay follows it. Above 2 * retention, the topic is forgotten.
+		joinDelay, endDelay time.Duration
+		hasSucceeded        bool
+		expected            string
+	}{
+		{"expires after the join", 0, retention + 2*time.Second, true, "next#1"},
+		{"expires before the join", retention + 2*time.Second, time.Second, true, "next#1"},
+		{"forgotten after the join", 0, 3 * retention, true, "next#1"},
+		{"forgotten before the join", 3 * retention, time.Second, true, "next#1"},
+		{"fails after the join", 0, retention + 2*time.Second, false, "expired[0]"},
+		{"fails after an expiry before the join", retention + 2*time.Second, time.Second, false, "expired[0]"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+			batch := h.startCallsAndKillGateway(topics[0], "handled")
+			h.runFor(test.joinDelay)
+			call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
+			w := h.joinTopicWorker(1, call)
+			h.publishTo(topics[1], "other")
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("other#1")...)
+			h.runFor(test.endDelay)
+			h.publishTo(topics[0], "next")
+			w.expectBatch("")
+			if test.hasSucceeded {
+				w.reportLateBatch(batch)
+			}
+			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+			h.runFor(time.Second)
+			w.expectBatch(test.expected)
+		})
+	}
+}
+
+// The shard forgets more topics than it can list. The earliest of them has the unhandled message.
+func TestLateAcknowledgmentHidesNoMessageOfAnUnlistedTopic(t *testing.T) {
+	const retention = 10 * time.Second
+	h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+	killed := h.addGateway()
+	w := killed.joinTopicWorker(1)
+	w.grantCredit(2, 2)
+	h.publishTo(topics[1], "lost")
+	for number, count := 0, 0; count < 200; number++ {
+		if topic := fmt.Sprint("other/", number); wire.HashToShard([]byte(topic), shardCount) == 0 {
+			h.publishTo(topic, "")
+			count++
+		}
+	}
+	h.publishTo(topics[0], "handled")
+	handled := w.expectBatch("lost#1 handled#1")[1]
+	killed.process.Kill()
+	h.runFor(3 * retention)
+	call := wire.GroupCall{Key: wire.ComputeTopicKey(handled.Topic)}
+	w = h.joinTopicWorker(1, call)
+	w.reportLateBatch([]receivedMessage{handled})
+	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+	h.runFor(time.Second)
+	w.expectBatch("expired[0]")
+}
+
+// The same inputs follow a call that has succeeded, if its worker reports nothing.
+func TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice(t *testing.T) {
+	const retention = 10 * time.Second
+	h := newHarness(t, retention, wire.Version6)
+	killed := h.addGateway()
+	w := killed.joinTopicWorker(1)
+	h.publishTo(findTopic(0), "handled")
+	batch := w.expectBatch("handled#1")
+	h.runFor(2 * retention)
+	killed.process.Call(func() { w.sendResults(wire.GroupAcknowledged, batch...) })
+	killed.process.Kill()
+	w = h.joinTopicWorker(2)
+	h.runFor(3 * time.Second)
+	deliveries := fmt.Sprint(w.takeBatch())
+	knownbug.Expect(t, "RTY-3b", deliveries == "[expired[0]]", "the deliveries are %s", deliveries)
 }

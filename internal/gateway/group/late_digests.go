@@ -28,6 +28,11 @@ type lateDigests struct {
 	deliveredKeys map[wire.TopicKey]uint32
 }
 
+// canPass reports whether a message needs no delivery. It accepts a nil receiver.
+func (l *lateDigests) canPass(key wire.TopicKey, digest uint64) bool {
+	return l != nil && l.unread[digest] > l.deliveredKeys[key]
+}
+
 // encode returns a wire.ShardProgress.Digests.
 func (l *lateDigests) encode() []byte {
 	return appendReportNumbers(appendReportNumbers(nil, l.unread), l.deliveredKeys)
@@ -116,7 +121,7 @@ func (o *ownedShard) passAcknowledgedEntries(s *strand) {
 		head := *s.queue.getHead()
 		topic, _ := s.queue.getHeadData()
 		digest := wire.ComputeMessageDigest(topic, head.position)
-		if o.late.unread[digest] <= o.late.deliveredKeys[s.key] || s.inFlightCount > 0 {
+		if !o.late.canPass(s.key, digest) || s.inFlightCount > 0 {
 			o.late.deliveredKeys[s.key] = o.late.reportCount
 			break
 		}

@@ -113,7 +113,12 @@ func (r *reread) receivePage(page *filterfeed.TopicPage) {
 			s.closeFeed()
 			return
 		}
-		o.addTopicGap(s, page)
+		if o.isGapHandled(page.RemovedHeads) {
+			s.receivedEnd = selectEarlier(page.Range.GetStart(), s.lastEnd)
+			s.passEntry(s.receivedEnd)
+		} else {
+			o.addTopicGap(s, page)
+		}
 	}
 	for message := range page.ListMessages {
 		end := message.Span.GetEnd()

@@ -199,6 +199,10 @@ func (o *ownedShard) startStrand(key wire.TopicKey, end wire.ShardCursor) *stran
 
 // receiveGap implements shardReader.
 func (o *ownedShard) receiveGap(reason wire.GapReason, span wire.Span) {
+	if heads := o.attachment.member.subscription.FindRemovedHeads(reason, o.id); o.mayBeHandled(heads) {
+		o.leaveGapToRereads(heads, span.GetEnd())
+		return
+	}
 	receipt, _ := span.GetGapReceipt()
 	o.addGap(reason, span.GetEnd(), receipt)
 	o.skipTo(span.GetEnd())

@@ -21,6 +21,7 @@ type groupJoin struct {
 	bodyChunk []byte
 	// failedKeys has the keys whose deliveries are returned until the next recall, since they would overtake a failed one.
 	failedKeys      map[wire.TopicKey]bool
+	slowCalls       slowCalls
 	startedSequence uint64
 	recallCount     int
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
@@ -253,6 +254,9 @@ func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *Group
 	if batch.recallCount != j.recallCount {
 		// The recall may be from a stopping gateway, which can end the member before this acknowledgment arrives.
 		s.group.late.addBatch(batch)
+	}
+	if j.isCoordinated && now-batch.startedAt >= minSlowCallDuration {
+		j.slowCalls.addBatch(now, batch)
 	}
 	if j.unsent.Outcome == 0 || batch.startedAt < j.unsentSince {
 		j.unsentSince = batch.startedAt

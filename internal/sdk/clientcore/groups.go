@@ -132,6 +132,7 @@ func (c *Core) resetMember(s *Subscription) {
 		c.endSubscription(s, nil)
 	default:
 		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
+		g.reportSlowCalls(c.now)
 		g.join = newGroupJoin()
 		mayBeHung := c.now-g.findOldestStart(c.now) >= g.getTimeout()/2
 		if s.isPaused = len(g.running) > 0 && (s.isPaused || !g.hasCoordinator || mayBeHung); s.isPaused {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ type removalModel struct {
 	noticedAt map[wire.ShardID]time.Duration
 	// skipped has the messages whose topics have continued without them.
 	skipped map[topicPosition]bool
+	// permitsNeedlessNotices turns the second rule off, for a scenario in which a success can stay unreported.
+	permitsNeedlessNotices bool
 }
 
 type purgeInterval struct{ startedAt, endedAt time.Duration }
@@ -86,6 +89,9 @@ func (g *groupService) checkNoticeCause(notice *wire.GroupMessage) {
 		}
 		return
 	}
+	if g.removals.permitsNeedlessNotices {
+		return
+	}
 	hasLoss := make(map[wire.ShardID]bool)
 	for _, key := range g.acknowledged {
 		_, isFinished := g.finishedAt[key]
@@ -132,4 +138,88 @@ func TestGroupGetsExactNoticesForRetriesBesideRulesAndPurges(t *testing.T) {
 			s.abortf("%d messages have succeeded again, expected none", g.repeatedSuccessCount)
 		}
 	})
+}
+
+// Each round starts calls that outlast their messages, and kills a gateway before they end. The workers survive. In
+// some rounds, calls fail or topics have a second message, which are real losses.
+func TestGroupGetsExactNoticesForLongCallsOfFailedGateways(t *testing.T) {
+	const retention, roundCount, topicCount = wire.MinRuleRetention, 6, 24
+	first, last := *firstScenarioSeed, *firstScenarioSeed+4*(*scenarioSeedCount)-1
+	testScenarioSeeds(t, first, last, func(config *Config) {
+		// With an even seed, rules remove the messages instead of the window.
+		if config.ShardCount = 4; config.Seed%2 == 1 {
+			config.Retention = retention
+		}
+	}, func(s *Simulation) {
+		g := newGroupService(s)
+		// A call of 20 s also outlasts its topic's record.
+		callDuration := chooseOne(s.random, retention+2*time.Second, 20*time.Second)
+		g.timeout, g.maxHandlingTime = time.Minute, time.Second
+		g.handler = groupHandler{
+			concurrency: 64, batchSize: chooseOne(s.random, 1, 5), minHandlingTime: callDuration, requestsRetry: true,
+		}
+		g.checkGapsExactly()
+		if s.config.Seed%4 == 0 {
+			// A worker joins again only after a call that has used half of its timeout (RTY-3b).
+			g.timeout, g.removals.permitsNeedlessNotices = callDuration+3*time.Second, true
+		}
+		for index := range topicCount {
+			if topic := fmt.Sprint("job/", index); s.config.Retention == retention {
+				g.removals.ruleRetentions[topic] = retention
+			} else {
+				g.setRule(topic)
+			}
+		}
+		for range 1 + s.random.IntN(3) {
+			g.startConfirmedWorker()
+		}
+		for range roundCount {
+			s.runFor(3 * time.Second)
+			failureProbability := chooseOne(s.random, 0, 0, 0.2)
+			for _, w := range g.workers {
+				w.failureProbability = failureProbability
+			}
+			for _, index := range s.random.Perm(topicCount)[:8] {
+				g.publish(fmt.Sprint("job/", index))
+			}
+			for range chooseOne(s.random, 0, 0, 2) {
+				s.world.Schedule(s.world.DrawDuration(callDuration), func() {
+					g.publish(fmt.Sprint("job/", s.random.IntN(topicCount)))
+				})
+			}
+			failedAt := s.world.DrawDuration(callDuration + g.maxHandlingTime)
+			s.runFor(failedAt)
+			gateway := chooseOne(s.random, s.selectNodes(wire.RoleEgress)...)
+			gateway.crash(s.random.IntN(2) == 0)
+			s.runFor(2 * time.Second)
+			gateway.start()
+			s.runFor(callDuration - failedAt)
+			for _, w := range g.workers {
+				w.failureProbability = 0
+			}
+			g.finishRound()
+		}
+	})
+}
+
+// finishRound waits until all calls have ended, and then requires a loss on each shard that has had a notice. No
+// message or notice so far counts in the next round.
+func (g *groupService) finishRound() {
+	s := g.sim
+	for busyAt := s.world.Now(); s.world.Now() < busyAt+5*time.Second; s.runFor(100 * time.Millisecond) {
+		if slices.ContainsFunc(g.workers, func(w *groupWorker) bool { return w.runningCount > 0 }) {
+			busyAt = s.world.Now()
+		}
+	}
+	g.finish()
+	for _, key := range g.acknowledged {
+		if _, isFinished := g.finishedAt[key]; !isFinished {
+			g.removals.skipped[key] = true
+			delete(g.gapCounts, s.findShard([]byte(key.topic)))
+		}
+	}
+	if len(g.gapCounts) > 0 && !g.removals.permitsNeedlessNotices {
+		s.abortf("the notices by shard are %v, where the group has missed no message", g.gapCounts)
+	}
+	g.acknowledged = nil
 }

@@ -129,3 +129,16 @@ func TestRunningCallKeepsItsShardThroughAFault(t *testing.T) {
 		})
 	}
 }
+
+// The first call's acknowledgment goes to a dead gateway. The worker notices that during the topic's second call.
+func TestSlowCallThatEndsAtItsGatewaysFailureIsNotRepeated(t *testing.T) {
+	const callDuration = 10 * time.Second
+	testLongCall(t, callDuration, func(g *groupService, _ *groupWorker, gateway *node) {
+		g.publish("job/1")
+		firstEnd := g.startedAt[g.acknowledged[0]] + callDuration
+		g.sim.runFor(firstEnd - 50*time.Millisecond - g.sim.world.Now())
+		gateway.crash(true)
+		g.sim.runFor(2 * callDuration)
+		g.expect(2*callDuration, 0)
+	})
+}

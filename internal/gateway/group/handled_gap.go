@@ -1,0 +1,53 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A message can expire during a call whose gateway fails. The next owner then finds a gap, and gets the worker's
+// success as a late digest. The gap needs no notice if the broker names the last removed message of each of its topics,
+// and each has such a digest: a worker starts a message only after its topic's earlier ones are finished.
+//
+// Only a reread passes a gap, since it waits for the call of its topic. The feed must not, so it gives each named
+// topic a strand that has yet to read the gap, and continues.
+
+// isGapHandled reports whether a gap with heads needs no notice. No cursor may pass another notice that waits.
+func (o *ownedShard) isGapHandled(heads []wire.RemovedHead) bool {
+	isUnhandled := func(head wire.RemovedHead) bool { return !o.late.canPass(head.Key, head.Digest) }
+	return len(heads) > 0 && o.notice == nil && !slices.ContainsFunc(heads, isUnhandled)
+}
+
+// mayBeHandled reports whether isGapHandled can hold once the calls of other attachments have ended.
+func (o *ownedShard) mayBeHandled(heads []wire.RemovedHead) bool {
+	isUnhandled := func(head wire.RemovedHead) bool {
+		return !o.isKeyHeld(head.Key) && !o.late.canPass(head.Key, head.Digest)
+	}
+	return len(heads) > 0 && o.notice == nil && o.canAddStrand() && !slices.ContainsFunc(heads, isUnhandled)
+}
+
+// leaveGapToRereads moves the front to end, as if the topics of heads had let their removed messages pass.
+func (o *ownedShard) leaveGapToRereads(heads []wire.RemovedHead, end wire.ShardCursor) {
+	var behind []*strand
+	for _, head := range heads {
+		s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: head.Key}]
+		if s == nil {
+			s = o.startStrand(head.Key, end)
+		} else {
+			o.updateReceivedEnd(s)
+			s.lastEnd = end
+		}
+		if s.isReceiving() {
+			behind = append(behind, s)
+		}
+	}
+	o.front = end
+	for _, s := range behind {
+		if s.isReceiving() {
+			// The strand reads again once it has finished its earlier messages.
+			s.closeFeed()
+			s.continueIfIdle()
+		}
+	}
+}
