@@ -107,3 +107,20 @@ gives the gateway the same events, so any rule that spares the one never gives u
 
 - Requiring five failures that are each alone would take seven attempts, where 4feb343 documents five.
 - Restarting both counts after an outage was dropped by reasoning: dozens of bad messages look like repeated outages, and would rarely reach five. Only the crashes restart.
+
+## The resulting rules for attempts and credit
+
+After one failure, the messages are repeated together. After a second, a member gets them one at a time, beside its other topics' messages, and one more
+at a time for every eight that succeed. If one succeeds that had failed alone, the rest of its topic follow together.
+Every second attempt goes to another member, which borrows the shard for it. A message becomes a **dead letter**, and its topic continues, once all of these hold:
+
+- Handlers have returned five failures for it, or five members have **crashed** while they had it: their process died, their connection broke or they timed out. The two counts do not add up.
+- The last time it was alone: in the call that failed, or in the whole member that crashed.
+- It has also failed on a second member, if there is one.
+- A member has failed on it after succeeding with another message since it first failed in isolation or alone. That starts again when crashes and returned failures alternate,
+  up to three times. Failures of one member on eight topics, without a success between them, cancel that; a member with fewer shards needs as many as it has, but two.
+  Without such evidence, it must have failed for two minutes, and the group gives up at most one such message per two minutes.
+
+- Any other member starts with 4 messages in flight. It then has what it handles in 8 s, from 1 to 8, or as many as it acknowledged in the last 100 ms plus a round trip,
+  up to 2,048 or its Receive Maximum. A handover waits for them. A Receive Maximum of 1 limits that wait to one call, even if fast calls suddenly become slow.
+- A connection's shared subscriptions take turns at its Receive Maximum, with each other and with its other subscriptions. Time that the worker spends on their earlier deliveries does not count toward the timeout.

@@ -84,3 +84,44 @@ wall time, although the shard keeps a producer for 180 s of log time, which stan
 a retry age at which no shard stores it, so the answer is the earlier position or "unknown". That needs no change of replicated state. After "unknown" the
 connection closes, as for any other unknown outcome, which keeps the order of the publishes behind it. Removing the bound altogether
 would need producer records that last as long as their sessions.
+
+## The rules for rare cases
+
+These follow from the fixes in [bugs.md](bugs.md). A client rarely has to act on them, so [the manual](../docs/mqtt.md) omits them.
+
+**Tokens.** A refresh is acknowledged before any such close, so that the client does not repeat it. It takes effect after the earlier publishes. If those still wait when the token expires,
+deliveries stop, and up to 1 MiB that has arrived by then is handled first.
+
+**Order.** For that, a publish behind a repeated one at QoS 2, or one that starts or stops using a `counter`, waits for its topic's earlier ones. The connection is not read meanwhile, also in an outage.
+At QoS 2 or with a `counter`, a repetition whose first copy is found is acknowledged. Any other refused repetition gets 0x80, since its first copy may have been stored.
+
+**Sessions.** A SUBSCRIBE from before the confirmation that has no SUBACK yet is completed by the next connection; if it fails, the session ends.
+To know whether an idle topic has a gap, a session sets a **pin** on each wildcard, and on each topic if its expiry exceeds the window; a new wildcard's SUBACK then waits up to 500 ms for it.
+Pins are renewed about every 30 minutes, and outlast the session by that much. Without one, as at a [shard's limit](../docs/security.md#limits), any absence longer than the window counts as a gap.
+
+- A repeated delivery has the DUP flag, as may others that precede the reconnect or follow it by up to 1 s plus any clock skew, and its original packet identifier.
+  If the previous connection ended without a save, before `finalize` or in a power cut, all have the flag until the session has caught up, for at least 4 s. After a gateway's death, or above 70% of the brokers' memory,
+  only the live QoS 1 messages of a session's first four topics are sure to keep theirs. A late PUBACK from a client ID's last three connections acknowledges no other message.
+- A delayed CONNECT replaces no later connection: it is closed without a CONNACK and its publishes are dropped, also if it is over 12 s old.
+  After a SYN cookie without TCP timestamps it waits 0.5 s. If its client has closed it by then, any connection of the last 2 minutes counts as later.
+- Every client's record stays for 15 to 160 s after its connection, to keep its publishes in order. A gateway that has not reached a session's shard for 135 s closes the connection.
+
+**QoS 2.**
+
+- A message that expires or is removed between its PUBLISH and a reconnect is not sent again. Its PUBREL precedes the topic's later messages, so a client that holds it gets it in order.
+- The gateway sends one PUBREL for each repetition of a PUBLISH, each after the previous one's PUBCOMP. They are for libmosquitto 2.0, which stores
+  each repetition, and would otherwise deliver that copy in place of a later message. It delivers it at once instead, so with it a reconnect can repeat a message.
+  The copy directly follows its original, unless the releases take over 1 s. Copies can then follow later messages, but a topic's newest message still comes last.
+- A gateway that drains waits up to 1 s for the deliveries in flight, also at QoS 1 and a persistent session's QoS 0, so that a restart interrupts and repeats none.
+
+**Retained messages.**
+
+- If no replica of a shard answers a wildcard's SUBSCRIBE, and the session resumes before one does, that shard's start is found by the time since.
+  No clock error makes it skip a message, but a gateway whose clock is ahead starts earlier. If every broker of the session's shard has restarted meanwhile or stays out of reach for 3 s,
+  it starts at the shard's oldest message, with a gap if earlier ones have expired.
+
+**Wills.** Its topic accepts no late publish of that connection afterwards; for that, a publish there with a `counter` takes one more round trip.
+A will with a delay of up to 30 s is also postponed if it becomes due while handshakes wait for over 1 s on its gateway.
+If a gateway returns from a longer one, it keeps the connections whose wills have not been published, and closes the others.
+If that handshake breaks, one of the two wills stays, or both if its gateway dies.
+A drain stores up to 16 KiB of publishes that precede a DISCONNECT. If the gateway closes a connection before it has read a publish to the will's topic, except at a takeover, the will stands despite a DISCONNECT behind it.

@@ -135,3 +135,24 @@ A session that replaces one that the client asked to resume is now stored as not
 | Present only with a subscription | A publisher would discard its unacknowledged messages at each reconnect. |
 | Only after a known gap | After the loss of all hosts, no record tells a lost session from a new one. |
 | Confirmed after some time | A client behind a proxy can be gone while its connection stays open. |
+
+## The resulting thresholds
+
+| Event | Condition | Effect |
+|---|---|---|
+| A host is suspected | Its round trip exceeds 100 ms plus three times that of nearly all other hosts. If theirs is below 5 ms, 20 ms for a whole second replace the 100 ms. | Lasts for 1 s |
+| A host is quarantined | It is slow for longer than its link's timeout, its link times out twice in a row, or two machines agree on it | Lasts for 30 s, doubling to 2 minutes |
+| The cluster is congested | Most machines report a median round trip of 300 ms, half of it a queue, or they see an overload | A host is suspected only 2 s above the usual limit |
+| A node is degraded as an outlier | For 300 ms, most other machines find it slow, and one of them twice as slow as that | Services move at once, and other clients within 10 s. Paced phones stay for 4 s, or throughout if they saturate the gateway |
+| A node is degraded as starved | It was paused repeatedly for most of the last second, and for 300 ms more than most machines | The same |
+| A node is degraded as preempted | Stalls took 3% of its last 4 s, four times as much as on any broker of another machine | Services move, except members of groups. Its broker gives up its leaderships for up to 30 s |
+| A node is isolated | Most shards have no leader and it reaches at most half of the machines, or it is cut off from a shard's replicas while other nodes reach more brokers | All clients move |
+| A client reconnects to such a node | The node would move it | It is rejected for 500 ms, or for up to 2.5 s by an isolated node, and then admitted |
+| Publishers wait for turns | Unanswered publishes queue for 100 ms on average, or for 500 ms at the usual rate | Principals below about 5 publishes per second need no turn |
+| Heavy principals are answered "busy" | Logs, snapshots and send queues take a broker above 88% of its memory limit | Light ones wait only at the limit |
+| Links are paced | They queue for over 1.5 ms | Writes are up to 40 ms apart |
+| Phones are paced | The gateway's network or sockets queue for 100 ms, or for 40 ms after a rise in demand | Writes are up to 1 s apart, or 4 s in a lasting surge |
+| Services linger | The gateway's sockets wait to be read | The SDK's writes are up to 1.5 ms apart |
+| Hosts use trunks | A broker sees more than 16 nodes on other hosts, and more hosts than replicas | Each pair of hosts gets one, or more while a host has more brokers than there are other hosts |
+| A gateway's holds end | A shard has had no keepalive for 10 s; one is sent every 2 s | Its sessions start to expire, and its wills become due |
+| Replicas are compared | Every 5 s while a shard changes | One that differs is replaced |

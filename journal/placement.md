@@ -118,3 +118,15 @@ dead broker's 205 leaderships, where 52 is the optimum; with 12 brokers, 14 agai
 picks is correlated with the ones that it picks next, so some brokers seldom follow a given leader and cannot succeed it.
 Choosing the first leaders by (leader, follower) counts gave 52 and 10. A rebalance does not repeat that choice, because it
 would move many leaderships: after growing from 3 to 4 brokers the figure is 128 where 86 is possible.
+
+## The resulting rules
+
+- A machine's brokers form [lanes](../docs/architecture.md#lanes) in the order of their names, shorter names first. On machines with equally many brokers, a shard's
+  replicas share a lane. Add and remove a machine's brokers at the end of that order, since any other change renumbers its lanes and moves their replicas.
+- Within a lane, two brokers share few shards, so a crash adds a little load to many machines and not a lot to a few. In a new cluster of 12 machines, the loss of
+  one adds under 10% to another's leaderships. Rebalances keep the leaders, and so this evenness only roughly.
+- A repair moves only the failed broker's replicas. A rebalance moves replicas straight from the fullest brokers to the emptiest, and back to their lanes once the
+  machines are equal and all brokers are up, or when a quarter of the replicas are off their lanes.
+
+`hivelane placement --brokers N --machines M` computes the figures for a fleet. With the defaults, two of 60 brokers on 20 machines share at most 6 shards,
+and growing to 70 brokers moves 432 of the 3,072 replicas, where 430 is the minimum.

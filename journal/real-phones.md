@@ -18,7 +18,7 @@ Every published run had clean sessions without wills, and plain subscriptions in
 | Order in a consumer group | By the members' receipt times, and by position within the clock error | By fencing token. That trusts the server, and misses a successor that overtakes its predecessor |
 | Log entries | The brokers' counters at both ends and before each fault | A scrape per second, which interrupts the event loops |
 
-A will is permitted, required or false, and the margins are in [workloads.md](../docs/workloads.md#real_phones). Between the delay and the margin the audit accepts both outcomes.
+A will is permitted, required or false. It is required if the absence outlasted the delay by 2 s plus the longest latency above 1 s, and by at least 47 s around a server fault. It is false if it comes over `response_timeout_s` after the return. A broken connection counts from 2 s before the phone noticed it, or from two keepalives. Between the delay and the margin the audit accepts both outcomes.
 Around a server fault that span is 47 s, so `real-phones-failover.toml` requires a will only of the phones that stay away for 60 s.
 
 **Wrong guesses.**

@@ -81,3 +81,13 @@ They heal every fault before checking liveness, and seldom fill the memory. A re
 A throwaway script ran random kills, restarts, SIGTERMs, pauses and drains with no limit of f, for two minutes each on 3, 5 and 7
 brokers (the last with f = 2), under `hivelane verify --server --permit-loss`. After each of the 29 rounds it restored the
 processes. Every time the cluster was healthy within 2.2 s with no operator, and the checker found no loss without a gap notice.
+
+## When a shard may be re-created
+
+The shard refuses publishes, and its survivors keep serving what they know to be committed. It is re-created under a new
+**generation** only when none of its old members can ever commit again. Each must be one of these:
+
+- **Gone:** a newer process holds the lock on its data directory.
+- **Lost:** an operator has said so with `hivelane recover`.
+- **Fenced:** it is running and has promised to refuse the old generation. The catalog asks for this only when the survivors'
+  logs and configurations prove that none of them can be elected.

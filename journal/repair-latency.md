@@ -100,3 +100,25 @@ the simulator. One run each on a busy machine; the first two runs of the window 
 | 4 × 4; 12.5 MB/s; 126 MB | 12 MB/s, with 2 lost links and quarantines | 11 MB/s, with none | 5 and 27 to 36 ms; 106 ms in the first second |
 
 The price is that queue: about 10 ms for the traffic of the receiving host, for an eighth of the time.
+
+## The resulting triggers and pace
+
+| Event | What the catalog does |
+|---|---|
+| A broker restarts, with its directory or an empty one | Gives it its shards back as a new member, at once. |
+| A broker is silent for 4 s (`--repair-delay`) | Marks it `down` and rebuilds its replicas on other machines, if there is a spare one. |
+| A broker has lacked links to at least half of the other machines for 2 s (half of `--repair-delay`) | Marks it `partitioned`, and treats it as down until it has all its links. Of two brokers it takes the one that lacks more links, and none if that would be half of the brokers. |
+| One link has been broken for 2 s | The same for one of its ends, if neither is overloaded and three quarters of their other links are within 100 ms of their idle round trips. |
+| Half of the brokers or more are unreachable | Waits 30 s first, because a network fault is more likely. |
+| A broker is silent, or lacks a link while its others are slow, but most machines had a link to it in the last 2 s, or the network is [congested](../docs/architecture.md#failure) | Waits 30 s first, because congestion looks the same and a repair would add to it. |
+| A node cannot reach the catalog's leader | Nothing: its traffic goes through up to four other brokers. |
+| A broker joins, returns or is undrained | Rebalances, once no other has joined for 2 s (20 s at most). |
+| A shard's leader is not its preferred one | Nothing: the leader passes the leadership on once that member is in sync. |
+
+A repair yields to live traffic:
+
+| Step | Pace |
+|---|---|
+| Starting | 64 shards per 100 ms. |
+| The state | Written and read in parts of 256 KiB, at up to 500 MB/s per leader. The leader applies nothing of that shard while it writes the state; the followers go on delivering. |
+| The stored messages | The network capacity that is left, from many brokers at once, up to 256 MB/s per receiving broker. On a link that it fills, it adds about 10 ms and a quarter of the round trip. However full the link, it may copy half as many bytes as live replication stores on that broker. |

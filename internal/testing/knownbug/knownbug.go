@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail. Such a test runs the case of an open bug, decides whether
-// the bug showed, and reports every other failure in the ordinary way. Each ID is in the README's known issues.
+// the bug showed, and reports every other failure in the ordinary way. Each ID is in docs/known-issues.md.
 package knownbug
 
 import (
