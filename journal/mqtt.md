@@ -89,13 +89,13 @@ would need producer records that last as long as their sessions.
 
 These follow from the fixes in [bugs.md](bugs.md). A client rarely has to act on them, so [the manual](../docs/mqtt.md) omits them.
 
-**Tokens.** A refresh is acknowledged before any such close, so that the client does not repeat it. It takes effect after the earlier publishes. If those still wait when the token expires,
+**Tokens.** A token's refresh is acknowledged before any close that it causes, so that the client does not repeat it. It takes effect after the earlier publishes. If those still wait when the token expires,
 deliveries stop, and up to 1 MiB that has arrived by then is handled first.
 
-**Order.** For that, a publish behind a repeated one at QoS 2, or one that starts or stops using a `counter`, waits for its topic's earlier ones. The connection is not read meanwhile, also in an outage.
+**Order.** To keep a topic's order, a publish behind a repeated one at QoS 2, or one that starts or stops using a `counter`, waits for its topic's earlier ones. The connection is not read meanwhile, also in an outage.
 At QoS 2 or with a `counter`, a repetition whose first copy is found is acknowledged. Any other refused repetition gets 0x80, since its first copy may have been stored.
 
-**Sessions.** A SUBSCRIBE from before the confirmation that has no SUBACK yet is completed by the next connection; if it fails, the session ends.
+**Sessions.** A SUBSCRIBE that precedes the confirmation of a new session and has no SUBACK yet is completed by the next connection; if it fails, the session ends.
 To know whether an idle topic has a gap, a session sets a **pin** on each wildcard, and on each topic if its expiry exceeds the window; a new wildcard's SUBACK then waits up to 500 ms for it.
 Pins are renewed about every 30 minutes, and outlast the session by that much. Without one, as at a [shard's limit](../docs/security.md#limits), any absence longer than the window counts as a gap.
 
@@ -120,8 +120,8 @@ Pins are renewed about every 30 minutes, and outlast the session by that much. W
   No clock error makes it skip a message, but a gateway whose clock is ahead starts earlier. If every broker of the session's shard has restarted meanwhile or stays out of reach for 3 s,
   it starts at the shard's oldest message, with a gap if earlier ones have expired.
 
-**Wills.** Its topic accepts no late publish of that connection afterwards; for that, a publish there with a `counter` takes one more round trip.
+**Wills.** Once a will is published, its topic accepts no late publish of that connection; for that, a publish there with a `counter` takes one more round trip.
 A will with a delay of up to 30 s is also postponed if it becomes due while handshakes wait for over 1 s on its gateway.
-If a gateway returns from a longer one, it keeps the connections whose wills have not been published, and closes the others.
-If that handshake breaks, one of the two wills stays, or both if its gateway dies.
+If a gateway returns from a pause of over 7.5 s, it keeps the connections whose wills have not been published, and closes the others.
+If the handshake of the client's next connection breaks, one of the two wills stays, or both if its gateway dies.
 A drain stores up to 16 KiB of publishes that precede a DISCONNECT. If the gateway closes a connection before it has read a publish to the will's topic, except at a takeover, the will stands despite a DISCONNECT behind it.
