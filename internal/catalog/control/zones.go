@@ -22,6 +22,7 @@ func (s *State) listZoneProblems() []string {
 	if !hasZone || len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("other brokers have a zone, but %s have none, so one zone may hold two replicas of a group; set --zone on every broker",
+	return []string{fmt.Sprintf("other brokers have a zone, but %s have none, "+
+		"so one zone may hold two replicas of a shard; set --zone on every broker",
 		strings.Join(names, ", "))}
 }

@@ -83,15 +83,18 @@ func (o *Options) Validate() error {
 	case o.Hosts > 0 && o.countNodes()+o.Machines > o.Hosts:
 		return fmt.Errorf("hosts=%d excludes the counts of single nodes and of machines", o.Hosts)
 	case o.Hosts > 0 && o.Hosts < replicas:
-		return fmt.Errorf("hosts=%d is less than replicas=%d: each replica of a group needs its own host", o.Hosts, replicas)
+		return fmt.Errorf("hosts=%d is less than replicas=%d: each replica of a shard needs its own host",
+			o.Hosts, replicas)
 	case o.BrokerCores >= o.getCoreCount():
 		return fmt.Errorf("broker cores=%d leaves none of the %d cores for gateways", o.BrokerCores, o.getCoreCount())
 	case replicas < 0 || replicas%2 == 0:
 		return fmt.Errorf("replicas=%d, expected a positive odd number (2f+1)", replicas)
 	case o.countBrokers() < replicas:
-		return fmt.Errorf("brokers=%d is less than replicas=%d: each replica of a group needs its own broker", o.countBrokers(), replicas)
+		return fmt.Errorf("brokers=%d is less than replicas=%d: each replica of a shard needs its own broker",
+			o.countBrokers(), replicas)
 	case o.Machines != 0 && o.Machines < replicas:
-		return fmt.Errorf("machines=%d is less than replicas=%d: each replica of a group needs its own machine", o.Machines, replicas)
+		return fmt.Errorf("machines=%d is less than replicas=%d: each replica of a shard needs its own machine",
+			o.Machines, replicas)
 	case o.Gateways+o.Combined+o.Hosts == 0 && (o.Ingress == 0 || o.Egress == 0):
 		return fmt.Errorf("gateways=0, ingress=%d, egress=%d: clients need both an ingress and an egress node", o.Ingress, o.Egress)
 	case o.Retention < 0:
