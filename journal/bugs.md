@@ -95,7 +95,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
 | [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
 | [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |
-| [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` |
+| [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
 | [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
@@ -229,6 +229,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [KIT-5](bugs/bug-KIT-5-signal-abandons-a-slow-reader.md) | fixed | After a signal, `sub` abandons a slow reader | `TestBatchWriterWaitsForASlowReaderAndCutsNoLine` |
 | [KIT-6](bugs/bug-KIT-6-acknowledgment-waits-for-the-next-call.md) | fixed | The acknowledgment of a fast call waits for the whole next call | `TestAcknowledgmentDoesNotWaitForTheNextCall` |
 | [KIT-7](bugs/bug-KIT-7-checkpoint-with-a-cursor.md) | fixed | The documents describe a checkpoint with `WithCursor` | `TestOnlyAnExplicitCursorMovesACheckpointBack` |
+| [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestDriverSurvivesInvalidMessages` |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | open | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |

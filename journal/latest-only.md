@@ -15,7 +15,7 @@ recommended for locations, one expired location ended the MQTT session, and the 
 | **A filter takes every message, and holds one per topic** | Chosen. No topic waits for another. A resume starts before the oldest held message, and only its scans omit superseded ones |
 
 The price of holding is that a wildcard's cursor is behind messages that the client has had. The SDK remembers those and drops their repetitions. MQTT repeats them at QoS 1.
-A second saved cursor per shard would avoid that, but not the false gap once the repeated message has expired, so it was left out.
+Once such a message had expired, it gave a false gap, which a second saved cursor now prevents ([LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md)).
 
 ## Never an older message
 

@@ -20,11 +20,8 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |
 | MQTT | Under repeated faults, wills came up to 45 s late. Each new leader restarts the 10 s of a lost holder, as the [manual](../docs/mqtt.md#wills) says |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
-| Filters | Five gap notices in 9.4 million deliveries named messages that a group or a session had received. By reading, a scan reports a purge only for a removed match after its cursor, so that cursor was behind: a resume from an older save, or [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md). Not reproduced |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
-| Simulator | `TestGroupRepeatsNothingInARollingDeploy` fails 6 of 200 seeds at its last check, because one worker owns only shards without a topic. The check is wrong for that assignment |
 | Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 2 of 200 seeds, and 1 at a20e085d. `TestPreemptedGatewayRejectsNoPhone` fails 3 of 200, in which the gateway reports no preemption |
-| Filters | By reading, a wildcard with latest-only and ordinary topics can get a false gap if a repeated event expires |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
 | Memory | 1,050 stalled readers raised a node to 523 MiB, with a limit of 512 MiB |
 | MQTT | By reading, a gateway infers that a packet follows the CONNACK from TCP's acknowledgment. A client that subscribes while Session Present = 0 is unread in its socket, and then closes, could confirm the new session without learning of the old one's end |
@@ -34,6 +31,7 @@ Independent model testers named these, and had no time for them. None is confirm
 | Lead | Result |
 |---|---|
 | Beyond f, an HTTP idempotency key got two positions | It is [K9](bugs/bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
+| Five gap notices in 9.4 million deliveries named messages that a group or a session had received | The record is gone, and three causes fit. [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) and [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) were fixed after it. An acknowledgment that dies with its gateway is [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md), now also shown for a session. No fourth was found: the notices were exact in 200 seeds each of a filter under purges and kills, and of a group under purges, rules and deploys |
 | A new checkpoint or group gets further notices after its `no_checkpoint` | By reading, that notice covers only what precedes the start, and a scan then meets the matches that a purge or a rule has removed after it. The reader has not received those, and the manual states it |
 | Beyond f, an evicted group | In one run it got `no_checkpoint`, the surviving messages, `lost` and the new ones |
 | `WithRetained` skipped messages in a rolling upgrade | It is [SDK-8](bugs/bug-SDK-8-retained-successors.md), whose fix needs `finalize`. 498 subscriptions skipped only on topics that also had other messages, and 120 after `finalize` skipped none |

@@ -27,11 +27,9 @@ func makeSelector(request *scanRequest) topic.Selector {
 func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 	s, cursor := b.shards[request.Shard], request.Cursor
 	hasState := s != nil && s.group.HasState()
-	selector := makeSelector(request)
-	selector.Excluded = request.latestOnly
 	if cursor.Generation != 0 && (s == nil || cursor.Generation < s.generation) {
 		// After a restart, the current generation knows whether the reader needs an archive.
-		if hasState && !s.state.IsInheriting() && s.state.ExplainScanGap(selector, cursor) == wire.GapRestart {
+		if hasState && !s.state.IsInheriting() && request.explainGap(&s.state, s.generation) == wire.GapRestart {
 			return addRestart(s.scanCurrentState(wire.ShardCursor{Generation: s.generation}, request, nil))
 		}
 		if b.mayLoadMessages(request.Shard, cursor.Generation) {
@@ -47,7 +45,7 @@ func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 	}
 	if cursor.Generation != 0 && request.AcceptLoss {
 		for _, archived := range b.listLaterArchives(request.Shard, cursor.Generation) {
-			gap := archived.state.ExplainScanGap(selector, cursor)
+			gap := request.explainGap(&archived.state, archived.generation)
 			if gap == wire.GapRestart {
 				return addRestart(b.scanState(&archived.state, wire.ShardCursor{Generation: archived.generation}, request))
 			}
@@ -69,7 +67,7 @@ func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 		result := s.scanCurrentState(wire.ShardCursor{Generation: s.generation, Offset: offset}, request, nil)
 		result.RuleRetention = minAge
 		if cursor.Generation != 0 {
-			result.Gap = result.Gap.Merge(s.state.ExplainScanGap(selector, cursor))
+			result.Gap = result.Gap.Merge(request.explainGap(&s.state, s.generation))
 		}
 		return result
 	}
@@ -155,7 +153,7 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 			m.span.StartOffset = message.Offset
 		}
 		m.frames = (&wire.FilterMessage{Span: m.span, Position: message.Position, Topic: message.Topic, Content: message.Content}).Append(m.frames)
-	case !m.check.IsComplete():
+	case !m.check.IsComplete() && message.Offset >= m.latest.acknowledgedOffset:
 		m.addRemoval(message.EndOffset, message.Removal)
 	}
 }
@@ -163,11 +161,13 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 // addErasedRange counts the range as a removed match if one is in it or follows it. Its notice thus stands for all
 // matches that are removed so far, which check tells the reader's later scans.
 func (m *scanMatches) addErasedRange(erased *topic.Message) {
-	if m.hasErasedRange || m.check.IsComplete() || m.latest.coversFilter {
+	needsNoNotice := m.latest.coversFilter || erased.EndOffset <= m.latest.acknowledgedOffset
+	if m.hasErasedRange || m.check.IsComplete() || needsNoNotice {
 		return
 	}
 	m.hasErasedRange = true
-	reason, check := m.state.FindRemovedMatch(m.latest.excludeFrom(m.selector), erased.Offset, int(m.check.NextSlot))
+	offset := max(erased.Offset, m.latest.acknowledgedOffset)
+	reason, check := m.state.FindRemovedMatch(m.latest.excludeFrom(m.selector), offset, int(m.check.NextSlot))
 	if reason != wire.GapNone {
 		m.addRemoval(erased.EndOffset, reason)
 	}
@@ -252,10 +252,11 @@ func (b *Broker) scanWithLimiter(
 ) wire.ScanResult {
 	selector, expiry := makeSelector(request), wire.GapNone
 	latest := b.makeLatestSelection(request, cursor.Generation)
-	mayHaveExpired := cursor.Offset < state.GetStartOffset() && !latest.coversFilter
+	gapOffset := max(cursor.Offset, latest.acknowledgedOffset)
+	mayHaveExpired := gapOffset < state.GetStartOffset() && !latest.coversFilter
 	if mayHaveExpired && filter.CanMatchShard(string(request.Filter), request.Shard, &b.cluster) {
 		var check wire.RemovalCheck
-		expiry, check = state.FindExpiredMatch(latest.excludeFrom(selector), cursor.Offset, request.Check)
+		expiry, check = state.FindExpiredMatch(latest.excludeFrom(selector), gapOffset, request.Check)
 		if check.IsPending() {
 			return wire.ScanResult{Status: wire.FetchServed, Check: check, Range: wire.MakeEmptySpan(request.Shard, cursor)}
 		}

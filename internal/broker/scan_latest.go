@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -13,6 +14,8 @@ type latestSelection struct {
 	filters filter.List
 	// coversFilter means that every topic of the scan is selected, so no removal needs to be looked for.
 	coversFilter bool
+	// acknowledgedOffset is the offset in the scanned generation before which no removed message needs a gap notice.
+	acknowledgedOffset uint64
 	// later has the states of the generations after the scanned one, which may be an archive.
 	later []*topic.Shard
 }
@@ -21,6 +24,11 @@ func (b *Broker) makeLatestSelection(request *scanRequest, scanned wire.Generati
 	selection := latestSelection{filters: request.latestOnly, coversFilter: request.latestOnly.Matches(request.Filter)}
 	if len(selection.filters) == 0 {
 		return selection
+	}
+	if end := request.acknowledgedEnd; end.Generation == scanned {
+		selection.acknowledgedOffset = end.Offset
+	} else if end.Generation > scanned {
+		selection.acknowledgedOffset = math.MaxUint64
 	}
 	for _, archived := range b.listLaterArchives(request.Shard, scanned) {
 		// Any other archive may lack its newest messages.
@@ -32,6 +40,19 @@ func (b *Broker) makeLatestSelection(request *scanRequest, scanned wire.Generati
 		selection.later = append(selection.later, &s.state)
 	}
 	return selection
+}
+
+// explainGap is topic.Shard.ExplainScanGap for the request's cursor, on the state of a later generation.
+func (r *scanRequest) explainGap(state *topic.Shard, generation wire.Generation) wire.GapReason {
+	selector := makeSelector(r)
+	selector.Excluded = r.latestOnly
+	switch reason := state.ExplainScanGap(selector, r.Cursor); {
+	case reason != wire.GapExpired || r.acknowledgedEnd.Compare(r.Cursor) <= 0:
+		return reason
+	case r.acknowledgedEnd.Generation >= generation:
+		return wire.GapRestart
+	}
+	return state.ExplainScanGap(selector, r.acknowledgedEnd)
 }
 
 // excludeFrom returns the selector of the topics whose removed messages need a gap notice.

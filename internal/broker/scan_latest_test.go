@@ -105,3 +105,31 @@ func TestLatestScanOmitsAMessageWithASuccessorInALaterArchive(t *testing.T) {
 		t.Errorf("the scan of the first generation has %v, expected %v", messages, expected)
 	}
 }
+
+// The reader lacks a location, and has had the first of two events. All three have expired since a restart.
+func TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent(t *testing.T) {
+	stopped := newPurgedShard()
+	var ends []wire.ShardCursor
+	for _, name := range []string{"trip/1/location", "trip/1/event", "trip/1/event"} {
+		stopped.publish(name, 10)
+		ends = append(ends, wire.ShardCursor{Generation: 1, Offset: stopped.GetEndOffset()})
+	}
+	stopped.Apply(0, []byte{byte(wire.CommandStop)})
+	next := purgedShard{topic.New(topic.Config{
+		Generation: 2, StoppedGeneration: 1, Recreated: true, Inherits: true, Retention: time.Minute,
+		Pool: retention.NewPool(false),
+	})}
+	next.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
+	inheritance, _ := stopped.BuildInheritance(0, 1<<20)
+	next.Apply(0, inheritance.Append(nil))
+	next.advanceTime(10 * time.Minute)
+	for acknowledgedEnd, expected := range map[wire.ShardCursor]wire.GapReason{
+		{}: wire.GapExpired, ends[1]: wire.GapExpired, ends[2]: wire.GapRestart, {Generation: 2}: wire.GapRestart,
+	} {
+		request := scanRequest{latestOnly: filter.List{[]byte("trip/+/location")}, acknowledgedEnd: acknowledgedEnd}
+		request.Filter, request.Cursor = []byte("trip/1/#"), wire.ShardCursor{Generation: 1}
+		if reason := request.explainGap(next.Shard, 2); reason != expected {
+			t.Errorf("with acknowledgedEnd=%v, the gap is %v, expected %v", acknowledgedEnd, reason, expected)
+		}
+	}
+}

@@ -28,9 +28,9 @@ type scanRequest struct {
 	wire.Scan
 	// limit is nil without a wire.OrderedScan.
 	limit *wire.ScanAgeLimit
-	// latestOnly and minEnd are zero without a wire.LatestScan.
-	latestOnly filter.List
-	minEnd     wire.ShardCursor
+	// latestOnly, minEnd and acknowledgedEnd are zero without a wire.LatestScan.
+	latestOnly              filter.List
+	minEnd, acknowledgedEnd wire.ShardCursor
 	// acceptsRemovedHeads is set for a consumer group on a gateway that can decode them.
 	acceptsRemovedHeads bool
 }
@@ -42,7 +42,8 @@ func (r *scanRequest) decode(frame wire.RawFrame) error {
 		if err := latest.Decode(frame.Body); err != nil {
 			return err
 		}
-		r.latestOnly, r.minEnd, frame = latest.Filters, latest.MinEnd, latest.Request
+		r.latestOnly, r.minEnd, r.acknowledgedEnd = latest.Filters, latest.MinEnd, latest.AcknowledgedEnd
+		frame = latest.Request
 	}
 	switch frame.Type {
 	case wire.TypeScan:

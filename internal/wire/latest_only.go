@@ -109,6 +109,9 @@ type LatestScan struct {
 	// MinEnd is a cursor that the replica must have reached. The newest message of a replica that lags may be older than
 	// one that the subscriber has had.
 	MinEnd ShardCursor
+	// AcknowledgedEnd is zero, or a cursor before which the reader lacks only messages of those topics. No expiry or
+	// purge before it is reported.
+	AcknowledgedEnd ShardCursor
 	// Request is a Scan or an OrderedScan frame.
 	Request RawFrame
 }
@@ -120,7 +123,7 @@ func (f *LatestScan) Append(buffer []byte) []byte {
 	for _, pattern := range f.Filters {
 		buffer = AppendBytes16(buffer, pattern)
 	}
-	return EndFrame(f.Request.append(f.MinEnd.append(buffer)), start)
+	return EndFrame(f.Request.append(f.AcknowledgedEnd.append(f.MinEnd.append(buffer))), start)
 }
 
 // Decode parses the frame's body.
@@ -130,7 +133,7 @@ func (f *LatestScan) Decode(body []byte) error {
 	for range r.ReadUint8() {
 		f.Filters = append(f.Filters, r.ReadBytes16())
 	}
-	f.MinEnd, f.Request = r.readShardCursor(), r.readRawFrame()
+	f.MinEnd, f.AcknowledgedEnd, f.Request = r.readShardCursor(), r.readShardCursor(), r.readRawFrame()
 	return r.Finish("latest-only scan frame")
 }
 

@@ -1,8 +1,8 @@
 # RTY-3b: an unreported success of an expired message gives a needless notice
 
 - **State:** open
-- **Test:** `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` in `internal/gateway/group`
-- **Known issue:** If a message expires during its call, and the member's gateway fails before it has stored the success, the group gets an `expired` notice unless the worker reports that success through another gateway. A dead worker and an MQTT member cannot. Keep the retention of a group's topics above its longest call.
+- **Test:** `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` in `internal/gateway/group`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` in `internal/gateway/mqtt`
+- **Known issue:** If a gateway fails before it has stored an acknowledgment, and the message expires or is purged before it can be repeated, a group or an MQTT session gets a gap although it has missed nothing. Only an SDK worker that survives reports its success again. Keep a topic's retention above a group's longest call, and above a session's 10 s between saves plus its reconnect.
 
 What remains of [RTY-3](bug-RTY-3-expired-call-of-a-failed-gateway.md).
 
@@ -14,6 +14,7 @@ In the second, the worker dies just before it has done the work. In both, the wo
 Every surviving process has the same state in both runs, whatever was stored before the call's end. So the next owner does the same in both.
 In the second, the message is neither handled nor readable, which needs the notice. So the first gets it too. Storing each result before the next delivery does not help, since the gateway can fail before that write.
 Without the expiry, the same uncertainty repeats the message. `TestExpiredMessageWithAnUnknownResultGivesANotice` has the required notice.
+The same holds for an MQTT session, whose PUBACK reaches only its gateway.
 
 ## Where a surviving worker's success does not count
 

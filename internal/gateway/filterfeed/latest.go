@@ -18,16 +18,23 @@ type latestSelection struct {
 	coversFilter bool
 	// minEnds has the ends that were read, by shard index. It is nil if the subscription starts at the next message.
 	minEnds map[int]wire.ShardCursor
+	// acknowledgedEnds has the wire.LatestScan.AcknowledgedEnd of some shards.
+	acknowledgedEnds map[wire.ShardID]wire.ShardCursor
 }
 
 // SkipSuperseded makes the topics that match filters latest-only: a catch-up delivers only the newest message of each,
 // and reports no expiry or purge of them. Live messages are all delivered. The call retains filters, and replaces
 // those of an earlier one. Unless they are nil, it needs a cluster that is finalized at wire.Version6.
-func (s *Subscription) SkipSuperseded(filters filter.List) {
+//
+// acknowledgedEnds, which it retains too, has the shards in which the sink has had the other topics' messages up to a
+// later cursor than the subscription's. Their expiry or purge is not reported either.
+func (s *Subscription) SkipSuperseded(filters filter.List, acknowledgedEnds map[wire.ShardID]wire.ShardCursor) {
 	if s.latest = nil; filters == nil || s.isClosed {
 		return
 	}
-	s.latest = &latestSelection{filters: filters, coversFilter: filters.Matches([]byte(s.feed.filter))}
+	s.latest = &latestSelection{
+		filters: filters, coversFilter: filters.Matches([]byte(s.feed.filter)), acknowledgedEnds: acknowledgedEnds,
+	}
 	if s.start != wire.StartNext {
 		s.latest.minEnds = make(map[int]wire.ShardCursor)
 	}

@@ -192,7 +192,10 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		}
 		if s.latest != nil {
 			wrapped := wire.ParseRawFrame(frame.Append(nil))
-			frame = &wire.LatestScan{Filters: s.latest.filters, MinEnd: sc.minEnd, Request: wrapped}
+			frame = &wire.LatestScan{
+				Filters: s.latest.filters, MinEnd: sc.minEnd, AcknowledgedEnd: s.latest.acknowledgedEnds[request.Shard],
+				Request: wrapped,
+			}
 		}
 		queue.peer.Commit(frame.Append(queue.peer.Buffer(len(request.Filter))), stream.Immediate)
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})

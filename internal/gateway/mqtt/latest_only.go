@@ -17,7 +17,8 @@ import (
 // of any other delivery, and counts as unacknowledged while it waits for its subscription's turn.
 //
 // A wildcard's cursors pass the messages that its latest.Window holds, and a save takes them back to before those. So
-// the next connection can repeat an acknowledged message of another topic that followed one of them.
+// the next connection can repeat an acknowledged message of another topic that followed one of them. The save
+// also has the cursors of those other topics (acknowledgedEnds), so that such a message is no gap once it has expired.
 
 const propertyDelivery = "delivery"
 
@@ -132,7 +133,7 @@ func (o *outbox) updateLatestSource(s *subscription) (hasChanged bool) {
 		}
 	}
 	if s.feed != nil {
-		s.feed.SkipSuperseded(filters)
+		s.feed.SkipSuperseded(filters, s.acknowledgedEnds)
 	}
 	return true
 }
@@ -158,20 +159,60 @@ func (l *latestSource) close() {
 	}
 }
 
-// rewindCursors moves the cursors of a save back to before the held messages. It accepts a nil receiver.
-func (l *latestSource) rewindCursors(cursors []wire.Position) {
-	if l == nil || l.window == nil {
-		return
+// rewindForLatestOnly moves a cursor of saved, a copy of s, back to before a latest-only message. The cursor already
+// precedes all other unacknowledged messages.
+func (s *subscription) rewindForLatestOnly(saved *subscription, shard wire.ShardID, before wire.Position) {
+	source, cursor := s.set.outbox.latest.find(s), *findCursor(saved.cursors, shard)
+	hasOrdinaryTopics := source != nil && source.window != nil && !source.filters.Matches([]byte(s.filter))
+	if hasOrdinaryTopics && before.Before(cursor) {
+		saved.raiseAcknowledgedEnd(shard, wire.ConvertToShardCursor(cursor))
 	}
-	resumeCursors := l.window.ListResumeCursors()
-	if l.isClosed {
-		resumeCursors = maps.All(l.finalCursors)
-	}
-	for shard, resumeCursor := range resumeCursors {
-		if cursor := findCursor(cursors, shard); resumeCursor.ConvertToPosition().Before(*cursor) {
-			*cursor = resumeCursor.ConvertToPosition()
+	saved.rewindCursor(shard, before)
+}
+
+// rewindForHeldMessages is the last change of the cursors of saved, a copy of s.
+func (s *subscription) rewindForHeldMessages(saved *subscription) {
+	if source := s.set.outbox.latest.find(s); source != nil && source.window != nil {
+		resumeCursors := source.window.ListResumeCursors()
+		if source.isClosed {
+			resumeCursors = maps.All(source.finalCursors)
+		}
+		for shard, resumeCursor := range resumeCursors {
+			s.rewindForLatestOnly(saved, shard, resumeCursor.ConvertToPosition())
 		}
 	}
+	for shard, inherited := range s.acknowledgedEnds {
+		if findCursor(saved.cursors, shard).Before(inherited.ConvertToPosition()) {
+			saved.raiseAcknowledgedEnd(shard, inherited)
+		}
+	}
+}
+
+func (s *subscription) raiseAcknowledgedEnd(shard wire.ShardID, end wire.ShardCursor) {
+	if s.acknowledgedEnds == nil {
+		s.acknowledgedEnds = make(map[wire.ShardID]wire.ShardCursor)
+	}
+	if s.acknowledgedEnds[shard].Compare(end) < 0 {
+		s.acknowledgedEnds[shard] = end
+	}
+}
+
+// appendAcknowledgedEnds appends them as arrivals with receiptIndexFlag. Unlike a gap receipt, each has a generation.
+func (s *subscription) appendAcknowledgedEnds(buffer []byte) []byte {
+	for _, shard := range listSortedShards(s.acknowledgedEnds) {
+		buffer = wire.AppendUint16(buffer, uint16(shard|receiptIndexFlag))
+		buffer = wire.AppendPosition(buffer, s.acknowledgedEnds[shard].ConvertToPosition())
+	}
+	return buffer
+}
+
+// decodeAcknowledgedEnd returns false unless the arrival is one.
+func (s *subscription) decodeAcknowledgedEnd(index wire.ShardID, value wire.Position) bool {
+	isEnd := index&receiptIndexFlag != 0 && value.Epoch != 0
+	if isEnd {
+		s.raiseAcknowledgedEnd(index&^receiptIndexFlag, wire.ConvertToShardCursor(value))
+	}
+	return isEnd
 }
 
 // startTopic reads the head first if that is zero.

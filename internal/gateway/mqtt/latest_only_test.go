@@ -282,3 +282,52 @@ func TestInvalidDeliveryPropertyIsRefusedWithItsReason(t *testing.T) {
 		checkEqual(t, "explanation "+detail, strings.Contains(detail, test.expectedDetail), true)
 	}
 }
+
+// The session resumes before a location that has not arrived, and so before an event that the client has acknowledged.
+func TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation(t *testing.T) {
+	keys, _ := wire.ParseShardKeys("trip/+")
+	locationRule := wire.RetentionRule{Filter: "trip/+/location", Retention: locationRetention, IsMQTTLatestOnly: true}
+	eventRule := wire.RetentionRule{Filter: "trip/+/event", Retention: locationRetention}
+	for name, test := range map[string]struct {
+		rules   []wire.RetentionRule
+		absence time.Duration
+	}{
+		"rule":            {[]wire.RetentionRule{locationRule, eventRule}, 3 * locationRetention},
+		"window":          {[]wire.RetentionRule{locationRule}, testRetention + testRetention/5},
+		"forgotten topic": {[]wire.RetentionRule{locationRule}, testRetention + 6*time.Minute},
+	} {
+		for _, lostEvent := range []string{"none", "in flight", "published later"} {
+			t.Run(name+"/"+lostEvent, func(t *testing.T) {
+				c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
+					c.shardKeys, c.table.RetentionPolicy = keys, wire.RetentionPolicy{Version: 1, Rules: test.rules}
+				})
+				rider, driver := c.connect(0, "rider", withSession(3600)), c.connect(1, "driver")
+				rider.subscribe("trip/1/#")
+				for _, payload := range []string{"location 1", "location 2", "event 1", "event 2"} {
+					kind, _, _ := strings.Cut(payload, " ")
+					driver.publish("trip/1/"+kind, payload)
+					c.run(10 * time.Millisecond)
+				}
+				messages, payloads := rider.receiveWithoutPuback()
+				checkEqual(t, "payloads before a PUBACK", payloads, "location 1 event 1 event 2")
+				if lostEvent == "in flight" {
+					messages = messages[:2]
+				}
+				rider.acknowledgeAll(messages)
+				_, payloads = rider.receiveWithoutPuback()
+				checkEqual(t, "payloads after the PUBACKs", payloads, "location 2")
+				rider.closeSocket()
+				// A short connection in between acknowledges nothing.
+				rider = c.resume(1, "rider", withSession(3600))
+				rider.receiveWithoutPuback()
+				if rider.closeSocket(); lostEvent == "published later" {
+					driver.publish("trip/1/event", "event 3")
+				}
+				c.run(test.absence)
+				rider = c.resume(0, "rider", withSession(3600))
+				c.run(locationRetention)
+				checkEqual(t, "isClosed", rider.isClosed, lostEvent != "none")
+			})
+		}
+	}
+}

@@ -17,7 +17,6 @@ func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
 		}
 		cursors := slices.Clone(original.cursors)
 		original.pendingGaps.rewindCursors(cursors)
-		s.outbox.latest.find(original).rewindCursors(cursors)
 		copies[id] = &subscription{
 			filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase,
 			cursors: cursors,
@@ -25,16 +24,25 @@ func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
 		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
 		copies[id].isInHashOrder, copies[id].isLatestRequested = original.isInHashOrder, original.isLatestRequested
 	}
+	var latestOnly []origin
 	for unacknowledged := range s.outbox.listUnacknowledged {
 		switch source := unacknowledged.subscription; {
 		case source.isRemoved:
 		case unacknowledged.kind == kindRetained:
 			copies[source.id].lacksRetained = true
+		case unacknowledged.kind == kindLive && unacknowledged.latestID != 0:
+			latestOnly = append(latestOnly, *unacknowledged)
 		case unacknowledged.kind == kindLive:
-			cursor := findCursor(copies[source.id].cursors, unacknowledged.cursorIndex)
-			if unacknowledged.cursorBefore.Before(*cursor) {
-				*cursor = unacknowledged.cursorBefore
-			}
+			copies[source.id].rewindCursor(unacknowledged.cursorIndex, unacknowledged.cursorBefore)
+		}
+	}
+	for _, unacknowledged := range latestOnly {
+		source := unacknowledged.subscription
+		source.rewindForLatestOnly(copies[source.id], unacknowledged.cursorIndex, unacknowledged.cursorBefore)
+	}
+	for id, saved := range copies {
+		if saved != nil {
+			s.byID[id].rewindForHeldMessages(saved)
 		}
 	}
 	for id, saved := range copies {
@@ -50,6 +58,13 @@ func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
 		}
 	}
 	return slices.DeleteFunc(copies, func(saved *subscription) bool { return saved == nil })
+}
+
+// rewindCursor moves one cursor of a saved subscription back to before, unless it precedes that.
+func (s *subscription) rewindCursor(cursorIndex wire.ShardID, before wire.Position) {
+	if cursor := findCursor(s.cursors, cursorIndex); before.Before(*cursor) {
+		*cursor = before
+	}
 }
 
 // A resumed session reads again from its saved cursors, but must not repeat a QoS 0 message (MQTT 4.3.1). After a

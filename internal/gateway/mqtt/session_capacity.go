@@ -158,8 +158,10 @@ type recordDetail struct {
 var recordDetails = [...]recordDetail{
 	{countBytes: (*sessionRecord).countQoS1IDBytes, remove: (*sessionRecord).removeQoS1IDs},
 	makeSubscriptionDetail(
-		func(saved *subscription) int { return len(saved.gapReceipts) * savedArrivalBytes },
-		func(saved *subscription) { saved.gapReceipts = nil }),
+		func(saved *subscription) int {
+			return (len(saved.gapReceipts) + len(saved.acknowledgedEnds)) * savedArrivalBytes
+		},
+		func(saved *subscription) { saved.gapReceipts, saved.acknowledgedEnds = nil, nil }),
 	makeSubscriptionDetail(
 		func(saved *subscription) int {
 			return len(saved.arrivedUntil)*savedArrivalBytes + saved.omittedMessages.countMessages()*savedOmissionBytes

@@ -137,7 +137,8 @@ func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 		}
 		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer,
-			uint32(len(saved.gapReceipts)+len(saved.arrivedUntil))))
+			uint32(len(saved.gapReceipts)+len(saved.acknowledgedEnds)+len(saved.arrivedUntil))))
+		buffer = saved.appendAcknowledgedEnds(buffer)
 		if len(saved.arrivedUntil) == 0 {
 			continue // Sorting allocates even for no key.
 		}
@@ -274,7 +275,8 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		}
 		if format >= sessionFormat {
 			for arrivalCount := r.ReadUint32(); arrivalCount > 0 && r.HasMore(); arrivalCount-- {
-				if index, value := wire.ShardID(r.ReadUint16()), r.ReadPosition(); !saved.gapReceipts.decodeArrival(index, value) {
+				index, value := wire.ShardID(r.ReadUint16()), r.ReadPosition()
+				if !saved.decodeAcknowledgedEnd(index, value) && !saved.gapReceipts.decodeArrival(index, value) {
 					saved.setArrivedUntil(index, value)
 				}
 			}

@@ -73,6 +73,9 @@ type subscription struct {
 	// arrivedUntil is set at a resume for the cursors that an unacknowledged delivery has taken back. The
 	// QoS 0 messages up to those positions have arrived.
 	arrivedUntil map[wire.ShardID]wire.Position
+	// acknowledgedEnds (version 6) is set at a resume for the cursors that a latest-only message has taken back. The
+	// messages of the other topics up to those cursors are acknowledged.
+	acknowledgedEnds map[wire.ShardID]wire.ShardCursor
 	// handleConfirmation is set while the SUBACK waits for a filter's first cursors.
 	handleConfirmation func()
 }
@@ -153,7 +156,7 @@ func (s *subscriptionSet) openFilter(opened *subscription, start wire.Start) *pa
 		feed.ReadInHashOrder()
 	}
 	if source := s.outbox.latest.find(opened); source != nil {
-		feed.SkipSuperseded(source.filters)
+		feed.SkipSuperseded(source.filters, opened.acknowledgedEnds)
 	}
 	opened.findOmittedMessages()
 	return nil

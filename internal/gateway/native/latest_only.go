@@ -119,7 +119,7 @@ func (c *connection) subscribeLatestFilter(body []byte) error {
 	sink.filterSink = &filterSink{latest: sink}
 	if c.openFilter(sink.filterSink, sink, &request) {
 		sink.window = latest.NewWindow(c.gateway.Clock, sink)
-		sink.subscription.SkipSuperseded(filter.List{[]byte(sink.pattern)})
+		sink.subscription.SkipSuperseded(filter.List{[]byte(sink.pattern)}, nil)
 	}
 	return nil
 }

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/dev/history"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -94,6 +96,59 @@ func TestCheckpointBehindTheWindowHasAGapOnlyWhereItsMessageExpired(t *testing.T
 		shard := wire.HashToShard([]byte("ride/1"), s.config.ShardCount)
 		if len(service.gapCounts) != 1 || service.gapCounts[shard] != 1 {
 			s.abortf("gapCounts = %v, expected one for shard %d", service.gapCounts, shard)
+		}
+	})
+}
+
+// Each round purges all topics. Most of their messages have been received by then, and in some rounds a paused reader
+// or a failed node leaves a few unread.
+func TestFilterGetsExactNoticesForPurgesWhileNodesFail(t *testing.T) {
+	testScenario(t, func(config *Config) { config.ShardCount = 4 }, func(s *Simulation) {
+		// The group's service supplies the workload and the purges.
+		g := newGroupService(s)
+		g.checkGapsExactly()
+		f := &filterService{
+			sim: s, filter: "job/+", cursor: cursors.NewFilterCursor(wire.AllShards),
+			delivered: make(map[topicPosition]history.MessageID), gapCounts: make(map[wire.ShardID]int),
+		}
+		noticedShards := make(map[wire.ShardID]bool)
+		f.checkGap = func(shard wire.ShardID, _ wire.GapReason) { noticedShards[shard] = true }
+		f.deployInstances(1, wire.StartEarliest)
+		for range 6 {
+			s.waitUntilRepaired()
+			g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+			s.runFor(300 * time.Millisecond)
+			g.isPublishing = false
+			s.pollUntil(3*wire.MaxRetryAge, func() bool { return g.pendingCount == 0 })
+			reader, isPaused := f.instances[0], s.random.IntN(3) == 0
+			if isPaused {
+				reader.sockets.addReadPause(1)
+				reader.process.ResetConnections(1)
+			}
+			g.publish("job/0")
+			s.pollUntil(3*wire.MaxRetryAge, func() bool { return g.pendingCount == 0 })
+			for index := range groupTopicCount {
+				g.purge(fmt.Sprint("job/", index))
+			}
+			s.runFor(s.world.DrawDuration(20 * time.Millisecond))
+			failed := chooseOne(s.random, s.selectNodes(chooseOne(s.random, wire.RoleBroker, wire.RoleEgress))...)
+			failed.crash(s.random.IntN(2) == 0)
+			s.runFor(2 * time.Second)
+			if failed.start(); isPaused {
+				reader.sockets.addReadPause(-1)
+			}
+			s.runFor(5 * time.Second)
+			missedShards := make(map[wire.ShardID]bool)
+			for _, key := range g.acknowledged {
+				if _, isDelivered := f.delivered[key]; !isDelivered {
+					missedShards[s.findShard([]byte(key.topic))] = true
+				}
+			}
+			if !maps.Equal(noticedShards, missedShards) {
+				s.abortf("the shards with a notice are %v, expected %v", noticedShards, missedShards)
+			}
+			clear(noticedShards)
+			g.acknowledged = nil
 		}
 	})
 }

@@ -226,10 +226,31 @@ func TestGroupRepeatsNothingInARollingDeploy(t *testing.T) {
 		}
 		s.runFor(500 * time.Millisecond)
 		g.expect(200*time.Millisecond, 0)
-		if slices.ContainsFunc(g.workers, func(w *groupWorker) bool { return w.handledCount == 0 }) {
-			s.abortf("one of the %d new workers has handled no message", len(g.workers))
-		}
+		g.checkEqualShares()
 	})
+}
+
+// checkEqualShares publishes one message to each shard, since the workload's topics may leave a worker's shards empty.
+func (g *groupService) checkEqualShares() {
+	s := g.sim
+	for _, w := range g.workers {
+		w.handledCount = 0
+	}
+	publishedShards := make(map[wire.ShardID]bool)
+	for number := 0; len(publishedShards) < s.config.ShardCount; number++ {
+		if topic := fmt.Sprint("job/", number); !publishedShards[s.findShard([]byte(topic))] {
+			publishedShards[s.findShard([]byte(topic))] = true
+			g.publish(topic)
+		}
+	}
+	g.expect(200*time.Millisecond, 0)
+	minShare := s.config.ShardCount / len(g.workers)
+	for _, w := range g.workers {
+		if w.handledCount < minShare || w.handledCount > minShare+1 {
+			s.abortf("one of %d workers has handled the messages of %d shards, expected %d or %d",
+				len(g.workers), w.handledCount, minShare, minShare+1)
+		}
+	}
 }
 
 func TestGroupMovesTheShareOfAKilledWorker(t *testing.T) {
