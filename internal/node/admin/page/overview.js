@@ -61,7 +61,7 @@ function createFigures(overview) {
     createFigure("Publishes", formatRate(total.publishes_per_second), `${formatRate(total.refusals_per_second)} of them refused`),
     createFigure("Deliveries", formatRate(total.deliveries_per_second), formatQuantity(total.subscription_count, "subscription")),
     createFigure("Delivery latency", formatLatency(delivery.p99_ms), `at p99; p50 ${formatLatency(delivery.p50_ms)}`),
-    createFigure("Acknowledgment", formatLatency(acknowledgment.p99_ms), `at p99; p50 ${formatLatency(acknowledgment.p50_ms)}`),
+    createFigure("Publish latency", formatLatency(acknowledgment.p99_ms), `at p99; p50 ${formatLatency(acknowledgment.p50_ms)}`),
     createFigure("Connections", formatCount(total.connection_count), `${formatCount(total.lagging_count)} lagging`),
     createFigure("Shards", overview.shard_count.toLocaleString("en"),
       `${overview.unavailable_shard_count} unavailable, ${overview.under_replicated_shard_count} under-replicated`),
