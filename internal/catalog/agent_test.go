@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -252,6 +253,27 @@ func TestRebuildAfterLossOfTheCatalogMajority(t *testing.T) {
 			t.Fatalf("shard %d = %+v after %+v", id, shard, before.Shards[id])
 		}
 	}
+}
+
+// Two brokers that search at the end of a partition can each choose the other as their relay.
+func TestRebuildFindsABrokerBehindALoopOfRelays(t *testing.T) {
+	c := startTestCluster(t, 5)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2", "broker-3", "broker-4")
+	rebuilder, hidden := c.brokers[3], c.brokers[4]
+	for _, broker := range c.brokers[:3] {
+		broker.kill()
+	}
+	request := RecoverRequest{Nodes: []string{"broker-0", "broker-1", "broker-2"}, Catalog: true, DryRun: true}
+	waitUntil(t, func() error {
+		_, err := rebuilder.recoverBrokers(t.Context(), request)
+		return err
+	})
+	// The shortest loop is a broker that is its own relay. searchedAt defers the search in the background.
+	rebuilder.mutex.Lock()
+	rebuilder.routes.relays[hidden.config.Self.Address] = rebuilder.config.Self.Address
+	rebuilder.routes.searchedAt[hidden.config.Self.Address] = time.Now()
+	rebuilder.mutex.Unlock()
+	checkNoError(t, rebuilder.rebuildCatalog(t.Context(), request.Nodes...))
 }
 
 func TestOldVotersFollowTheRebuiltCatalog(t *testing.T) {

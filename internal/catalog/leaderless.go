@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
@@ -121,7 +122,11 @@ func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsP
 		if result.state != nil && !result.isSummary {
 			message.StateVersion, message.StateTimelineID = result.state.Version, result.state.GetRevision().TimelineID
 		}
-		for _, answer := range callAllWithTimeouts[inspection](ctx, a, removeDuplicates(addresses), message, nil, timeouts) {
+		replies := callAllWithTimeouts[inspection](ctx, a, removeDuplicates(addresses), message, nil, timeouts)
+		if needsPolicies && promisedEpoch == 0 {
+			a.repeatFailedInspections(ctx, replies, message)
+		}
+		for _, answer := range replies {
 			if err := result.addReply(answer); err != nil {
 				return nil, err
 			}
@@ -137,6 +142,23 @@ func (a *Agent) inspectBrokers(ctx context.Context, promisedEpoch uint64, needsP
 		}
 	}
 	return result, nil
+}
+
+// repeatFailedInspections searches a route to each broker without an answer, and asks it again. A rebuild tells the
+// operator to name such a broker as lost, so neither an outdated route nor one short pause may hide it. message must
+// have no effect.
+func (a *Agent) repeatFailedInspections(ctx context.Context, replies []reply[inspection], message request) {
+	var calls sync.WaitGroup
+	for index := range replies {
+		if result := &replies[index]; result.err != nil {
+			calls.Go(func() {
+				if _, err := a.searchRoute(ctx, result.address, backgroundRelayCount, 0); err == nil {
+					*result = callAll[inspection](ctx, a, []string{result.address}, message, nil)[0]
+				}
+			})
+		}
+	}
+	calls.Wait()
 }
 
 func (s *clusterInspection) addReply(answer reply[inspection]) error {

@@ -198,12 +198,21 @@ func (a *Agent) queryWithoutLeader(ctx context.Context, q query, body any) error
 		return fmt.Errorf("%w: %s", errNoLeader, a.getFailure().Error())
 	}
 	address, err := a.findReachableBroker(ctx)
-	if err == nil {
-		timeout := queryTimeout
-		if q.Operation == operationRebuild {
-			timeout = rebuildTimeout
+	if err != nil {
+		return err
+	}
+	timeout := queryTimeout
+	if q.Operation == operationRebuild {
+		timeout = rebuildTimeout
+	}
+	_, err = a.call(ctx, timeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
+	// A broker that is paused for seconds times out the connection before it reads the request, even its own.
+	if _, isAnswer := errors.AsType[*remoteError](err); err != nil && !isAnswer && q.Operation == operationRebuild {
+		if q.DryRun {
+			return fmt.Errorf("%w: %w", err, control.ErrRetry)
 		}
-		_, err = a.call(ctx, timeout, address, request{Kind: kindFallbackQuery, Query: q}, body)
+		return fmt.Errorf("the outcome of the rebuild is unknown; repeat it unless `hivelane status` shows a "+
+			"valid catalog leader: %w", err)
 	}
 	return err
 }
