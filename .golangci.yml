@@ -33,6 +33,11 @@ linters:
               desc: use math/rand/v2
             - pkg: io/ioutil
               desc: use io and os
+        product:
+          files: ["!$test", "!**/internal/testing/**", "!**/routetest/**"]
+          deny:
+            - pkg: github.com/hivelane/hivelane/internal/testing
+              desc: a feature belongs in internal/dev
     gocritic:
       disabled-checks:
         - appendAssign # Appending into a reused buffer is the idiom of the message path.
