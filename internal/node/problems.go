@@ -95,7 +95,11 @@ func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
 func listEngineProblems(e *engine.Engine) (problems []problem.Problem) {
 	reasons := map[health.State]problem.Reason{health.Degraded: problem.NodeDegraded, health.Isolated: problem.NodeIsolated}
 	if status := e.Health.GetStatus(); reasons[status.State] != "" {
-		problems = append(problems, problem.New(reasons[status.State], "the node is %s; check its machine's network and CPU", status))
+		advice := "check its machine's network and CPU"
+		if status.State == health.Isolated {
+			advice = "unless most brokers are listed as unreachable, " + advice
+		}
+		problems = append(problems, problem.New(reasons[status.State], "the node is %s; %s", status, advice))
 	}
 	if machine := e.Links.GetStatistics().QuarantinedMachine; machine != "" {
 		problems = append(problems, problem.New(problem.NodeDegraded, "machine %q answered far more slowly than the others and is "+
