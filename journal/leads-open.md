@@ -23,13 +23,13 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
 | Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 2 of 200 seeds, and 1 at a20e085d. `TestPreemptedGatewayRejectsNoPhone` fails 3 of 200, in which the gateway reports no preemption |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
-| Memory | 1,050 stalled readers raised a node to 523 MiB, with a limit of 512 MiB |
 | MQTT | By reading, a gateway infers that a packet follows the CONNACK from TCP's acknowledgment. A client that subscribes while Session Present = 0 is unread in its socket, and then closes, could confirm the new session without learning of the old one's end |
 
 ## Traced without a find
 
 | Lead | Result |
 |---|---|
+| 1,050 stalled readers raised a node to 523 MiB, with a limit of 512 MiB | That is within the documented 10% plus 64 MiB, or 627 MiB, and does not grow with the readers. With a full broker and messages of 200 kB, a node with all roles peaked at 517 MiB for 1,050 stalled readers of a history and 510 for 4,200, at 439 and 479 for Server-Sent Events, and at 446 and 484 for MQTT. A pure gateway peaked at 397 MiB. One run each |
 | Beyond f, an HTTP idempotency key got two positions | It is [K9](bugs/bug-K9-state-reverts-beyond-f.md): in 14 crashes of two of three hosts, 91 of 25,604 keys did, all acknowledged at most 19 ms before the crash. 62 more got no acknowledgment |
 | Five gap notices in 9.4 million deliveries named messages that a group or a session had received | The record is gone, and three causes fit. [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) and [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) were fixed after it. An acknowledgment that dies with its gateway is [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md), now also shown for a session. No fourth was found: the notices were exact in 200 seeds each of a filter under purges and kills, and of a group under purges, rules and deploys |
 | A new checkpoint or group gets further notices after its `no_checkpoint` | By reading, that notice covers only what precedes the start, and a scan then meets the matches that a purge or a rule has removed after it. The reader has not received those, and the manual states it |

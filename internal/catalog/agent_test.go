@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -274,6 +275,34 @@ func TestRebuildFindsABrokerBehindALoopOfRelays(t *testing.T) {
 	rebuilder.routes.searchedAt[hidden.config.Self.Address] = time.Now()
 	rebuilder.mutex.Unlock()
 	checkNoError(t, rebuilder.rebuildCatalog(t.Context(), request.Nodes...))
+}
+
+func TestRebuildSurvivesOrExplainsALostConnection(t *testing.T) {
+	c := newTestCluster(t, 3)
+	survivor, dial := c.brokers[2], c.brokers[2].config.DialRPC
+	// Only the command's context has failureKey, so the broker's other connections work.
+	type failureKey struct{}
+	survivor.config.DialRPC = func(ctx context.Context, address string) (net.Conn, error) {
+		if isPending, exists := ctx.Value(failureKey{}).(*bool); exists && *isPending {
+			*isPending = false
+			return nil, syscall.ECONNRESET
+		}
+		return dial(ctx, address)
+	}
+	c.startAll(c.brokers)
+	survivor.waitForVoters("broker-0", "broker-1", "broker-2")
+	c.brokers[0].kill()
+	c.brokers[1].kill()
+	request := RecoverRequest{Nodes: []string{"broker-0", "broker-1"}, Catalog: true, DryRun: true}
+	waitUntil(t, func() error {
+		_, err := survivor.recoverBrokers(t.Context(), request)
+		return err
+	})
+	_, err := survivor.recoverBrokers(context.WithValue(t.Context(), failureKey{}, new(true)), request)
+	checkNoError(t, err)
+	err = survivor.rebuildCatalog(context.WithValue(t.Context(), failureKey{}, new(true)), request.Nodes...)
+	checkError(t, err, "the outcome of the rebuild is unknown")
+	checkNoError(t, survivor.rebuildCatalog(t.Context(), request.Nodes...))
 }
 
 func TestOldVotersFollowTheRebuiltCatalog(t *testing.T) {

@@ -30,3 +30,6 @@ the goodput was about 8% lower than on 8b2de0e, and a gateway became degraded in
 | Six hosts | 5.3 to 6.1 s | Up to 2.4 s |
 
 In 45 true overloads of three to six hosts, with one of them up to twice as slow, this cost up to 6% of the goodput. Two had a quarantine, and none an unknown outcome.
+
+**Review of the changed tests,** by a model that had not written them: stricter than before. They require 2 s instead of tolerating 3 and 4 s, with the same load and seed. The simulator now reads its clock where `Loop.runIteration` does.
+The correction does not hide the bug: with the rule for one slow host disabled, the two tests fail with deliveries of 4.9 and 8.5 s.
