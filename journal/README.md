@@ -97,6 +97,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [broker-cache-misses](broker-cache-misses.md) | Prefetching in the broker | |
 | [broker-entry-path](broker-entry-path.md) | Hints, receipts and staggered time marks | |
 | [tail-at-capacity](tail-at-capacity.md) | The p99 near the capacity: a scrape, three queues and slow cores | |
+| [node-time-table](node-time-table.md) | Where the time of one machine goes, beside the limits | |
 | [gateway-message-path](gateway-message-path.md) | The linger, egress without pointers, and what limits a fan-out | |
 | [short-overload-queues](short-overload-queues.md) | Goodput and light clients in an overload at high rates | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
