@@ -17,7 +17,7 @@ const conflictCreation = 0
 
 // findLiveRetained returns the zero value if the topic has no retained message, or one that awaits its expiry's sweep.
 func (s *Shard) findLiveRetained(name []byte) wire.RetainedMessage {
-	if _, message := s.retained.find(name); message != nil && message.expiresAt > s.now {
+	if message := s.retained.find(name); message != nil && message.expiresAt > s.now {
 		return message.RetainedMessage
 	}
 	return wire.RetainedMessage{}

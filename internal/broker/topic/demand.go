@@ -104,7 +104,8 @@ func (s *Shard) findExemptRemoval(publish *wire.PublishCommand) *retainedEntry {
 	if publish.Flags&wire.PublishRetain == 0 || content.Decode(publish.Content) != nil || len(content.Payload) > 0 {
 		return nil
 	}
-	if _, stored := s.retained.find(publish.Topic); stored != nil && int64(len(content.Headers)) <= countRetainedBytes(stored.Topic, stored.Content) {
+	stored := s.retained.find(publish.Topic)
+	if stored != nil && int64(len(content.Headers)) <= countRetainedBytes(stored.Topic, stored.Content) {
 		return stored
 	}
 	return nil

@@ -54,7 +54,7 @@ func (s *Shard) Describe(name []byte, maxMessageCount int) (description Descript
 
 // CopyRetained returns a topic's retained message, or nil. The result's Topic is name.
 func (s *Shard) CopyRetained(name []byte) *wire.RetainedMessage {
-	_, stored := s.retained.find(name)
+	stored := s.retained.find(name)
 	if stored == nil {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -45,6 +46,8 @@ func (s *Shard) makeRetainedEntry(publish *wire.PublishCommand, position wire.Po
 type retainedSet struct {
 	// messages is sorted by topic, so that a page or a snapshot needs no sort.
 	messages []*retainedEntry
+	// byTopic has the same entries, since each step of a binary search misses the cache. A key aliases its entry's Topic.
+	byTopic map[string]*retainedEntry
 	// byHash is nil, or has the same entries in the order of their hashes (retained_hash_order.go).
 	byHash []*retainedEntry
 	// deadline is never later than the earliest expiresAt.
@@ -88,6 +91,7 @@ func (s *retainedSet) removeMessages(predicate func(message *retainedEntry) bool
 	s.messages = slices.DeleteFunc(s.messages, func(message *retainedEntry) bool {
 		if message.isRemoved = predicate(message); message.isRemoved {
 			s.chargeMessage(message, -1)
+			delete(s.byTopic, string(message.Topic))
 		}
 		return message.isRemoved
 	})
@@ -96,13 +100,21 @@ func (s *retainedSet) removeMessages(predicate func(message *retainedEntry) bool
 	return previousBytes - s.total.bytes
 }
 
-// find returns the topic's message or nil, and the index that it has or would have.
-func (s *retainedSet) find(name []byte) (index int, message *retainedEntry) {
-	index, found := slices.BinarySearchFunc(s.messages, name, func(stored *retainedEntry, name []byte) int { return bytes.Compare(stored.Topic, name) })
-	if !found {
-		return index, nil
+// find returns the topic's message or nil.
+func (s *retainedSet) find(name []byte) *retainedEntry { return s.byTopic[string(name)] }
+
+// findIndex returns the index in messages that the topic's message has or would have.
+func (s *retainedSet) findIndex(name []byte) (index int, found bool) {
+	return slices.BinarySearchFunc(s.messages, name, func(stored *retainedEntry, name []byte) int {
+		return bytes.Compare(stored.Topic, name)
+	})
+}
+
+func (s *retainedSet) indexTopic(message *retainedEntry) {
+	if s.byTopic == nil {
+		s.byTopic = make(map[string]*retainedEntry)
 	}
-	return index, s.messages[index]
+	s.byTopic[unsafe.String(unsafe.SliceData(message.Topic), len(message.Topic))] = message
 }
 
 func (s *retainedSet) hasQuota(message retainedEntry) bool {
@@ -110,7 +122,7 @@ func (s *retainedSet) hasQuota(message retainedEntry) bool {
 }
 
 func (s *retainedSet) isWithinQuota(message retainedEntry, limit usage) bool {
-	_, stored := s.find(message.Topic)
+	stored := s.find(message.Topic)
 	previousPublisher, previous := getRetainedUsage(stored)
 	publisher, added := getRetainedUsage(&message)
 	growth := added.add(previous.negate())
@@ -121,11 +133,13 @@ func (s *retainedSet) isWithinQuota(message retainedEntry, limit usage) bool {
 }
 
 func (s *retainedSet) put(message retainedEntry) {
-	index, stored := s.find(message.Topic)
+	stored := s.find(message.Topic)
 	s.chargeMessage(stored, -1)
 	if !hasPayload(message.Content) {
 		if stored != nil {
+			index, _ := s.findIndex(message.Topic)
 			s.messages = slices.Delete(s.messages, index, index+1)
+			delete(s.byTopic, string(message.Topic))
 			s.unindexHash(stored)
 		}
 		s.releaseSpareCapacity()
@@ -133,7 +147,9 @@ func (s *retainedSet) put(message retainedEntry) {
 	}
 	if stored == nil {
 		stored = &retainedEntry{RetainedMessage: wire.RetainedMessage{Topic: cloneBytes(message.Topic)}}
+		index, _ := s.findIndex(message.Topic)
 		s.messages = slices.Insert(s.messages, index, stored)
+		s.indexTopic(stored)
 		s.indexHash(stored)
 	}
 	// Only the length is charged, so the capacity must stay close to it.
@@ -150,6 +166,11 @@ func (s *retainedSet) put(message retainedEntry) {
 func (s *retainedSet) releaseSpareCapacity() {
 	if len(s.messages) <= cap(s.messages)/4 {
 		s.messages, s.byHash = append([]*retainedEntry(nil), s.messages...), nil
+		// A map never shrinks.
+		s.byTopic = nil
+		for _, message := range s.messages {
+			s.indexTopic(message)
+		}
 	}
 }
 
@@ -172,7 +193,7 @@ func (s *retainedSet) encodeResult(position wire.Position, list *wire.RetainedLi
 // listOne returns a list with the topic's retained message, if it has one.
 func (s *retainedSet) listOne(name []byte) *wire.RetainedList {
 	list := new(wire.RetainedList)
-	if _, message := s.find(name); message != nil {
+	if message := s.find(name); message != nil {
 		list.Messages = append(list.Messages, message.RetainedMessage)
 	}
 	return list

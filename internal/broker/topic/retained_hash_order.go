@@ -49,7 +49,7 @@ func (s *retainedSet) listMatchesByHash(pattern, afterKey []byte) *wire.Retained
 
 // sortByHash returns at least the messages that match pattern. The caller must not modify the result.
 func (s *retainedSet) sortByHash(pattern, prefix []byte) []*retainedEntry {
-	firstIndex, _ := s.find(prefix)
+	firstIndex, _ := s.findIndex(prefix)
 	following := s.messages[firstIndex:]
 	count := sort.Search(len(following), func(index int) bool { return !bytes.HasPrefix(following[index].Topic, prefix) })
 	if count <= retainedPageVisitCount {

@@ -26,9 +26,9 @@ func findLiteralPrefix(pattern []byte) []byte {
 // listMatches returns the page of the messages that match pattern and whose topic follows afterName.
 func (s *retainedSet) listMatches(pattern, afterName []byte) *wire.RetainedList {
 	prefix := findLiteralPrefix(pattern)
-	prefixIndex, _ := s.find(prefix)
-	afterIndex, previous := s.find(afterName)
-	if previous != nil {
+	prefixIndex, _ := s.findIndex(prefix)
+	afterIndex, isStored := s.findIndex(afterName)
+	if isStored {
 		afterIndex++
 	}
 	list := new(wire.RetainedList)

@@ -51,7 +51,7 @@ func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
 	if wire.GetGeneration(after) >= s.config.Generation || s.getTimeSinceLoss() >= s.config.Retention {
 		return false
 	}
-	_, retained := s.retained.find(name)
+	retained := s.retained.find(name)
 	if retained == nil || retained.Position != after || !retained.wasInheritedAsHead {
 		return true
 	}
@@ -68,7 +68,7 @@ func (s *Shard) hasSuccessor(message *retainedEntry) bool {
 
 // recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
 func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
-	if _, retained := s.retained.find(name); retained != nil && retained.Position.Before(head) {
+	if retained := s.retained.find(name); retained != nil && retained.Position.Before(head) {
 		s.retained.markForgottenSuccessor(retained, head.Epoch)
 	}
 }
@@ -80,7 +80,7 @@ func (s *retainedSet) markForgottenSuccessor(message *retainedEntry, epoch uint6
 // mayHaveForgottenSuccessor reports whether a message may have followed after in an epoch whose record is gone.
 // The result is exact while after is the position of the retained message.
 func (s *Shard) mayHaveForgottenSuccessor(name []byte, after wire.Position) bool {
-	if _, retained := s.retained.find(name); retained != nil && retained.Position == after {
+	if retained := s.retained.find(name); retained != nil && retained.Position == after {
 		return retained.hasForgottenSuccessor
 	}
 	// Sequence 0 is the position of a gap.
