@@ -127,10 +127,10 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	if n.adminListener == nil {
 		return
 	}
-	registry := n.newMetricRegistry()
-	registry.MustRegister(credentialCollector{n}, consumerCollector{n})
 	config := admin.Config{
-		Node: n, Logger: n.logger, Metrics: registry, ClusterAPI: n.agent.NewHandler(), Services: services,
+		Node: n, Logger: n.logger, ClusterAPI: n.agent.NewHandler(), Services: services,
+		ScrapeMetrics: n.newMetricScraper().scrapeMetrics,
+
 		GetOverview: admin.NewOverviewSource(topology, n.agent.GetStatusFromBrokers), GetHealth: topology.GetHealth,
 	}
 	listener := n.adminListener

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/telemetry"
@@ -73,12 +72,6 @@ func (n *node) readStatistics(e *engine.Engine) *statistics {
 // countAnswers returns the number of requests that the gateway or a broker answered with status.
 func (s *statistics) countAnswers(status wire.Status) uint64 {
 	return s.gateway.RefusalCounts[status] + s.gateway.ResultCounts[status]
-}
-
-func (n *node) newMetricRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), metricCollector{n})
-	return registry
 }
 
 // metricCollector reads a node's metrics at each scrape. No label has a value that a client chooses.

@@ -10,8 +10,8 @@ import (
 // NodePathPrefix is followed by a node's name and by a path that only this node is to answer, such as a profile's.
 const NodePathPrefix = "/nodes/"
 
-// HostConfig holds the parts of a host's interface. Of Config, it uses Node, Metrics, IsLoopback and the checks
-// of tokens.
+// HostConfig holds the parts of a host's interface. Of Config, it uses Node, ScrapeMetrics, IsLoopback and the
+// checks of tokens.
 type HostConfig struct {
 	Config
 	GetHost func(ctx context.Context) (*host.Status, error)

@@ -14,11 +14,11 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
@@ -55,8 +55,9 @@ type Service interface {
 
 // Config holds the parts of the interface.
 type Config struct {
-	Node    Node
-	Metrics prometheus.Gatherer
+	Node Node
+	// ScrapeMetrics returns the metrics in Prometheus's text format.
+	ScrapeMetrics func(ctx context.Context) ([]byte, error)
 	// Logger receives a record of each administrative action.
 	Logger *slog.Logger
 	// GetOverview samples the whole cluster.
@@ -89,13 +90,25 @@ func NewHandler(config Config) http.Handler {
 	return config.addPublicRoutes(logActions(config.Logger, protected))
 }
 
+// serveMetrics does not compress, since that takes a node's core for longer than the rest of a host's scrape.
+func (c *Config) serveMetrics(response http.ResponseWriter, request *http.Request) {
+	text, err := c.ScrapeMetrics(request.Context())
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	response.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
+	response.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	_, _ = response.Write(text) // It fails only if the client has left.
+}
+
 // addPublicRoutes returns a handler for the probes, the metrics and the page, and for protected behind the admin token.
 func (c *Config) addPublicRoutes(protected http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /healthz", newProbeHandler(c.Node.CheckHealth, http.StatusServiceUnavailable))
 	mux.Handle("GET /readyz", newProbeHandler(c.Node.CheckReadiness, http.StatusServiceUnavailable))
 	mux.Handle("GET "+AcceptancePath, newProbeHandler(c.Node.CheckAcceptance, http.StatusNotFound))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(c.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /metrics", c.serveMetrics)
 	addPage(mux)
 	mux.Handle("/", c.requireToken(protected))
 

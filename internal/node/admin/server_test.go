@@ -8,8 +8,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 type catchingUpNode struct{}
@@ -20,12 +18,12 @@ func (catchingUpNode) CheckAcceptance(context.Context) error { return errors.New
 
 func newTestConfig() Config {
 	return Config{
-		Node:        catchingUpNode{},
-		Logger:      slog.New(slog.DiscardHandler),
-		Metrics:     prometheus.NewRegistry(),
-		GetOverview: func(context.Context) (*Overview, error) { return &Overview{}, nil },
-		ClusterAPI:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
-		IsLoopback:  true,
+		Node:          catchingUpNode{},
+		Logger:        slog.New(slog.DiscardHandler),
+		ScrapeMetrics: func(context.Context) ([]byte, error) { return nil, nil },
+		GetOverview:   func(context.Context) (*Overview, error) { return &Overview{}, nil },
+		ClusterAPI:    http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}),
+		IsLoopback:    true,
 	}
 }
 

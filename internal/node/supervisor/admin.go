@@ -75,7 +75,10 @@ func RunAdmin(ctx context.Context, encodedConfig string, logger *slog.Logger) (e
 	if p.ProxyProtocol {
 		listener = node.SkipProxyHeaders(listener)
 	}
-	config := admin.HostConfig{Config: admin.Config{Node: p, Metrics: p.newGatherer()}, GetHost: p.getHostStatus, Forward: http.HandlerFunc(p.forwardRequest)}
+	config := admin.HostConfig{
+		Config:  admin.Config{Node: p, ScrapeMetrics: p.scrapeNodes},
+		GetHost: p.getHostStatus, Forward: http.HandlerFunc(p.forwardRequest),
+	}
 	if p.CredentialDirectory == "" {
 		config.IsLoopback = eventloop.IsLoopbackHost(p.Address)
 	} else {
