@@ -18,6 +18,9 @@ const (
 	// path, so without a risen demand it starts at minFaultQueueing.
 	minQueueing      = 40 * time.Millisecond
 	minFaultQueueing = failover.SlowRoundTrip
+	// A wait for the loop counts only if standingTickCount ticks in a row have found it. A fan-out or a collection
+	// causes a shorter one, which drains long before a write interval would end.
+	standingTickCount = 5
 	// Pacing drains a queue that the phones cause within drainTickCount ticks. A delay that outlasts them belongs to the
 	// path, and so does its jitter, up to pathDelayFactor times it.
 	drainTickCount  = 30
@@ -73,6 +76,8 @@ type clientPacer struct {
 	tickAt       time.Duration
 	// recentQueueing has the network's latest measurements. pathQueueing omits those of a surge.
 	recentQueueing, pathQueueing queueingHistory
+	// loopQueueing has the waits of ready sockets for the event loop.
+	loopQueueing queueingHistory
 	// hasPathSlowed is set during a surge while a new delay neither drains nor overflows.
 	hasPathSlowed bool
 	holding       timer.Queue[*Client]
@@ -113,8 +118,15 @@ func (g *Gateway) paceClients() time.Duration {
 // starve the loop, which then measures neither.
 func (g *Gateway) hasQueue() bool {
 	networkQueueing := g.Links.MeasureCommonQueueing()
-	queueing := max(g.pacer.subtractPathDelay(networkQueueing, g.Links.IsOutlier()), g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait)
-	return g.Links.IsStarved() || queueing > minFaultQueueing || queueing > minQueueing && g.pacer.hasDemandRisen()
+	loopQueueing := g.pacer.measureStandingWait(max(g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait))
+	queueing := max(g.pacer.subtractPathDelay(networkQueueing, g.Links.IsOutlier()), loopQueueing)
+	return g.Links.IsStarved() || queueing > minFaultQueueing || (queueing > minQueueing && g.pacer.hasDemandRisen())
+}
+
+// measureStandingWait takes one tick's wait for the loop, and returns the shortest of the last standingTickCount.
+func (p *clientPacer) measureStandingWait(wait time.Duration) time.Duration {
+	p.loopQueueing.addSample(wait)
+	return slices.Min(p.loopQueueing[:standingTickCount])
 }
 
 // subtractPathDelay takes one tick's measurement.

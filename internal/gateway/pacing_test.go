@@ -25,3 +25,19 @@ func TestOnlyALastingSurgeExtendsTheWriteInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStandingWaitForTheLoopCounts(t *testing.T) {
+	var p clientPacer
+	for tick := range 10 * standingTickCount {
+		wait := time.Second
+		if tick%standingTickCount == 0 {
+			wait = 0
+		}
+		if standing := p.measureStandingWait(wait); standing != 0 {
+			t.Fatalf("tick %d: standing wait = %s although the queue has drained, expected 0", tick, standing)
+		}
+	}
+	if standing := p.measureStandingWait(minQueueing); standing != minQueueing {
+		t.Errorf("standing wait = %s, expected %s", standing, minQueueing)
+	}
+}
