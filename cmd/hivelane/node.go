@@ -226,6 +226,7 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	}
 	f.startMemoryHolder()
 	host.RequestHugePageHeap()
+	host.ScaleHeapHeadroom()
 	if !f.config.Roles.Has(wire.RoleBroker) {
 		host.LimitGatewayHeap(f.config.Gateway.MemoryLimitBytes)
 	}

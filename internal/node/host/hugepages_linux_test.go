@@ -1,8 +1,6 @@
 package host
 
 import (
-	"os"
-	"os/exec"
 	"runtime"
 	"testing"
 
@@ -25,13 +23,7 @@ func getPeakResidentBytes(t *testing.T) int64 {
 // because the peak never falls and other tests leave used pages.
 func checkPeakGrowth(t *testing.T, allocate func(), maxGrowthBytes int64) {
 	t.Helper()
-	const childVariable = "HIVELANE_TEST_HEAP_CHILD"
-	if os.Getenv(childVariable) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), childVariable+"=1")
-		if output, err := child.CombinedOutput(); err != nil {
-			t.Errorf("%v: %s", err, output)
-		}
+	if !isChildProcess(t) {
 		return
 	}
 	// The first block leaves room for the collector's own allocations, so the second one is the end of the used heap.
