@@ -79,7 +79,8 @@ func (s *Server) propose(shard wire.ShardID, command []byte, done func(answer re
 
 func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
 	command.Request = s.drawID()
-	s.propose(shard, command.Append(nil), done)
+	s.commandScratch = command.Append(s.commandScratch[:0])
+	s.propose(shard, bytes.Clone(s.commandScratch), done)
 }
 
 // proposeUntilAnswered is propose for a request that must not fail because of an outage. If the shard

@@ -28,12 +28,15 @@ type batcher struct {
 	open map[wire.ShardID]*recordBatch
 	// spare has answered batches, since their growth would be most of a busy gateway's garbage.
 	spare []*recordBatch
+	// command is the argument of proposeInBatch, which would otherwise escape to the heap.
+	command wire.RecordCommand
 }
 
 // proposeInBatch is proposeRecord for a wire.RecordSwap that can wait for others.
 func (s *Server) proposeInBatch(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
 	command.Request = s.drawID()
-	s.addToBatch(shard, &command, done)
+	s.batches.command = command
+	s.addToBatch(shard, &s.batches.command, done)
 }
 
 // addToBatch takes a command that wire.CommandRecordBatch permits.

@@ -6,23 +6,42 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// recordScratch holds the latest record that was built for a write, which is encoded before the next one is built.
+// The records would otherwise be a quarter of a gateway's garbage.
+type recordScratch struct {
+	record sessionRecord
+	// copies and list serve a session with up to maxUnindexedCount subscriptions.
+	copies [maxUnindexedCount]subscription
+	list   [maxUnindexedCount]*subscription
+}
+
+// takeSubscriptions returns space for count copies, and a list of as many nil pointers.
+func (r *recordScratch) takeSubscriptions(count int) (space []subscription, list []*subscription) {
+	if count > len(r.list) {
+		return make([]subscription, count), make([]*subscription, count)
+	}
+	clear(r.list[:])
+	return r.copies[:count], r.list[:count]
+}
+
 // listAcknowledgedCursors returns copies of the subscriptions, whose cursors precede every message and
-// gap notice that the client has yet to acknowledge.
+// gap notice that the client has yet to acknowledge. The next call for any connection overwrites them.
 func (s *subscriptionSet) listAcknowledgedCursors() []*subscription {
-	copies := make([]*subscription, len(s.byID))
+	space, copies := s.client.server.recordScratch.takeSubscriptions(len(s.byID))
 	for id, original := range s.byID {
 		// A filter without its first cursors would resume at the oldest stored messages.
 		if original == nil || original.handleConfirmation != nil {
 			continue
 		}
-		cursors := slices.Clone(original.cursors)
-		original.pendingGaps.rewindCursors(cursors)
-		copies[id] = &subscription{
+		saved := &space[id]
+		*saved = subscription{
 			filter: original.filter, options: original.options, identifier: original.identifier, idBase: original.idBase,
-			cursors: cursors,
+			lacksRetained: original.lacksRetained || original.hasRetainedScan,
+			isInHashOrder: original.isInHashOrder, isLatestRequested: original.isLatestRequested,
 		}
-		copies[id].lacksRetained = original.lacksRetained || original.hasRetainedScan
-		copies[id].isInHashOrder, copies[id].isLatestRequested = original.isInHashOrder, original.isLatestRequested
+		saved.cursors = append(saved.topicCursor[:0], original.cursors...)
+		original.pendingGaps.rewindCursors(saved.cursors)
+		copies[id] = saved
 	}
 	var latestOnly []origin
 	for unacknowledged := range s.outbox.listUnacknowledged {

@@ -85,6 +85,9 @@ type Server struct {
 	spareAcks    []*pendingAck
 	spareMaps    spareMaps
 
+	recordScratch  recordScratch
+	commandScratch []byte
+
 	statistics Statistics
 }
 

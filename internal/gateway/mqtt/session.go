@@ -30,7 +30,7 @@ const (
 
 // recordSource has the state that a session saves.
 type recordSource interface {
-	// buildRecord returns the current state, at the start of each write.
+	// buildRecord returns the current state, at the start of each write. It is valid until the next call.
 	buildRecord(isReleased bool) *sessionRecord
 	// handleStoredRecord follows a successful write of a record with settledCounter.
 	handleStoredRecord(settledCounter uint64, isReleased, hasWindowGrown bool)
@@ -301,7 +301,8 @@ func (s *session) buildRecord(isReleased, hasSubscriptions bool) *sessionRecord 
 	// Subscriptions that the record omits end their session: an unconfirmed one, or one whose DISCONNECT has expiry 0.
 	omitsSubscriptions := hasSubscriptions && (isPending || (s.wasPersistent && !s.isPersistent()))
 	hasEnded := s.continuity != sessionIntact || omitsSubscriptions
-	record := &sessionRecord{
+	record := &server.recordScratch.record
+	*record = sessionRecord{
 		isExtended: true, isVersion6: s.writesVersion6(), producer: s.producer, lastCounter: s.lastCounter,
 		connectionAge: s.client.getAge(), fenceDuration: max(s.fencedUntil-server.clock.Now, 0),
 		openedAt: s.readOpeningClock(), writtenAtUnixMicro: server.clock.UnixMicro,
