@@ -32,6 +32,7 @@ const (
 // codec translates between a connection's plain stream and the TLS records or WebSocket frames on
 // its socket. It runs on the loop, after the handshake.
 type codec struct {
+	cold coldState
 	// handshakeBytes estimates the buffers that crypto/tls keeps after a large handshake.
 	handshakeBytes int
 	tls            *tls.Conn // Nil without TLS.

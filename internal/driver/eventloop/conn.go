@@ -61,6 +61,7 @@ type conn struct {
 func (l *Loop) startConnection(c *conn, accept stream.Acceptor) {
 	c.flow.Socket = c
 	c.startHandler(accept)
+	c.locateColdState()
 	if c.codec != nil {
 		// The handshake may have read past its end, and no event announces those bytes.
 		c.receive(c.codec.takeReadAhead())
@@ -80,6 +81,7 @@ func (c *conn) Buffer(sizeHint int) []byte {
 	if c.closing {
 		return c.loop.writer.getScratch(sizeHint + bufferSlack)
 	}
+	c.prefetchWrite()
 	return c.queue.reserve(sizeHint + bufferSlack)
 }
 

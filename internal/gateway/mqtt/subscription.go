@@ -167,6 +167,7 @@ func (s *subscriptionSet) ConfirmSubscription(*egress.Subscription) {}
 
 // DeliverMessage implements egress.Sink.
 func (s *subscriptionSet) DeliverMessage(source *egress.Subscription, sequence uint64, content []byte) bool {
+	s.prefetchDelivery()
 	target, server := s.byID[source.GetID()], s.client.server
 	server.name = append(server.name[:0], server.gateway.Egress.GetTopicName(source)...)
 	position := wire.Position{Epoch: source.GetCursor().Epoch, Sequence: sequence}
