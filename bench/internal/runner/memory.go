@@ -26,6 +26,8 @@ func reserveMemory(plan *workload.Plan) (*memoryReserve, error) {
 	const (
 		serverBytesPerPublish, generatorBytesPerPublish = 1 << 10, 1 << 8
 		baseBytes, bytesPerConnection, bytesPerClient   = 256 << 20, 64 << 10, 4 << 10
+		// garbageRate is in bytes per connection and second.
+		garbageRate, maxGarbageAge = 1 << 10, 2 * time.Minute
 	)
 	r := &memoryReserve{growthDuration: min(plan.End-plan.Begin, plan.Retention)}
 	publisherCount, subscriberCount := plan.CountConnections()
@@ -34,6 +36,8 @@ func reserveMemory(plan *workload.Plan) (*memoryReserve, error) {
 		setupBytes += class.TotalRate*(plan.End-plan.Begin).Seconds()*generatorBytesPerPublish + float64(class.ClientCount*bytesPerClient)
 		growthBytes += class.TotalRate * r.growthDuration.Seconds() * serverBytesPerPublish
 	}
+	// The heaps of the servers and generators grow by their garbage until their first collections.
+	growthBytes += float64(publisherCount+subscriberCount) * min(r.growthDuration, maxGarbageAge).Seconds() * garbageRate
 	// A repair copies retained messages, and the memory of a killed server is reported as free before that.
 	if slices.ContainsFunc(plan.Faults, func(fault *workload.PlannedFault) bool { return fault.Action != workload.ActionDisconnect }) {
 		growthBytes *= 2

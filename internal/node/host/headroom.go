@@ -5,45 +5,65 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
-// A collection delays a node's messages for as long as it marks, and that time is proportional to the part of the heap
-// that has pointers. With 18,000 TLS phones it is half a second. So the headroom, which is the garbage between two
-// collections, grows with that part. A higher GOGC would also multiply the payloads in the heap, which cost no marking.
-// The heap's limit takes precedence (journal/real-phones.md).
+// A collection delays a node's messages for as long as it marks, and sessions and TLS connections take long to mark. So
+// the headroom, which is the garbage between two collections, grows with the marking time. A higher GOGC would also
+// multiply the payloads in the heap, which cost no marking. The heap's limit takes precedence (journal/real-phones.md).
 const (
-	// briefScanBytes are marked within a few tens of milliseconds, and get no further headroom.
-	briefScanBytes = 32 << 20
-	// headroomPerScanByte lets a node with real phones reach the 2 minutes after which the runtime collects anyway.
-	headroomPerScanByte = 6
-
+	// A collection of up to briefMarkTime adds no headroom, and each further millisecond adds headroomPerMillisecond.
+	// That lets a node with real phones reach the 2 minutes after which the runtime collects anyway.
+	briefMarkTime          = 25 * time.Millisecond
+	headroomPerMillisecond = 10 << 20
+	// maxAddedHeadroomBytes also bounds the effect of a pause of the process, which counts as marking.
+	maxAddedHeadroomBytes = 1 << 30
+	// maxCollectorPercent does the same for a small heap.
+	maxCollectorPercent     = 600
 	defaultCollectorPercent = 100
 )
 
 // ScaleHeapHeadroom adjusts the collector's percentage after each collection from now on, unless GOGC sets it.
+// With several processors, the collector does not take the event loop's.
 func ScaleHeapHeadroom() {
-	if os.Getenv("GOGC") == "" {
-		updateCollectorPercent(defaultCollectorPercent)
+	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) == 1 {
+		scheduleHeadroomUpdate(readCollectorTotals())
 	}
 }
 
-// updateCollectorPercent arranges its own next call.
-func updateCollectorPercent(previousPercent int) {
-	samples := []metrics.Sample{{Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/live:bytes"}}
+// collectorTotals are the runtime's metrics after a collection.
+type collectorTotals struct {
+	markTime                       time.Duration
+	cycleCount, liveBytes, percent uint64
+}
+
+func readCollectorTotals() collectorTotals {
+	samples := []metrics.Sample{
+		{Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"},
+	}
 	metrics.Read(samples)
-	percent := computeCollectorPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64())
-	if percent != previousPercent {
-		debug.SetGCPercent(percent)
+	return collectorTotals{
+		markTime:   time.Duration(samples[0].Value.Float64() * float64(time.Second)),
+		cycleCount: samples[1].Value.Uint64(), liveBytes: samples[2].Value.Uint64(), percent: samples[3].Value.Uint64(),
 	}
-	// The next collection frees this object. Its pointer keeps it from sharing a block with a live one.
-	runtime.AddCleanup(new(*byte), updateCollectorPercent, percent)
 }
 
-func computeCollectorPercent(scanBytes, liveBytes uint64) int {
-	// scanBytes includes what has been allocated since the collection that measured liveBytes.
-	scanBytes = min(scanBytes, liveBytes)
-	if scanBytes <= briefScanBytes {
-		return defaultCollectorPercent
+func scheduleHeadroomUpdate(previous collectorTotals) {
+	// The next collection frees this object. Its pointer keeps it from sharing a block with a live one.
+	runtime.AddCleanup(new(*byte), updateHeadroom, previous)
+}
+
+func updateHeadroom(previous collectorTotals) {
+	current := readCollectorTotals()
+	markTime := (current.markTime - previous.markTime) / time.Duration(max(current.cycleCount-previous.cycleCount, 1))
+	if percent := computeCollectorPercent(markTime, current.liveBytes); percent != current.percent {
+		debug.SetGCPercent(int(percent))
 	}
-	return defaultCollectorPercent + int(100*headroomPerScanByte*(scanBytes-briefScanBytes)/liveBytes)
+	scheduleHeadroomUpdate(current)
+}
+
+func computeCollectorPercent(markTime time.Duration, liveBytes uint64) uint64 {
+	addedBytes := min(max(markTime-briefMarkTime, 0).Milliseconds()*headroomPerMillisecond, maxAddedHeadroomBytes)
+	return min(defaultCollectorPercent+100*uint64(addedBytes)/max(liveBytes, 1), maxCollectorPercent)
 }

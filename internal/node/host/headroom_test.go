@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"testing"
 	"time"
 )
@@ -25,16 +24,17 @@ func isChildProcess(t *testing.T) bool {
 	return false
 }
 
-func TestOnlyALargeHeapWithPointersGetsMoreHeadroom(t *testing.T) {
+func TestOnlyALongMarkingAddsHeadroom(t *testing.T) {
 	for name, test := range map[string]struct {
-		scanBytes, liveBytes uint64
-		expected             int
+		markTime            time.Duration
+		liveBytes, expected uint64
 	}{
-		"no collection yet": {1 << 20, 0, 100},
-		"payloads":          {briefScanBytes, 4 << 30, 100},
-		"connections":       {briefScanBytes + 100<<20, 200 << 20, 400},
+		"payloads":              {briefMarkTime, 4 << 30, 100},
+		"connections":           {briefMarkTime + 40*time.Millisecond, 200 << 20, 300},
+		"a pause":               {time.Hour, 1 << 30, 200},
+		"a pause of a new node": {time.Hour, 4 << 20, maxCollectorPercent},
 	} {
-		if percent := computeCollectorPercent(test.scanBytes, test.liveBytes); percent != test.expected {
+		if percent := computeCollectorPercent(test.markTime, test.liveBytes); percent != test.expected {
 			t.Errorf("%s: percent = %d, expected %d", name, percent, test.expected)
 		}
 	}
@@ -45,21 +45,25 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 		return
 	}
 	t.Setenv("GOGC", "")
+	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(defaultCollectorPercent)
 	ScaleHeapHeadroom()
-	collectUntil := func(isRaised bool) {
-		t.Helper()
-		percent := []metrics.Sample{{Name: "/gc/gogc:percent"}}
-		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
-			runtime.GC()
-			if metrics.Read(percent); (percent[0].Value.Uint64() > defaultCollectorPercent) == isRaised {
-				return
-			}
+	var list *linkedNode
+	for readCollectorTotals().percent == defaultCollectorPercent {
+		if readCollectorTotals().liveBytes > 1<<30 {
+			t.Fatal("a list of 1 GiB has added no headroom")
 		}
-		t.Fatalf("percent = %d, expected isRaised=%t", percent[0].Value.Uint64(), isRaised)
+		for range 1 << 20 {
+			list = &linkedNode{next: list}
+		}
+		runtime.GC()
 	}
-	pointers := make([]*byte, 2*briefScanBytes/8)
-	collectUntil(true)
-	runtime.KeepAlive(pointers)
-	collectUntil(false)
+	runtime.KeepAlive(list)
+	for deadline := time.Now().Add(time.Minute); readCollectorTotals().percent != defaultCollectorPercent; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatalf("percent = %d with an empty heap, expected %d", readCollectorTotals().percent, defaultCollectorPercent)
+		}
+	}
 }
+
+type linkedNode struct{ next *linkedNode }
