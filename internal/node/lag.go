@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// scanIntervalPerConnection keeps the scans of a gateway's connections below 0.5% of its event loop.
-	scanIntervalPerConnection = 100 * time.Microsecond
+	// scanIntervalPerConnection keeps the scans of a gateway's connections at about 0.5% of its event loop.
+	scanIntervalPerConnection = 250 * time.Microsecond
 	// A measurement of the backlogs sends two requests to each host, and makes each broker visit its topics. The
 	// next follows after backlogIntervalFactor times its duration, up to maxBacklogInterval, and later in a large cluster.
 	backlogIntervalFactor    = 500

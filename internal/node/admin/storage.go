@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -46,7 +45,7 @@ func (s *Storage) addAdminRoutes(mux *http.ServeMux) {
 func newRequestHandler[Request interface{ Validate() error }, Response any](answer func(context.Context, Request) (Response, error)) http.HandlerFunc {
 	return func(response http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
-		decoder := json.NewDecoder(http.MaxBytesReader(response, httpRequest.Body, maxRequestBytes))
+		decoder := newYieldingDecoder(http.MaxBytesReader(response, httpRequest.Body, maxRequestBytes))
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(&request)
 		if err == nil {

@@ -103,7 +103,7 @@ func (a nodeAnswer) decode(response any) error {
 	if a.Error != "" {
 		return fmt.Errorf("%w: %s", errNoAnswer, a.Error)
 	}
-	return json.Unmarshal(a.Body, response)
+	return newYieldingDecoder(bytes.NewReader(a.Body)).Decode(response)
 }
 
 func (t *Topology) callNode(ctx context.Context, address string, call nodeCall) (answer nodeAnswer) {
@@ -133,7 +133,7 @@ func (t *Topology) postJSON(ctx context.Context, url string, body []byte, result
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(encoded, result)
+	return newYieldingDecoder(bytes.NewReader(encoded)).Decode(result)
 }
 
 // callAddresses calls each address directly, and returns the answers in the same order.
@@ -229,7 +229,7 @@ type relayRequest struct {
 func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 	return func(response http.ResponseWriter, httpRequest *http.Request) {
 		var request relayRequest
-		err := json.NewDecoder(http.MaxBytesReader(response, httpRequest.Body, 2*maxRequestBytes)).Decode(&request)
+		err := newYieldingDecoder(http.MaxBytesReader(response, httpRequest.Body, 2*maxRequestBytes)).Decode(&request)
 		isForeign := func(address string) bool {
 			return getHostPart(address) != getHostPart(ownAddress) || strings.ContainsAny(address, "@/")
 		}
