@@ -76,10 +76,10 @@ type filterTable struct {
 	wideCost       int
 	announcedLimit wire.WideFilterLimit
 	// These are scratch space.
-	matches []*filterFeed
-	entries []filterShard
-	spans   wire.Spans
-	frames  []byte
+	matches         []*filterFeed
+	entries         []filterShard
+	spans, restarts wire.Spans
+	frames          []byte
 }
 
 func (b *Broker) registerFilterHandlers() {
@@ -194,7 +194,7 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	return b.addFilterShards(f, request.Added)
 }
 
-// addFilterShards opens or refuses each shard of added, and answers with at most two frames. The span of
+// addFilterShards opens or refuses each shard of added, and answers with at most three frames. The span of
 // an opened shard starts after the filter's last match, so a reader that has missed nothing there needs no scan.
 func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 	previousID := -1
@@ -206,7 +206,7 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 		previousID = int(span.Shard)
 	}
 	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
-	opened, refused := b.filters.spans[:0], wire.Spans(nil)
+	opened, refused, restarts := b.filters.spans[:0], wire.Spans(nil), b.filters.restarts[:0]
 	query := topic.NewFilterQuery([]byte(f.filter))
 	// Both lists ascend, so one pass merges them.
 	merged, unmerged := b.filters.entries[:0], f.shards
@@ -227,14 +227,25 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 			quiet := s.getHeadSpan()
 			quiet.StartOffset = s.state.FindQuietOffset(&query)
 			opened = opened.Add(quiet)
+			if s.isQuietAcrossRestarts(&query, span.GetEnd()) {
+				restarts = restarts.Add(span).Add(wire.Span{Shard: s.id, Generation: s.generation})
+			}
 		}
 	}
-	b.filters.spans, b.filters.entries = opened, append(merged, unmerged...)
+	b.filters.spans, b.filters.restarts, b.filters.entries = opened, restarts, append(merged, unmerged...)
 	f.shards = append(f.shards[:0], b.filters.entries...)
 	b.updateFilterTable(f)
+	f.sendProgress(wire.ProgressRestart, restarts)
 	f.sendProgress(wire.ProgressWatermark, opened)
 	f.sendProgress(wire.ProgressClosure, refused)
 	return nil
+}
+
+// isQuietAcrossRestarts reports whether a scan from cursor would start at this generation with a wire.GapRestart, for
+// any reader of the filter.
+func (s *shard) isQuietAcrossRestarts(query *topic.FilterQuery, cursor wire.ShardCursor) bool {
+	isEarlier := cursor.Generation != 0 && cursor.Generation < s.generation
+	return isEarlier && !s.state.IsInheriting() && s.state.ExplainScanGap(query.SelectAll(), cursor) == wire.GapRestart
 }
 
 func (s *shard) openFilterShard(entry *filterShard) {

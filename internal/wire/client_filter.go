@@ -244,6 +244,9 @@ const (
 	// of a shard's retained messages, so it omits no retained message. With GapLost, it says that one of those has
 	// Content.IsPossiblyStale.
 	ProgressExpiredSuccessors
+	// ProgressRestart is from a broker, and precedes its answer to UpdateFilterFeed.Added. Its spans are pairs: a cursor
+	// of that request, and the start of the shard's generation. Only restarts lie between them, and no match.
+	ProgressRestart
 )
 
 // FilterProgress moves cursors without a message.

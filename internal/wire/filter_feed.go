@@ -22,7 +22,8 @@ type UpdateFilterFeed struct {
 	// ID names one filter for as long as the feed has a shard.
 	ID     uint32
 	Filter []byte
-	// Only the Shard of these spans is used, which ascends in Added. Removals are applied first.
+	// Removals are applied first, and use only the Shard of a span. That ascends in Added, whose spans may also state
+	// a reader's cursor for a ProgressRestart.
 	Removed, Added Spans
 }
 

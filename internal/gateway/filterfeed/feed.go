@@ -136,7 +136,7 @@ func (f *feed) reconcile() {
 		}
 		shard.source, shard.isOpen = expected, false
 		if update := t.sources.prepareUpdate(expected); update != nil {
-			update.Added = update.Added.Add(span)
+			update.Added = update.Added.Add(f.makeAddedSpan(index))
 		}
 	}
 	f.wasRequested = t.sources.sendUpdates(f) || f.wasRequested
@@ -203,6 +203,9 @@ func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 	f := feeds.feedsByID[progress.ID]
 	if f == nil {
 		return nil
+	}
+	if progress.Kind == wire.ProgressRestart {
+		return f.handleRestarts(progress.Spans)
 	}
 	source, closed := feeds.sources.findID(peer), wire.Spans(nil)
 	for span := range progress.Spans.All() {

@@ -1,7 +1,8 @@
 // Command groups measures consumer groups on three `hivelane serve` hosts of one node each. Every case checks that each
 // group has handled each acknowledged message, in the order of its topic.
 //
-// Usage: go run ./journal/experiments/groups [flags] HIVELANE failover|dead-worker|slow-calls|retries|entries|backlog
+// Usage: go run ./journal/experiments/groups [flags] HIVELANE CASE, where CASE is failover, restart, dead-worker,
+// slow-calls, retries, entries or backlog.
 package main
 
 import (
@@ -30,7 +31,7 @@ const (
 )
 
 var (
-	groupCount = flag.Int("groups", 200, "groups of three members in failover and entries; each reads one of 40 cities")
+	groupCount = flag.Int("groups", 200, "groups of three members in failover, restart and entries")
 	rate       = flag.Int("rate", 200, "publishes per second")
 	isDeployed = flag.Bool("deploy", false, "replace a worker every 3 s in slow-calls")
 	directory  = flag.String("directory", "", "directory that keeps the nodes' logs")
@@ -94,22 +95,29 @@ type service struct {
 	city int
 	// mutex guards the remaining fields. waits has the time from each publish to its first call.
 	mutex         sync.Mutex
-	lastSequences map[string]uint64
+	lastSequences map[topicEpoch]uint64
 	waits         []time.Duration
 	repeatedCount int
 }
 
+// topicEpoch has its own sequences. A restart gives each topic a new one.
+type topicEpoch struct {
+	topic string
+	epoch uint64
+}
+
 func newService(name string, city int) *service {
-	return &service{name: name, city: city, lastSequences: make(map[string]uint64)}
+	return &service{name: name, city: city, lastSequences: make(map[topicEpoch]uint64)}
 }
 
 func (s *service) recordCall(message *client.GroupMessage) {
 	wait := time.Since(startTime) - time.Duration(binary.LittleEndian.Uint64(message.Payload))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch last := s.lastSequences[message.Topic]; {
+	key := topicEpoch{message.Topic, message.Position.Epoch}
+	switch last := s.lastSequences[key]; {
 	case message.Position.Sequence == last+1:
-		s.lastSequences[message.Topic], s.waits = last+1, append(s.waits, wait)
+		s.lastSequences[key], s.waits = last+1, append(s.waits, wait)
 	case message.Position.Sequence > last:
 		log.Panicf("group %s: sequence %d of %s follows %d", s.name, message.Position.Sequence, message.Topic, last)
 	case message.Attempt == 1:
@@ -194,16 +202,6 @@ func startServices() (services []*service) {
 	return services
 }
 
-func measureFailover() {
-	services := startServices()
-	time.AfterFunc(4*time.Second, func() {
-		_, err := devcluster.Fault{Kind: devcluster.FaultKillNode}.Start(context.Background(), cluster.Nodes[1])
-		check(err)
-	})
-	publishFor(12*time.Second, true)
-	printWaits(services...)
-}
-
 func measureDeadWorker() {
 	s, dying := newService("dispatch", -1), connect(cluster.Nodes[1])
 	s.startWorker(dying, 1, doNothing)
@@ -231,15 +229,21 @@ func measureWaits(work func(attempt int) error) {
 	printWaits(s)
 }
 
-var committedPattern = regexp.MustCompile(`(?m)^hivelane_broker_committed_entries_total\S* (\S+)$`)
+func sumMetric(name string, hosts ...*devcluster.Node) (sum float64) {
+	pattern := regexp.MustCompile(`(?m)^` + name + `\S* (\S+)$`)
+	for _, host := range hosts {
+		metrics, err := host.FetchAdminPath(context.Background(), "/metrics")
+		check(err)
+		value, err := strconv.ParseFloat(string(pattern.FindSubmatch(metrics)[1]), 64)
+		check(err)
+		sum += value
+	}
+	return sum
+}
 
 // countEntries uses one host, since each has a replica of every shard.
 func countEntries() float64 {
-	metrics, err := cluster.Nodes[0].FetchAdminPath(context.Background(), "/metrics")
-	check(err)
-	count, err := strconv.ParseFloat(string(committedPattern.FindSubmatch(metrics)[1]), 64)
-	check(err)
-	return count
+	return sumMetric("hivelane_broker_committed_entries_total", cluster.Nodes[0])
 }
 
 func measureEntries() {
@@ -281,6 +285,7 @@ func main() {
 	flag.Parse()
 	measure := map[string]func(){
 		"failover": measureFailover, "dead-worker": measureDeadWorker, "entries": measureEntries, "backlog": measureBacklog,
+		"restart": measureRestart,
 		"slow-calls": func() {
 			measureWaits(func(int) error {
 				time.Sleep(5 * time.Second)
