@@ -72,7 +72,7 @@ func (g *Gateway) DescribeFilter(pattern string, s *filterfeed.Subscription) Sub
 
 // DescribeMember returns a group membership as a subscription.
 func DescribeMember(member *group.Member) SubscriptionInfo {
-	info := member.Describe()
+	info := member.DescribeDeliveries()
 	return SubscriptionInfo{Filter: info.Filter, Group: info.Group, LagMillis: info.LagMillis, PendingCount: uint64(info.InFlightCount)}
 }
 

@@ -57,6 +57,9 @@ type progressSummary []shardSummary
 
 // findShard returns the zero value for a shard without a summary.
 func (p progressSummary) findShard(id wire.ShardID) (summary shardSummary, found bool) {
+	if int(id) < len(p) && p[id].id == id {
+		return p[id], true // Most summaries have every shard.
+	}
 	index, found := slices.BinarySearchFunc(p, shardSummary{id: id}, compareShardSummaries)
 	if found {
 		summary = p[index]

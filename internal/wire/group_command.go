@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -95,9 +96,16 @@ func appendList[Element any](buffer []byte, list []Element, appendElement func(*
 	return buffer
 }
 
-// readList stops at the end of the input, so a wrong count allocates nothing.
+// maxPresizedListCount covers one element per shard, and bounds what a wrong count allocates.
+const maxPresizedListCount = 1024
+
+// readList stops at the end of the input.
 func readList[Element any](r *Reader, readElement func(*Reader) Element) (list []Element) {
-	for count := r.ReadUint32(); count > 0 && !r.failed; count-- {
+	count := r.ReadUint32()
+	if count > 0 {
+		list = make([]Element, 0, min(count, maxPresizedListCount))
+	}
+	for ; count > 0 && !r.failed; count-- {
 		list = append(list, readElement(r))
 	}
 	return list
@@ -352,6 +360,9 @@ func (r *Reader) ReadRevisedResult() RevisedResult {
 	return RevisedResult{r.ReadUint64(), r.ReadCallResult()}
 }
 
+// plainGrantBytes is the encoded size of a ShardGrant with empty lists.
+const plainGrantBytes = 57
+
 func (g *ShardGrant) append(buffer []byte) []byte {
 	buffer = AppendUint64(AppendUint64(AppendUint16(buffer, uint16(g.Shard)), g.Token), g.Tenure)
 	buffer = appendList(AppendBool(AppendBool(buffer, g.IsRevoked), g.IsBorrowed), g.HeldKeys, appendNumber)
@@ -390,6 +401,7 @@ type GroupUpdate struct {
 
 // Append appends the value.
 func (u *GroupUpdate) Append(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, (len(u.Grants)+1)*plainGrantBytes)
 	buffer = AppendUint64(appendList(AppendUint64(buffer, u.Sequence), u.Grants, (*ShardGrant).append), u.Revision)
 	buffer = AppendBool(AppendBool(AppendBool(buffer, u.HasMore), u.IsRenewalDue), u.HasDeadLetters)
 	return appendList(AppendUint16(buffer, u.OtherMemberCount), u.ChangedWorkers, appendNumber)

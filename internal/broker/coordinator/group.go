@@ -231,7 +231,7 @@ func (g *group) applyMemberCommand(command *wire.GroupCommand) wire.Status {
 // those shards may have one.
 func (g *group) attachMember(m *member, command *wire.GroupCommand) {
 	m.attachment, m.sequence, m.deadline = command.Attachment, 0, 0
-	calls := slices.Clone(m.calls)
+	calls, listsCalls := slices.Clone(m.calls), command.Flags&wire.GroupHasCalls != 0
 	for index := range g.shards {
 		s := &g.shards[index]
 		if s.owner != m.slot {
@@ -239,9 +239,11 @@ func (g *group) attachMember(m *member, command *wire.GroupCommand) {
 		}
 		g.reviseShard(s)
 		s.token = s.revision
-		calls = append(calls, wire.GroupCall{Shard: g.getShardID(index), Key: wire.WholeShardKey})
+		if !listsCalls {
+			calls = append(calls, wire.GroupCall{Shard: g.getShardID(index), Key: wire.WholeShardKey})
+		}
 	}
-	if command.Flags&wire.GroupHasCalls == 0 {
+	if !listsCalls {
 		g.replaceCalls(m, calls)
 	}
 }

@@ -101,6 +101,9 @@ func (a *attachment) listShards(yield func(*ownedShard) bool) {
 }
 
 func (a *attachment) listStrands(yield func(*strand) bool) {
+	if len(a.strands) == 0 {
+		return // Each shard would cost a cache miss.
+	}
 	for o := range a.listShards {
 		for _, s := range o.strands {
 			if !yield(s) {

@@ -33,7 +33,7 @@ func (t *Groups) GetStatistics() Statistics {
 	for _, m := range t.listMembers() {
 		statistics.MemberCount++
 		if m.CountBufferedBytes() > 0 {
-			statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.Describe().LagMillis)*time.Millisecond)
+			statistics.MaxLag = max(statistics.MaxLag, time.Duration(m.DescribeDeliveries().LagMillis)*time.Millisecond)
 		}
 	}
 	return statistics

@@ -26,6 +26,18 @@ type MemberInfo struct {
 
 // Describe returns the member's current figures.
 func (m *Member) Describe() MemberInfo {
+	info := m.DescribeDeliveries()
+	for shard, cursor := range m.coordination.listCursors {
+		info.ShardCount++
+		if head := m.subscription.GetHead(shard); head.Generation == cursor.Generation && head.Offset > cursor.Offset {
+			info.LagBytes += head.Offset - cursor.Offset
+		}
+	}
+	return info
+}
+
+// DescribeDeliveries omits ShardCount and LagBytes, which take a visit of each shard.
+func (m *Member) DescribeDeliveries() MemberInfo {
 	info := MemberInfo{
 		Group: m.request.Name, Filter: m.request.Filter, Member: m.request.Label,
 		ExpiredCount: m.expiredCount, AcknowledgedCount: m.acknowledgedCount, InFlightCount: m.pendingCount,
@@ -33,12 +45,6 @@ func (m *Member) Describe() MemberInfo {
 	addAge := func(unixMicro int64) {
 		if unixMicro != 0 {
 			info.LagMillis = max(info.LagMillis, (m.tier.config.Clock.UnixMicro-unixMicro)/1000)
-		}
-	}
-	for shard, cursor := range m.coordination.listCursors {
-		info.ShardCount++
-		if head := m.subscription.GetHead(shard); head.Generation == cursor.Generation && head.Offset > cursor.Offset {
-			info.LagBytes += head.Offset - cursor.Offset
 		}
 	}
 	for s := range m.coordination.listStrands {

@@ -12,7 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A group and a filter's reader have read all but one message at the shutdown. With an even seed, that one then expires.
+// A group and a filter have read all but one message at the shutdown. With an even seed, that one then expires.
 func TestRestartCostsAScanOnlyOfTheShardWithAnUnreadMessage(t *testing.T) {
 	const shardCount, maxScanCount = 32, 12
 	first, last := *firstScenarioSeed, *firstScenarioSeed+2*(*scenarioSeedCount)-1
