@@ -182,8 +182,9 @@ func printPlacement(writer io.Writer, output *placementOutput) error {
 	table := newTableWriter(writer)
 	fmt.Fprintf(table, "Replicas per broker:\t%d to %d\n", quality.MinReplicaCount, quality.MaxReplicaCount)
 	fmt.Fprintf(table, "Leaderships per broker:\t%d to %d\n", quality.MinLeaderCount, quality.MaxLeaderCount)
-	fmt.Fprintf(table, "Groups that two brokers share:\tat most %d (%.1f%% of a broker's)\n", quality.MaxSharedGroupCount, 100*quality.MaxSharedFraction)
-	fmt.Fprintf(table, "Brokers that share a group with one broker:\tat least %d\n", quality.MinScatterWidth)
+	fmt.Fprintf(table, "Shards that two brokers share:\tat most %d (%.1f%% of a broker's)\n",
+		quality.MaxSharedGroupCount, 100*quality.MaxSharedFraction)
+	fmt.Fprintf(table, "Brokers that share a shard with one broker:\tat least %d\n", quality.MinScatterWidth)
 	fmt.Fprintf(table, "Leaderships that a survivor gains in a crash:\tat most %d\n", quality.MaxSuccessorCount)
 	if output.MovedReplicaCount != nil {
 		fmt.Fprintf(table, "Replicas moved:\t%d\n", *output.MovedReplicaCount)

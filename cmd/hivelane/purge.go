@@ -76,5 +76,5 @@ func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) erro
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q.\nThat is about %s per replica, from one sample per 8 KiB in %d of the %d shards.\n",
 		filter, humanize.IBytes(uint64(usage.Total.MessageBytes+usage.Total.RetainedBytes)), usage.SampledShardCount, usage.ShardCount)
-	return askConfirmation(command)
+	return askConfirmation(command, irreversibleWarning)
 }

@@ -63,7 +63,7 @@ must be named, if there is any.`,
 				return err
 			}
 			printLossImpact(command.ErrOrStderr(), &result)
-			if err := askConfirmation(command); err != nil {
+			if err := askConfirmation(command, irreversibleWarning); err != nil {
 				return err
 			}
 		}
@@ -111,8 +111,10 @@ func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
 	}
 }
 
-func askConfirmation(command *cobra.Command) error {
-	fmt.Fprint(command.ErrOrStderr(), "This cannot be undone. Type yes to continue: ")
+const irreversibleWarning = "This cannot be undone."
+
+func askConfirmation(command *cobra.Command, warning string) error {
+	fmt.Fprint(command.ErrOrStderr(), warning, " Type yes to continue: ")
 	answers := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // The end of the input is a refusal.

@@ -46,7 +46,7 @@ It cannot be cancelled once the clients are disconnected. If it fails or is inte
 		outcome := "Nothing was changed."
 		if !*isDryRun {
 			if !*isConfirmed {
-				if err := askConfirmation(command); err != nil {
+				if err := askConfirmation(command, "Once begun, the shutdown cannot be cancelled."); err != nil {
 					return err
 				}
 			}

@@ -107,6 +107,7 @@ func TestCredentialCommandsRejectBadInput(t *testing.T) {
 	expectCommand(t, 1, key, "token", "--key", key, "--subject", "ann", "--publish", "a")
 	expectCommand(t, 0, "", "credentials", directory)
 	expectCommand(t, 1, "not empty", "credentials", directory)
+	expectCommand(t, 1, "use --renew --host", "credentials", directory, "--host", "balancer.example.com")
 	expectCommand(t, 2, "permit nothing", "token", "--key", key, "--subject", "ann")
 	expectCommand(t, 2, `"a/#/b"`, "token", "--key", key, "--subject", "ann", "--publish", "a/#/b")
 	expectCommand(t, 2, `"a/b"`, "token", "--key", key, "--subject", "a/b", "--publish", "user/{sub}")

@@ -61,7 +61,8 @@ var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]
 // certificate is valid for hosts (DNS names and IP addresses) and for loopback.
 func Generate(directory string, hosts []string) error {
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return fmt.Errorf("directory %q is not empty: existing credentials are never overwritten", directory)
+		return fmt.Errorf("directory %q is not empty: existing credentials are never overwritten; "+
+			"to add a host to them, use --renew --host", directory)
 	}
 	server := &x509.Certificate{DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback}}
 	if err := addHosts(server, hosts); err != nil {

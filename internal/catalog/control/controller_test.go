@@ -20,8 +20,11 @@ func TestFirstPlacementWaitsForFoundersAndMachines(t *testing.T) {
 	}
 	c.addBroker()
 	c.run(time.Minute)
-	if status := c.getStatus(); status.UnavailableShardCount != testShardCount || !strings.Contains(status.Problems[0], "too few machines") {
-		t.Fatalf("status = %+v, expected too few machines", status)
+	status := c.getStatus()
+	if status.UnavailableShardCount != testShardCount ||
+		!strings.Contains(status.Problems[0], "too few machines: shards of 3 replicas") ||
+		!strings.Contains(status.Problems[1], "waits for its 4 founders") {
+		t.Fatalf("status = %+v, expected too few machines and the wait for the founders", status)
 	}
 	c.addBroker()
 	c.settle()

@@ -166,7 +166,7 @@ func (s *State) SetDraining(names []string, isDraining bool) (*Change, error) {
 		return nil, err
 	}
 	if machineCount := next.countIncludedMachines(); isDraining && machineCount < s.Cluster.ReplicaCount {
-		return nil, fmt.Errorf("cannot drain %s: %d machines would remain for groups of %d replicas; add a broker first",
+		return nil, fmt.Errorf("cannot drain %s: %d machines would remain for shards of %d replicas; add a broker first",
 			strings.Join(names, ", "), machineCount, s.Cluster.ReplicaCount)
 	}
 	return change, nil

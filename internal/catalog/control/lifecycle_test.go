@@ -63,7 +63,7 @@ func TestLifecycleCommandsRefuseUnsafeRequests(t *testing.T) {
 	c := newTestCluster(t, 4, 3)
 	names := []string{"broker-3"}
 	_, err := c.state.SetDraining([]string{"broker-2", "broker-3"}, true)
-	checkError(t, err, "2 machines would remain")
+	checkError(t, err, "2 machines would remain for shards of 3 replicas")
 	if _, err = c.state.SetDraining([]string{"absent"}, true); !errors.Is(err, ErrUnknownNode) {
 		t.Fatalf("error = %v, expected ErrUnknownNode", err)
 	}
@@ -144,7 +144,7 @@ func TestReadinessNeedsTheFinalConfigurationOnEveryMember(t *testing.T) {
 	report := c.world.BuildReport(follower)
 	report.Replicas[0].OldVoters = report.Replicas[0].Voters
 	c.controller.HandleReport(c.now, report)
-	checkError(t, c.getView().CheckReady(follower), "1 of this broker's groups are changing their members")
+	checkError(t, c.getView().CheckReady(follower), "1 of this broker's shards are moving")
 	c.step()
 	checkEqual(t, "ready", c.getView().CheckReady(follower), nil)
 }

@@ -34,7 +34,7 @@ func (v *View) CheckReady(id wire.NodeID) error {
 		}
 	}
 	if pendingCount > 0 {
-		return fmt.Errorf("%d of this broker's groups are changing their members", pendingCount)
+		return fmt.Errorf("%d of this broker's shards are moving", pendingCount)
 	}
 	return nil
 }

@@ -266,13 +266,14 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 	}
 	if machineCount := state.countIncludedMachines(); machineCount < status.ReplicaCount {
 		addProblem(problem.TooFewMachines, 1,
-			"too few machines: groups of %d replicas need brokers on %d distinct machines, but only %d can take replicas",
+			"too few machines: shards of %d replicas need brokers on %d distinct machines, but only %d can take replicas",
 			status.ReplicaCount, status.ReplicaCount, machineCount)
 	}
 	if len(state.Shards) == 0 {
 		addProblem(problem.ShardsUnavailable, status.ShardCount,
-			"the shards are not placed yet, so publishes are refused; %d brokers have registered, and the cluster has %d founders",
-			len(state.Brokers), state.FounderCount)
+			"the shards are not placed yet, so publishes are refused; "+
+				"the catalog waits for its %d founders and for any other broker that is joining (%d brokers so far)",
+			state.FounderCount, len(state.Brokers))
 		return
 	}
 	switch {

@@ -77,6 +77,7 @@ func TestTwoShutdownsWithAnAbsentHostLoseNothing(t *testing.T) {
 	c.publishJobs("d")
 	c.publishToAll()
 	c.ExpectExits()
+	c.run(1, "cannot be cancelled. Type yes", "shutdown")
 	c.run(0, "The cluster is shut down", "shutdown", "--yes")
 	c.waitForExit(c.Nodes...)
 	for _, node := range slices.DeleteFunc(slices.Clone(c.Nodes),

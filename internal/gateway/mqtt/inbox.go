@@ -305,7 +305,9 @@ func (i *inbox) handleOutcome(outcome producer.Outcome) {
 		failure = packet.NewError(packet.ReasonUnspecified,
 			"the publish with packet identifier %d may or may not be delivered: %s", ack.packetID, cause)
 		if ack.isNamed && outcome.Status == wire.StatusUnknown && i.named.isFirstAttemptAnswered {
-			failure.Reason = packet.ReasonImplementationError // The client has used a counter out of order.
+			failure = packet.NewError(packet.ReasonImplementationError,
+				"counter %d is below a stored one of the topic, expected each topic's counters in increasing order",
+				outcome.Request.Counter)
 		}
 	case isTransientReason(failure.Reason):
 	case i.client.version < packet.Version5:

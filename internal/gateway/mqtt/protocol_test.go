@@ -230,7 +230,11 @@ func TestClientCountersMakeRetriesIdempotent(t *testing.T) {
 		}
 		// Counter 3 may be a late copy of a publish that was given up.
 		driver.send(&packets.Publish{Topic: "trip", QoS: 1, PacketID: 99, Properties: makeUser("counter", "3")})
-		driver.expectDisconnect(packets.DisconnectImplementationSpecificError)
+		disconnect := expect[*packets.Disconnect](driver)
+		checkEqual(t, "DISCONNECT reason", disconnect.ReasonCode, packets.DisconnectImplementationSpecificError)
+		checkEqual(t, "the reason names the counter",
+			strings.HasPrefix(disconnect.Properties.ReasonString, "counter 3 is below a stored one"), true)
+		driver.waitUntil("close", func() bool { return driver.isClosed })
 	}
 	checkEqual(t, "positions of the retries", fmt.Sprint(positions[3:]), fmt.Sprint(positions[:3]))
 	rider.expectPayloads("1", "5")
