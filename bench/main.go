@@ -43,6 +43,7 @@ func executeCommand(arguments []string, stdout, stderr io.Writer) int {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(newRunCommand(), newCapacityCommand(), newFloorCommand(), newPlotCommand(), newWorkerCommand(), newGeneratorCommand(), newNATSServerCommand(), newNullServerCommand(), newPauseProbeCommand())
+	root.AddCommand(newRecordCommand(), newBreakdownCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -287,6 +287,18 @@ func TestWorkersDriveARunningCluster(t *testing.T) {
 	if result.Generator.ClockErrorMilliseconds <= 0 || result.Generator.ProcessCount != 2 {
 		t.Errorf("generator = %+v, expected 2 processes and a clock error", result.Generator)
 	}
+	if len(result.Workers) != 2 {
+		t.Fatalf("workers = %+v, expected 2", result.Workers)
+	}
+	for _, entry := range result.Workers {
+		times := []float64{
+			result.Schedule.SetupStartSeconds, entry.ConnectEndSeconds, entry.SubscribeEndSeconds,
+			result.Schedule.WarmupStartSeconds, entry.LastDeliverySeconds,
+		}
+		if !slices.IsSorted(times) || slices.Max(entry.MaxLatencies) <= 0 {
+			t.Errorf("worker = %+v and schedule = %+v, expected ordered phases and a latency", entry, result.Schedule)
+		}
+	}
 }
 
 func TestFloor(t *testing.T) {

@@ -112,6 +112,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
 | [redial](redial.md) | Backing off from brokers whose CPUs are saturated | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job on a fleet, beside the limits | |
 
 ## Operation
 

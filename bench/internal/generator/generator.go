@@ -187,12 +187,16 @@ func (g *Generator) Connect() error {
 	}
 	g.setupActions = nil
 	g.mutex.Unlock()
-	for {
+	for connectionCount := int64(-1); ; {
 		if err := host.SleepUntil(g.ctx, host.ReadClock()+setupPollInterval); err != nil {
 			return err
 		}
 		g.mutex.Lock()
 		message, waitingCount := g.statistics.FirstError, g.connectingCount+g.countOffline()
+		g.statistics.SetupEndTime = host.ReadClock()
+		if count := g.connectionCount.Load(); count != connectionCount {
+			connectionCount, g.statistics.LastConnectTime = count, g.statistics.SetupEndTime
+		}
 		g.mutex.Unlock()
 		if message != "" {
 			return errors.New(message)

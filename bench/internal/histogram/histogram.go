@@ -62,6 +62,14 @@ func (h *Histogram) getPercentile(percent float64) float64 {
 	return ConvertToMilliseconds(time.Duration(h.getSamples().ValueAtPercentile(percent)) * unit)
 }
 
+// GetMax returns the longest sample in milliseconds, or 0. It allocates nothing for an empty histogram.
+func (h *Histogram) GetMax() float64 {
+	if h.samples == nil {
+		return 0
+	}
+	return h.getPercentile(100)
+}
+
 // Summarize returns the quantiles of the report.
 func (h *Histogram) Summarize() Summary {
 	return Summary{SampleCount: h.CountSamples(), P50: h.getPercentile(50), P99: h.getPercentile(99), P999: h.getPercentile(99.9), Max: h.getPercentile(100)}

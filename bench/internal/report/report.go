@@ -48,6 +48,8 @@ type Report struct {
 	Servers          Servers          `json:"servers"`
 	HostPauses       HostPauses       `json:"host_pauses"`
 	Calibration      Calibration      `json:"calibration"`
+	Schedule         Schedule         `json:"schedule"`
+	Workers          []Worker         `json:"workers,omitempty"`
 	Timeline         []Second         `json:"timeline"`
 	TopicClasses     map[string]Class `json:"topic_classes"`
 	SubscriberGroups map[string]Group `json:"subscriber_groups"`

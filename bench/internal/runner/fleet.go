@@ -28,6 +28,9 @@ type fleet struct {
 	// clockOffsets has each process's clock minus this one's.
 	clockOffsets []time.Duration
 	clockError   time.Duration
+	// progress has each process's latest reply, and lastDeliveryTimes the time at which its deliveries last rose.
+	progress          []generator.Progress
+	lastDeliveryTimes []time.Duration
 }
 
 func (f *fleet) selectLayout(plan *workload.Plan, options *Options) {
@@ -46,6 +49,7 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 	f.selectLayout(plan, options)
 	count := f.layout.CountProcesses()
 	f.remotes, f.clockOffsets = make([]*generator.Remote, count), make([]time.Duration, count)
+	f.progress, f.lastDeliveryTimes = make([]generator.Progress, count), make([]time.Duration, count)
 	if len(options.Workers) > 0 {
 		return f.callAll(ctx, func(ctx context.Context, index int, _ *generator.Remote) error {
 			address := options.Workers[index%len(options.Workers)]
@@ -123,9 +127,23 @@ func collectReplies[Reply any](ctx context.Context, f *fleet, call func(*generat
 	})
 }
 
+// getProgress also notes which processes have received a message since the previous call.
 func (f *fleet) getProgress(ctx context.Context) (generator.Progress, error) {
+	err := f.callAll(ctx, func(ctx context.Context, index int, remote *generator.Remote) error {
+		progress, err := remote.GetProgress(ctx)
+		if err != nil {
+			return err
+		}
+		if progress.DeliveredCount != f.progress[index].DeliveredCount {
+			f.lastDeliveryTimes[index] = host.ReadClock()
+		}
+		f.progress[index] = *progress
+		return nil
+	})
 	var total generator.Progress
-	err := collectReplies(ctx, f, (*generator.Remote).GetProgress, func(progress *generator.Progress) { total.Merge(*progress) })
+	for _, progress := range f.progress {
+		total.Merge(progress)
+	}
 	return total, err
 }
 

@@ -1,0 +1,88 @@
+# Where the time goes on a fleet
+
+## Questions
+
+One machine runs out of cores and sockets near 250,000 phones, and its network is loopback. So these need several machines:
+
+1. What does a test machine carry? The do-nothing floor's latency and packets/s, and the phones per gateway, size every later fleet. About 20 machines answer that.
+2. Does `backend.toml` hold 1.5 million publishes/s on 400,000 topics with today's admission, and what breaks first above that?
+3. Do a million real phones and 120 groups stay correct, and recover, when a broker's host, a gateway's host and a zone fail at peak traffic?
+4. If so, does `real-phones.toml` run at scale 1, and does a machine then cost more than on the small fleet?
+
+## Method
+
+[`record` and `breakdown`](../docs/benchmark.md#where-the-time-goes) made the tables. Each is a single run.
+
+- The machines are VMs of 3 cores with 2 nodes each, in three zones, with `--spin off`. One fixed loop took 27 to 71 ms on them.
+- Their network is a tunnel that runs on their own cores. **Tunnel** is the CPU time of all other programs, which includes the VMs' own agent. **Kernel** is Hivelane's system time, which is nearly all sockets.
+- Shares are of all cores of a role, from the phase's start until 90% had finished. No role waited for its disk for more than 0.5% of a phase, so that column is left out.
+- A **worker** is a machine that generates load. A fault's row has each worker's longest delivery. The load is an open loop, so the steady row has each worker's p99 instead of an end.
+- A kill is SIGKILL to all processes of a host, which starts again 15 s later. A pause is SIGSTOP for 10 s. There was no load balancer.
+
+| Limit of one VM | Measured with | Result |
+|---|---|---|
+| Five hops | `floor --rate 1000` | p50 4.8 ms, p99 8.2 ms |
+| Packets sent | `floor` with 10,000 sockets | 40,000/s at a p99 of 22 ms and 9 µs per write; saturated at 76,000/s |
+| Cryptography of a connect | `openssl speed` | 170 µs: two X25519 operations, a P-256 signature, and the token's verification. 145 µs with a resumed session. ML-KEM is not counted |
+
+## A million real phones
+
+`real-phones.toml` at 0.3 on e5258069: 1,012,000 connections, 459,000 publishes/s and 120 groups, on 36 broker hosts, 90 gateway hosts and 75 workers.
+Nothing was lost, no session ended, and none of 64,308 wills was false or missing.
+
+| Phase | Limit, and how it is counted | 50% | 90% | Last | Gateways: computing, kernel, tunnel, stolen, waiting | Brokers: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start until ready | 0.1 s: about 30 round trips | 9.0 s | 9.5 s | 10.0 s | 2, 2, 4, 4, 88% | 4, 3, 9, 8, 74% | All wait for the first placement |
+| Connect | 1 s: 11,250 phones × 170 µs on 2 cores | 23.4 s | 25.1 s | 27.5 s | 17, 8, 23, 10, 42% | 12, 8, 33, 13, 33% | A worker with 42% of steal time |
+| Subscribe, which overlaps | The same second | 23.6 s | 25.2 s | 27.6 s | The same | The same | The same worker |
+| Steady, p99 | 8 ms: five hops | 4.7 s | 5.6 s | 6.3 s | 12, 7, 39, 11, 32% | 14, 8, 32, 12, 34% | [Two slow brokers](#slow-hosts-passed-for-an-overload), for which all workers waited |
+| A broker's host is killed | 0.02 s: a reset and an election | 8.7 s | 9.2 s | 10.2 s | 12, 7, 39, 11, 32% | 15, 8, 31, 13, 33% | The backlog of those brokers, not the kill |
+| A broker's host is paused | The detection timeout | 2.1 s | 2.2 s | 2.3 s | 12, 7, 40, 9, 33% | 15, 8, 31, 13, 34% | No tail |
+| A gateway's host is killed | 1 s: the phones' own wait | 21.6 s | 31.1 s | 37.8 s | 13, 7, 38, 9, 34% | 15, 7, 30, 11, 37% | [Lost resets](#a-crash-can-look-silent), and a slow broker again |
+| A zone is killed | 1.4 s: that wait, and 5,600 phones × 145 µs on 2 cores | 20.7 s | 30.7 s | 32.1 s | 13, 6, 30, 11, 40%, with the dead third | 17, 7, 22, 9, 45% | Handshakes for 19 s, then lost resets |
+| Drain | 0.01 s: five hops | 1.2 s | 1.6 s | 1.7 s | 8, 4, 18, 8, 61% | 11, 7, 22, 10, 50% | Phones that return at the end |
+
+| Request | p50 | p99 |
+|---|---|---|
+| Acknowledgment of a phone's publish | 66 ms | 1.6 s |
+| Delivery to a rider | 65 ms | 2.9 s; 0.16 to 0.6 s in the seconds from 58 to 74 |
+| Delivery to a group | 88 ms | 5.4 s |
+
+## Services at full size
+
+`backend.toml` at 1 on the same build and VMs: 1,500,000 publishes/s on 400,000 topics for 30 s, on 60 hosts with all roles and 120 workers. Every publish was acknowledged and delivered.
+
+| Phase | Limit | 50% | 90% | Last | Servers: computing, kernel, tunnel, stolen, waiting | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start until ready | 0.1 s | 4.5 s | 4.7 s | 4.8 s | 3, 3, 8, 5, 81% | All wait for the first placement |
+| Connect | 0.01 s: two round trips | 0.3 s | 0.4 s | 0.4 s | 6, 6, 23, 7, 58% | A worker with 45% of steal time |
+| Subscribe | 0.2 s: 8,000 per worker, 256 at a time, in two round trips each | 1.3 s | 1.6 s | 2.2 s | 6, 6, 26, 8, 54% | It waited for its servers 88% of the time |
+| Steady, p99 | 8 ms | 206 ms | 302 ms | 600 ms | 13, 8, 37, 8, 33% | The same worker, which waited 84% |
+| Drain | 0.01 s | 0.2 s | 0.2 s | 0.2 s | 6, 5, 20, 5, 64% | No tail |
+
+A delivery had a p50 of 41 ms and a p99 of 236 to 281 ms. A publish cost 26 µs in Hivelane, 44 µs in the tunnel, 0.6 packets and 1,750 B.
+Offered 2,400,000/s and 3,600,000/s for 15 s, the hosts acknowledged 2,000,000/s and 2,010,000/s, and lost nothing. 0.1 and 3.2 million outcomes were unknown.
+Hivelane then used 26% of the cores, and the mean host still idled for 32%, so the slowest hosts set that limit.
+
+## The three largest costs
+
+1. Waiting for the slowest brokers.
+2. Connects: 1.7 ms of a gateway and 0.5 ms of the brokers per phone, ten times the cryptography.
+3. Packets. A gateway sends 4.2 per publish, where QoS 1 needs 2.9 with TCP's acknowledgments, and the tunnel takes twice Hivelane's CPU time.
+
+## Slow hosts passed for an overload
+
+The million phones had no fault in their first 30 s, but services paused for 16 s and 790,000 publishes failed. The hypervisor had taken up to 67% and 87% of two brokers' VMs.
+The first was never quarantined. The second had been, but its quarantine ended at t = 9 s, it got its leaderships back, and it stalled at 17 s.
+
+Every node had declared an overload when the load began, and kept it for 138 s, although the cluster carried the demand. The run of services did the same, and so had [the last fleet](fleet.md#the-last-run-on-24-hosts).
+An overload raises the limit for a slow host by 2 s, and makes a service that waits for one leader wait for all.
+
+- An overload lasts while any gateway has a waiting client and the goodput is above the usual one, which stands still meanwhile. Among 180 gateways on noisy VMs, some client always waits.
+- [The earlier fix](bugs/bug-K35-slow-host-passes-for-overload.md) applied if exactly one host had a queue of 25 ms. Here the median round trip was that long.
+
+## A crash can look silent
+
+After the kill of a gateway's host, the median worker's last trip was back within 5 s, but a fifth of the workers had one that took 30 s. Those delays ended one keepalive after the phone's last packet.
+A socket with an unacknowledged delivery is reset when its process dies, and TCP does not repeat a reset. That host's interface dropped 2,416 packets, and five others 4 to 160.
+So the burst of resets most likely overflowed its queue, and those phones were in the case of [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md). No packets were captured.
