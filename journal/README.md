@@ -110,6 +110,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
+| [idle-sessions](idle-sessions.md) | Rare heartbeats and deferred routes where no client waits | |
 | [redial](redial.md) | Backing off from brokers whose CPUs are saturated | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job on a fleet, beside the limits | |

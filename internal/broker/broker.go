@@ -91,6 +91,7 @@ type Broker struct {
 	// unlinkedBrokers has, by gateway, the leaders for which it needs a proxy.
 	unlinkedBrokers map[link.Session][]wire.NodeID
 	witness         witness
+	routeLog        routeLog
 	// groupPeers has the other brokers that share a group with this one.
 	groupPeers  map[wire.NodeID]bool
 	slowReports slowReports
@@ -134,6 +135,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 		shards: make([]*shard, cluster.ShardCount), archives: make([][]*archive, cluster.ShardCount),
 		unlinkedBrokers: make(map[link.Session][]wire.NodeID),
 		witness:         witness{unlinkedGatewayCounts: make(map[wire.NodeID]int)},
+		routeLog:        routeLog{firstUnsent: make(map[link.Session]uint64)},
 		slowReports:     slowReports{byGateway: make(map[link.Session][]wire.NodeID)},
 		confirmations:   confirmations{feeds: make(map[feedKey]*confirmation)},
 		memory:          memoryAccount{credits: make(map[wire.NodeID]wire.Credit)},
@@ -174,6 +176,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
 	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
+	links.ObserveIdleHeartbeat(b.sendUnsentRoutes)
 	b.registerPrefetcher()
 	b.loadFiles()
 	return b
@@ -191,7 +194,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
-		b.sendAllRoutes(peer)
+		b.sendRoutes(peer, 0)
 		b.sendReachedFilterLimit(peer)
 		b.awaitSlowReport(peer)
 	}
@@ -204,6 +207,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	b.witness.removeLinkedNode(peer.GetInfo())
 	b.setUnlinkedBrokers(peer, nil)
 	b.setSlowReport(peer, nil)
+	delete(b.routeLog.firstUnsent, peer)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
 		b.addAbsentBroker(peer.GetInfo().ID, b.memory.credits[peer.GetInfo().ID].LimitBytes)

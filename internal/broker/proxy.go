@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -33,7 +34,13 @@ func (b *Broker) sendOffers(gateway link.Session, leaders []wire.NodeID) {
 }
 
 func (s *shard) sendOffer(gateway link.Session) {
-	s.isOfferSent = true
+	switch {
+	case s.offerHolders == nil:
+		s.offerHolders = make(map[link.Session]bool)
+	case len(s.offerHolders) > 2*len(s.broker.gateways):
+		maps.DeleteFunc(s.offerHolders, func(holder link.Session, _ bool) bool { return holder.IsClosed() })
+	}
+	s.offerHolders[gateway] = true
 	gateway.Send(&wire.ProxyRoute{Route: s.offer.Route})
 }
 
@@ -55,13 +62,13 @@ func (s *shard) updateOffer() {
 	}
 	// A gateway keeps an offer while it lists the leader as neither slow nor unlinked, as it does between the two.
 	// So the lists do not say which gateways need the withdrawal.
-	wasOfferSent := s.isOfferSent
-	s.isOfferSent = false
+	holders := s.offerHolders
+	s.offerHolders = nil
 	for _, gateway := range s.broker.gateways {
 		switch {
 		case s.broker.needsProxy(gateway, s.offer.Leader):
 			s.sendOffer(gateway)
-		case wasOfferSent:
+		case holders[gateway]:
 			gateway.Send(&withdrawal)
 		}
 	}

@@ -31,8 +31,34 @@ func (s *shard) updateRoute() {
 		route.Version++
 	}
 	s.route = route
-	for _, gateway := range s.broker.gateways {
-		gateway.Send(&s.route)
+	s.broker.announceRoute(s)
+}
+
+// routeLog numbers the changes of a broker's routes. A gateway without clients gets them with its next heartbeat, and
+// then only each shard's latest, so a failover sends it no packet of its own.
+type routeLog struct {
+	lastNumber uint64
+	// firstUnsent has, for each idle session that lacks a change, the number of the first one.
+	firstUnsent map[link.Session]uint64
+}
+
+func (b *Broker) announceRoute(s *shard) {
+	log := &b.routeLog
+	log.lastNumber++
+	s.routeNumber = log.lastNumber
+	for _, gateway := range b.gateways {
+		if !gateway.IsIdle() {
+			gateway.Send(&s.route)
+		} else if log.firstUnsent[gateway] == 0 {
+			log.firstUnsent[gateway] = s.routeNumber
+		}
+	}
+}
+
+func (b *Broker) sendUnsentRoutes(gateway link.Session) {
+	if firstNumber := b.routeLog.firstUnsent[gateway]; firstNumber != 0 {
+		delete(b.routeLog.firstUnsent, gateway)
+		b.sendRoutes(gateway, firstNumber)
 	}
 }
 
@@ -59,9 +85,10 @@ func (s *shard) listReplicas() (nodes, archiveHolders []wire.NodeID) {
 	return slices.Compact(nodes), archiveHolders
 }
 
-func (b *Broker) sendAllRoutes(gateway link.Session) {
+// sendRoutes sends the routes whose last change has firstNumber or a higher one.
+func (b *Broker) sendRoutes(gateway link.Session, firstNumber uint64) {
 	for _, s := range b.shards {
-		if s != nil && s.route.Generation != 0 {
+		if s != nil && s.route.Generation != 0 && s.routeNumber >= firstNumber {
 			gateway.Send(&s.route)
 		}
 	}

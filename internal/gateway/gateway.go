@@ -137,6 +137,9 @@ func (g *Gateway) GetMaxRequestBytes() int {
 	return g.config.MaxPayloadBytes + wire.MaxClientBodyBytes - wire.MaxPayloadBytes
 }
 
+// HasClients reports whether any connection is open.
+func (g *Gateway) HasClients() bool { return len(g.clients) > 0 }
+
 // GetStatistics returns the current counters.
 func (g *Gateway) GetStatistics() Statistics {
 	statistics := g.statistics

@@ -88,6 +88,8 @@ type Heartbeat struct {
 	// AllowsSlowRate is set if the sender needs only infrequent heartbeats, and HasSlowRate if its own next one is
 	// such. Both need Version6.
 	AllowsSlowRate, HasSlowRate bool
+	// AllowsIdle is set if nothing at the sender waits for a failure of this session. It needs Version6.
+	AllowsIdle bool
 }
 
 // Append appends the frame.
@@ -98,7 +100,7 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	buffer = f.Health.append(AppendUint64(buffer, uint64(f.EchoDelay)))
 	if !f.ClusterTime.IsZero() {
 		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
-		buffer = AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate)
+		buffer = AppendBool(AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate), f.AllowsIdle)
 	}
 	return EndFrame(buffer, start)
 }
@@ -113,10 +115,10 @@ func (f *Heartbeat) Decode(body []byte) error {
 	}
 	f.Health.read(&r)
 	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
-	f.AllowsSlowRate, f.HasSlowRate = false, false
+	f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = false, false, false
 	if !f.ClusterTime.IsZero() {
 		f.WallClockOffset = time.Duration(r.ReadUint64())
-		f.AllowsSlowRate, f.HasSlowRate = r.ReadBool(), r.ReadBool()
+		f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = r.ReadBool(), r.ReadBool(), r.ReadBool()
 	}
 	return r.Finish("heartbeat frame")
 }

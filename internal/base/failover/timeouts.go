@@ -25,6 +25,11 @@ const (
 	GatewayLinkTimeout = MaxPause / 2
 	// MaxGatewayLinkTimeout applies on a congested network and in a large cluster.
 	MaxGatewayLinkTimeout = MaxPause * 13 / 20
+	// IdleHeartbeatPeriod is for a link on which no client and no replica group depends. A frame's age is known to
+	// within two periods, which leaves half of wire.MaxLinkAge for delays.
+	IdleHeartbeatPeriod = MaxPause * 5 / 4
+	// IdleLinkTimeout ends most such links to a hung broker before the catalog would replace its replicas.
+	IdleLinkTimeout = IdleHeartbeatPeriod + MaxPause*3/4
 	// RelayLinkTimeout is for a relay and its child. No route reports a silent relay, and a false alarm
 	// only moves the child's feeds.
 	RelayLinkTimeout = MaxPause * 3 / 10

@@ -26,6 +26,8 @@ import (
 
 const (
 	readinessPollInterval = 20 * time.Millisecond
+	// A slow start is polled less often, at this fraction of its duration, since it is probably short of CPU time.
+	readinessPollDivisor = 20
 	// adminTimeout exceeds the time for which a host waits for one of its nodes.
 	adminTimeout     = 4 * time.Second
 	logTailLineCount = 30
@@ -266,7 +268,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 	if p == nil {
 		return fmt.Errorf("wait for node %s: %w", n.Name, errNotStarted)
 	}
-	for {
+	for start := time.Now(); ; {
 		err := n.CheckReadiness(ctx)
 		if err == nil {
 			return nil
@@ -276,7 +278,7 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 			return fmt.Errorf("node %s ended before it was ready (%s):\n%s", n.Name, p.command.ProcessState, n.ReadLogTail())
 		case <-ctx.Done():
 			return fmt.Errorf("wait for node %s: %w: %w", n.Name, context.Cause(ctx), err)
-		case <-time.After(readinessPollInterval):
+		case <-time.After(max(readinessPollInterval, time.Since(start)/readinessPollDivisor)):
 		}
 	}
 }

@@ -115,6 +115,9 @@ func New(config Config) *Egress {
 // CountMessages returns the number of messages that feeds have brought so far.
 func (e *Egress) CountMessages() uint64 { return e.receivedCount }
 
+// HasTopics reports whether this node reads any topic.
+func (e *Egress) HasTopics() bool { return e.topics.openCount > 0 }
+
 // GetStatistics returns the current counters.
 func (e *Egress) GetStatistics() Statistics {
 	statistics := e.statistics

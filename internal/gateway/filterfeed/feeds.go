@@ -134,6 +134,9 @@ func New(config Config) *Feeds {
 	return t
 }
 
+// HasFeeds reports whether this node reads any filter.
+func (feeds *Feeds) HasFeeds() bool { return len(feeds.feedsByID) > 0 }
+
 // GetStatistics returns the current counters.
 func (feeds *Feeds) GetStatistics() Statistics { return feeds.statistics }
 

@@ -138,6 +138,9 @@ func (i *Ingress) FindShard(name []byte) wire.ShardID { return i.routes.FindShar
 // CountMessages returns the number of valid publish attempts so far.
 func (i *Ingress) CountMessages() uint64 { return i.statistics.PublishCount }
 
+// HasPendingProposals reports whether any proposal awaits its result.
+func (i *Ingress) HasPendingProposals() bool { return i.pending.count > 0 }
+
 // GetStatistics returns the current counters.
 func (i *Ingress) GetStatistics() Statistics {
 	statistics := i.statistics

@@ -70,6 +70,8 @@ type Engine struct {
 
 	clock *stream.Clock
 	tiers []stream.Machine
+	// proposer is Ingress, but is also set on a node with only the egress role.
+	proposer *ingress.Ingress
 	// memorySharedAt is the time of the last shareMemory.
 	memorySharedAt time.Duration
 	// memoryLimitBytes is 0 if the broker has its default.
@@ -105,7 +107,7 @@ func New(config Config) *Engine {
 	}
 	// A node without the ingress role still proposes its subscribers' checkpoints.
 	proposer := ingress.New(ingress.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Logger: logger})
-	e.tiers = append(e.tiers, proposer)
+	e.tiers, e.proposer = append(e.tiers, proposer), proposer
 	if roles.Has(wire.RoleIngress) {
 		e.Ingress = proposer
 	}
@@ -158,6 +160,7 @@ func (e *Engine) CountMessages() (count uint64) {
 // Poll implements stream.Machine.
 func (e *Engine) Poll() time.Duration {
 	e.shareMemory()
+	e.Links.SetServing(e.isServing())
 	linkDeadline := e.Links.Poll()
 	e.Trunks.Poll()
 	if e.Routes != nil {
@@ -176,6 +179,15 @@ func (e *Engine) Poll() time.Duration {
 	}
 	e.flushFrames()
 	return e.clock.Now
+}
+
+// isServing reports whether a client, or a request that has none, depends on this node's links.
+func (e *Engine) isServing() bool {
+	if e.Gateway == nil {
+		return false
+	}
+	hasFeeds := e.Egress != nil && (e.Egress.HasTopics() || e.Filters.HasFeeds())
+	return e.Gateway.HasClients() || e.proposer.HasPendingProposals() || hasFeeds
 }
 
 // flushFrames passes the frames that tunnels and paced links hold to the driver, and returns the next deadline.

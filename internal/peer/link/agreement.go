@@ -43,7 +43,7 @@ func hashMachine(machine string) uint32 { return max(uint32(xxhash.Sum64String(m
 // collectOpinion adds the peer's opinion to the agreement of the host that it names.
 func (m *Manager) collectOpinion(peer *Peer) {
 	// A slow host finds the others slow, and its reports are out of date.
-	if report := &peer.liveness.report; report.SlowMachineHash != 0 && !peer.IsSuspected() {
+	if report := &peer.liveness.report; report.SlowMachineHash != 0 && !peer.IsSuspected() && !peer.IsIdle() {
 		if h := m.hostTable.byHash[report.SlowMachineHash]; h != nil {
 			h.agreement.addOpinion(&peer.Info, report.IsSlowMachineConfirmed)
 		}

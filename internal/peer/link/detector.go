@@ -112,6 +112,9 @@ func (m *Manager) checkSession(peer *Peer) {
 	if m.pacer.hasNewInterval {
 		peer.selectQueue()
 	}
+	if m.isSkipped(peer) {
+		return
+	}
 	if peer.state == sessionEstablished {
 		m.checkEstablishedSession(peer)
 		return
@@ -142,7 +145,10 @@ func (p *Peer) getHandshakeTimeout() time.Duration {
 }
 
 func (m *Manager) selectTiming(peer *Peer) *timing {
-	if peer.rate.isSlow {
+	switch {
+	case peer.IsIdle():
+		return &whileIdle
+	case peer.rate.isSlow:
 		return &withManyGateways
 	}
 	return m.selectRoleTiming(peer)
@@ -217,6 +223,9 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 	if !peer.IsClosed() {
 		m.updateOverdue(peer)
 	}
+	if peer.IsIdle() && m.config.Self.Roles.Has(wire.RoleBroker) {
+		peer.skipTicks()
+	}
 }
 
 func (p *Peer) closeAfterTimeout(cause error) {
@@ -235,6 +244,9 @@ func (p *Peer) closeAfterTimeout(cause error) {
 }
 
 func (m *Manager) sendHeartbeat(peer *Peer) {
+	if peer.IsIdle() {
+		m.notifyIdleHeartbeat(peer)
+	}
 	m.pauseHistory.recordPauses(m.clock)
 	peer.liveness.lastHeartbeatAt, peer.liveness.isAnnouncementDue = m.clock.Now, false
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
@@ -283,6 +295,10 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		peer.liveness.peerClockSentAt = min(heartbeat.Echo+heartbeat.EchoDelay, m.clock.Now)
 	}
 	m.noteDirectoryVersion(peer, heartbeat.DirectoryVersion)
+	if peer.setIdleState(idleState{isAllowedBySelf: peer.idle.isAllowedBySelf, isAllowedByPeer: heartbeat.AllowsIdle}) {
+		m.notifyIdleHeartbeat(peer)
+		m.sendHeartbeat(peer)
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -12,6 +13,8 @@ import (
 const (
 	minDialBackoff = 20 * time.Millisecond
 	maxDialBackoff = 500 * time.Millisecond
+	// maxIdleDialBackoff applies from the second dial on, while isLinkUnneeded.
+	maxIdleDialBackoff = 2 * failover.IdleHeartbeatPeriod
 	// stableSessionDuration without the end of a session resets the backoff.
 	stableSessionDuration = 10 * time.Second
 	// demandDuration is how long an on-demand link outlives the last Connect call for it.
@@ -38,6 +41,8 @@ type dialTarget struct {
 	failureCount, shortSessionCount int
 	nextDialAt, lastSessionEndAt    time.Duration
 	timeouts                        timeoutHistory
+	// hasIdleBackoff is set if nextDialAt is late only because the link is unneeded.
+	hasIdleBackoff bool
 }
 
 func (t *dialTarget) setNode(node wire.NodeID) {
@@ -150,5 +155,29 @@ func (m *Manager) endDial(target *dialTarget, wasEstablished bool) {
 		target.shortSessionCount++
 	}
 	target.nextDialAt = m.clock.Now + timer.ComputeBackoff(minDialBackoff, maxDialBackoff, target.failureCount, m.config.Random.Uint64())
+	if target.hasIdleBackoff = target.failureCount > 0 && m.isLinkUnneeded(target); target.hasIdleBackoff {
+		target.nextDialAt = m.clock.Now + timer.AddJitter(maxIdleDialBackoff, m.config.Random.Uint64())
+	}
 	target.failureCount++
+}
+
+// isLinkUnneeded reports whether nothing waits for a session with target. A restarted broker is dialed at once anyway,
+// when the directory lists it.
+func (m *Manager) isLinkUnneeded(target *dialTarget) bool {
+	switch {
+	case !m.IsIdle() || m.clock.Now < target.demandedUntil:
+		return false
+	case m.config.Self.Roles.Has(wire.RoleBroker):
+		// The catalog takes a lasting lack of a session between two brokers for a partition.
+		return slices.Contains(m.hostTable.downBrokers, target.node) && !m.watchedBrokers[target.node]
+	}
+	return m.HasBroker()
+}
+
+func (m *Manager) endIdleBackoffs() {
+	for _, target := range m.targets {
+		if target.hasIdleBackoff {
+			target.nextDialAt, target.hasIdleBackoff = 0, false
+		}
+	}
 }

@@ -25,7 +25,7 @@ func (m *Manager) SetDirectory(directory wire.Directory) {
 	}
 	// The next tick announces the new version. A broker at the slow rate hears it from those that watch it.
 	for _, peer := range m.sessions {
-		peer.liveness.isAnnouncementDue = !peer.rate.isSlow
+		peer.liveness.isAnnouncementDue = !peer.rate.isSlow && !peer.IsIdle()
 	}
 }
 

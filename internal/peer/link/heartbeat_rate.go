@@ -42,7 +42,9 @@ type heartbeatRate struct {
 func (m *Manager) SetWatchedBrokers(nodes map[wire.NodeID]bool) {
 	m.watchedBrokers = nodes
 	for _, peer := range m.remoteBrokers {
-		peer.rate.isWatched = nodes[peer.Info.ID]
+		if peer.rate.isWatched = nodes[peer.Info.ID]; peer.rate.isWatched {
+			peer.skip = tickSkip{}
+		}
 	}
 }
 
@@ -53,6 +55,8 @@ func (p *Peer) initializeRate() {
 	m := p.manager
 	p.rate.isWatched = m.watchedBrokers == nil || m.watchedBrokers[p.Info.ID]
 	if !m.config.Self.Roles.Has(wire.RoleBroker) {
+		// The phase of the tick spreads the gateways within the shorter period.
+		p.rate.offset = selectOffset(xxhash.Sum64String(m.config.Self.Machine)).Truncate(withManyGateways.heartbeatPeriod)
 		return
 	}
 	// Two hosts of brokers use the same tick in both directions, and all brokers use the same one for a gateway.
@@ -61,7 +65,12 @@ func (p *Peer) initializeRate() {
 	if p.Info.Roles.Has(wire.RoleBroker) {
 		hash += xxhash.Sum64String(m.config.Self.Machine)
 	}
-	p.rate.offset = time.Duration(hash%uint64(withManyGateways.heartbeatPeriod/longTickInterval)) * longTickInterval
+	p.rate.offset = selectOffset(hash)
+}
+
+// selectOffset returns one of the ticks of the longest heartbeat period, which is a multiple of the others.
+func selectOffset(hash uint64) time.Duration {
+	return time.Duration(hash%uint64(whileIdle.heartbeatPeriod/longTickInterval)) * longTickInterval
 }
 
 // allowsSlowRate is false for a sibling, whose heartbeats show that the owner of a trunk runs.
@@ -75,10 +84,15 @@ func (p *Peer) allowsSlowRate() bool {
 func (p *Peer) isHeartbeatDue() bool {
 	m, lastHeartbeatAt := p.manager, p.liveness.lastHeartbeatAt
 	period, offset := m.selectRoleTiming(p).heartbeatPeriod, time.Duration(0)
-	if p.rate.lastSlowHeartbeatAt == lastHeartbeatAt && p.rate.doesPeerAllowSlow && p.allowsSlowRate() {
+	switch {
+	case p.IsIdle() && !p.allowsIdle():
+		return true
+	case p.IsIdle():
+		period = whileIdle.heartbeatPeriod
+	case p.rate.lastSlowHeartbeatAt == lastHeartbeatAt && p.rate.doesPeerAllowSlow && p.allowsSlowRate():
 		period = withManyGateways.heartbeatPeriod
 	}
-	if period == withManyGateways.heartbeatPeriod {
+	if period >= withManyGateways.heartbeatPeriod {
 		offset = p.rate.offset
 	}
 	return lastHeartbeatAt < m.findPeriodStart(period, offset)-tickTolerance || m.clock.Now-lastHeartbeatAt >= period
@@ -86,7 +100,8 @@ func (p *Peer) isHeartbeatDue() bool {
 
 // announceRate completes a heartbeat that is about to be sent.
 func (p *Peer) announceRate(heartbeat *wire.Heartbeat) {
-	heartbeat.AllowsSlowRate = p.allowsSlowRate()
+	heartbeat.AllowsSlowRate, heartbeat.AllowsIdle = p.allowsSlowRate(), p.allowsIdle()
+	p.setIdleState(idleState{isAllowedBySelf: heartbeat.AllowsIdle, isAllowedByPeer: p.idle.isAllowedByPeer})
 	heartbeat.HasSlowRate = heartbeat.AllowsSlowRate && p.rate.doesPeerAllowSlow
 	if heartbeat.HasSlowRate {
 		p.rate.lastSlowHeartbeatAt, p.rate.isSlow = heartbeat.Clock, true

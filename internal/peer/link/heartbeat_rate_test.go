@@ -36,13 +36,7 @@ func (n *testNode) watch(others ...*testNode) {
 
 func TestUnwatchedBrokersSendTwoHeartbeatsPerSecond(t *testing.T) {
 	f, nodes := startLargeCluster()
-	heartbeatCount, receiver := 0, nodes[0].manager
-	handleHeartbeat := receiver.handlers[wire.TypeHeartbeat]
-	receiver.handlers[wire.TypeHeartbeat] = func(peer Session, body []byte) error {
-		heartbeatCount++
-		return handleHeartbeat(peer, body)
-	}
-	f.run(10 * time.Second)
+	heartbeatCount := f.countHeartbeats(nodes[0], 10*time.Second)
 	if expected := 20 * (len(nodes) - 1); heartbeatCount != expected {
 		t.Errorf("heartbeatCount = %d in 10 s, expected %d", heartbeatCount, expected)
 	}

@@ -78,6 +78,10 @@ type Manager struct {
 	watchedBrokers map[wire.NodeID]bool
 	// overdueObserver is set by ObserveOverdue.
 	overdueObserver func(peer Session)
+	// servingUntil and isServingKnown are set by SetServing, and idleHeartbeatObservers by ObserveIdleHeartbeat.
+	servingUntil           time.Duration
+	isServingKnown         bool
+	idleHeartbeatObservers []func(peer Session)
 
 	// transport is nil if every session has its own connection.
 	transport        Transport

@@ -30,7 +30,7 @@ type silenceTotals struct {
 }
 
 func (s *silenceTotals) add(peer *Peer) {
-	if peer.rate.isSlow {
+	if peer.rate.isSlow || peer.IsIdle() {
 		return
 	}
 	s.usualSilence = max(s.usualSilence, peer.liveness.longestSilence)

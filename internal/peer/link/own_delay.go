@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"time"
@@ -105,7 +106,8 @@ func (m *Manager) noteSessionEnd(peer *Peer) {
 	if peer.Info.Roles.Has(wire.RoleBroker) {
 		m.assessment.lostBrokerContactAt = max(m.assessment.lostBrokerContactAt, m.clock.Now-peer.liveness.currentSilence)
 		// The reports that the current tick has collected may count that broker.
-		m.assessment.dialingUntil, m.tick.totals.brokers.maxReportedCount = 0, 0
+		counts := &m.tick.totals.brokers
+		m.assessment.dialingUntil, counts.maxReportedCount, counts.minRecentCount, counts.maxRecentCount = 0, 0, 0, 0
 	}
 }
 
@@ -148,21 +150,46 @@ type brokerCounts struct {
 	linkedCount, responsiveCount int
 	// maxReportedCount leaves out the reports that may count a broker that has died.
 	maxReportedCount, maxCountOfAnyAge int
+	// minRecentCount and maxRecentCount also cover the reports that may count it only for an idle session.
+	minRecentCount, maxRecentCount int
 }
+
+func (c *brokerCounts) addLinked(isResponsive bool) {
+	c.linkedCount++
+	if isResponsive {
+		c.responsiveCount++
+	}
+}
+
+func (c *brokerCounts) addRecentCount(count int) {
+	c.minRecentCount, c.maxRecentCount = min(cmp.Or(c.minRecentCount, count), count), max(c.maxRecentCount, count)
+}
+
+// findReliableCount returns the most brokers that another node hears. The members of a dead broker's groups stop counting
+// it seconds before the nodes with an idle session, so recent reports are reliable only if they are all equal.
+func (c *brokerCounts) findReliableCount() int {
+	if c.minRecentCount == c.maxRecentCount {
+		return c.maxRecentCount
+	}
+	return c.maxReportedCount
+}
+
+func (p *Peer) isResponsive() bool { return p.liveness.currentSilence < p.getResponseTimeout() }
 
 // getResponseTimeout returns the silence after which this node's reports no longer count the peer.
 func (p *Peer) getResponseTimeout() time.Duration {
-	if p.rate.isSlow {
+	if p.rate.isSlow || p.IsIdle() {
 		return p.GetHeartbeatPeriod() + responseTimeout
 	}
 	return max(responseTimeout, p.GetHeartbeatPeriod())
 }
 
-// getReportDelay returns for how long after a broker's last frame to this node the others' reports may count it.
-func (m *Manager) getReportDelay() time.Duration {
+// getReportDelay returns for how long after a broker's last frame to this node the others' reports may count it, if
+// their sessions with it have the timing slowest in a large cluster.
+func (m *Manager) getReportDelay(slowest *timing) time.Duration {
 	if m.isClusterLarge() {
 		// The broker's last frame to another node can be one period later, and may be silent for another.
-		return responseTimeout + 2*withManyGateways.heartbeatPeriod
+		return responseTimeout + 2*slowest.heartbeatPeriod
 	}
 	return responseTimeout
 }
@@ -173,10 +200,7 @@ func (m *Manager) collectReport(peer *Peer) {
 	if !peer.Info.Roles.Has(wire.RoleBroker) {
 		return
 	}
-	counts.linkedCount++
-	if state.currentSilence < peer.getResponseTimeout() {
-		counts.responsiveCount++
-	}
+	counts.addLinked(peer.isResponsive())
 	if state.host == nil {
 		return
 	}
@@ -192,7 +216,10 @@ func (m *Manager) collectReport(peer *Peer) {
 	opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 	opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
 	counts.maxCountOfAnyAge = max(counts.maxCountOfAnyAge, reportedCount)
-	if state.peerClockAt > own.lostBrokerContactAt+m.getReportDelay() {
+	if state.peerClockAt > own.lostBrokerContactAt+m.getReportDelay(&withManyGateways) {
+		counts.addRecentCount(reportedCount)
+	}
+	if state.peerClockAt > own.lostBrokerContactAt+m.getReportDelay(&whileIdle) {
 		counts.maxReportedCount = max(counts.maxReportedCount, reportedCount)
 	}
 }
@@ -200,22 +227,25 @@ func (m *Manager) collectReport(peer *Peer) {
 func (m *Manager) compareBrokerCounts() {
 	own, counts := &m.assessment, m.tick.totals.brokers
 	if m.config.Self.Roles.Has(wire.RoleBroker) {
-		counts.linkedCount++
-		counts.responsiveCount++
+		counts.addLinked(true)
 	}
 	own.responsiveBrokerCount = counts.responsiveCount
-	own.isMissingBrokers = counts.maxReportedCount > counts.linkedCount
+	own.isMissingBrokers = counts.findReliableCount() > counts.linkedCount
 	if counts.maxCountOfAnyAge > 0 && counts.maxCountOfAnyAge <= counts.linkedCount {
 		own.dialingUntil = m.clock.Now + returnedBrokerTimeout
 	}
 }
 
-// listVotingHosts yields the hosts that had a session recently. A slow network and a starved CPU also end sessions,
-// so a host keeps its vote until they have had time to return.
+// hasVote reports whether h had a session recently. A slow network and a starved CPU also end sessions, so a host keeps
+// its vote until they have had time to return.
+func (m *Manager) hasVote(h *host) bool { return m.clock.Now-h.measuredAt <= failover.MaxPause }
+
+// listVotingHosts yields the hosts with a vote, and leaves out the idle ones if enough others remain.
 func (m *Manager) listVotingHosts() iter.Seq[*host] {
 	return func(yield func(*host) bool) {
+		skipsIdleHosts := m.hostTable.activeHostCount >= minWatchedHostCount
 		for _, h := range m.hostTable.hosts {
-			if m.clock.Now-h.measuredAt <= failover.MaxPause && !yield(h) {
+			if m.hasVote(h) && (!h.isIdle || !skipsIdleHosts) && !yield(h) {
 				return
 			}
 		}
@@ -243,7 +273,7 @@ func (m *Manager) assessThisNode() {
 	m.assessCPU()
 	now, tickInterval := m.clock.Now, m.tick.interval
 	for _, h := range m.hostTable.hosts {
-		if !m.hasRoundTrip(h) && now < h.outlierVoteUntil {
+		if !m.hasRoundTrip(h) && !h.isIdle && now < h.outlierVoteUntil {
 			// The end of a slow session is no recovery.
 			h.outlierVoteUntil = max(h.outlierVoteUntil, now+failover.DegradationDelay+tickInterval)
 		}
@@ -255,10 +285,6 @@ func (m *Manager) assessThisNode() {
 			}
 		}
 	}
-	voterCount, outlierVoteCount := m.countVotes(func(h *host) bool { return now < h.outlierVoteUntil })
-	if voterCount == 0 {
-		return
-	}
 	findsThisNodeSlow := func(h *host) bool {
 		// A link's saturation excuses it from the outlier vote only: the traffic may have left another slow link.
 		isSaturatedAndSlow := m.wasMeasured(h) && h.opinion.isLimitExceeded && h.isSaturated(now, m.hostTable.medianBytes)
@@ -266,5 +292,18 @@ func (m *Manager) assessThisNode() {
 		isCutOff := m.assessment.outnumberedAt > h.heardAt+h.confirmationDelay
 		return now < h.outlierVoteUntil || h.opinion.isReportingSlow || isSaturatedAndSlow || isCutOff
 	}
-	m.assessment.isOutlier = outlierVoteCount > 0 && m.isMajority(findsThisNodeSlow)
+	// Idle hosts vote too, since half of the others can be in one lost zone.
+	voterCount, slowVoteCount, hasOutlierVote := 0, 0, false
+	for _, h := range m.hostTable.hosts {
+		if !m.hasVote(h) {
+			continue
+		}
+		voterCount, hasOutlierVote = voterCount+1, hasOutlierVote || now < h.outlierVoteUntil
+		if findsThisNodeSlow(h) {
+			slowVoteCount++
+		}
+	}
+	if voterCount > 0 {
+		m.assessment.isOutlier = hasOutlierVote && 2*slowVoteCount > voterCount
+	}
 }

@@ -46,6 +46,10 @@ type Peer struct {
 	// largestCommitBytes is the maximum since the last tick.
 	largestCommitBytes int
 	state              sessionState
+	idle               idleState
+
+	// skip is beside state, so that a tick reads one cache line of an idle session.
+	skip tickSkip
 
 	// Info describes the node.
 	Info wire.NodeInfo

@@ -34,6 +34,8 @@ type Session interface {
 	GetMaxFrameAge() time.Duration
 	// HasMissedHeartbeat reports whether nothing had arrived for 1.5 heartbeat periods at the last tick.
 	HasMissedHeartbeat() bool
+	// IsIdle reports whether neither node serves a client, and the session has rare heartbeats (idle.go).
+	IsIdle() bool
 	// IsClosed reports whether the session has ended.
 	IsClosed() bool
 	// IsLocal reports whether the session is with this node itself, or passes through shared memory. Its

@@ -57,6 +57,8 @@ type host struct {
 	hasEchoes bool
 	// isWatched is set if one of its brokers was watched at measuredAt, in a large cluster.
 	isWatched bool
+	// isIdle is set if all of its sessions were idle at measuredAt.
+	isIdle bool
 	// roundTripBeforeSilence is roundTrip as of each session's last received byte.
 	roundTripBeforeSilence time.Duration
 	// reportedMedian is the host's wire.HealthReport.MedianRoundTripMillis, and reportedMedianPeak its decaying maximum.
@@ -142,6 +144,8 @@ type hostTable struct {
 	// watchedHostCount is the number of hosts with isWatched. hasSlowHost is set if one is suspected or quarantined.
 	watchedHostCount int
 	hasSlowHost      bool
+	// activeHostCount is the number of measured hosts without isIdle.
+	activeHostCount int
 	// areMostLinksFast is the result of AreMostLinksFast.
 	areMostLinksFast bool
 	// slowRoundTrip is the round trip above which a host is slow. It follows from baseline.
@@ -218,7 +222,7 @@ func (m *Manager) compareHosts() {
 			// median is the same for all nodes, so they do not each find another host slow.
 			roundTrip = min(h.roundTripBeforeSilence, h.reportedMedian)
 		}
-		if !m.wasMeasured(h) || h.isSaturated(now, table.medianBytes) {
+		if !m.wasMeasured(h) || h.isIdle || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
 		hasQueue := m.isNetworkFast() && roundTrip-h.distance >= minStandingQueue+slowFactor*table.baseline
@@ -256,10 +260,11 @@ func (m *Manager) addHostSample(peer *Peer) {
 	if !m.wasMeasured(h) {
 		h.roundTrip, h.roundTripBeforeSilence, h.confirmationDelay = 0, 0, confirmationDelay
 		h.measuredAt, h.echoedAt = m.tick.startedAt, now
-		h.opinion, h.hasEchoes, h.isWatched = hostOpinion{}, false, false
+		h.opinion, h.hasEchoes, h.isWatched, h.isIdle = hostOpinion{}, false, false, true
 	}
 	h.confirmationDelay = min(h.confirmationDelay, confirmationDelay)
 	h.isWatched = h.isWatched || (peer.rate.isWatched && m.isClusterLarge())
+	h.isIdle = h.isIdle && peer.IsIdle()
 	roundTrip := peer.EstimateRoundTrip()
 	h.roundTrip = max(h.roundTrip, roundTrip)
 	h.roundTripBeforeSilence = max(h.roundTripBeforeSilence, peer.estimateRoundTripBeforeSilence())
@@ -284,10 +289,13 @@ func (m *Manager) addHostSample(peer *Peer) {
 func (m *Manager) measureHosts() {
 	now, table, tickInterval := m.clock.Now, &m.hostTable, m.tick.interval
 	table.areMostLinksFast = 4*m.tick.totals.slowLinkCount <= m.tick.totals.remoteBrokerCount
-	table.watchedHostCount = 0
+	table.watchedHostCount, table.activeHostCount = 0, 0
 	for _, h := range table.hosts {
 		if h.isWatched && m.wasMeasured(h) {
 			table.watchedHostCount++
+		}
+		if !h.isIdle && m.wasMeasured(h) {
+			table.activeHostCount++
 		}
 	}
 	table.peaks, table.byteCounts = table.peaks[:0], table.byteCounts[:0]

@@ -149,6 +149,10 @@ func newHostStage(run func(m *Manager)) tickStage {
 }
 
 func (m *Manager) measureSession(peer *Peer) {
+	if m.isSkipped(peer) {
+		m.tick.totals.addSkipped(&peer.skip)
+		return
+	}
 	peer.updateSilence()
 	if peer.hasSocket() {
 		m.tick.totals.socketCount++

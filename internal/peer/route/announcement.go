@@ -10,6 +10,7 @@ import (
 // A gateway tells every broker which brokers it has no link or a slow link to. In a large cluster, sending each change
 // to all at once would cost the cube of the number of nodes while many links fail, and end further links. So each check
 // has a budget, and a broker that waits for its turn gets only the latest lists. Those that can act on them go first.
+// On an idle session, the lists wait for the next heartbeat.
 
 const (
 	// A frame counts as frameCostBytes plus its size. The budget covers about 200 short lists, or 20 of a lost zone.
@@ -29,7 +30,8 @@ type receiver struct {
 
 type announcer struct {
 	// receivers has a restarted broker before the directory lists it.
-	receivers []receiver
+	receivers          []*receiver
+	receiversBySession map[link.Session]*receiver
 	// The versions count the changes of proxyTable.announced and proxyTable.slow.
 	unlinkedVersion, slowVersion int
 	hasStaleReceivers            bool
@@ -40,7 +42,13 @@ type announcer struct {
 }
 
 func (p *proxyTable) isStale(r *receiver) bool {
-	return r.unlinkedVersion != p.unlinkedVersion || r.slowVersion != p.slowVersion
+	return (r.unlinkedVersion != p.unlinkedVersion || r.slowVersion != p.slowVersion) && !r.peer.IsIdle()
+}
+
+func (p *proxyTable) handleIdleHeartbeat(peer link.Session) {
+	if r := p.receiversBySession[peer]; r != nil {
+		p.updateReceiver(r)
+	}
 }
 
 func (p *proxyTable) updateReceiver(r *receiver) {
@@ -61,7 +69,7 @@ func (p *proxyTable) updateReceivers(maxCount int, isSelected func(broker wire.N
 			p.nextIndex = index % len(p.receivers)
 			return
 		}
-		if r := &p.receivers[index%len(p.receivers)]; p.isStale(r) && isSelected(r.peer.GetInfo().ID) {
+		if r := p.receivers[index%len(p.receivers)]; p.isStale(r) && isSelected(r.peer.GetInfo().ID) {
 			p.updateReceiver(r)
 			maxCount--
 		}
@@ -79,7 +87,7 @@ func (t *Table) sendAnnouncements() {
 		p.updateReceivers(len(p.receivers), func(broker wire.NodeID) bool { return isAffected[broker] })
 	}
 	p.updateReceivers(max(minRoutineCount, len(p.receivers)/routineCheckCount), func(wire.NodeID) bool { return true })
-	p.hasStaleReceivers = slices.ContainsFunc(p.receivers, func(r receiver) bool { return p.isStale(&r) })
+	p.hasStaleReceivers = slices.ContainsFunc(p.receivers, p.isStale)
 }
 
 // findAffectedBrokers returns the slow brokers, and the replicas of the shards that need a proxy.
@@ -104,7 +112,7 @@ func (p *proxyTable) handlePeerUp(peer link.Session) {
 	}
 	// The broker takes the link for slow until its first report, so that one waits for no budget.
 	p.sendSlowBrokers(peer)
-	added := receiver{peer: peer, unlinkedVersion: p.unlinkedVersion, slowVersion: p.slowVersion}
+	added := &receiver{peer: peer, unlinkedVersion: p.unlinkedVersion, slowVersion: p.slowVersion}
 	switch {
 	case slices.Contains(p.announced, peer.GetInfo().ID):
 		// The link discards the offers, so they must be requested again even if it ends before the next check.
@@ -112,12 +120,13 @@ func (p *proxyTable) handlePeerUp(peer link.Session) {
 	case len(p.announced) > 0:
 		added.unlinkedVersion, p.hasStaleReceivers = 0, true
 		if p.spentBytes < announcementBudgetBytes {
-			p.updateReceiver(&added)
+			p.updateReceiver(added)
 		}
 	}
-	p.receivers = append(p.receivers, added)
+	p.receivers, p.receiversBySession[peer] = append(p.receivers, added), added
 }
 
 func (p *proxyTable) handlePeerDown(peer link.Session) {
-	p.receivers = slices.DeleteFunc(p.receivers, func(r receiver) bool { return r.peer == peer })
+	p.receivers = slices.DeleteFunc(p.receivers, func(r *receiver) bool { return r.peer == peer })
+	delete(p.receiversBySession, peer)
 }

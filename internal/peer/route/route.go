@@ -68,7 +68,9 @@ func New(links *link.Manager, cluster wire.Cluster) *Table {
 		leaders: make([]link.Session, cluster.ShardCount), routes: make([]wire.Route, cluster.ShardCount),
 		proxies: proxyTable{offers: make([][]link.Session, cluster.ShardCount)},
 	}
+	t.proxies.receiversBySession = make(map[link.Session]*receiver)
 	t.readLaneState()
+	links.ObserveIdleHeartbeat(t.proxies.handleIdleHeartbeat)
 	links.Handle(wire.TypeProxyRoute, t.handleProxyRoute)
 	links.Handle(wire.TypeRoute, t.handleRoute)
 	links.Observe(t)

@@ -30,9 +30,9 @@ func (t *Table) announceSlowBrokers() {
 	}
 }
 
-// selectBrokers returns the linked brokers that satisfy predicate.
+// selectBrokers returns the linked brokers that satisfy predicate. An idle node has nothing to route around them.
 func (t *Table) selectBrokers(predicate func(link.Session) bool) (ids []wire.NodeID) {
-	if !t.links.MayHaveSlowPeers() {
+	if t.links.IsIdle() || !t.links.MayHaveSlowPeers() {
 		return nil
 	}
 	brokers := t.links.GetDirectory().Brokers

@@ -59,7 +59,9 @@ type connection struct {
 	announcedDelay time.Duration
 	// receivedAt and sentAt are running times.
 	receivedAt, sentAt time.Duration
-	hasPartialFrame    bool
+	// idleAt is the running time at which hasIdleOwnersSession last excused a silence in both directions.
+	idleAt          time.Duration
+	hasPartialFrame bool
 	// hasSessionTimedOut is set if one of the owner's sessions in the trunk has timed out since receivedAt.
 	hasSessionTimedOut bool
 }
@@ -252,17 +254,29 @@ func (t *Trunks) checkConnections() {
 		if c.state == connectionOpen {
 			timeout = silenceTimeout
 		}
-		switch silence := now - c.receivedAt; {
+		if now-max(min(c.receivedAt, c.sentAt), c.idleAt) > keepaliveInterval && c.hasIdleOwnersSession() {
+			c.idleAt = now
+		}
+		switch silence := now - max(c.receivedAt, c.idleAt); {
 		case silence > max(timeout, t.links.GetCongestedSilence()), silence >= failover.BrokerLinkTimeout && c.haveAllSessionsTimedOut():
 			// If the remote host's output is delayed, the ends of the tunnels wait in the socket for its acknowledgments.
 			stream.ResetOnClose(c.conn)
 			c.close(link.AddSocketState(c.conn, fmt.Errorf("nothing received for %s", silence)))
-		case c.state == connectionOpen && now-c.sentAt > keepaliveInterval && !t.isReplaced(c.route):
+		case c.state == connectionOpen && now-max(c.sentAt, c.idleAt) > keepaliveInterval && !t.isReplaced(c.route):
 			c.sendEndpoints()
 		case c.state == connectionOpen:
 			c.announceDelay()
 		}
 	}
+}
+
+// hasIdleOwnersSession reports whether the session between the two owners is idle, and uses this trunk in both
+// directions. Its heartbeats and its timeout then stand for the trunk's.
+func (c *connection) hasIdleOwnersSession() bool {
+	node := c.trunks.table.nodes[c.remoteOwner.ID]
+	return c.state == connectionOpen && node != nil && slices.ContainsFunc(node.tunnels, func(t *tunnel) bool {
+		return t.path != nil && t.path.route == c.route && t.input.path == t.path && t.isIdle()
+	})
 }
 
 // haveAllSessionsTimedOut judges by the owner's sessions, whose timeouts allow for jitter and queues. A redial that has

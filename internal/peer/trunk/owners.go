@@ -89,11 +89,17 @@ func (t *Trunks) takeOver(r *route) {
 	t.dialTrunk(r.remoteOwner, r.Slot, r.Generation+1)
 }
 
-// replaceOwner counts takeovers only if hasFailed.
+// replaceOwner counts takeovers only if hasFailed. While the ring lasts, the owner keeps the trunks for which no session
+// waits: on saturated CPUs, each short stall would otherwise cause a dial to every host, and another to move it back.
 func (t *Trunks) replaceOwner(owner *link.Peer, hasFailed bool) {
 	ranking := t.rankSiblings()
+	// This node knows only its own sessions.
+	skipsIdleTrunks := !owner.IsClosed() && ranking.candidateCount == 1
 	for _, r := range t.table.routes {
-		if r.owner == owner && t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(ranking, r) {
+		if r.owner != owner || skipsIdleTrunks && r.isIdle() {
+			continue
+		}
+		if t.clock.Now >= r.nextTakeoverAt && t.shouldTakeOver(ranking, r) {
 			if hasFailed {
 				t.statistics.TakeoverCount++
 			}

@@ -76,6 +76,14 @@ func (r *route) findPath(handle wire.EndpointHandle) *path {
 	return nil
 }
 
+// isIdle reports whether this node has a session with the path's node, and that is idle.
+func (p *path) isIdle() bool { return len(p.node.tunnels) == 1 && p.node.tunnels[0].isIdle() }
+
+// isIdle reports whether all sessions that this node can have in the trunk are idle.
+func (r *route) isIdle() bool {
+	return !slices.ContainsFunc(r.paths, func(p *path) bool { return !p.isIdle() })
+}
+
 // isReplaced reports whether a later trunk of r's slot reaches the node. Both hosts agree on that order.
 func (n *remoteNode) isReplaced(r *route) bool {
 	return slices.ContainsFunc(n.paths, func(p *path) bool {
@@ -140,9 +148,12 @@ func (t *Trunks) removeRoute(r *route, lostOwner wire.NodeID) {
 	// A replacement takes a round trip each for TCP, TLS, the handshake and the endpoints.
 	replacementTime := failover.TunnelAllowance + 4*t.links.GetRoundTripMargin()
 	for _, p := range slices.Clone(r.paths) {
-		if p.node.id == lostOwner {
+		switch {
+		case p.node.id == lostOwner:
 			t.removePath(p, 0)
-		} else {
+		case p.isIdle():
+			t.removePath(p, max(replacementTime, failover.MaxPause))
+		default:
 			t.removePath(p, replacementTime)
 		}
 	}

@@ -81,6 +81,11 @@ func (t *tunnel) GetDelayIncrease() time.Duration {
 	return max(t.input.path.route.networkDelay-t.input.networkDelay, 0)
 }
 
+func (t *tunnel) isIdle() bool {
+	session, isSession := t.session.(link.Session)
+	return isSession && session.IsIdle()
+}
+
 // DescribeSocket implements stream.SocketDescriber.
 func (t *tunnel) DescribeSocket() string {
 	if t.path == nil {

@@ -100,6 +100,12 @@ func (s *Simulation) runFaults() {
 // waitUntilRouted waits for the gateways' links, which come back after a dial timeout and a backoff.
 func (s *Simulation) waitUntilRouted() {
 	lacksRoute := func(n *node) bool { return n.engine.Routes.GetStatistics().LeaderlessShardCount > 0 }
+	for _, n := range s.selectNodes(wire.RoleIngress | wire.RoleEgress) {
+		// An idle gateway gets its routes with the next heartbeats, or at once for its first client.
+		if n.engine.Links.IsIdle() && lacksRoute(n) {
+			n.process.Call(func() { n.engine.Links.SetServing(true) })
+		}
+	}
 	if !s.pollUntil(time.Second, func() bool { return !slices.ContainsFunc(s.selectNodes(wire.RoleIngress|wire.RoleEgress), lacksRoute) }) {
 		s.abortf("liveness: a gateway has no route to a shard 2 s after the repair")
 	}
