@@ -22,3 +22,6 @@ Two more attempts ran with 60 seeds each. The counts include the return of the l
 | Both | 2.1, 4 | 7.1 s |
 
 The grace period ends the rotation, but the pause stays, since the links cause it. It would also keep a leader that really is slow for 8 s after two earlier changes, which breaks G14. Neither was kept.
+
+**A bound.** A change of other frames gave the first seed 33 elections. Now the fifth leader in a row gets a grace period that outlasts its commit, if each earlier one committed and was replaced within 4 s.
+The most elections of 48 seeds fell from 33 to 13, and the 39 runs with up to 6 did not change. Three slow brokers in a row do not reach that count.

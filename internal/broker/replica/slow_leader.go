@@ -19,8 +19,13 @@ var challenge = wire.VoteRequest{IsPreVote: true}
 // A new leader commits nothing until a quorum has its log, and sending a long log makes any leader look slow. Each
 // successor starts that transfer again. So once maxFailedLeaderCount consecutive leaders have committed nothing, the
 // next one has a grace period for its first commit, which doubles with each further leader.
+//
+// If the shard's own traffic saturates the links, each leader commits and still looks slow. So the grace period
+// outlasts the commit after maxBriefLeaderCount leaders in a row that ended within briefTermDuration of theirs.
 const (
 	maxFailedLeaderCount = 2
+	maxBriefLeaderCount  = 4
+	briefTermDuration    = 2 * failover.MaxPause
 	minLeaderGrace       = 2 * time.Second
 	maxLeaderGrace       = 2 * time.Minute
 )
@@ -31,29 +36,39 @@ type leaderGrace struct {
 	// failedLeaderCount counts the consecutive earlier leaders that committed nothing, as far as this member knows.
 	failedLeaderCount int
 	duration, endsAt  time.Duration
+	// briefLeaderCount counts those that committed among the consecutive earlier leaders that ended before briefUntil.
+	briefLeaderCount int
+	briefUntil       time.Duration
 }
 
 // startLeaderGrace must be called when this member learns of a leader.
 func (g *Group) startLeaderGrace() {
-	grace := &g.election.grace
-	switch {
-	case grace.term == g.term:
-	case g.log.getTerm(g.commitIndex) >= grace.term:
-		*grace = leaderGrace{term: g.term}
-	default:
-		grace.term = g.term
-		grace.failedLeaderCount++
-		if grace.failedLeaderCount >= maxFailedLeaderCount {
-			grace.duration = min(max(2*grace.duration, minLeaderGrace), maxLeaderGrace)
-			grace.endsAt = g.set.clock.Now + grace.duration
+	previous, now := g.election.grace, g.set.clock.Now
+	if previous.term == g.term {
+		return
+	}
+	grace := leaderGrace{term: g.term}
+	if g.log.getTerm(g.commitIndex) < previous.term {
+		grace.failedLeaderCount = previous.failedLeaderCount + 1
+	}
+	if now < previous.briefUntil {
+		grace.briefLeaderCount = previous.briefLeaderCount
+		if grace.failedLeaderCount == 0 {
+			grace.briefLeaderCount++
 		}
 	}
+	if grace.failedLeaderCount >= maxFailedLeaderCount || grace.briefLeaderCount >= maxBriefLeaderCount {
+		grace.duration = min(max(2*previous.duration, minLeaderGrace), maxLeaderGrace)
+	}
+	grace.endsAt, grace.briefUntil = now+grace.duration, now+grace.duration+briefTermDuration
+	g.election.grace = grace
 }
 
 func (g *Group) hasLeaderCommitted() bool { return g.log.getTerm(g.commitIndex) == g.term }
 
 func (g *Group) isLeaderInGrace() bool {
-	return g.set.clock.Now < g.election.grace.endsAt && !g.hasLeaderCommitted()
+	grace := &g.election.grace
+	return g.set.clock.Now < grace.endsAt && (!g.hasLeaderCommitted() || grace.briefLeaderCount >= maxBriefLeaderCount)
 }
 
 // HandleQuarantineChange must be called after the result of a Link's IsQuarantined has changed.

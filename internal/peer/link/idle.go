@@ -13,8 +13,8 @@ import (
 //
 //   - Each heartbeat says whether its sender allows the session to be idle.
 //   - A session is idle at one end while the last heartbeats that this end has sent and received both allow it.
-//   - An end that stops allowing it sends a heartbeat at once, and the other end answers at once. So a node that gets its
-//     first client finds a broken link no later than if the link had broken at that moment.
+//   - An end that stops allowing it sends a heartbeat at once, and the other end answers at once. So a node that gets
+//     its first client finds a broken link no later than if the link had broken at that moment.
 //
 // The reports on an idle session are seconds old, so they count only where no others exist.
 
@@ -54,8 +54,8 @@ func (t *sessionTotals) addSkipped(skip *tickSkip) {
 	}
 }
 
-// SetServing says whether this node has a client or a request of one. A node counts as serving until the first call, and
-// for demandDuration after the last one with isServing.
+// SetServing says whether this node has a client or a request of one. A node counts as serving until the first call,
+// and for demandDuration after the last one with isServing.
 func (m *Manager) SetServing(isServing bool) {
 	now := m.clock.Now
 	if isServing {

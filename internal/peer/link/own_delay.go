@@ -165,8 +165,8 @@ func (c *brokerCounts) addRecentCount(count int) {
 	c.minRecentCount, c.maxRecentCount = min(cmp.Or(c.minRecentCount, count), count), max(c.maxRecentCount, count)
 }
 
-// findReliableCount returns the most brokers that another node hears. The members of a dead broker's groups stop counting
-// it seconds before the nodes with an idle session, so recent reports are reliable only if they are all equal.
+// findReliableCount returns the most brokers that another node hears. The members of a dead broker's groups stop
+// counting it seconds before the nodes with an idle session, so recent reports are reliable only if they are all equal.
 func (c *brokerCounts) findReliableCount() int {
 	if c.minRecentCount == c.maxRecentCount {
 		return c.maxRecentCount

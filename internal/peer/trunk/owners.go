@@ -89,8 +89,8 @@ func (t *Trunks) takeOver(r *route) {
 	t.dialTrunk(r.remoteOwner, r.Slot, r.Generation+1)
 }
 
-// replaceOwner counts takeovers only if hasFailed. While the ring lasts, the owner keeps the trunks for which no session
-// waits: on saturated CPUs, each short stall would otherwise cause a dial to every host, and another to move it back.
+// replaceOwner counts takeovers only if hasFailed. While the ring lasts, the owner keeps the trunks for which no
+// session waits. On saturated CPUs, each short stall would otherwise cause two dials to every host: there and back.
 func (t *Trunks) replaceOwner(owner *link.Peer, hasFailed bool) {
 	ranking := t.rankSiblings()
 	// This node knows only its own sessions.
