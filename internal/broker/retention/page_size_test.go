@@ -1,0 +1,33 @@
+package retention
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSlowHugePageFaultSelectsSmallPages(t *testing.T) {
+	const mappedCount = smallSlabRunCount + 2
+	for _, test := range []struct {
+		name              string
+		slabCount         int
+		faultDuration     time.Duration
+		expectedHugeCount int
+	}{
+		{"small arena", minHugeSlabCount - 1, 0, 0},
+		{"large arena", maxHugeSlabCount, 0, 0},
+		{"short faults", minHugeSlabCount, maxHugeFaultDuration, mappedCount},
+		{"slow faults", minHugeSlabCount, maxHugeFaultDuration + 1, 2},
+	} {
+		hugeCount := 0
+		selector := pageSizeSelector{populate: func([]byte) time.Duration {
+			hugeCount++
+			return test.faultDuration
+		}}
+		for range mappedCount {
+			unmapSlab(selector.mapSlab(test.slabCount).mapping)
+		}
+		if hugeCount != test.expectedHugeCount {
+			t.Errorf("%s: %d slabs have a huge page, expected %d", test.name, hugeCount, test.expectedHugeCount)
+		}
+	}
+}
