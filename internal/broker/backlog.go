@@ -89,8 +89,9 @@ func (b *Broker) updateBacklog() {
 // The gateways' admission does not notice that if no commit waits for the member, which could then never catch up.
 func (s *shard) hasBackloggedMember() bool {
 	links := s.broker.links
-	return links.IsCongested() && slices.ContainsFunc(s.group.GetRecord().Members, func(member wire.Member) bool {
+	isBacklogged := func(member wire.Member) bool {
 		peer := links.FindPeer(member.Node)
 		return peer != nil && peer.IsBacklogged()
-	})
+	}
+	return links.MayHaveBackloggedPeer() && slices.ContainsFunc(s.group.GetRecord().Members, isBacklogged)
 }

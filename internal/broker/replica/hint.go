@@ -2,6 +2,9 @@ package replica
 
 import "github.com/hivelane/hivelane/internal/wire"
 
+// maxUnfinishedHintCount entries stay in the processor's cache until their hints are added.
+const maxUnfinishedHintCount = 48
+
 // unfinishedHint belongs to an entry that a leader has appended since the last Set.Poll.
 type unfinishedHint struct {
 	group               *Group
@@ -15,6 +18,9 @@ func (g *Group) beginHint(command []byte) {
 		g.set.hints = append(g.set.hints, unfinishedHint{})
 		added := &g.set.hints[len(g.set.hints)-1]
 		added.group, added.term, added.index, added.lookup = g, g.term, g.log.lastIndex, lookup
+	}
+	if len(g.set.hints) >= maxUnfinishedHintCount {
+		g.set.finishHints()
 	}
 }
 

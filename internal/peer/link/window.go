@@ -73,6 +73,9 @@ func (p *Peer) IsBacklogged() bool {
 	return p.manager.congestion.evidence > 0 && !p.IsOverdue() && p.exceedsWindow(inFlightBytes) && (p.isStarved() || p.exceedsWindow(inFlightBytes/maxBurstWindowCount))
 }
 
+// MayHaveBackloggedPeer is false if IsBacklogged is false for every session, as in an overload of the CPUs.
+func (m *Manager) MayHaveBackloggedPeer() bool { return m.IsCongested() && m.congestion.evidence > 0 }
+
 // RecordCatchUp implements Session.
 func (p *Peer) RecordCatchUp(byteCount int) { p.window.sent.catchUpBytes += int64(byteCount) }
 
