@@ -295,7 +295,8 @@ func TestWorkersDriveARunningCluster(t *testing.T) {
 			result.Schedule.SetupStartSeconds, entry.ConnectEndSeconds, entry.SubscribeEndSeconds,
 			result.Schedule.WarmupStartSeconds, entry.LastDeliverySeconds,
 		}
-		if !slices.IsSorted(times) || slices.Max(entry.MaxLatencies) <= 0 {
+		longest := entry.LatencyBeforeFaults.Max
+		if !slices.IsSorted(times) || longest <= 0 || longest != slices.Max(entry.MaxLatencies) {
 			t.Errorf("worker = %+v and schedule = %+v, expected ordered phases and a latency", entry, result.Schedule)
 		}
 	}

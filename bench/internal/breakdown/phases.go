@@ -142,7 +142,7 @@ func (l *phaseLister) getFaultStart(index int) float64 {
 // addSteadyLoad shows latencies, because an open loop ends on all machines at once.
 func (l *phaseLister) addSteadyLoad() {
 	l.addPhase("Steady load: a worker's p99", "ms", interval{l.getUnixTime(0), l.getUnixTime(l.getFaultStart(0))},
-		l.listWorkerResults(func(worker *report.Worker) float64 { return worker.SteadyLatency.P99 }))
+		l.listWorkerResults(func(worker *report.Worker) float64 { return worker.LatencyBeforeFaults.P99 }))
 }
 
 // addFault adds the recovery of the clients from the fault's start, and that of the servers from its end.

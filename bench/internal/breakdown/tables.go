@@ -120,7 +120,7 @@ func writeRequests(text io.Writer, run *report.Report) {
 		fmt.Fprintf(text, "| Acknowledgment of %s | %.1f | %.1f |\n", name, latency.P50, latency.P99)
 	}
 	for _, name := range slices.Sorted(maps.Keys(run.SubscriberGroups)) {
-		latency := run.SubscriberGroups[name].SteadyLatency
-		fmt.Fprintf(text, "| Steady delivery to %s | %.1f | %.1f |\n", name, latency.P50, latency.P99)
+		latency := run.SubscriberGroups[name].LatencyBeforeFaults
+		fmt.Fprintf(text, "| Delivery to %s, before any fault | %.1f | %.1f |\n", name, latency.P50, latency.P99)
 	}
 }

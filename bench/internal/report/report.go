@@ -189,6 +189,8 @@ type Class struct {
 // Group describes a subscriber group.
 type Group struct {
 	Deliveries
+	// LatencyBeforeFaults ends before the first server fault, whose effects can outlast the steady latency's exclusions.
+	LatencyBeforeFaults histogram.Summary `json:"latency_before_faults_ms"`
 	// ReceiveLag is the generator's share of the latency: how long data waited in a sample of the sockets.
 	ReceiveLag histogram.Summary `json:"receive_lag_ms"`
 	// ArrivalLatency is the steady latency without that share, for the same sample. No verdict depends on it.

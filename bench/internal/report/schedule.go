@@ -25,7 +25,7 @@ type Worker struct {
 	ConnectEndSeconds   float64           `json:"connect_end_s"`
 	SubscribeEndSeconds float64           `json:"subscribe_end_s"`
 	LastDeliverySeconds float64           `json:"last_delivery_s"`
-	SteadyLatency       histogram.Summary `json:"steady_latency_ms"`
+	LatencyBeforeFaults histogram.Summary `json:"latency_before_faults_ms"`
 	SendLag             histogram.Summary `json:"send_lag_ms"`
 	// MaxLatencies has the longest latency of all groups for each second of scheduled time.
 	MaxLatencies []float64 `json:"max_ms"`

@@ -13,7 +13,7 @@ import (
 // workerTotals accumulates the processes of one report.Worker. Its times are on the coordinator's clock.
 type workerTotals struct {
 	connectEnd, subscribeEnd, lastDelivery time.Duration
-	steadyLatency, sendLag                 histogram.Histogram
+	latencyBeforeFaults, sendLag           histogram.Histogram
 	maxLatencies                           []float64
 }
 
@@ -28,11 +28,23 @@ func (r *run) addWorkerStatistics(processIndex int, statistics *generator.Statis
 	}
 	for i := range statistics.Groups {
 		group := &statistics.Groups[i]
-		totals.steadyLatency.Merge(&group.SteadyLatency)
+		totals.latencyBeforeFaults.Merge(r.mergeLatencyBeforeFaults(group))
 		for second := range group.SecondLatencies {
 			totals.maxLatencies[second] = max(totals.maxLatencies[second], group.SecondLatencies[second].GetMax())
 		}
 	}
+}
+
+// mergeLatencyBeforeFaults omits the second before the first fault too, whose messages may still be in transit.
+func (r *run) mergeLatencyBeforeFaults(group *generator.GroupStatistics) *histogram.Histogram {
+	latency := new(histogram.Histogram)
+	for second := range group.SecondLatencies {
+		if r.plan.HasServerFault(r.plan.Begin, time.Duration(second+1)*time.Second) {
+			break
+		}
+		latency.Merge(&group.SecondLatencies[second])
+	}
+	return latency
 }
 
 // describeWorkers omits the workers that had no process.
@@ -44,7 +56,7 @@ func (r *run) describeWorkers() (workers []report.Worker) {
 			ConnectEndSeconds:   (totals.connectEnd - r.origin).Seconds(),
 			SubscribeEndSeconds: (totals.subscribeEnd - r.origin).Seconds(),
 			LastDeliverySeconds: (max(totals.lastDelivery, totals.subscribeEnd) - r.origin).Seconds(),
-			SteadyLatency:       totals.steadyLatency.Summarize(),
+			LatencyBeforeFaults: totals.latencyBeforeFaults.Summarize(),
 			SendLag:             totals.sendLag.Summarize(),
 			MaxLatencies:        totals.maxLatencies,
 		})
