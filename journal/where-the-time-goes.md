@@ -78,8 +78,30 @@ The first was never quarantined. The second had been, but its quarantine ended a
 Every node had declared an overload when the load began, and kept it for 138 s, although the cluster carried the demand. The run of services did the same, and so had [the last fleet](fleet.md#the-last-run-on-24-hosts).
 An overload raises the limit for a slow host by 2 s, and makes a service that waits for one leader wait for all.
 
-- An overload lasts while any gateway has a waiting client and the goodput is above the usual one, which stands still meanwhile. Among 180 gateways on noisy VMs, some client always waits.
+- An overload lasts while any gateway has a waiting client, or a queue above its usual rate, and the goodput is above the usual one, which stands still meanwhile. Among 180 gateways on noisy VMs, one always has.
 - [The earlier fix](bugs/bug-K35-slow-host-passes-for-overload.md) applied if exactly one host had a queue of 25 ms. Here the median round trip was that long.
+
+`TestTwoOfManyHostsAreSlowOnANoisyNetwork` reproduces it with 16 brokers and 20 ms of jitter. The true overloads below are six simulated runs with 9, 16 and 24 brokers, equal or up to 1.6 times slower.
+
+| Rule | Longest delivery, six seeds | True overloads: goodput against the first row; light clients' p99 |
+|---|---|---|
+| Exactly one host has a queue | 7.0 to 11.0 s | 0.5 to 1.4 s |
+| **Up to an eighth of the hosts are outliers or in quarantine (chosen)** | 0.9 to 2.2 s | -7% to +15%; 0.6 to 2.6 s. One run had 121 unknown outcomes |
+| Only outliers that report starvation count | 1.2 to 2.3 s | -6% to +10%; 0.6 to 2.8 s. Overloaded hosts report it too |
+| The overload stays, but no longer excuses an outlier | 1.1 to 2.1 s | -18% to +11%; 0.5 to 2.1 s |
+
+Only a trial tells a slow host from the slowest host of an overload, so each rule costs something there. Slow hosts at the usual load struck the last two fleets, and the promised pause does not hold in an overload.
+
+On 24 VMs, `backend.toml` ran at 600,000/s for 15 s, while two hosts were stopped for 90 ms of every 100. The builds alternated, and differed only in this rule. All runs were correct.
+
+| Build | Acknowledged per second | p50, ms | Longest pause, s | Failed publishes |
+|---|---|---|---|---|
+| Before | 292,000; 420,000; 312,000 | 2,634; 1,753; 2,282 | 17.7; 9.4; 15.1 | 4.3; 2.5; 4.7 million |
+| After | 600,000; 490,000; 499,000 | 47; 136; 118 | 3.3; 12.2; 10.0 | 0; 1.2; 0.7 million |
+
+In the last two runs, the hypervisor took half or more of three other VMs, which used up the three spare hosts. Six runs of a true overload on those VMs gave no result, because my script left too little time for their setup.
+
+**Still open:** the overload lasts as long as before while no host is an outlier. A gateway learns its usual rate only while no acknowledgment is late, so after a step from idle it may never do so on such VMs. That was read in the code, and not measured.
 
 ## A crash can look silent
 

@@ -36,8 +36,8 @@ const (
 	maxStepShare = 10
 	// The backlog of a failover cannot raise the goodput above maxCatchUpShare.
 	maxCatchUpShare = 20
-	// With minHostCountToSpareOne other hosts, a mistaken quarantine costs at most an eighth of the capacity.
-	minHostCountToSpareOne = 7
+	// With one spare host per hostsPerSpareHost, mistaken quarantines cost at most an eighth of the capacity.
+	hostsPerSpareHost = 8
 )
 
 // AdmissionCounts are a gateway's totals of acknowledged publishes and of waits for admission.
@@ -72,21 +72,31 @@ func updateAverage(average, sample float64, elapsed, memory time.Duration) float
 // One broker's opinion is not enough: the goodput that it sees also rises when its own links recover from a fault.
 func (m *Manager) detectOverload() bool {
 	m.measureGoodput()
-	if m.isOneOfManyHostsSlow() {
+	if m.canSpareSlowHosts() {
 		return false
 	}
 	voterCount, yesCount := m.countVotes(func(h *host) bool { return h.isReportingOverload })
 	return 2*yesCount > voterCount || 2*yesCount == voterCount && m.overload.isClusterOverloaded
 }
 
-// isOneOfManyHostsSlow reports whether the others may have the capacity for its work. A host counts as slow throughout its
-// quarantine, so a queue that only moves to the next host is an overload.
-func (m *Manager) isOneOfManyHostsSlow() bool {
-	isSlow := func(h *host) bool { return h.peak-h.distance >= minOwnRoundTrip || m.clock.Now < h.quarantinedUntil }
-	hostCount, slowCount := m.countVotes(isSlow)
+// canSpareSlowHosts reports whether some hosts are slow, and so few that the others may have the capacity for their
+// work. A host counts as slow throughout its quarantine, so a queue that only moves to the next host is an overload
+// once the spare hosts are used up.
+func (m *Manager) canSpareSlowHosts() bool {
+	now, baseline := m.clock.Now, m.hostTable.baseline
+	hostCount, _ := m.countVotes(func(*host) bool { return false })
+	spareCount, slowDelay := (hostCount+1)/hostsPerSpareHost, minOwnRoundTrip
+	if spareCount > 0 && baseline >= slowDelay {
+		// On a noisy network most hosts have a short queue, so only an outlier is slow.
+		slowDelay = failover.SlowRoundTrip + slowFactor*baseline
+	}
+	isSlow := func(h *host) bool {
+		return h.peak-h.distance >= slowDelay || now < max(h.quarantinedUntil, h.suspectedUntil)
+	}
+	_, slowCount := m.countVotes(isSlow)
 	// Admission would limit a cluster of any size to the pace of a starved host, which costs more than its quarantine.
 	_, starvedCount := m.countVotes(func(h *host) bool { return isSlow(h) && h.isStarved })
-	return slowCount == 1 && (hostCount >= minHostCountToSpareOne || starvedCount == 1)
+	return slowCount > 0 && slowCount <= max(spareCount, min(starvedCount, 1))
 }
 
 func (m *Manager) addGoodput(report *wire.HealthReport) {

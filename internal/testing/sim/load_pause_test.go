@@ -183,3 +183,27 @@ func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
 		}
 	})
 }
+
+// Every host's round trip varies, as on virtual machines. One host is slow when the load starts, and another follows.
+// They are in one zone, so each shard keeps a fast majority.
+func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
+	const brokerCount, gatewayCount, zoneCount, slowdown = 16, 2, 4, 8
+	configure := func(config *Config) {
+		config.HostCount, config.ZoneCount, config.ShardCount = brokerCount+gatewayCount, zoneCount, 4*brokerCount
+		config.BrokerCount, config.CombinedCount, config.GatewayCount = brokerCount, 0, gatewayCount
+	}
+	testLoad(t, configure, loadProfile{clientCount: 8, topicsPerClient: 100, payloadBytes: 200}, func(g *loadGenerator) {
+		s, budget := g.sim, simnet.Budget{KibibyteCost: time.Millisecond, MaxReadBytes: hostBudget.MaxReadBytes}
+		for _, n := range s.nodes[:brokerCount] {
+			s.world.SetBudget(n.info.Machine, budget)
+		}
+		s.world.Conditions.Jitter = 20 * time.Millisecond
+		g.publishesPerSecond = 100
+		s.runFor(2 * time.Second)
+		budget.KibibyteCost *= slowdown
+		s.world.SetBudget(s.nodes[0].info.Machine, budget)
+		s.world.Schedule(4*time.Second, func() { s.world.SetBudget(s.nodes[zoneCount].info.Machine, budget) })
+		g.publishesPerSecond = moderateRate
+		t.Logf("the longest delivery took %s", g.measureLongestDelivery(8*time.Second, failover.MaxPause))
+	})
+}
