@@ -19,8 +19,10 @@ const (
 	maxMatchingTopicCount = 64
 	// maxQuietCandidateCount is lower, since one frame opens a feed on all of a broker's shards.
 	maxQuietCandidateCount = 8
-	// maxWalkedTopicCount limits the walk over all topics for a reader of each one's newest message.
+	// maxWalkedTopicCount limits the walk over all topics, for a filter that the index cannot narrow. Visiting a topic
+	// takes about as long as reading a message, which has at least walkedTopicBytes in most streams.
 	maxWalkedTopicCount = 4096
+	walkedTopicBytes    = 128
 )
 
 // FilterQuery is a valid filter with the hashes by which any shard finds its topics.
@@ -71,7 +73,7 @@ func (t *topicTable) listCandidates(query *FilterQuery, slots []int) (_ []int, i
 }
 
 // listMatchingSlots returns the topics that have had a message for selector from offset on, or false if there are too
-// many.
+// many. The result is nil if it has not searched.
 func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, isComplete bool) {
 	var candidates [maxCandidateCount]int
 	query := NewFilterQuery(selector.Filter)
@@ -81,16 +83,17 @@ func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, is
 		slots = slices.DeleteFunc(slots, func(slot int) bool { return !s.hasMatchFrom(slot, selector, offset) })
 	case selector.Key != wire.WholeShardKey && s.topics.used.Count() <= maxRemovalVisitCount:
 		// No index has the keys. Without this search, each blocked topic of a group would read the whole stream.
-		slots = s.walkMatchingSlots(selector, offset)
+		slots = s.walkMatchingSlots(selector, offset, maxMatchingTopicCount)
 	default:
 		return nil, false
 	}
 	return slices.Clone(slots), len(slots) <= maxMatchingTopicCount
 }
 
-// walkMatchingSlots is listMatchingSlots without the index and without a limit.
-func (s *Shard) walkMatchingSlots(selector Selector, offset uint64) (slots []int) {
-	for slot := s.topics.used.FindNext(0); slot >= 0; slot = s.topics.used.FindNext(slot + 1) {
+// walkMatchingSlots is listMatchingSlots without the index. It ends once it has more than maxCount slots.
+func (s *Shard) walkMatchingSlots(selector Selector, offset uint64, maxCount int) (slots []int) {
+	used := &s.topics.used
+	for slot := used.FindNext(0); slot >= 0 && len(slots) <= maxCount; slot = used.FindNext(slot + 1) {
 		if s.hasMatchFrom(slot, selector, offset) {
 			slots = append(slots, slot)
 		}
@@ -143,10 +146,15 @@ type matchingTopic struct {
 // topic that matches latestOnly, only the newest message counts, and only while it is not removed.
 func (s *Shard) NewMatchFinder(selector Selector, latestOnly filter.List, offset uint64) *MatchFinder {
 	slots, isComplete := s.listMatchingSlots(selector, offset)
-	if !isComplete && len(latestOnly) > 0 && s.topics.used.Count() <= maxWalkedTopicCount {
-		slots, isComplete = s.walkMatchingSlots(selector, offset), true
-	}
-	if !isComplete {
+	switch topicCount := s.topics.used.Count(); {
+	case isComplete:
+	case topicCount > maxWalkedTopicCount:
+		return nil
+	case len(latestOnly) > 0:
+		slots = s.walkMatchingSlots(selector, offset, topicCount)
+	case slots == nil && offset+uint64(topicCount)*walkedTopicBytes < s.GetEndOffset():
+		slots = s.walkMatchingSlots(selector, offset, maxMatchingTopicCount)
+	default:
 		return nil
 	}
 	finder := &MatchFinder{shard: s}

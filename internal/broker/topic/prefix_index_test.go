@@ -1,6 +1,7 @@
 package topic_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -47,6 +48,29 @@ func TestMatchFinderFindsTheFirstStoredMatch(t *testing.T) {
 		}
 		if finder != nil {
 			checkEqual(t, "first match of "+string(pattern), finder.SkipToMatch(f.GetStartOffset(), false), expected)
+		}
+	}
+}
+
+func TestMatchFinderWalksTheTopicsOfASparseFilterWithoutANarrowPrefix(t *testing.T) {
+	const topicCount = 1000
+	f := newFixture(t, topic.Config{})
+	for index := range 3 * topicCount {
+		f.publish(fmt.Sprintf("city/%d/location", index%topicCount), make([]byte, 200))
+	}
+	expected := f.GetEndOffset()
+	f.publish("city/7/alarm", []byte("payload"))
+	for _, pattern := range []string{"city/+/alarm", "+/7/alarm"} {
+		finder := f.NewMatchFinder(topic.Selector{Filter: []byte(pattern)}, nil, f.GetStartOffset())
+		if finder == nil {
+			t.Fatalf("%q has no finder, expected one", pattern)
+		}
+		checkEqual(t, "first match of "+pattern, finder.SkipToMatch(f.GetStartOffset(), false), expected)
+	}
+	// Reading the stream is faster for dense matches, and for few messages.
+	for pattern, offset := range map[string]uint64{"city/+/location": f.GetStartOffset(), "city/+/alarm": expected} {
+		if f.NewMatchFinder(topic.Selector{Filter: []byte(pattern)}, nil, offset) != nil {
+			t.Errorf("%q has a finder from offset %d, expected none", pattern, offset)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (s *Shard) ListRemovedHeads(selector Selector, offset, endOffset uint64) (h
 		if s.topics.used.Count() > maxRemovalVisitCount {
 			return nil
 		}
-		slots = s.walkMatchingSlots(selector, offset)
+		slots = s.walkMatchingSlots(selector, offset, s.CountTopics())
 	}
 	for _, slot := range slots {
 		record := s.topics.get(slot)
