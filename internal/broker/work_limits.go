@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -38,7 +39,7 @@ func (b *Broker) limitResult(peer link.Session, result *wire.Result) *wire.Resul
 
 // limitRetainedValue precedes the application of a record command, and spares the copy of what would not be sent.
 func (s *shard) limitRetainedValue(entry *wire.Entry, isAcknowledger bool) {
-	limitBytes := maxSmallValueBytes
+	limitBytes := topic.NoReader
 	if s.mustAnswer(entry, isAcknowledger) {
 		limitBytes = s.broker.computeValueLimit(s.broker.links.GetPeer(entry.Origin))
 	}

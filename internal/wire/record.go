@@ -1,5 +1,7 @@
 package wire
 
+import "bytes"
+
 const (
 	// MaxRecordKeyBytes limits the key of a record.
 	MaxRecordKeyBytes = 2 << 10
@@ -218,10 +220,18 @@ type RetainedList struct {
 	// page can have no messages.
 	ContinueAfter []byte
 	Messages      []RetainedMessage
+	// SkippedCount is the number of topics that the shard has compared and not listed. It is 0 before Version6.
+	SkippedCount uint16
 }
+
+// skippedCountMarker precedes a SkippedCount other than 0. No ContinueAfter has that length.
+const skippedCountMarker = "\xff\xff"
 
 // Append appends the list.
 func (l *RetainedList) Append(buffer []byte) []byte {
+	if l.SkippedCount > 0 {
+		buffer = AppendUint16(append(buffer, skippedCountMarker...), l.SkippedCount)
+	}
 	if len(l.ContinueAfter)+len(l.Messages) > 0 {
 		buffer = AppendBytes16(buffer, l.ContinueAfter)
 	}
@@ -233,8 +243,12 @@ func (l *RetainedList) Append(buffer []byte) []byte {
 
 // Decode parses the Value of a Result.
 func (l *RetainedList) Decode(value []byte) error {
+	value, hasSkippedCount := bytes.CutPrefix(value, []byte(skippedCountMarker))
 	r := NewReader(value)
-	l.ContinueAfter, l.Messages = nil, l.Messages[:0]
+	l.ContinueAfter, l.Messages, l.SkippedCount = nil, l.Messages[:0], 0
+	if hasSkippedCount {
+		l.SkippedCount = r.ReadUint16()
+	}
 	if r.HasMore() {
 		l.ContinueAfter = r.ReadBytes16()
 	}

@@ -29,7 +29,8 @@ func decodeKeySuffix(suffix []byte) Position {
 
 // MakeMessageKey returns a name that follows topic and the keys of its earlier positions, and precedes all later topics.
 func MakeMessageKey(topic []byte, position Position) []byte {
-	return appendKeySuffix(append(bytes.Clone(topic), keySeparator...), position.Epoch, position.Sequence)
+	key := append(make([]byte, 0, len(topic)+len(keySeparator)+keySuffixBytes), topic...)
+	return appendKeySuffix(append(key, keySeparator...), position.Epoch, position.Sequence)
 }
 
 // SplitMessageKey is the inverse of MakeMessageKey.

@@ -154,3 +154,12 @@ func (t *producerTable) findNextHistory(record *producerRecord) *history {
 
 // PrefetchSlot starts to load what LookupSlot reads.
 func (s *Shard) PrefetchSlot(slot int) { prefetch.Value(s.topics.get(slot)) }
+
+// prefetchFollowingEntries hides the two cache misses of each step in a walk over entries, which has reached index.
+func prefetchFollowingEntries(entries []*retainedEntry, index int) {
+	const entryDistance, nameDistance = 16, 8
+	if index+entryDistance < len(entries) {
+		name := unsafe.Pointer(unsafe.SliceData(entries[index+nameDistance].Topic))
+		prefetch.Lines(unsafe.Pointer(entries[index+entryDistance]), name, name)
+	}
+}

@@ -169,7 +169,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		// The broker adds the result of FindHistory.
 		return wire.StatusAcknowledged, wire.Position{}, nil
 	case wire.RecordListRetained:
-		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value))
+		return s.retained.encodeResult(wire.Position{}, s.retained.listMatches(command.Key, command.Value, false))
 	case wire.RecordListRetainedBefore, wire.RecordListRetainedByHash:
 		return s.listRetainedBefore(command.ConvertToListRetained())
 	case wire.RecordFindPastEnd:

@@ -105,10 +105,10 @@ func (s *retainedSet) find(name []byte) *retainedEntry { return s.byTopic[string
 
 // findIndex returns the index in messages that the topic's message has or would have.
 func (s *retainedSet) findIndex(name []byte) (index int, found bool) {
-	return slices.BinarySearchFunc(s.messages, name, func(stored *retainedEntry, name []byte) int {
-		return bytes.Compare(stored.Topic, name)
-	})
+	return slices.BinarySearchFunc(s.messages, name, compareTopic)
 }
+
+func compareTopic(entry *retainedEntry, name []byte) int { return bytes.Compare(entry.Topic, name) }
 
 func (s *retainedSet) indexTopic(message *retainedEntry) {
 	if s.byTopic == nil {
@@ -174,9 +174,15 @@ func (s *retainedSet) releaseSpareCapacity() {
 	}
 }
 
+// NoReader is the limit of LimitRetainedValue on a replica that sends no result. It then builds no page.
+const NoReader = -1
+
 // LimitRetainedValue makes the next reads of retained messages answer wire.StatusBusy instead of copying more than
 // limitBytes. The limit is local, and changes no state.
 func (s *Shard) LimitRetainedValue(limitBytes int) { s.retained.maxValueBytes = limitBytes }
+
+// listedMessageOverheadBytes exceeds what a wire.RetainedList adds to a message's topic and content.
+const listedMessageOverheadBytes = 32
 
 // encodeResult returns the result of a successful read.
 func (s *retainedSet) encodeResult(position wire.Position, list *wire.RetainedList) (wire.Status, wire.Position, []byte) {
@@ -184,10 +190,11 @@ func (s *retainedSet) encodeResult(position wire.Position, list *wire.RetainedLi
 	for _, message := range list.Messages {
 		byteCount += len(message.Topic) + len(message.Content)
 	}
-	if s.maxValueBytes > 0 && byteCount > s.maxValueBytes {
+	if s.maxValueBytes != 0 && byteCount > s.maxValueBytes {
 		return wire.StatusBusy, wire.Position{}, nil
 	}
-	return wire.StatusAcknowledged, position, list.Append(nil)
+	buffer := slices.Grow([]byte(nil), byteCount+len(list.Messages)*listedMessageOverheadBytes)
+	return wire.StatusAcknowledged, position, list.Append(buffer)
 }
 
 // listOne returns a list with the topic's retained message, if it has one.

@@ -25,7 +25,7 @@ func compareHashes(a, b *retainedEntry) int {
 // listMatchesByHash is listMatches in the order of hashes, after the hash afterKey.
 func (s *retainedSet) listMatchesByHash(pattern, afterKey []byte) *wire.RetainedList {
 	prefix := findLiteralPrefix(pattern)
-	candidates := s.sortByHash(pattern, prefix)
+	candidates, skippedCount := s.sortByHash(pattern, prefix)
 	followsKey := func(index int) bool { return bytes.Compare(candidates[index].hash[:], afterKey) > 0 }
 	candidates = candidates[sort.Search(len(candidates), followsKey):]
 	list, visitCount, pageBytes := new(wire.RetainedList), 0, 0
@@ -35,6 +35,8 @@ func (s *retainedSet) listMatchesByHash(pattern, afterKey []byte) *wire.Retained
 			list.ContinueAfter = candidates[index-1].hash[:]
 			break
 		}
+		prefetchFollowingEntries(candidates, index)
+		list.SkippedCount++
 		if !bytes.HasPrefix(entry.Topic, prefix) {
 			continue
 		}
@@ -44,11 +46,13 @@ func (s *retainedSet) listMatchesByHash(pattern, afterKey []byte) *wire.Retained
 			pageBytes += len(entry.Topic) + len(entry.Content)
 		}
 	}
+	list.SkippedCount += uint16(skippedCount - len(list.Messages))
 	return list
 }
 
-// sortByHash returns at least the messages that match pattern. The caller must not modify the result.
-func (s *retainedSet) sortByHash(pattern, prefix []byte) []*retainedEntry {
+// sortByHash returns at least the messages that match pattern, and the number of others that it has compared. The
+// caller must not modify the result.
+func (s *retainedSet) sortByHash(pattern, prefix []byte) (_ []*retainedEntry, skippedCount int) {
 	firstIndex, _ := s.findIndex(prefix)
 	following := s.messages[firstIndex:]
 	count := sort.Search(len(following), func(index int) bool { return !bytes.HasPrefix(following[index].Topic, prefix) })
@@ -56,13 +60,13 @@ func (s *retainedSet) sortByHash(pattern, prefix []byte) []*retainedEntry {
 		isOther := func(entry *retainedEntry) bool { return !filter.Match(pattern, entry.Topic) }
 		matches := slices.DeleteFunc(slices.Clone(following[:count]), isOther)
 		slices.SortFunc(matches, compareHashes)
-		return matches
+		return matches, count - len(matches)
 	}
 	if s.byHash == nil {
 		s.byHash = slices.Clone(s.messages)
 		slices.SortFunc(s.byHash, compareHashes)
 	}
-	return s.byHash
+	return s.byHash, 0
 }
 
 // indexHash follows the addition of entry to messages.

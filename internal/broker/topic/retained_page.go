@@ -2,6 +2,7 @@ package topic
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -23,30 +24,50 @@ func findLiteralPrefix(pattern []byte) []byte {
 	return pattern
 }
 
-// listMatches returns the page of the messages that match pattern and whose topic follows afterName.
-func (s *retainedSet) listMatches(pattern, afterName []byte) *wire.RetainedList {
+// listMatches returns the page of the messages that match pattern and whose topic follows afterName. With
+// skipsRanges, a name that does not match also rules out those up to filter.AppendNextCandidate.
+func (s *retainedSet) listMatches(pattern, afterName []byte, skipsRanges bool) *wire.RetainedList {
 	prefix := findLiteralPrefix(pattern)
-	prefixIndex, _ := s.findIndex(prefix)
-	afterIndex, isStored := s.findIndex(afterName)
-	if isStored {
-		afterIndex++
+	firstIndex, _ := s.findIndex(prefix)
+	if bytes.Compare(afterName, prefix) >= 0 {
+		var isStored bool
+		if firstIndex, isStored = s.findIndex(afterName); isStored {
+			firstIndex++
+		}
 	}
 	list := new(wire.RetainedList)
-	candidates, pageBytes := s.messages[max(prefixIndex, afterIndex):], 0
-	for index, entry := range candidates {
+	candidates, visitCount, pageBytes := s.messages[firstIndex:], 0, 0
+	var nameStorage [128]byte
+	for index := 0; index < len(candidates); visitCount++ {
+		prefetchFollowingEntries(candidates, index)
+		entry := candidates[index]
 		if !bytes.HasPrefix(entry.Topic, prefix) {
 			break
 		}
-		if index == retainedPageVisitCount || pageBytes >= retainedPageBytes {
+		if visitCount == retainedPageVisitCount || pageBytes >= retainedPageBytes {
 			list.ContinueAfter = candidates[index-1].Topic
 			break
 		}
+		index++
 		if filter.Match(pattern, entry.Topic) {
 			list.Messages = append(list.Messages, entry.RetainedMessage)
 			pageBytes += len(entry.Topic) + len(entry.Content)
+		} else if skipsRanges {
+			list.SkippedCount++
+			index += countEntriesBefore(candidates[index:], filter.AppendNextCandidate(nameStorage[:0], pattern, entry.Topic))
 		}
 	}
 	return list
+}
+
+// countEntriesBefore searches from the start in growing steps, so that a short skip takes few comparisons.
+func countEntriesBefore(entries []*retainedEntry, name []byte) int {
+	firstIndex, stepCount := 0, 1
+	for firstIndex+stepCount <= len(entries) && bytes.Compare(entries[firstIndex+stepCount-1].Topic, name) < 0 {
+		firstIndex, stepCount = firstIndex+stepCount, 2*stepCount
+	}
+	index, _ := slices.BinarySearchFunc(entries[firstIndex:min(firstIndex+stepCount-1, len(entries))], name, compareTopic)
+	return firstIndex + index
 }
 
 func (s *Shard) getStreamEnd() wire.ShardCursor {
@@ -54,6 +75,9 @@ func (s *Shard) getStreamEnd() wire.ShardCursor {
 }
 
 func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Status, wire.Position, []byte) {
+	if s.retained.maxValueBytes == NoReader {
+		return wire.StatusBusy, wire.Position{}, nil
+	}
 	cursor := command.Before
 	if cursor.Compare(s.getStreamEnd()) > 0 {
 		cursor = s.getStreamEnd()
@@ -63,11 +87,12 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	if cursor.Generation == s.config.Generation {
 		firstOffset = max(firstOffset, cursor.Offset)
 	}
-	listMatches := s.retained.listMatches
+	var list *wire.RetainedList
 	if command.IsInHashOrder {
-		listMatches = s.retained.listMatchesByHash
+		list = s.retained.listMatchesByHash(command.Filter, command.AfterTopic)
+	} else {
+		list = s.retained.listMatches(command.Filter, command.AfterTopic, s.version >= wire.Version6)
 	}
-	list := listMatches(command.Filter, command.AfterTopic)
 	preceding := list.Messages[:0]
 	for _, message := range list.Messages {
 		firstOffset := s.skipRemoved(message.Topic, firstOffset)

@@ -19,6 +19,7 @@ type successorPage struct {
 // addSuccessors extends list, and ends it earlier if it grows too large. It returns false if this replica lacks a successor.
 func (s *Shard) addSuccessors(list *wire.RetainedList, command wire.ListRetainedCommand, endOffset uint64) bool {
 	page := successorPage{shard: s, endOffset: endOffset, remainingBytes: retainedPageBytes}
+	page.messages = make([]wire.RetainedMessage, 0, len(list.Messages))
 	// The topic of the previous page continues even if its retained message has been replaced since.
 	name, position, isMessageKey := wire.SplitMessageKey(command.AfterTopic)
 	if isMessageKey && isValidName(name) && filter.Match(command.Filter, name) && !page.readSuccessors(name, position) {

@@ -10,6 +10,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // retain publishes a retained message, with a Message Expiry Interval unless expirySeconds is empty.
@@ -115,4 +116,46 @@ func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
 	checkEqual(t, "MayHaveExpiredMatch without a pin", f.MayHaveExpiredMatch([]byte("none/+"), 0), true)
 	f.advance(time.Hour)
 	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
+}
+
+func TestRetainedPagesSkipTheSubtreesThatTheFilterExcludes(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	var names []string
+	for index := range 3000 {
+		names = append(names, fmt.Sprintf("city/%d/driver/%d/status", index%3, index))
+	}
+	names = append(names, "city/0/surge", "city/0-a/surge", "city/2/surge", "city/2/surge/history", "city/2/driver/2")
+	for _, name := range names {
+		f.retain(name, "")
+	}
+	slices.Sort(names)
+	for _, test := range []struct {
+		pattern                          string
+		minSkippedCount, maxSkippedCount int
+	}{
+		{"city/+/surge", 1, 10}, {"city/2/driver/2/#", 1, 10}, {"+/+/driver/7/status", 1, 20}, {"#", 0, 0},
+		{"city/+/driver/+/alarm", 3000, len(names)},
+	} {
+		var list wire.RetainedList
+		var listed []string
+		skippedCount := 0
+		for isFirst := true; isFirst || len(list.ContinueAfter) > 0; isFirst = false {
+			command := wire.ListRetainedCommand{Filter: []byte(test.pattern), AfterTopic: list.ContinueAfter}
+			command.Before = wire.ShardCursor{Generation: testGeneration, Offset: f.GetEndOffset()}
+			_, _, value := f.Apply(f.now, command.Append(nil))
+			checkEqual(t, "Decode error", list.Decode(value), nil)
+			for _, message := range list.Messages {
+				listed = append(listed, string(message.Topic))
+			}
+			skippedCount += int(list.SkippedCount)
+		}
+		isOther := func(name string) bool { return !filter.Match([]byte(test.pattern), []byte(name)) }
+		if expected := slices.DeleteFunc(slices.Clone(names), isOther); !slices.Equal(listed, expected) {
+			t.Errorf("filter %s lists %v, expected %v", test.pattern, listed, expected)
+		}
+		if skippedCount < test.minSkippedCount || skippedCount > test.maxSkippedCount {
+			t.Errorf("filter %s has skipped %d topics, expected %d to %d",
+				test.pattern, skippedCount, test.minSkippedCount, test.maxSkippedCount)
+		}
+	}
 }

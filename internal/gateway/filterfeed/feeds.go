@@ -79,6 +79,9 @@ type Feeds struct {
 	lowestGeneration wire.Generation
 	// pageBytes is the size of the pages of retained messages that wait for their sinks.
 	pageBytes int
+	// wideReaderCount and readLatency describe the reads of startups; see startup.go.
+	wideReaderCount int
+	readLatency     time.Duration
 	// gapBatchBytes is the size of the messages that wait for gap notices.
 	gapBatchBytes int
 	// reconcileJob serves changedFeeds, to which mustReconcileWideFeeds adds wideFeeds at the next Poll.

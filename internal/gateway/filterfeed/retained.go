@@ -114,9 +114,12 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 		_, _ = u.subscription.feed.recordSpan(wire.MakeEmptySpan(p.getShard(), cursor))
 		return false
 	}
-	u.pageBytes = max(u.pageBytes+(len(value)-u.pageBytes)/8, minPageBytes)
 	var list wire.RetainedList
-	if read.isFirstPage && u.subscription.isConfirmed || len(value) > 0 && !u.canBuffer(2*startupWindowBytes) || list.Decode(bytes.Clone(value)) != nil {
+	if list.Decode(bytes.Clone(value)) != nil {
+		return false
+	}
+	u.pageBytes = max(u.pageBytes+(len(value)+int(list.SkippedCount)*skippedTopicBytes-u.pageBytes)/8, minPageBytes)
+	if (read.isFirstPage && u.subscription.isConfirmed) || (len(list.Messages) > 0 && !u.canBuffer(2*startupWindowBytes)) {
 		return false
 	}
 	switch {

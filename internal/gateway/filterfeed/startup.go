@@ -12,11 +12,20 @@ import (
 const (
 	// startupRetryDelay paces the reads of a shard that has no leader or has refused one.
 	startupRetryDelay = 50 * time.Millisecond
-	// A read that is unanswered for slotTimeout leaves the window, so that it delays no other shard.
+	// A read that is unanswered for slotTimeout, beyond twice the usual time, leaves the window, so that it delays no
+	// other shard.
 	slotTimeout = 50 * time.Millisecond
+	// That usual time is a moving average. maxReadLatency keeps the reads that have waited for an outage from ruling it.
+	readLatencySampleCount = 256
+	maxReadLatency         = 500 * time.Millisecond
 	// startupWindowBytes bounds the expected size of the pages in flight, and also of those that wait for the
 	// sink. A page that arrives while twice as much waits is dropped and read again.
 	startupWindowBytes = 512 << 10
+	// The subscriptions that read several shards divide nodeWindowBytes, though each may have one read in flight. Brokers
+	// build a page while they apply their logs, so these windows bound the time for which publishes wait behind pages.
+	nodeWindowBytes = 1 << 20
+	// A topic that a page has skipped counts as skippedTopicBytes, since it has taken about as long as copying those.
+	skippedTopicBytes = 64
 	// maxNodePageBytes limits the waiting pages of all subscriptions. Above it, each reads one page at a time while
 	// its sink has room, and drops what the sink refuses, so that stalled clients neither hold more nor stop others.
 	maxNodePageBytes = 32 << 20
@@ -39,7 +48,7 @@ type startup struct {
 	continued     fifo.Queue[*shardStartup]
 	slotCount     int
 	answeredBytes int
-	// pageBytes is a moving average.
+	// pageBytes is a moving average, and includes the skipped topics.
 	pageBytes int
 	// previewer is nil until a shard needs an archivePreview.
 	previewer *Subscription
@@ -119,7 +128,16 @@ func (u *startup) advance() {
 func (u *startup) isNodeFull() bool { return u.subscription.feed.tier.pageBytes >= maxNodePageBytes }
 
 func (u *startup) hasFreeSlot() bool {
-	return u.slotCount == 0 || !u.isNodeFull() && u.slotCount*u.pageBytes < startupWindowBytes
+	windowBytes := min(startupWindowBytes, nodeWindowBytes/max(u.subscription.feed.tier.wideReaderCount, 1))
+	return u.slotCount == 0 || (!u.isNodeFull() && u.slotCount*u.pageBytes < windowBytes)
+}
+
+// addSlots keeps Feeds.wideReaderCount equal to the number of startups that have several shards and a slot.
+func (u *startup) addSlots(count int) {
+	if len(u.shards) > 1 {
+		u.subscription.feed.tier.wideReaderCount += min(u.slotCount+count, 1) - min(u.slotCount, 1)
+	}
+	u.slotCount += count
 }
 
 // canBuffer reports whether another page may wait for the sink.
@@ -180,9 +198,9 @@ func (p *shardStartup) proposeRead() {
 	}
 	p.readCount++
 	p.hasSlot, p.sentAt = true, t.clock.Now
-	u.slotCount++
+	u.addSlots(1)
 	readCount := p.readCount
-	t.schedule(slotTimeout+t.links.GetRoundTripMargin(), func() {
+	t.schedule(slotTimeout+2*t.readLatency+t.links.GetRoundTripMargin(), func() {
 		if p.readCount == readCount {
 			p.releaseSlot()
 		}
@@ -195,9 +213,9 @@ func (p *shardStartup) proposeRead() {
 }
 
 func (p *shardStartup) releaseSlot() {
-	if p.hasSlot {
+	if p.hasSlot && !p.startup.subscription.isClosed {
 		p.hasSlot = false
-		p.startup.slotCount--
+		p.startup.addSlots(-1)
 		p.startup.scheduleAdvance()
 	}
 }
@@ -221,6 +239,9 @@ func (p *shardStartup) HandleResult(_ ingress.Tag, status wire.Status, position 
 	u := p.startup
 	if u.subscription.isClosed {
 		return
+	}
+	if t := u.subscription.feed.tier; status == wire.StatusAcknowledged {
+		t.readLatency += (min(t.clock.Now-p.sentAt, maxReadLatency) - t.readLatency) / readLatencySampleCount
 	}
 	p.releaseSlot()
 	u.scheduleAdvance()

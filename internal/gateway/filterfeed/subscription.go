@@ -221,13 +221,15 @@ func (s *Subscription) Close() {
 	if s.startup != nil {
 		s.startup.closePreviewer()
 		s.startup.chargePage(-s.startup.answeredBytes)
+		s.startup.addSlots(-s.startup.slotCount)
 	}
 	if s.gapBatch != nil {
 		s.chargeGapBatch(-s.gapBatch.messageBytes)
 	}
 	t.statistics.SubscriptionCount--
-	if t.statistics.SubscriptionCount == 0 && (t.cursorCount != 0 || t.pageBytes != 0 || t.gapBatchBytes != 0) {
-		invariant.Panicf("no subscription is left, but cursorCount=%d, pageBytes=%d, gapBatchBytes=%d", t.cursorCount, t.pageBytes, t.gapBatchBytes)
+	if t.statistics.SubscriptionCount == 0 && t.cursorCount|t.pageBytes|t.gapBatchBytes|t.wideReaderCount != 0 {
+		invariant.Panicf("no subscription is left, but cursorCount=%d, pageBytes=%d, gapBatchBytes=%d, wideReaderCount=%d",
+			t.cursorCount, t.pageBytes, t.gapBatchBytes, t.wideReaderCount)
 	}
 	s.feed.markChanged()
 	// Timers and scans still refer to the subscription, and must not keep its memory or its feed's.

@@ -123,26 +123,32 @@ func TestManyResumedWildcardsRepeatNoRetainedMessage(t *testing.T) {
 	for index := range topicCount {
 		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprint("a/a/a/a/", index), Payload: []byte("x"), QoS: 1, PacketID: 1, Retain: true}))
 	}
-	subscribe, levels := &packets.Subscribe{PacketID: 1}, [2]string{"a/", "+/"}
+	var subscribes []byte
+	levels := [2]string{"a/", "+/"}
 	for index := range filterCount {
 		filter := levels[index&1] + levels[index>>1&1] + levels[index>>2&1] + levels[index>>3] + "+"
-		subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: filter, QoS: 1})
+		subscribes = append(subscribes, encodePackets(&packets.Subscribe{
+			PacketID: uint16(index + 1), Properties: &packets.Properties{SubscriptionIdentifier: new(index + 1)},
+			Subscriptions: []packets.SubOptions{{Topic: filter, QoS: 1}},
+		})...)
 	}
 	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
-	rider.deliver(t, encodePackets(subscribe))
-	// The messages of the last shards stay unacknowledged, so that no wildcard is complete.
-	acknowledgedCount := 0
+	rider.deliver(t, subscribes)
+	// The last messages of each wildcard stay unacknowledged, so that none is complete. Shards answer in any order.
+	acknowledgedCount, deliveryCounts := 0, make(map[int]int)
 	for range 100 {
 		deliveries, _ := rider.takeDeliveries(t)
 		var answers []byte
 		for _, message := range deliveries {
-			if wire.HashToShard([]byte(message.Topic), 1024) < 1020 {
+			identifier := *message.Properties.SubscriptionIdentifier
+			if deliveryCounts[identifier]++; deliveryCounts[identifier] <= topicCount-4 {
 				answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
 				acknowledgedCount++
 			}
 		}
 		rider.deliver(t, answers)
 	}
+	checkEqual(t, "acknowledged deliveries before the resume", acknowledgedCount, filterCount*(topicCount-4))
 	rider.handler.HandleClose(nil)
 	rider = n.open()
 	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))

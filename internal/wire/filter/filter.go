@@ -31,8 +31,14 @@ func Validate(filter string) error {
 	return wire.ValidateFilterText([]byte(filter))
 }
 
+// cutLevel is inlined. Levels are short, so the calls of bytes.Cut would take longer than this loop.
 func cutLevel(name []byte) (level, rest []byte, hasMore bool) {
-	return bytes.Cut(name, []byte{'/'})
+	for index, character := range name {
+		if character == '/' {
+			return name[:index], name[index+1:], true
+		}
+	}
+	return name, nil, false
 }
 
 // IsReserved reports whether no filter matches topic, which is no redelivery.
