@@ -13,6 +13,8 @@ const (
 	// These are the time constants with which the usual rate rises and falls.
 	usualRiseMemory = 500 * time.Millisecond
 	usualFallMemory = 10 * time.Second
+	// queuedRiseMemory replaces usualRiseMemory while the cluster has a queue.
+	queuedRiseMemory = 3 * time.Second
 )
 
 // usualRate is a leaky bucket for the rate that the cluster carried while no client waited. If a window fills although
@@ -71,7 +73,8 @@ func (u *usualRate) advanceTime(now time.Duration, bestCost int64, hasQueue, has
 			memory = usualFallMemory
 		} else if hasQueue {
 			// The rate at the onset of an overload is the capacity, and would admit a standing queue of maxQueue.
-			break
+			// But clients then wait within a second, while some leader of a large cluster is always late.
+			memory = queuedRiseMemory
 		}
 		u.cost += (float64(bestCost) - u.cost) * min(float64(elapsed)/float64(memory), 1)
 	case hasLongQueue:

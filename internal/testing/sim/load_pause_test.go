@@ -207,3 +207,24 @@ func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
 		t.Logf("the longest delivery took %s", g.measureLongestDelivery(8*time.Second, failover.MaxPause))
 	})
 }
+
+// Some acknowledgment is always late, but the cluster carries the load.
+func TestStepOfTheLoadOnNoisyHostsIsNoLastingOverload(t *testing.T) {
+	const brokerCount, noisyCount = 12, 5
+	configure := func(config *Config) {
+		config.BrokerCount, config.CombinedCount, config.GatewayCount, config.ShardCount = brokerCount, 0, 2, 4*brokerCount
+	}
+	testLoad(t, configure, loadProfile{clientCount: 8, topicsPerClient: 100, payloadBytes: 200}, func(g *loadGenerator) {
+		s := g.sim
+		s.world.Conditions.Jitter = 20 * time.Millisecond
+		for _, n := range s.nodes[:noisyCount] {
+			defer s.preemptRepeatedly(200*time.Millisecond, 300*time.Millisecond, n)()
+			s.runFor(100 * time.Millisecond)
+		}
+		g.publishesPerSecond = moderateRate
+		s.runFor(20 * time.Second)
+		if s.pollUntil(2*time.Second, s.getGateway(0).engine.Links.IsCongested) {
+			s.abortf("IsCongested() = true 20 s after the step, expected false")
+		}
+	})
+}
