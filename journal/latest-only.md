@@ -58,6 +58,22 @@ On one core, a new subscriber of 100,000 topics with five messages each got exac
 - **The messages of one TLS record are acknowledged together,** which passed for a fast link and permitted a larger record. Events then took up to 1.3 s beside 60 topics. A late acknowledgment now counts in proportion to its delay.
   In two runs each with one wildcard, 60 wildcards and 60 topics, events took 0.3 to 0.4 s in the median and at most 0.6 s, and locations 0.8 s and at most 2.6 s. About 9% fewer locations arrive.
 
+## Sixty topics on one slow link
+
+The link carries 28.6 of these messages per second, so it refreshes each of 60 topics every 2.1 s at best. No order of sending keeps what the rider sees under 1 s.
+An order can only choose messages that are fresh on arrival. This was built for a wildcard: among the 32 topics that have waited longest, send the one with the newest message, and pass none more than 32 times.
+
+One simulated minute each, with 60 topics of 1/s and one other topic per second that has a single message. The figures are the median and the maximum, in seconds.
+
+| Order | Age on arrival | Age when the topic's next message arrives | Age of the single messages |
+|---|---|---|---|
+| **In turns (kept)** | 1.16, 1.52 | 3.22, 3.59 | 2.09, 2.17 |
+| The newest of 32 | 0.45, 1.36 | 2.45, 3.92 | 2.67, 2.78 |
+| The same, but only a topic whose message has been replaced is passed | 0.44, 1.42 | 2.48, 3.74 | 1.65, 2.14 |
+
+Both improve the median by 0.7 s, make the oldest position on the rider's map older, and miss 1 s on arrival. With 35 topics, the second was no better than turns. So neither was kept.
+With 20 topics, which fit the link, no message took over 0.23 s.
+
 ## A location whose topic is forgotten
 
 A pin recorded that a forgotten topic had matched, but not which one. So a session on `trip/42/#` ended if it had missed only a location and stayed away for some minutes longer than the window.

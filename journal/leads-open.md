@@ -14,7 +14,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | With relays, 1 MiB messages under a cap of 2 Mbit/s paused SDK clients for 5.8 s before 85ffcd4f, which moves the children of a slow relay. Not measured since |
 | Pauses | In an overload of the CPUs with faults, light MQTT sessions paused for up to 20 s, and SDK subscribers for 2.2 s |
 | Pauses | Groups paused for up to 4 s under two faults at f = 2, and for 3.8 s with 1,024 shards, on nearly saturated CPUs |
-| Pauses | After `shutdown` and a start, messages of 300 groups on 1,024 shards waited for up to 10 s on three CPUs, and for 23 s beside other load. Traced, not fixed: each group scans each shard once for the new generation (309,000 scans), and all members join the first gateway that starts. Such a scan is charged up to 64 KiB of `maxBrokerScanBytes`, so as few as four per broker are in flight. The longest wait was 6.8, 6.9 and 7.9 s, and 4.2, 4.7 and 4.8 s with 16 times that limit, on a busy machine. But the limit also bounds how long scans delay live messages. A fix should share one scan among the groups of a filter |
 | MQTT | With 8,000 TLS sessions and four faults on three CPUs, deliveries took up to 57 s and 1,099 delayed wills were published. 8b2de0e had 36 s and none, in one run each |
 | MQTT | That run reordered 3 publishes of `paho.mqtt.golang`, and that of 8b2de0e 1; probably the library's resending |
 | MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |

@@ -238,3 +238,26 @@ func TestAcknowledgmentDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogOfJobsKeepsItsShareOfALongIteration(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		readDuration, expected time.Duration
+	}{
+		{"short reads", 100 * time.Microsecond, minQuantum / 2},
+		{"long reads", 16 * time.Millisecond, 16 * time.Millisecond / backlogShareDivisor},
+		{"pause", time.Second, maxBacklogTurn},
+	} {
+		f := newFixture()
+		// The wait before the first turn is no work.
+		f.now += time.Second
+		f.startEndlessJob(stream.CatchUp, func() { f.now += writeCost })
+		for round, expected := range []time.Duration{minQuantum / 2, test.expected, test.expected} {
+			f.now += test.readDuration
+			startedAt := f.now
+			if f.runRound(Load{}); f.now-startedAt != expected {
+				t.Errorf("%s: turn %d takes %s, expected %s", test.name, round, f.now-startedAt, expected)
+			}
+		}
+	}
+}
