@@ -109,10 +109,10 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 		}
 	}
 	if !s.queue.isEmpty() && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
-		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
+		if s.pacer.isPaused(l.clock.Now, hasBacklog) && !l.canSkipPause() {
 			return s.pacer.pausedUntil
 		}
-		if s.queue.phones.isOverdue(l.clock.Now) {
+		if s.queue.phones.hasWaited(l.clock.Now, maxOrderedWait) {
 			l.clock.HandshakeBacklogAt = l.clock.Now
 		}
 		s.queue.pop(l.clock.Now).grantStep()
@@ -142,6 +142,7 @@ func (h *handshake) grantStep() {
 	socket := &handshakeSocket{handshake: h, steps: make(chan struct{}, 1)}
 	h.socket = socket
 	h.loop.goroutines.Go(func() {
+		growStack()
 		c := &conn{loop: h.loop, listener: h.listener, descriptor: h.descriptor, remote: h.remote}
 		err := h.listener.negotiate(c, socket)
 		if !socket.aborted {

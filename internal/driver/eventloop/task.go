@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -92,6 +93,7 @@ func (l *Loop) startOffloads() time.Duration {
 	next := s.queue.Pop()
 	s.runningCount++
 	l.goroutines.Go(func() {
+		growStack()
 		next.work()
 		l.Post(func() {
 			s.runningCount--
@@ -102,4 +104,13 @@ func (l *Loop) startOffloads() time.Duration {
 		return stream.Never
 	}
 	return 0
+}
+
+// growStack gives a new goroutine the stack of a TLS handshake or a token check at once. The runtime would otherwise
+// double it several times, and adjust every frame each time.
+//
+//go:noinline
+func growStack() {
+	var frame [24 << 10]byte
+	runtime.KeepAlive(&frame)
 }
