@@ -43,6 +43,9 @@ type conn struct {
 	hungUp bool
 	// The connection is in each of the loop's queues at most once.
 	inReadQueue, inNotifyQueue bool
+	// inputAt is the time of the latest event that announced input while isInputPostponable.
+	inputAt            time.Duration
+	isInputPostponable bool
 
 	// listener is nil unless a handshake preceded the connection.
 	listener *Listener
@@ -151,7 +154,9 @@ func (c *conn) handleEvents(ready events) {
 	if ready&eventReadable != 0 {
 		c.readable = true
 		c.hungUp = c.hungUp || ready&eventHangUp != 0
-		c.scheduleRead()
+		if !c.postponeRead() {
+			c.scheduleRead()
+		}
 	}
 }
 

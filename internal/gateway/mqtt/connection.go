@@ -143,6 +143,7 @@ func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
 		c.outbox.window.awaitRepetitions(false)
 	}
 	c.pins.start(min(c.outbox.window.sentUntilUnixMicro, cmp.Or(savedAtUnixMicro, c.client.server.clock.UnixMicro)))
+	stream.SetInputPostponable(c.client.Conn, true)
 	c.scheduleMaintenance()
 	c.will.scheduleRenewal()
 	c.client.ResumeProposals()
@@ -169,6 +170,7 @@ func (c *connection) canAcceptPublish() bool {
 func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *packet.Error) {
 	if !c.client.hasPublished {
 		c.client.hasPublished = true
+		stream.SetInputPostponable(c.client.Conn, false)
 		c.outbox.window.updateCrashReset()
 	}
 	if !c.canAcceptPublish() {

@@ -1,0 +1,14 @@
+package stream
+
+// InputPostponer is a Conn whose reads can wait for the end of a fan-out.
+type InputPostponer interface {
+	// SetInputPostponable permits that, for a client whose input carries no messages.
+	SetInputPostponable(isPostponable bool)
+}
+
+// SetInputPostponable calls the method of that name if conn has it.
+func SetInputPostponable(conn Conn, isPostponable bool) {
+	if postponer, canPostpone := conn.(InputPostponer); canPostpone {
+		postponer.SetInputPostponable(isPostponable)
+	}
+}
