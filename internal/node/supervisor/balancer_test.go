@@ -34,6 +34,8 @@ type balancedCluster struct {
 	proxy     devclustertest.Proxy
 	tlsConfig *tls.Config
 	token     string
+	// checkerConfig is that of the second HAProxy process, which startChecker starts.
+	checkerConfig string
 }
 
 func readText(t *testing.T, path string) string {
@@ -55,19 +57,32 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 		}),
 	}
 	c.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(readText(t, caPath)))
+	port, reservation, err := devcluster.ReservePort()
+	requireSuccess(t, err)
+	t.Cleanup(func() { reservation.Close() })
+	checkerPort := strconv.Itoa(port)
+	// A test machine stalls for longer than a host may. bench/figures/load-balancer measures the real timeouts.
+	c.checkerConfig = strings.NewReplacer(
+		"7409", checkerPort, "/etc/haproxy/hivelane-ca.pem", caPath, "450ms", "3s",
+		"http-request set-path", "http-request set-dst-port path,field(3,/)\nhttp-request set-path", ":7401", "",
+	).Replace(readText(t, "../../../deploy/haproxy/hivelane-checker.cfg"))
 	replacements := []string{
 		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
 		"/etc/haproxy/hivelane-ca.pem", caPath, "user haproxy", "nbthread 1", "group haproxy", "",
-		// A test machine stalls for longer than a host may. bench/figures/load-balancer measures the real intervals.
-		"inter 150ms fall 2 rise 5", "inter 1500ms fall 2 rise 1", "timeout connect 300ms", "timeout connect 1m",
+		"7409", checkerPort, "timeout check 2s", "timeout check 1m", "timeout connect 300ms", "timeout connect 1m",
 	}
 	for index, h := range c.Nodes {
 		_, adminPort, _ := net.SplitHostPort(h.AdminAddress)
-		replacements = append(replacements, fmt.Sprintf("10.0.0.%d", index+1), h.MQTTAddress+" port "+adminPort)
+		address := fmt.Sprintf("10.0.0.%d", index+1)
+		replacements = append(replacements, "/"+address, "/127.0.0.1/"+adminPort, address, h.MQTTAddress+" port "+adminPort)
 	}
 	config := strings.NewReplacer(replacements...).Replace(readText(t, "../../../deploy/haproxy/haproxy.cfg"))
 	c.proxy = devclustertest.StartProxy(t, config, "haproxy", "-f")
 	return c
+}
+
+func (c *balancedCluster) startChecker() {
+	devclustertest.StartProxy(c.t, c.checkerConfig, "haproxy", "-f")
 }
 
 // readHostState returns HAProxy's state of the host at index, and the number of its client connections.
@@ -130,6 +145,7 @@ func (c *balancedCluster) connectPhone(clientID string) *listeningPhone {
 func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t)
+	c.startChecker()
 	var phones []*listeningPhone
 	waitUntil(t, "the first host has a phone", func() bool {
 		phones = append(phones, c.connectPhone(strconv.Itoa(len(phones))))
@@ -155,11 +171,16 @@ func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
 			t.Errorf("a phone received %q, expected %q", payloads, expected)
 		}
 	}
+	waitUntil(t, "the checker reports the host", func() bool {
+		state, _ := c.readHostState(0)
+		return state == "DOWN (agent)"
+	})
 }
 
 func TestBalancerLeavesADrainingHostItsClients(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t, "--drain-rate=1", "--shutdown-timeout=2m")
+	c.startChecker()
 	for count, index := 0, 0; count < 20; index++ {
 		c.connectPhone(strconv.Itoa(index))
 		_, count = c.readHostState(0)
@@ -176,6 +197,7 @@ func TestBalancerLeavesADrainingHostItsClients(t *testing.T) {
 	}
 }
 
+// The checker does not run, which must take no host out of service.
 func TestBalancerAvoidsUnhealthyHostsUnlessAllAre(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t)
