@@ -22,7 +22,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
 | Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 2 of 200 seeds, and 1 at a20e085d. `TestPreemptedGatewayRejectsNoPhone` fails 3 of 200, in which the gateway reports no preemption |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
-| MQTT | By reading, a gateway infers that a packet follows the CONNACK from TCP's acknowledgment. A client that subscribes while Session Present = 0 is unread in its socket, and then closes, could confirm the new session without learning of the old one's end |
 
 ## Traced without a find
 

@@ -68,12 +68,33 @@ I tried settings on a model without Hivelane: 9,000 clients dial at once through
 | The other checks: `fastinter 10ms fall 3`, `timeout check 300ms` | 0, 0, 0, 3, 0, 0 | A silent or hung host paused phones for 1.57 to 1.70 s in six runs. I expected a gain, but the real load above showed none. Not shipped |
 | Those and `maxconnrate 3000` | 0 in six runs | Not shipped. The right rate depends on the CPUs, it lengthens each storm, and it does not limit traffic |
 
-So the file is unchanged, and the manual says how much CPU time a balancer needs. That is no fix: any timeout that fits the pause limit is within reach of an overloaded loop.
-Not built: a second HAProxy process without clients that makes the checks, and that the first asks with `agent-check`. HAProxy takes no missing answer of an agent for a failure, so its own delay could close nothing.
+Any timeout that fits the pause limit is within reach of an overloaded loop.
+
+## A separate checker
+
+So a second HAProxy process without clients, the *checker*, now measures the silence. The balancer asks it with `agent-check`, and takes no late or missing answer of an agent for a failure. Its own delay thus closes nothing.
+An agent's answer is a line of words. The checker forwards each question to the host as an HTTP request, and puts `up` or `down` into the status line of the answer.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The checker's hosts | None: the question has the address | Health checks of its own. `srv_is_up` takes a fixed name, so each host would need three lines in a second file |
+| If the checker does not run | The balancer's own checks stay, with `fall 100` | An ordinary check of the checker. Its death would close every connection |
+| The program | HAProxy | A `hivelane` command, which would be a new binary on the balancer's machine for 15 lines of configuration |
+
+The same 27,000 connections through four balancers with a quarter of a CPU each, which delayed the median message by 0.2 to 0.5 s. The checker shared their CPU, at `nice -10`. Old and new alternated on a busy VM.
+
+| | False detections | Runs that got through their setup |
+|---|---|---|
+| The balancers' own checks | 9, 10, 6 | None |
+| With the checker | 0, 0, 0 | All, without a broken connection |
+
+With the 150 phones from above, the longest pause was 1.61 and 1.68 s for a silent host, 1.59 s for a stopped one, 1.67 s for a stopped node and 1.05 s for a drain.
+With the 27,000 and half a CPU per balancer, a silent host was detected once and nothing else was. Its 8,934 phones paused for up to 7.3 s, which is their handshakes on four nodes of a busy VM (one run).
 
 ## What is not known
 
-- **False detections at full load.** No run with enough CPUs for its balancers had more than 27,000 phones or 8 s of traffic, or a real failure, whose storm adds to their load. So that aim is **not shown**.
+- **False detections at the hosts' full load.** The balancers were saturated, but no run had more than 27,000 phones. A host's admin process shares its CPUs with the nodes, and must answer within 450 ms.
+- **The checker's systemd unit** was not run, since the test machine has no systemd.
 - **Large hosts.** 50 phones reconnect at once here. The pause of thousands is bound by [handshakes](handshakes.md), which the balancer does not shorten.
 - **A delayed host** ([K43](bugs/bug-K43-phone-on-a-delayed-gateway.md)). The kernel had no netem.
 - **Repeated crashes of the admin process.** The checks wait in its port's backlog, and one SIGKILL closed no connection in three runs. A second restart waits 1 s, which should close them all.

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestNewSessionIsPresentOnlyOnceItsClientHasSentAPacket(t *testing.T) {
@@ -130,6 +131,24 @@ func TestDisconnectAloneHidesNoGap(t *testing.T) {
 	// connect requires Session Present = 0, and resume requires 1.
 	c.connect(1, "driver", withSession(600)).subscribe("fares")
 	c.resume(0, "driver", withSession(600))
+}
+
+// The gateway receives the same packets as from the last client of TestGapIsReportedUntilTheClientSubscribes.
+func TestSubscribeWithAnUnreadConnackHidesNoGap(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	c.resumeAfterGap(func(*client) {}).expectPlainClose()
+	unread := c.dial(0)
+	unread.send(makeConnect("driver", withSession(600)))
+	c.run(500 * time.Millisecond)
+	unread.send(makeSubscribe(1, packets.SubOptions{Topic: "offers", QoS: 1}))
+	c.run(100 * time.Millisecond)
+	unread.closeSocket()
+
+	driver := c.dial(1)
+	driver.send(makeConnect("driver", withSession(600)))
+	isPresent := expect[*packets.Connack](driver).SessionPresent
+	knownbug.Expect(t, "K1b", isPresent, "Session Present = %t", isPresent)
 }
 
 func TestPipelinedPacketConfirmsNoSession(t *testing.T) {
