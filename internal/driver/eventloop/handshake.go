@@ -109,10 +109,10 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 		}
 	}
 	if !s.queue.isEmpty() && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
-		if s.pacer.isPaused(l.clock.Now, hasBacklog) && !l.canSkipPause() {
+		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
 			return s.pacer.pausedUntil
 		}
-		if s.queue.phones.hasWaited(l.clock.Now, maxOrderedWait) {
+		if s.queue.phones.isOverdue(l.clock.Now) {
 			l.clock.HandshakeBacklogAt = l.clock.Now
 		}
 		s.queue.pop(l.clock.Now).grantStep()

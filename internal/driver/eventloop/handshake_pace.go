@@ -1,10 +1,6 @@
 package eventloop
 
-import (
-	"time"
-
-	"github.com/hivelane/hivelane/internal/driver/stream"
-)
+import "time"
 
 const (
 	// While the loop has a backlog, a step is followed by a pause of stepPauseFactor times its duration, so
@@ -12,31 +8,17 @@ const (
 	stepPauseFactor = 3
 	// maxStepPause is the pause while the collector marks, and after a step that a preemption has prolonged.
 	maxStepPause = 4 * time.Millisecond
-	// Once a handshake has waited for minUrgentWait, its client's pause outweighs a delay of the connected clients of up
-	// to maxToleratedWait.
-	minUrgentWait    = 100 * time.Millisecond
-	maxToleratedWait = 5 * time.Millisecond
 )
 
 // handshakePacer keeps a reconnect storm from delaying the connected clients (journal/handshakes.md).
 //
 // A handshake's step takes as long as several turns of the write scheduler, so steps pause while the loop has
 // a backlog. They also make enough garbage for two collections per second, so they leave the idle time to a
-// collector that is marking. Urgent handshakes instead get all the time that the connected clients do not need.
+// collector that is marking.
 type handshakePacer struct {
 	marking *markingMonitor
 	// pausedUntil ends the pause after the latest step.
 	pausedUntil time.Duration
-}
-
-// canSkipPause reports whether the next step follows the latest one at once, whatever the loop's other work.
-func (l *Loop) canSkipPause() bool {
-	clock := &l.clock
-	isUrgent := l.handshakes.queue.phones.hasWaited(clock.Now, minUrgentWait)
-	clientWait := max(clock.ClientReads.Wait, clock.SparseWrites.Wait, clock.DeliveryWrites.Wait)
-	// Otherwise the backlog would only move to the first requests, where connected clients wait behind it.
-	hasOpeningBacklog := l.scheduler.HasWork(stream.Handshake) || l.offloads.queue.Len() > 0
-	return isUrgent && clientWait <= maxToleratedWait && !hasOpeningBacklog
 }
 
 // isPaused reports whether the next step must wait until pausedUntil.

@@ -65,13 +65,13 @@ func (c *handshakeClass) pop(now time.Duration) *handshake {
 	if c.ending.Len() > 0 {
 		return c.ending.Pop()
 	}
-	if c.hasWaited(now, maxOrderedWait) {
+	if c.isOverdue(now) {
 		return c.backlog.PopBack()
 	}
 	return c.backlog.Pop()
 }
 
-// hasWaited reports whether the oldest handshake has waited for over duration.
-func (c *handshakeClass) hasWaited(now, duration time.Duration) bool {
-	return c.backlog.Len() > 0 && !c.backlog.Get(0).finished && now-c.backlog.Get(0).queuedAt > duration
+// isOverdue reports whether the oldest handshake has waited for over maxOrderedWait.
+func (c *handshakeClass) isOverdue(now time.Duration) bool {
+	return c.backlog.Len() > 0 && !c.backlog.Get(0).finished && now-c.backlog.Get(0).queuedAt > maxOrderedWait
 }
