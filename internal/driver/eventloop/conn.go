@@ -43,9 +43,6 @@ type conn struct {
 	hungUp bool
 	// The connection is in each of the loop's queues at most once.
 	inReadQueue, inNotifyQueue bool
-	// inputAt is the time of the latest event that announced input while isInputPostponable.
-	inputAt            time.Duration
-	isInputPostponable bool
 
 	// listener is nil unless a handshake preceded the connection.
 	listener *Listener
@@ -58,6 +55,9 @@ type conn struct {
 	abandonedBytes int
 	// The socket's SO_LINGER is 0 while one of these is set.
 	resetsOnClose, resetsOnCrash bool
+	// inputMillis is the time of the latest event that announced input while isInputPostponable. It may wrap.
+	isInputPostponable bool
+	inputMillis        uint32
 }
 
 // startConnection gives a connection, whose descriptor the loop watches, to the machine.

@@ -23,7 +23,11 @@ type postponedRead struct {
 }
 
 // SetInputPostponable implements stream.InputPostponer.
-func (c *conn) SetInputPostponable(isPostponable bool) { c.isInputPostponable = isPostponable }
+func (c *conn) SetInputPostponable(isPostponable bool) {
+	if c.isInputPostponable = isPostponable; !isPostponable {
+		c.scheduleRead()
+	}
+}
 
 // postponeRead takes each event that announces input. A second one, or the client's close, is never postponed.
 func (c *conn) postponeRead() (isPostponed bool) {
@@ -31,8 +35,9 @@ func (c *conn) postponeRead() (isPostponed bool) {
 		return false
 	}
 	now := c.loop.clock.Now
-	isSparse := now-c.inputAt >= minReadInterval
-	c.inputAt = now
+	nowMillis := uint32(now.Milliseconds())
+	isSparse := time.Duration(nowMillis-c.inputMillis)*time.Millisecond >= minReadInterval
+	c.inputMillis = nowMillis
 	if !isSparse || c.hungUp || c.inReadQueue || !c.loop.scheduler.HasWork(stream.FanOut) {
 		return false
 	}
@@ -47,12 +52,13 @@ func (l *Loop) readPostponed() {
 		return
 	}
 	isFanningOut := l.scheduler.HasWork(stream.FanOut)
-	for sliceEnd := l.readTime() + postponedReadSlice; queue.Len() > 0 && l.readTime() < sliceEnd; {
-		if isFanningOut && l.clock.Now < queue.Get(0).deadline {
-			return
-		}
+	sliceEnd := l.readTime() + postponedReadSlice
+	for queue.Len() > 0 && (!isFanningOut || l.clock.Now >= queue.Get(0).deadline) {
 		if c := queue.Pop().conn; c.readable && !c.inReadQueue {
 			c.ReadOnce()
+		}
+		if l.readTime() >= sliceEnd {
+			return
 		}
 	}
 }

@@ -2,7 +2,8 @@ package stream
 
 // InputPostponer is a Conn whose reads can wait for the end of a fan-out.
 type InputPostponer interface {
-	// SetInputPostponable permits that, for a client whose input carries no messages.
+	// SetInputPostponable permits that, for a client whose input carries no messages. Its withdrawal also ends a
+	// postponement that has begun.
 	SetInputPostponable(isPostponable bool)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -91,6 +92,7 @@ func (c *connection) DelayClose() bool {
 	if c.client.phase != phaseConnected || !needsDisconnect {
 		return false
 	}
+	stream.SetInputPostponable(c.client.Conn, false)
 	c.decoder.startSkipping()
 	return true
 }
@@ -102,6 +104,7 @@ func (s *Server) closeReplacedConnection(token uint64) {
 		return
 	}
 	c.client.isTakenOver = true
+	stream.SetInputPostponable(c.client.Conn, false)
 	closeAfterTakeover := func() {
 		if !c.client.IsClosed() {
 			s.statistics.TakeoverCount++

@@ -143,7 +143,7 @@ func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
 		c.outbox.window.awaitRepetitions(false)
 	}
 	c.pins.start(min(c.outbox.window.sentUntilUnixMicro, cmp.Or(savedAtUnixMicro, c.client.server.clock.UnixMicro)))
-	stream.SetInputPostponable(c.client.Conn, true)
+	stream.SetInputPostponable(c.client.Conn, !c.client.hasPublished)
 	c.scheduleMaintenance()
 	c.will.scheduleRenewal()
 	c.client.ResumeProposals()

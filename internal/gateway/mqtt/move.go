@@ -3,6 +3,7 @@ package mqtt
 import (
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/health"
 )
 
@@ -28,6 +29,7 @@ const completionTimeout = time.Second
 
 // SendGoAway implements gateway.Protocol.
 func (c *connection) SendGoAway() {
+	stream.SetInputPostponable(c.client.Conn, false)
 	c.client.HandOverMembers(c.subscriptions.listMembers(), c.closeAfterExactlyOnceDeliveries)
 }
 
