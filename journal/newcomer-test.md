@@ -36,7 +36,8 @@ of 800 publishes to one topic, with `hivelane disconnect` called four times:
 | With a counter, and waiting for each PUBACK | 800 | 800, in order |
 
 The gateway acknowledged nothing falsely, and cannot store the older publishes without breaking their order. So the
-manual now gives the last row's rule, and the close names the counter instead of an unknown outcome.
+manual now gives the last row's rule, and the close names the counter instead of an unknown outcome. The gateway
+has since learned to [restore the order](mqtt-overtaking.md).
 
 | Step or message | Fault | Change |
 |---|---|---|

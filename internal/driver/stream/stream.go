@@ -74,8 +74,8 @@ func IsLocal(conn Conn) bool {
 // Handler receives the events of one Conn.
 type Handler interface {
 	// HandleData receives all unconsumed bytes and returns how many it consumed; the rest is offered
-	// again with the next bytes. data is valid only during the call. The handler enforces its frame
-	// size limit, which bounds the driver's buffer.
+	// again with the next bytes. data is valid only during the call, in which the handler may modify
+	// it. The handler enforces its frame size limit, which bounds the driver's buffer.
 	HandleData(data []byte) (consumedBytes int)
 	// HandleDrain answers NotifyWhenDrained.
 	HandleDrain()

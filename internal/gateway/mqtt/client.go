@@ -57,10 +57,14 @@ type client struct {
 	// countedCopyBytes is the part of the waiting deliveries that acquireCopy has charged.
 	countedCopyBytes int32
 	keepAliveSeconds uint16
+	// setupMillis is the age of the connection at its CONNECT, up to maxQueueTimeout.
+	setupMillis uint16
 	// closeReason replaces the reason code that sendFailure derives from a status.
 	closeReason packet.Reason
 	// usesNoLocal is set by the first subscription with that option, and hasPublished by the first PUBLISH.
 	usesNoLocal, hasPublished bool
+	// hasCleanStart is that flag of the CONNECT.
+	hasCleanStart bool
 	// isTakenOver is set once another connection claims the session.
 	isTakenOver bool
 	// hasDisconnectedNormally is set by a DISCONNECT without a failure code.

@@ -115,6 +115,8 @@ func (c *connection) handleConnect(body []byte) *packet.Error {
 	var request packet.Connect
 	err := request.Decode(body)
 	c.client.phase, c.client.version = phaseAuthenticating, request.Version
+	c.client.hasCleanStart = request.CleanStart
+	c.client.setupMillis = uint16(min(c.client.getAge(), maxQueueTimeout).Milliseconds())
 	c.client.maxPacketBytes = request.Properties.GetInteger(packet.MaximumPacketSize, math.MaxInt32)
 	if err != nil {
 		return err
@@ -135,6 +137,7 @@ func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
 	if cause != nil {
 		c.outbox.endSessionAfterBacklog(*cause)
 	}
+	c.inbox.startSorting()
 	c.outbox.window.repeatReleases()
 	c.subscriptions.startResumedSubscriptions()
 	c.requests.resumePendingEntries()

@@ -26,6 +26,13 @@ type packetHandler interface {
 	closeAfterOutcomes(cause *packet.Error)
 }
 
+// inputSorter may change the order of a decoder's packets.
+type inputSorter interface {
+	// sortInput precedes each packet. If that has to wait, reads continue.
+	sortInput(data []byte) (mustWait bool)
+	stopIfExpired()
+}
+
 // oversizedPublish is the start of a PUBLISH above the packet size limit, which is never buffered.
 type oversizedPublish struct {
 	request                packet.Publish
@@ -47,12 +54,15 @@ const (
 // decoder splits a connection's input into packets.
 //
 // Invariants:
-//   - Packets take effect in order. Only a PINGREQ is answered ahead of a packet that waits (throttle.go).
-//   - It copies nothing. Input that waits stays in the driver's buffer, which is charged to the client.
+//   - Packets take effect in order. Only a PINGREQ (throttle.go) and an overtaken publish (overtaking.go) pass a packet
+//     that waits.
+//   - It keeps no copy. Input that waits stays in the driver's buffer, which is charged to the client.
 type decoder struct {
 	client *client
 	// throttle is nil until a publish has waited for a rate limit or for memory.
 	throttle *throttle
+	// sorter is nil except at the start of a connection.
+	sorter inputSorter
 	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
 	pipelinedUntil time.Duration
 	// oversizedBytes is the rest of a refused PUBLISH that has yet to arrive.
@@ -80,9 +90,12 @@ func (d *decoder) decode(data []byte, handler packetHandler) (consumedBytes int)
 		consumedBytes = d.handleArrivedInput(data, handler)
 	}
 	d.hasUnhandledInput = consumedBytes < len(data) || d.oversizedBytes > 0
+	if d.sorter != nil && !d.hasUnhandledInput {
+		d.sorter.stopIfExpired()
+	}
 	if !d.client.CanRead() {
 		d.setState(inputWaiting)
-	} else if d.pipelinedUntil == stream.Never {
+	} else if d.pipelinedUntil == stream.Never && d.state != inputWaiting {
 		d.pipelinedUntil = d.client.server.clock.Now + pipelinedReadDelay
 	}
 	return consumedBytes
@@ -96,6 +109,10 @@ func (d *decoder) handlePackets(data []byte, handler packetHandler) (consumedByt
 	consumedBytes = d.discardOversizedBytes(data)
 	for d.client.CanRead() && consumedBytes < len(data) {
 		if d.client.move >= moveAwaitsDisconnect && d.isSearchingDisconnect(data[consumedBytes:]) {
+			d.setState(inputWaiting)
+			break
+		}
+		if d.sorter != nil && d.sorter.sortInput(data[consumedBytes:]) {
 			d.setState(inputWaiting)
 			break
 		}

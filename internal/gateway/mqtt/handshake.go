@@ -61,7 +61,6 @@ type handshake struct {
 
 	clientID     string
 	isIDAssigned bool
-	cleanStart   bool
 	// isExpiryCapped means that the CONNACK must state the session expiry.
 	isExpiryCapped bool
 	kept           continuation
@@ -86,7 +85,7 @@ type handshake struct {
 }
 
 func (h *handshake) authenticate(request *packet.Connect) *packet.Error {
-	h.clientID, h.cleanStart = string(request.ClientID), request.CleanStart
+	h.clientID = string(request.ClientID)
 	h.client.keepAliveSeconds = request.KeepAliveSeconds
 	if err := h.applyRequest(request); err != nil {
 		return err
@@ -113,13 +112,13 @@ func (h *handshake) applyRequest(request *packet.Connect) *packet.Error {
 	case len(h.clientID) > maxClientIDBytes:
 		return packet.NewError(packet.ReasonInvalidClientID, "client ID has %d bytes, above the limit of %d bytes",
 			len(h.clientID), maxClientIDBytes)
-	case h.clientID == "" && h.client.version < packet.Version5 && !h.cleanStart:
+	case h.clientID == "" && h.client.version < packet.Version5 && !h.client.hasCleanStart:
 		return packet.NewError(packet.ReasonInvalidClientID, "a persistent session needs a client ID")
 	case h.clientID == "":
 		h.clientID, h.isIDAssigned = fmt.Sprintf("hivelane-%016x", h.client.server.drawID()), true
 	}
 	expirySeconds := properties.GetInteger(packet.SessionExpiry, 0)
-	if h.client.version < packet.Version5 && !h.cleanStart {
+	if h.client.version < packet.Version5 && !h.client.hasCleanStart {
 		expirySeconds = math.MaxUint32
 	}
 	h.session.setExpiry(expirySeconds)

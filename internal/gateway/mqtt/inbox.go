@@ -45,7 +45,8 @@ const (
 // inbox stores and answers a client's publishes.
 //
 // Invariants:
-//   - The answers keep the order of their publishes, and each topic's publishes are stored in that order.
+//   - The answers keep the order in which the decoder passes the publishes, and each topic's publishes are stored
+//     in that order.
 //   - A refusal means that the message is never delivered, unless its reason says otherwise (earlier_copy.go).
 //   - No attempt is made while the session's record lacks a receipt that the next connection would need.
 type inbox struct {

@@ -114,7 +114,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	h.session.shiftProvisionalCursors(stored)
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
 	stored.isResumable = stored.isResumable && !isExpired
-	h.settleStoredWills(stored, h.cleanStart || isExpired, func() { h.claimSession(current, stored) })
+	h.settleStoredWills(stored, h.client.hasCleanStart || isExpired, func() { h.claimSession(current, stored) })
 }
 
 // readSession continues with prepareTakeover. Only a cluster with an extended record can read its age.
@@ -145,7 +145,7 @@ func (h *handshake) readSession(readsAge bool) {
 // cursors, the session's confirmation, or that it has received a DISCONNECT and must not have its will published.
 func (h *handshake) needsRelease(stored *sessionRecord) bool {
 	return stored.owner != 0 &&
-		(stored.willToken != 0 || (!h.cleanStart && (stored.isResumable || h.session.isPersistent())))
+		(stored.willToken != 0 || (!h.client.hasCleanStart && (stored.isResumable || h.session.isPersistent())))
 }
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.
@@ -187,7 +187,7 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 		hasEnded = stored.needsSubscribe || isInherited || stored.hasSubscriptions()
 	}
 	h.kept, h.lossCause, s.continuity, s.confirmation = continueNothing, nil, sessionIntact, confirmation{}
-	if stored != nil && !h.cleanStart && s.producer == stored.producer {
+	if stored != nil && !h.client.hasCleanStart && s.producer == stored.producer {
 		h.kept, h.lossCause = h.checkResumedSession(stored, isInherited)
 	}
 	if h.lossCause != nil {
@@ -197,7 +197,7 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 		s.confirmation.entries, h.savedAtUnixMicro = stored.pendingEntries, stored.writtenAtUnixMicro
 	}
 	switch {
-	case h.cleanStart:
+	case h.client.hasCleanStart:
 	case !s.isPersistent() && hasEnded:
 		s.confirmation.state = confirmationLeftToSuccessor
 	case !s.isPersistent() || h.kept == continueSession:
