@@ -61,6 +61,8 @@ type leader struct {
 	controller *control.Controller
 	sessions   map[wire.NodeID]*leaderSession
 	history    *control.History
+	// waitingRegistrations wait for commitMutex.
+	waitingRegistrations []control.Registration
 	// hasEarlierHistory is set once history includes that of the previous leader.
 	hasEarlierHistory bool
 	// projectedMemoryBytes is indexed by name.

@@ -5,12 +5,20 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Each broker answers new updates with a report. So in a large cluster, the updates of a series share their messages,
+// and the leader gets about as many reports per second as in a small one. maxUpdateDelay is far below pollTimeout.
+const (
+	updateDelayPerBroker = 500 * time.Microsecond
+	maxUpdateDelay       = pollTimeout / 4
 )
 
 // leaderSession is the leader's end of a session. It has no queue: its writer sends whatever is new.
@@ -118,8 +126,18 @@ func (l *leader) registerBroker(registration control.Registration) error {
 	if err != nil {
 		return fmt.Errorf("the catalog leader cannot reach broker %q at its --advertise address %s (%s): %w", info.Name, info.Address, err.Error(), control.ErrRetry)
 	}
+	l.mutex.Lock()
+	l.waitingRegistrations = append(l.waitingRegistrations, registration)
+	l.mutex.Unlock()
 	_, err = l.commit(func(now time.Duration, state *control.State) (*control.Change, error) {
-		return l.controller.Register(now, state, registration)
+		change, err := l.controller.Register(now, state, registration)
+		if change != nil {
+			l.controller.AddNewBrokers(now, state, change, l.waitingRegistrations)
+		}
+		l.waitingRegistrations = slices.DeleteFunc(l.waitingRegistrations, func(other control.Registration) bool {
+			return other.Info.ID == info.ID
+		})
+		return change, err
 	})
 	return err
 }
@@ -198,6 +216,9 @@ func (l *leader) sendUpdates(ctx context.Context, current *leaderSession, stream
 		}
 		if stream.send(&message) != nil {
 			return
+		}
+		if len(message.Updates) > 0 {
+			wakeup.Wait(ctx, min(time.Duration(len(l.node.fsm.getState().Brokers))*updateDelayPerBroker, maxUpdateDelay), nil)
 		}
 	}
 }

@@ -266,11 +266,15 @@ func decodeGob(encoded []byte, value any) error {
 
 // applyUpdate returns the state after an encoded update. state is nil before the first one.
 func applyUpdate(state *control.State, encoded []byte) (*control.State, error) {
-	// Decoding takes about 0.5 ms, so the broker's event loop gets the processor before and after it.
+	return new(updateDecoder).applyUpdate(state, encoded)
+}
+
+func (d *updateDecoder) applyUpdate(state *control.State, encoded []byte) (*control.State, error) {
+	// Decoding can take 0.5 ms, so the broker's event loop gets the processor before and after it.
 	runtime.Gosched()
 	defer runtime.Gosched()
 	var decoded update
-	switch err := decodeGob(encoded, &decoded); {
+	switch err := d.decode(encoded, &decoded); {
 	case err != nil:
 		return nil, fmt.Errorf("decode a catalog update: %w", err)
 	case decoded.State != nil:

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"reflect"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // diffReports returns the message that turns previous into current. Both are sorted by shard.
@@ -32,6 +34,26 @@ func diffReports(previous, current assignment.Report) nodeMessage {
 		message.RemovedShards = append(message.RemovedShards, replica.Shard)
 	}
 	return message
+}
+
+// hasChangedShardOf reports whether a shard that has or had a member on node differs between two states.
+// Either may be nil.
+func hasChangedShardOf(node wire.NodeID, previous, next *control.State) bool {
+	if previous == nil || next == nil {
+		return true
+	}
+	isOnNode := func(member wire.Member) bool { return member.Node == node }
+	for id := range next.Shards {
+		shard, earlier := &next.Shards[id], &assignment.Shard{}
+		if id < len(previous.Shards) {
+			earlier = &previous.Shards[id]
+		}
+		hasMember := slices.ContainsFunc(shard.Members, isOnNode) || slices.ContainsFunc(earlier.Members, isOnNode)
+		if (hasMember || slices.Contains(shard.Survivors, node)) && !reflect.DeepEqual(shard, earlier) {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *nodeMessage) hasReplicaChanges() bool {

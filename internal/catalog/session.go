@@ -28,8 +28,9 @@ const (
 	// registrationTimeout covers the queue of registrations in the cold start of a large cluster.
 	registrationTimeout = 10 * time.Second
 
-	// A broker reports at once after a new table, then at intervals that double from minReportInterval:
-	// up to busyReportInterval while its replicas keep changing, and up to control.ReportInterval otherwise.
+	// A broker reports at once after a new table. If that has changed one of its shards, the next intervals double from
+	// minReportInterval: up to busyReportInterval while its replicas keep changing, and otherwise up to
+	// control.ReportInterval.
 	minReportInterval  = 25 * time.Millisecond
 	busyReportInterval = 100 * time.Millisecond
 )
@@ -218,6 +219,7 @@ func (a *Agent) dialSession(current *session, message request) (conn net.Conn, t
 
 // receiveUpdates applies the leader's updates to state, which the session started from.
 func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *control.State) error {
+	var decoder updateDecoder
 	for {
 		var message leaderMessage
 		err := stream.receive(&message)
@@ -241,7 +243,7 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 			a.historySignal.Notify()
 		}
 		for _, encoded := range message.Updates {
-			if state, err = applyUpdate(state, encoded); err != nil {
+			if state, err = decoder.applyUpdate(state, encoded); err != nil {
 				return err
 			}
 		}
@@ -259,11 +261,13 @@ func (a *Agent) receiveUpdates(current *session, stream *messageStream, state *c
 // sendReports sends heartbeats. A broker's are built on its event loop, so they stop if the loop does.
 func (a *Agent) sendReports(current *session, stream *messageStream, history *control.History) error {
 	var previous assignment.Report
+	// reportedState is at most as new as previous.
+	var reportedState *control.State
 	for interval := minReportInterval; ; {
 		if !a.isRegistrationCurrent(current) {
 			return errors.New("the broker has saved its start, and registers again")
 		}
-		pollNumber := current.pollNumber.Load()
+		pollNumber, state := current.pollNumber.Load(), a.getState()
 		report, err := a.syncBroker(current.ctx)
 		if err != nil {
 			return fmt.Errorf("build the broker's report: %w", err)
@@ -286,14 +290,14 @@ func (a *Agent) sendReports(current *session, stream *messageStream, history *co
 		switch {
 		case !a.isBroker:
 			interval = gatewayHeartbeatInterval
-		case report.TableVersion != previous.TableVersion:
+		case report.TableVersion != previous.TableVersion && hasChangedShardOf(a.config.Self.ID, reportedState, a.getState()):
 			interval = minReportInterval
 		case message.hasReplicaChanges():
 			interval = min(2*interval, busyReportInterval)
 		default:
 			interval = min(2*interval, control.ReportInterval)
 		}
-		previous = report
+		previous, reportedState = report, state
 		if !wakeup.Wait(current.ctx, interval, a.reportSignal) {
 			return nil
 		}

@@ -102,6 +102,22 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	return change, nil
 }
 
+// AddNewBrokers extends change, a result of Register, by those of registrations whose names and addresses neither it
+// nor state has. One commit then admits many brokers of a starting cluster. Register finds them on record afterwards.
+func (c *Controller) AddNewBrokers(now time.Duration, state *State, change *Change, registrations []Registration) {
+	for _, registration := range registrations {
+		info := &registration.Info
+		conflicts := func(broker Broker) bool { return broker.Info.Name == info.Name || broker.Info.Address == info.Address }
+		hasPredecessor := slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == info.Name })
+		if hasPredecessor || slices.ContainsFunc(change.Brokers, conflicts) || slices.ContainsFunc(state.Brokers, conflicts) {
+			continue
+		}
+		if own, err := c.Register(now, state, registration); err == nil {
+			change.Brokers = append(change.Brokers, own.Brokers...)
+		}
+	}
+}
+
 // isHostDraining reports whether info's host has brokers on record and all of them drain. A host's nodes share their
 // admin port, and its IP address can change at a restart.
 func (s *State) isHostDraining(info wire.NodeInfo) (isDraining bool) {
