@@ -18,7 +18,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | Partial fix only; one transaction for term and vote was never built |
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | Partial fixes only; the trial for the rest changed the simulator, not Hivelane |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | Not traced |
-| [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | Partial fix only; a check of the frames' age at the child was never tried |
 | [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | Impossible for MQTT 3.1.1; MQTT 5's Server Keep Alive was never tried |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | No fix was built; the trial changed only the test's client |
 

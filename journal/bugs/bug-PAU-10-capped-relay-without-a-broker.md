@@ -1,8 +1,8 @@
 # PAU-10: subscribers below a capped relay without a broker pause for over 2 s
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestPauseBelowACappedRelayThatIsOnlyAGateway` in `internal/testing/sim`
-- **Known issue:** If a relay on a machine without brokers is capped to a fifth of its load, the subscribers below it pause for up to 4.1 s in the simulator. Only a topic that more than 16 egress nodes read has relays.
+- **Change:** Subscribers leave a capped relay within 2 s, also if its machine has no broker.
 
 Found with four hosts of real processes, `--relay-fan-out 1` and one host's input capped to 2 Mbit/s. Topics paused for 2.6 to 3.0 s in 8 of 8 caps,
 and as long at d4d5e483, against 0.7 s without relays. A child left its parent only when their session ended, and a capped link still carries frames.
@@ -17,5 +17,7 @@ The longest simulated pauses of 20 seeds, with 4.8 Mbit/s through a cap of 1 Mbi
 | Only a gateway | Output | 7.3 s | 4.1 s |
 | Only a gateway | Input | 5.1 s | 2.5 s |
 
-Only hosts with brokers are quarantined. Any other relay must first find itself an outlier, and with a capped output its closures wait behind its backlog.
-A child could judge the age of its parent's frames instead. That was not tried: on a congested network, it must not send every child to the broker.
+Only hosts with brokers are quarantined. Any other relay had to find itself an outlier first, and with a capped output its closures waited behind its backlog.
+
+**Fix.** A child also leaves a relay whose round trip has exceeded the limit for a slow host for 600 ms (`link.assessRelay`). That limit follows the child's round trips to the brokers, so a congested network does not send every child to the broker.
+No pause exceeded 2 s in 200 seeds for each direction. This part did not run on real processes.

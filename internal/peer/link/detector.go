@@ -92,6 +92,8 @@ type liveness struct {
 	isAnnouncementDue bool
 	// isOverdue is set by updateOverdue, and hasMissedHeartbeat by updateSilence.
 	isOverdue, hasMissedHeartbeat bool
+	// slowRelayTime is the evidence of assessRelay.
+	slowRelayTime time.Duration
 }
 
 // updateSilence runs once per tick.
@@ -176,8 +178,9 @@ func (m *Manager) selectRoleTiming(peer *Peer) *timing {
 // isSilent reports whether the session's silence is longer than its own jitter explains.
 func (p *Peer) isSilent() bool {
 	budget := p.manager.selectTiming(p)
-	if !p.hasReport() {
-		// The peer sends nothing until this node's handshake has arrived, so a delayed link could never keep a session.
+	// The peer sends nothing until this node's handshake has arrived, so a delayed link could never keep a session.
+	// The end of a ring moves a trunk to every host. An idle node needs that only before its idle sessions time out.
+	if !p.hasReport() || p.isLocal && p.manager.IsIdle() {
 		return p.liveness.currentSilence >= budget.maxTimeout
 	}
 	limit := min(budget.quietTimeout+marginGain*p.manager.GetRoundTripMargin(), budget.maxTimeout)
@@ -222,6 +225,7 @@ func (m *Manager) checkEstablishedSession(peer *Peer) {
 	}
 	if !peer.IsClosed() {
 		m.updateOverdue(peer)
+		m.assessRelay(peer)
 	}
 	if peer.IsIdle() && m.config.Self.Roles.Has(wire.RoleBroker) {
 		peer.skipTicks()

@@ -25,9 +25,10 @@ func (p *Peer) IsSuspected() bool {
 	return p.isDown || p.liveness.host != nil && p.clock.Now < p.liveness.host.suspectedUntil
 }
 
-// IsQuarantined reports whether the peer is a broker that no delivery should wait for, if another can serve it.
+// IsQuarantined reports whether the peer is a broker or a relay that no delivery should wait for, if another can
+// serve it.
 func (p *Peer) IsQuarantined() bool {
-	return p.isDown || p.liveness.host != nil && p.liveness.host.isQuarantined
+	return p.isDown || p.isSlowRelay() || p.liveness.host != nil && p.liveness.host.isQuarantined
 }
 
 // IsRecovering reports whether the latest quarantine of the peer's host has time left. That holds even after

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"iter"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -39,6 +40,24 @@ func (m *Manager) ChooseRelay(requester Session, children iter.Seq[Session], fan
 	}
 	return best
 }
+
+// assessRelay runs once per tick. Only hosts with brokers are compared with each other, so a child holds any other
+// relay to their limit, which rises if the child itself or the whole network is slow.
+func (m *Manager) assessRelay(peer *Peer) {
+	state := &peer.liveness
+	if m.clock.Now >= peer.rate.watchedUntil || state.host != nil || peer.isLocal {
+		state.slowRelayTime = 0
+		return
+	}
+	wasSlow, isSlow := peer.isSlowRelay(), peer.EstimateRoundTrip()-state.delay.minRoundTrip > m.hostTable.slowRoundTrip
+	state.slowRelayTime = accumulateEvidence(state.slowRelayTime, isSlow, m.tick.interval, failover.RelayLinkTimeout)
+	if peer.isSlowRelay() && !wasSlow {
+		m.hostTable.notifyObservers()
+	}
+}
+
+// isSlowRelay needs a delay for as long as a silence would need to end the session.
+func (p *Peer) isSlowRelay() bool { return p.liveness.slowRelayTime == failover.RelayLinkTimeout }
 
 // scoreRelay is a rendezvous hash, so that another child changes the choice for few hosts.
 func scoreRelay(requester *wire.NodeInfo, relay wire.NodeID) uint64 {

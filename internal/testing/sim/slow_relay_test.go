@@ -58,13 +58,11 @@ func TestPauseBelowACappedRelayThatIsABroker(t *testing.T) {
 	}
 }
 
-// No host is quarantined here, so the children wait until the relay finds itself an outlier and closes their feeds.
+// No host is quarantined here, so each child judges its own link to the relay.
 func TestPauseBelowACappedRelayThatIsOnlyAGateway(t *testing.T) {
-	t.Parallel()
-	var longest time.Duration
 	for _, isInput := range []bool{false, true} {
-		scenario := func(s *Simulation) { s.capRelay(isInput) }
-		longest = max(longest, measureLongestPause(t, configureRelay(0, 5*time.Second), scenario))
+		t.Run(fmt.Sprint("input=", isInput), func(t *testing.T) {
+			testScenario(t, configureRelay(0, failover.MaxPause), func(s *Simulation) { s.capRelay(isInput) })
+		})
 	}
-	expectKnownPause(t, "PAU-10", longest)
 }
