@@ -173,6 +173,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
 	links.Handle(wire.TypeInheritanceReply, b.handleInheritanceReply)
 	b.registerFilterHandlers()
+	links.SetWatchedBrokers(map[wire.NodeID]bool{}) // A broker has no group before its first table.
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
 	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
@@ -229,7 +230,7 @@ func (b *Broker) Poll() time.Duration {
 	deadline := min(sweepDeadline, b.continueLoading(), b.continueSaving())
 	deadline = min(deadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
-		return deadline
+		return min(deadline, b.announceWaitingRoutes())
 	}
 	for index := 0; index < len(b.changedShards); index++ { //nolint:intrange // The list can grow during the loop.
 		b.changedShards[index].reconcile()

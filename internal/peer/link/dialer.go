@@ -154,10 +154,15 @@ func (m *Manager) endDial(target *dialTarget, wasEstablished bool) {
 		target.failureCount, target.lastSessionEndAt = target.shortSessionCount, m.clock.Now
 		target.shortSessionCount++
 	}
-	target.nextDialAt = m.clock.Now + timer.ComputeBackoff(minDialBackoff, maxDialBackoff, target.failureCount, m.config.Random.Uint64())
-	if target.hasIdleBackoff = target.failureCount > 0 && m.isLinkUnneeded(target); target.hasIdleBackoff {
-		target.nextDialAt = m.clock.Now + timer.AddJitter(maxIdleDialBackoff, m.config.Random.Uint64())
+	backoff := timer.ComputeBackoff(minDialBackoff, maxDialBackoff, target.failureCount, m.config.Random.Uint64())
+	switch target.hasIdleBackoff = target.failureCount > 0 && m.isLinkUnneeded(target); {
+	case target.hasIdleBackoff:
+		backoff = timer.AddJitter(maxIdleDialBackoff, m.config.Random.Uint64())
+	case target.failureCount > 0 && !wasEstablished && m.isClusterLarge():
+		// The early dials of all nodes to a dead broker would compete with its failover.
+		backoff = timer.AddJitter(maxDialBackoff, m.config.Random.Uint64())
 	}
+	target.nextDialAt = m.clock.Now + backoff
 	target.failureCount++
 }
 

@@ -9,6 +9,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// idleCheckInterval spaces the checks of a node without clients, whose lists only tell the catalog who hears a broker.
+const idleCheckInterval = 5 * failover.LinkCheckInterval
+
 // proxyTable finds followers that forward proposals to the leaders to which this node has no link or a slow one.
 type proxyTable struct {
 	// offers has, by shard, the followers of the route's leader while that leader is unlinked or slow.
@@ -18,7 +21,8 @@ type proxyTable struct {
 	// slow is the list of slow brokers that the brokers are told.
 	slow                []wire.NodeID
 	isAnnouncementStale bool
-	nextCheckAt         time.Duration
+	// An idle node waits for both times.
+	nextCheckAt, nextIdleCheckAt time.Duration
 	announcer
 }
 
@@ -26,21 +30,25 @@ type proxyTable struct {
 func (t *Table) Poll(now time.Duration) {
 	t.updateLanes()
 	p := &t.proxies
-	if now < p.nextCheckAt {
+	if now < p.nextCheckAt || now < p.nextIdleCheckAt && t.links.IsIdle() {
 		return
 	}
-	p.nextCheckAt = now + failover.LinkCheckInterval
+	p.nextCheckAt, p.nextIdleCheckAt = now+failover.LinkCheckInterval, now+idleCheckInterval
 	t.announceUnlinkedBrokers()
 	t.announceSlowBrokers()
 	t.sendAnnouncements()
 }
 
 // announceUnlinkedBrokers lists a broker that two searches in a row find unlinked, which is after the elections
-// that follow its crash.
+// that follow its crash. An idle node waits for two equal searches, so that it announces nothing while it starts.
 func (t *Table) announceUnlinkedBrokers() {
 	p, unlinked := &t.proxies, t.links.ListUnlinkedBrokers()
 	confirmed := unlinked
 	if !slices.Equal(unlinked, p.unlinked) {
+		if t.links.IsIdle() {
+			p.unlinked = unlinked
+			return
+		}
 		previous := slices.Sorted(slices.Values(p.unlinked))
 		confirmed = slices.DeleteFunc(slices.Clone(unlinked), func(id wire.NodeID) bool {
 			_, wasUnlinked := slices.BinarySearch(previous, id)

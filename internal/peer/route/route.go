@@ -59,6 +59,8 @@ type Table struct {
 	timeoutCount uint64
 	hasTimedOut  bool
 	reach        machineReach
+	// quarantined has the brokers whose sessions were quarantined at the last change of that, or at their start since.
+	quarantined []wire.NodeID
 }
 
 // New returns a Table that learns its routes from links.
@@ -116,10 +118,23 @@ func (t *Table) isQuarantined(id wire.NodeID) bool {
 	return peer != nil && peer.IsQuarantined()
 }
 
-// handleQuarantineChange makes the observers choose their brokers again.
+// handleQuarantineChange makes the observers choose their brokers again, in the shards with a present or past
+// member of the quarantine.
 func (t *Table) handleQuarantineChange() {
+	affected := t.quarantined
+	t.quarantined = nil
+	for peer := range t.links.ListPeers() {
+		if peer.IsQuarantined() {
+			t.quarantined = append(t.quarantined, peer.Info.ID)
+		}
+	}
+	affected = append(affected, t.quarantined...)
+	isAffected := func(id wire.NodeID) bool { return slices.Contains(affected, id) }
 	for shard := range t.routes {
-		t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: slices.ContainsFunc(t.routes[shard].Replicas, t.isQuarantined)})
+		if route := &t.routes[shard]; isAffected(route.Leader) || slices.ContainsFunc(route.Replicas, isAffected) {
+			isInterruption := slices.ContainsFunc(route.Replicas, t.isQuarantined)
+			t.publishChange(Change{Shard: wire.ShardID(shard), IsInterruption: isInterruption})
+		}
 	}
 }
 
@@ -210,6 +225,9 @@ func describeChange(next, previous *wire.Route) Change {
 
 // HandlePeerUp implements link.Observer.
 func (t *Table) HandlePeerUp(peer link.Session) {
+	if id := peer.GetInfo().ID; peer.IsQuarantined() && !slices.Contains(t.quarantined, id) {
+		t.quarantined = append(t.quarantined, id)
+	}
 	t.proxies.handlePeerUp(peer)
 	t.refreshShardsOf(peer)
 }
