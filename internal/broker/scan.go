@@ -221,19 +221,26 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 		stepBytes = minScanStepBytes
 	}
 	result := m.state.Scan(offset, stepBytes, acceptLoss, m.addMessage)
+	stepOffset, stepFrameIndex := result.Offset, 0
+	// Only the finder can pass a missing range without a gap.
+	hasMissingRange := m.state.CountMissingBytes() > 0 || m.state.HasLostMessages()
 	for costBytes := stepBytes; result.Status == topic.ReadServed && !m.isComplete; {
-		if finder != nil {
+		// While matches fill most of each step, reading on is faster than asking each topic for its next message.
+		isDense := !hasMissingRange && 2*uint64(len(m.frames)-stepFrameIndex) > result.EndOffset-stepOffset
+		stepBytes = min(2*stepBytes, maxScanStepBytes)
+		if finder != nil && !isDense {
 			matchOffset := finder.SkipToMatch(result.EndOffset, m.check.IsComplete())
-			stepBytes = min(2*stepBytes, maxScanStepBytes)
 			if matchOffset-result.EndOffset >= worthwhileSkipBytes {
 				stepBytes = minScanStepBytes
 			}
 			result.EndOffset = matchOffset
+			costBytes += max(worthwhileSkipBytes-stepBytes, 0)
 		}
-		costBytes += max(stepBytes, worthwhileSkipBytes)
+		costBytes += stepBytes
 		if costBytes > maxScanBytes || len(m.frames) >= maxScanResultBytes || result.EndOffset >= endOffset {
 			break
 		}
+		stepOffset, stepFrameIndex = result.EndOffset, len(m.frames)
 		next := m.state.Scan(result.EndOffset, stepBytes, false, m.addMessage)
 		if next.EndOffset == result.EndOffset {
 			break

@@ -140,3 +140,19 @@ func TestScanOfANarrowFilterSkipsOtherTraffic(t *testing.T) {
 			messageCount, result.Range.EndOffset, state.GetEndOffset())
 	}
 }
+
+// BenchmarkDenseScan reads a shard with few enough topics for a topic.MatchFinder, all of which match.
+func BenchmarkDenseScan(b *testing.B) {
+	const messageCount = 30_000
+	state := newPurgedShard()
+	for index := range messageCount {
+		state.publish(fmt.Sprint("trip/", index%30), 500)
+	}
+	broker, request := new(Broker), &scanRequest{Scan: wire.Scan{Filter: []byte("trip/#")}}
+	for b.Loop() {
+		for cursor := (wire.ShardCursor{Generation: 1}); cursor.Offset < state.GetEndOffset(); {
+			cursor.Offset = broker.scanState(state.Shard, cursor, request).Range.EndOffset
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*messageCount), "ns/message")
+}
