@@ -19,16 +19,22 @@ type GetRetainedCommand struct {
 	Owner []byte
 	// PinLifetime adds a PinCommand for Topic unless it is 0.
 	PinLifetime time.Duration
+	// OmitsMessage asks for the head alone. A shard ignores it before Version6.
+	OmitsMessage bool
 }
 
 // Append implements Command.
 func (c GetRetainedCommand) Append(buffer []byte) []byte {
-	return PinCommand{Filter: c.Topic, Owner: c.Owner, Lifetime: c.PinLifetime}.appendAs(buffer, RecordGetRetained)
+	encoded := PinCommand{Filter: c.Topic, Owner: c.Owner, Lifetime: c.PinLifetime}.convertToRecord(RecordGetRetained)
+	if c.OmitsMessage {
+		encoded.Request = 1
+	}
+	return encoded.Append(buffer)
 }
 
 // ConvertToGetRetained returns the command of a RecordGetRetained.
 func (c *RecordCommand) ConvertToGetRetained() GetRetainedCommand {
-	return GetRetainedCommand{Topic: c.Key, Owner: c.Owner, PinLifetime: c.getDuration()}
+	return GetRetainedCommand{Topic: c.Key, Owner: c.Owner, PinLifetime: c.getDuration(), OmitsMessage: c.Request != 0}
 }
 
 // PinCommand makes the gaps of a topic or a filter exact for Lifetime: a cursor from before the retention window then
@@ -41,12 +47,12 @@ type PinCommand struct {
 }
 
 // Append implements Command.
-func (c PinCommand) Append(buffer []byte) []byte { return c.appendAs(buffer, RecordPin) }
+func (c PinCommand) Append(buffer []byte) []byte { return c.convertToRecord(RecordPin).Append(buffer) }
 
-func (c PinCommand) appendAs(buffer []byte, operation RecordOperation) []byte {
-	encoded := RecordCommand{Operation: operation, Key: c.Filter, Owner: c.Owner}
+func (c PinCommand) convertToRecord(operation RecordOperation) *RecordCommand {
+	encoded := &RecordCommand{Operation: operation, Key: c.Filter, Owner: c.Owner}
 	encoded.setDuration(c.Lifetime)
-	return encoded.Append(buffer)
+	return encoded
 }
 
 // ConvertToPin returns the command of a RecordPin, or the one that a RecordGetRetained adds.

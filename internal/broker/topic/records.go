@@ -158,6 +158,9 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 			// A subscription without its pin only has less exact gaps.
 			s.applyPin(command.ConvertToPin())
 		}
+		if read.OmitsMessage && s.version >= wire.Version6 {
+			return status, head, nil
+		}
 		readStatus, _, value := s.retained.encodeResult(head, s.retained.listOne(read.Topic))
 		if readStatus != wire.StatusAcknowledged {
 			status = readStatus

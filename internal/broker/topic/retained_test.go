@@ -159,3 +159,14 @@ func TestRetainedPagesSkipTheSubtreesThatTheFilterExcludes(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadLookupOmitsTheRetainedMessage(t *testing.T) {
+	for version, expectsValue := range map[int]bool{wire.MinPeerProtocolVersion: true, wire.Version6: false} {
+		f := newFixtureOfVersion(t, topic.Config{}, version)
+		f.retain("zones", "")
+		status, head, value := f.Apply(f.now, wire.GetRetainedCommand{Topic: []byte("zones"), OmitsMessage: true}.Append(nil))
+		checkEqual(t, "status", status, wire.StatusAcknowledged)
+		checkEqual(t, "head sequence", head.Sequence, 1)
+		checkEqual(t, fmt.Sprint("value at version ", version), len(value) > 0, expectsValue)
+	}
+}
