@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -222,7 +223,7 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	f.config.Logger, f.config.Version = f.newLogger(logs).With("node", f.config.Name), getVersion()
 	if f.config.Roles.Has(wire.RoleBroker) {
 		host.ExtendHeapHeadroom()
-		f.config.Broker.LimitHeap = host.LimitBrokerHeap
+		f.config.Broker.LimitHeap, f.config.Broker.ReadRealTime = host.LimitBrokerHeap, time.Now
 	}
 	f.startMemoryHolder()
 	host.RequestHugePageHeap()

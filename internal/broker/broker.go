@@ -39,6 +39,8 @@ type Config struct {
 	IgnoresAbsentBrokers bool
 	// LimitHeap, if set, receives the part of MemoryLimitBytes that is left for the Go heap whenever that changes.
 	LimitHeap func(limitBytes int64)
+	// ReadRealTime, if set, times the page faults of stored messages, which may then use huge pages.
+	ReadRealTime func() time.Time
 }
 
 // Dependencies are what a broker uses of its node.
@@ -148,6 +150,9 @@ func New(dependencies Dependencies, config Config) *Broker {
 	}
 	if !config.OnHeap {
 		b.pool.SetOffload(dependencies.Network.Offload)
+		if config.ReadRealTime != nil {
+			b.pool.UseHugePages(config.ReadRealTime)
+		}
 	}
 	for _, frameType := range replica.FrameTypes {
 		links.Handle(frameType, func(peer link.Session, body []byte) error {

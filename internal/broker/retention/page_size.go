@@ -2,8 +2,8 @@ package retention
 
 import "time"
 
-// Faulting in small pages takes a tenth of a busy broker's time while its retention window grows. A huge page costs
-// a fifth as much per byte, in about 0.1 ms. But if a hypervisor must first back it, or the kernel must first
+// Faulting in small pages takes 4% of a busy node's time while its retention window grows. A huge page costs a
+// sixth as much per byte, in about 0.2 ms. But if a hypervisor must first back it, or the kernel must first
 // assemble it, the fault stalls the event loop for 5 to 10 ms. So messages are stored on huge pages for as long as
 // those faults are short (journal/page-faults.md).
 const (
@@ -17,10 +17,15 @@ const (
 
 // pageSizeSelector creates the slabs for messages.
 type pageSizeSelector struct {
-	// populate makes memory resident, and returns how long that took.
-	populate func(memory []byte) time.Duration
+	readTime func() time.Time
 	// remainingSmallCount more slabs have small pages.
 	remainingSmallCount int
+}
+
+// UseHugePages lets a pool that is off the heap store messages on huge pages. It times their faults with readTime.
+func (p *Pool) UseHugePages(readTime func() time.Time) {
+	selector := pageSizeSelector{readTime: readTime}
+	p.streams.createSlab = func() slab { return selector.mapSlab(p.streams.mapped.Count()) }
 }
 
 // mapSlab returns a slab for an arena that has slabCount.
@@ -30,17 +35,13 @@ func (s *pageSizeSelector) mapSlab(slabCount int) slab {
 		return mapSmallSlab()
 	}
 	mapped := mapHugeSlab()
-	if s.populate(mapped.memory[:ChunkBytes]) > maxHugeFaultDuration {
+	startedAt := s.readTime()
+	populatePages(mapped.memory[:ChunkBytes])
+	if s.readTime().Sub(startedAt) > maxHugeFaultDuration {
 		s.remainingSmallCount = smallSlabRunCount
 	}
 	// The page stays huge, but the kernel does not assemble it again after chunks have been discarded.
 	requestHugePages(mapped.mapping, false)
 	mapped.populatedCount = 0 // The kernel may have had no huge page.
 	return mapped
-}
-
-func timePopulation(memory []byte) time.Duration {
-	startedAt := time.Now()
-	populatePages(memory)
-	return time.Since(startedAt)
 }

@@ -18,13 +18,17 @@ func TestSlowHugePageFaultSelectsSmallPages(t *testing.T) {
 		{"short faults", minHugeSlabCount, maxHugeFaultDuration, mappedCount},
 		{"slow faults", minHugeSlabCount, maxHugeFaultDuration + 1, 2},
 	} {
-		hugeCount := 0
-		selector := pageSizeSelector{populate: func([]byte) time.Duration {
-			hugeCount++
-			return test.faultDuration
+		now, hugeCount := time.Time{}, 0
+		selector := pageSizeSelector{readTime: func() time.Time {
+			now = now.Add(test.faultDuration)
+			return now
 		}}
 		for range mappedCount {
-			unmapSlab(selector.mapSlab(test.slabCount).mapping)
+			mapped := selector.mapSlab(test.slabCount)
+			if len(mapped.mapping) > hugePageBytes { // Only a huge slab needs room for its alignment.
+				hugeCount++
+			}
+			unmapSlab(mapped.mapping)
 		}
 		if hugeCount != test.expectedHugeCount {
 			t.Errorf("%s: %d slabs have a huge page, expected %d", test.name, hugeCount, test.expectedHugeCount)

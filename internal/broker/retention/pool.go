@@ -13,8 +13,8 @@ type ChunkID uint32
 
 // Pool allocates the chunks of all shards of one broker.
 type Pool struct {
-	// tables are read at random, so they are kept together, on huge pages. streams grow by up to 100 MB/s, so a
-	// pageSizeSelector chooses their pages.
+	// tables are read at random, so they are kept together, on huge pages. streams grow by up to 100 MB/s, and are
+	// on small pages unless a pageSizeSelector finds that huge ones cause no stall.
 	tables, streams arena
 	// packedBytes is the size of the packed chunks, which are on the heap.
 	packedBytes int64
@@ -32,9 +32,7 @@ func NewPool(offHeap bool) *Pool {
 		return arena{createSlab: createSlab, release: unmapSlab, slabShift: bits.TrailingZeros(slabBytes / ChunkBytes)}
 	}
 	if offHeap {
-		p, selector := &Pool{tables: newArena(hugePageBytes, mapHugeSlab)}, pageSizeSelector{populate: timePopulation}
-		p.streams = newArena(hugePageBytes, func() slab { return selector.mapSlab(p.streams.mapped.Count()) })
-		return p
+		return &Pool{tables: newArena(hugePageBytes, mapHugeSlab), streams: newArena(hugePageBytes, mapSmallSlab)}
 	}
 	return &Pool{tables: newArena(heapSlabBytes, allocateHeapSlab), streams: newArena(heapSlabBytes, allocateHeapSlab)}
 }
