@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestPhonesLoseAZoneBelowTheCapacity` and `TestListeningPhoneLeavesASilentGateway` in `internal/testing/sim`
-- **Known issue:** Without the load balancer, an MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. Behind it, that holds only for a silent balancer. The SDK's default keeps the 2 s.
+- **Known issue:** Without the load balancer, an MQTT client, or an SDK client with a long keepalive that only receives, notices a silent gateway machine only by its keepalive: about 30 s with a keepalive of 30 s. So does one whose reset from a crashed gateway is lost. Behind the balancer, that holds only for a silent balancer. The SDK's default keeps the 2 s.
 
 From the project's earlier records. An independent model tester measured 27.0 s on real processes, and the test 27.9 to 32.7 s with a keepalive of 30 s.
 
@@ -15,3 +15,5 @@ MQTT 5 lets the CONNACK impose a Server Keep Alive, in whole seconds, and MQTT 3
 and the client's wait for the answer and before its reconnect would still come on top. This was not tried.
 
 **Behind the [load balancer](../load-balancer.md).** HAProxy closes the connections of a silent host. MQTT clients that wait 1 s to reconnect resumed after 1.5 to 1.7 s, and missed nothing. `TestBalancerFreesTheListeningPhonesOfASilentHost` asserts the resume for clients without any keepalive.
+
+**After a crash.** On a fleet, a few phones of a killed gateway also waited for their keepalive, most likely because [their resets were lost](../where-the-time-goes.md#a-crash-can-look-silent).
