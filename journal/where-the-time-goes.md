@@ -107,3 +107,9 @@ After that day's other changes to the links, the test's longest delivery was 0.9
 My first simulation, in which every host paused now and then, did not show that. With six of 24 hosts pausing often, the cluster was overloaded for 65 to 97% of the tenth to twentieth second in three of four runs, although no client waited.
 The rate now rises then too, with a time constant of 3 s, which left 11 to 15%. It changed no latency there, and the six true overloads stayed within -7% to +6% of the second row's goodput.
 `TestStepOfTheLoadOnNoisyHostsIsNoLastingOverload` first allowed 12 s, a guess. The overload takes about 13 s to end, so it allows 20.
+
+## A crash can look silent
+
+After the kill of a gateway's host, the median worker's last trip was back within 5 s, but a fifth of the workers had one that took 30 s. Those delays ended one keepalive after the phone's last packet.
+A socket with an unacknowledged delivery is reset when its process dies, and TCP does not repeat a reset. That host's interface dropped 2,416 packets, and five others 4 to 160.
+So the burst of resets most likely overflowed its queue, and those phones were in the case of [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md). No packets were captured.
