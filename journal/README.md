@@ -109,7 +109,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [trunks](trunks.md) | Few connections between two machines | Its own second design |
 | [mqtt-stock-clients](mqtt-stock-clients.md) | What a stock MQTT client does after a close | |
 | [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
-| [mqtt-overtaking](mqtt-overtaking.md) | Publishes that overtake their library's queue, and a test of three fixes under faults | |
+| [mqtt-overtaking](mqtt-overtaking.md) | Publishes that overtake their library's queue | |
+| [independent-mqtt-and-group-test](independent-mqtt-and-group-test.md) | Omitted gap notices, latest-only wildcards and unread DISCONNECTs under faults | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
 | [idle-sessions](idle-sessions.md) | Rare heartbeats and deferred routes where no client waits | |

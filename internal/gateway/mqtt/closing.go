@@ -93,7 +93,7 @@ func (c *connection) DelayClose() bool {
 		return false
 	}
 	stream.SetInputPostponable(c.client.Conn, false)
-	c.decoder.startSkipping()
+	c.decoder.startSkipping(c)
 	return true
 }
 

@@ -212,25 +212,34 @@ func (d *decoder) isSearchingDisconnect(data []byte) bool {
 }
 
 // startSkipping takes over the close of the socket.
-func (d *decoder) startSkipping() {
+func (d *decoder) startSkipping(handler packetHandler) {
 	d.state = inputSkipped
 	d.client.Conn.SetReadPaused(false)
 	// A drain waits for the search.
 	d.client.server.statistics.ClosingCount++
-	d.scheduleSkipCheck(d.client.server.clock.Now + maxSkipDuration)
+	d.scheduleSkipCheck(d.client.server.clock.Now+maxSkipDuration, handler)
 }
 
 // scheduleSkipCheck closes the socket once no more input arrives, or at deadline.
-func (d *decoder) scheduleSkipCheck(deadline time.Duration) {
+func (d *decoder) scheduleSkipCheck(deadline time.Duration, handler packetHandler) {
 	d.hasSkippedData = false
 	d.client.server.schedule(skipIdleTimeout, func() {
 		if d.hasSkippedData && d.client.server.clock.Now < deadline {
-			d.scheduleSkipCheck(deadline)
-			return
+			d.scheduleSkipCheck(deadline, handler)
+		} else {
+			d.client.server.schedule(0, func() { d.finishSkipping(handler) })
 		}
-		d.client.server.statistics.ClosingCount--
-		d.client.Conn.Close()
 	})
+}
+
+// finishSkipping reads the rest of the input itself, since a busy driver may not have reached it before the timeout.
+func (d *decoder) finishSkipping(handler packetHandler) {
+	if d.state == inputSkipped {
+		d.client.Conn.SetReadPaused(true)
+		d.skipPackets(d.readBacklog(true), handler)
+	}
+	d.client.server.statistics.ClosingCount--
+	d.client.Conn.Close()
 }
 
 // skipPackets is decode at inputSkipped.

@@ -1,10 +1,13 @@
 package mqtt_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/gateway"
 )
 
 func TestDrainStoresThePublishesBeforeADisconnect(t *testing.T) {
@@ -47,4 +50,44 @@ func TestWillStandsIfACloseDropsAPublishToItsTopic(t *testing.T) {
 	driver.send(new(packets.Disconnect))
 	c.run(35 * time.Second)
 	c.dispatch.expectPayloads("online", "offline")
+}
+
+// delayedConn belongs to a busy driver, which has not reached its input since the last pause.
+type delayedConn struct {
+	memoryConn
+	unread []byte
+}
+
+func (c *delayedConn) ReadAhead(int) []byte {
+	if !c.isPaused {
+		return nil
+	}
+	return c.unread
+}
+
+func TestCloseFindsADisconnectThatTheDriverHasNotOffered(t *testing.T) {
+	for name, hasDisconnect := range map[string]bool{"DISCONNECT": true, "no DISCONNECT": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newSingleNode(gateway.Config{MaxPublishRate: 1})
+			monitor, driver := n.open(), &delayedConn{memoryConn: memoryConn{node: n}}
+			monitor.deliver(t, encodePackets(makeConnect("monitor"),
+				&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "status"}}}))
+			driver.handler = n.engine.MQTT.Accept(driver)
+			driver.deliver(t, encodePackets(makeConnect("driver", withWill("status", 0))))
+			n.run(time.Second)
+			backlog := bytes.Repeat(encodePackets(&packets.Publish{Topic: "trip"}), 100)
+			driver.unread = backlog[driver.handler.HandleData(backlog):]
+			checkEqual(t, "reads are paused", driver.isPaused, true)
+			if hasDisconnect {
+				driver.unread = append(driver.unread, encodePackets(&packets.Disconnect{})...)
+			}
+
+			n.open().deliver(t, encodePackets(makeConnect("driver")))
+			n.run(100 * time.Millisecond)
+			checkEqual(t, "the connection is closed", driver.isClosed, true)
+			driver.handler.HandleClose(nil)
+			n.run(time.Second)
+			checkEqual(t, "the will is published", bytes.Contains(monitor.written, []byte("offline")), !hasDisconnect)
+		})
+	}
 }
