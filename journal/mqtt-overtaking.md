@@ -46,4 +46,4 @@ is one run, and gives the stored messages of those that `on_publish` reported. N
 | 300 ms | WebSocket | 366 of 1,500 | All |
 | 300 ms | TCP, whose round trip the proxy hides ([PAH-1b](bugs/bug-PAH-1b-late-queue-is-refused.md)) | 498 of 1,500 | 914 of 1,500 |
 
-5,000 MQTT seeds passed.
+A second run of each case after the fix gave the same, except for 1,499 in the last row. 5,000 MQTT seeds passed.

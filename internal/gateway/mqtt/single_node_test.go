@@ -138,11 +138,18 @@ func FuzzConnection(fuzz *testing.F) {
 		&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "$share/g/t/+", QoS: 1}}},
 		&packets.Publish{Topic: "t/a"}, &packets.Publish{Topic: "$hivelane/retry", Payload: []byte("1 5s")},
 	), conversation)
+	overtaking := encodePackets(makeConnect("c", withSession(5), withUserProperties("producer_id", "p")))
+	for _, counter := range []uint16{8, 9, 3, 4} {
+		overtaking = append(overtaking, encodePackets(&packets.Publish{
+			Topic: "t/a", QoS: 1, PacketID: counter, Properties: makeUser("counter", fmt.Sprint(counter)),
+		}, &packets.Pingreq{})...)
+	}
+	fuzz.Add(overtaking, conversation)
 	fuzz.Fuzz(func(t *testing.T, first, second []byte) {
 		n := newSingleNode(gateway.Config{})
 		conns := []*memoryConn{n.open(), n.open()}
 		for index, data := range [][]byte{first, second} {
-			conns[index].deliver(t, data)
+			conns[index].deliver(t, bytes.Clone(data)) // The server may modify its input.
 			if conns[index].isClosed {
 				conns[index].handler.HandleClose(nil)
 				conns[index].handler = nil
