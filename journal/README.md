@@ -100,6 +100,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [tail-at-capacity](tail-at-capacity.md) | The p99 near the capacity: a scrape, three queues and slow cores | |
 | [node-time-table](node-time-table.md) | Where the time of one machine goes, beside the limits | |
 | [gateway-message-path](gateway-message-path.md) | The linger, egress without pointers, and what limits a fan-out | |
+| [hard-traffic](hard-traffic.md) | Valid traffic that the benchmark does not have: what held, what was fixed, and what remains | |
 | [short-overload-queues](short-overload-queues.md) | Goodput and light clients in an overload at high rates | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | |
 | [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that holds a killed broker's memory was removed, and returned for MQTT clients |
