@@ -52,3 +52,4 @@ The share lengthens an iteration by up to a quarter for each of the two classes,
 - Without a fault, this load takes 2.2 of the three CPUs, and the killed node's repair runs on them too. In one run beside other work, members timed out and joined again for 16 s; without the share, the worst of four took 12 s.
 - A join still costs each of its shards a grant, an object and a feed entry. Only a shard key removes that.
 - A checkpoint loads its cursors after its feed has opened, so it still scans each shard after a restart. So does any later subscriber of a shared feed.
+  A feed that waits for those cursors takes four lines, but was dropped unmeasured: a broker's refusal of a wide filter would then always follow the confirmation, and the SDK takes such a refusal for an outage instead of returning it.

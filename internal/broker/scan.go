@@ -197,14 +197,22 @@ func (m *scanMatches) completeCheck(offset uint64, reason wire.GapReason) {
 	}
 }
 
-// addRemovedHeads also extends the gap up to the result's first message, since a notice can stand for removed matches
-// that follow the first erased range.
-func (m *scanMatches) addRemovedHeads(result *wire.ScanResult, offset uint64) {
+// computeRemovedHeadLimit keeps the heads of all a filter's shards within about 1 MiB, since a gateway collects them
+// for one notice.
+func (b *Broker) computeRemovedHeadLimit(pattern []byte) int {
+	const totalCount, minCount, maxCount = 64 << 10, 64, 2048
+	shardCount := b.cluster.NarrowPartition(pattern, wire.AllShards).CountShards(len(b.shards))
+	return min(max(totalCount/max(shardCount, 1), minCount), maxCount)
+}
+
+// addRemovedHeads also extends the gap up to the result's first message, so that a reader that scans again from there
+// finds none of those removed matches again.
+func (m *scanMatches) addRemovedHeads(result *wire.ScanResult, offset uint64, maxCount int) {
 	gapEndOffset := result.Range.EndOffset
 	if len(m.frames) > 0 {
 		gapEndOffset = m.firstOffset
 	}
-	if result.RemovedHeads = m.state.ListRemovedHeads(m.selector, offset, gapEndOffset); result.RemovedHeads != nil {
+	if result.RemovedHeads = m.state.ListRemovedHeads(m.selector, offset, maxCount); result.RemovedHeads != nil {
 		result.Range.StartOffset = gapEndOffset
 	}
 }
@@ -308,7 +316,7 @@ func (b *Broker) scanWithLimiter(
 	result := wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
 	isRemoval := first.Gap == wire.GapExpired || first.Gap == wire.GapPurged
 	if isRemoval && request.acceptsRemovedHeads && cursor == request.Cursor && !request.AcceptLoss {
-		matches.addRemovedHeads(&result, cursor.Offset)
+		matches.addRemovedHeads(&result, cursor.Offset, b.computeRemovedHeadLimit(request.Filter))
 	}
 	if limiter != nil && limiter.isExceeded {
 		result.IsDeferred, result.DeferredAge = true, limiter.age

@@ -144,13 +144,19 @@ type GroupEvent struct {
 	AcceptsLateAcknowledgments bool
 	// IsCoordinated accepts JoinGroup.OrdersByTopic. Otherwise the worker has one call per shard.
 	IsCoordinated bool
+	// OldestTenure is zero, or a fencing token since which the worker has been a member without interruption.
+	OldestTenure Position
 }
 
 // Append appends the frame.
 func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain)
-	return EndFrame(AppendBool(AppendBool(buffer, f.AcceptsLateAcknowledgments), f.IsCoordinated), start)
+	buffer = AppendBool(AppendBool(buffer, f.AcceptsLateAcknowledgments), f.IsCoordinated)
+	if !f.OldestTenure.IsZero() {
+		buffer = AppendPosition(buffer, f.OldestTenure)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -161,6 +167,9 @@ func (f *GroupEvent) Decode(body []byte) error {
 	f.AcceptsDrain = r.HasMore() && r.ReadBool()
 	f.AcceptsLateAcknowledgments = r.HasMore() && r.ReadBool()
 	f.IsCoordinated = r.HasMore() && r.ReadBool()
+	if f.OldestTenure = (Position{}); r.HasMore() {
+		f.OldestTenure = r.ReadPosition()
+	}
 	return r.Finish("group event frame")
 }
 

@@ -183,17 +183,14 @@ type ScanResult struct {
 	// IsDeferred means that a ScanAgeLimit has ended Range before a match, which has DeferredAge.
 	IsDeferred  bool
 	DeferredAge time.Duration
-	// RemovedHeads is empty, or names each topic with a removed match after the cursor. All of those matches then precede
-	// Range. Only the scan of a consumer group gets any, from Version6 on.
+	// RemovedHeads is empty, or names each topic with a removed match after the cursor. Range then starts at the first
+	// message. Only the scan of a consumer group gets any, from Version6 on.
 	RemovedHeads []RemovedHead
 	// Range is the part of the stream that was read. It can be empty while Check is pending, or with IsDeferred.
 	Range Span
 	// Messages holds the range's matches as whole FilterMessage frames.
 	Messages []byte
 }
-
-// MaxRemovedHeadCount limits ScanResult.RemovedHeads.
-const MaxRemovedHeadCount = 64
 
 // RemovedHead is the last removed message of one epoch of a topic.
 type RemovedHead struct {
@@ -219,7 +216,7 @@ const (
 func (f *ScanResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeScanResult)
 	if len(f.RemovedHeads) > 0 {
-		buffer = append(buffer, byte(removedHeadsStatus), byte(len(f.RemovedHeads)))
+		buffer = AppendUint16(append(buffer, byte(removedHeadsStatus)), uint16(len(f.RemovedHeads)))
 		for _, head := range f.RemovedHeads {
 			buffer = AppendUint64(AppendUint64(buffer, uint64(head.Key)), head.Digest)
 		}
@@ -244,7 +241,7 @@ func (f *ScanResult) Decode(body []byte) error {
 	r := NewReader(body)
 	*f = ScanResult{Status: FetchStatus(r.ReadUint8())}
 	if f.Status == removedHeadsStatus {
-		for range r.ReadUint8() {
+		for count := r.ReadUint16(); count > 0 && r.HasMore(); count-- {
 			f.RemovedHeads = append(f.RemovedHeads, RemovedHead{TopicKey(r.ReadUint64()), r.ReadUint64()})
 		}
 		f.Status = FetchStatus(r.ReadUint8())

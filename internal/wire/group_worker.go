@@ -14,6 +14,7 @@ const (
 	// TypeGroupKeepAlive and TypeGroupHeartbeat need a Welcome with a Machine. The latter has no body and no answer.
 	TypeGroupKeepAlive
 	TypeGroupHeartbeat
+	TypeGroupResultsStored
 )
 
 const (
@@ -102,6 +103,26 @@ func (f *GroupCallEnd) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Calls = r.ReadUint32(), r.ReadGroupCalls()
 	return r.Finish("group call end frame")
+}
+
+// GroupResultsStored confirms that the coordinator has stored the first FrameCount of a join's GroupResult and
+// GroupLateAcknowledgment frames.
+type GroupResultsStored struct {
+	ID         uint32
+	FrameCount uint64
+}
+
+// Append appends the frame.
+func (f *GroupResultsStored) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupResultsStored)
+	return EndFrame(AppendUint64(AppendUint32(buffer, f.ID), f.FrameCount), start)
+}
+
+// Decode parses the frame's body.
+func (f *GroupResultsStored) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.FrameCount = r.ReadUint32(), r.ReadUint64()
+	return r.Finish("group results stored frame")
 }
 
 // GroupKeepAliveRequest is a sign of life of a member that has joined through another connection. It has no answer.

@@ -21,7 +21,7 @@ func AppendMessageDigest(buffer, topic []byte, position Position) []byte {
 }
 
 // GroupLateAcknowledgment reports the messages of one shard in a call that has succeeded after the end of its join.
-// It has no answer, and an effect only if a stopping gateway has interrupted that call.
+// Without a coordinator, it has an effect only if a stopping gateway has interrupted that call.
 type GroupLateAcknowledgment struct {
 	// ID names the current join. Token is that of the messages.
 	ID    uint32

@@ -15,6 +15,7 @@ The gateway receives the same packets from both. The first must get Session Pres
 | Option | Why not |
 |---|---|
 | Take a reset for unread bytes, and end the session again | A reset also follows an unread delivery or a broken network, and a balancer or TLS's own close can hide it. It would discard the offline messages of any client that is reset before its first PINGREQ, to cover a few milliseconds |
+| After such a reset, deliver the backlog first, as an [incomplete session](../mqtt-session-present.md#an-incomplete-session-delivers-its-backlog-first) does | That keeps the messages, but gives each of those clients a needless notice, a reconnect and a reload. It still misses the hidden resets |
 | Require a further packet after the SUBSCRIBE | No packet but a PUBACK proves a read. A client that subscribes and leaves would never have a session |
 | Ask for a PUBCOMP with the PUBREL of an unused identifier | It [was removed](../mqtt-session-present.md): a library need not answer, so it takes a timeout, after which the case returns |
 

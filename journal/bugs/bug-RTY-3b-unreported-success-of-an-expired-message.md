@@ -14,15 +14,16 @@ In the second, the worker dies just before it has done the work. In both, the wo
 Every surviving process has the same state in both runs, whatever was stored before the call's end. So the next owner does the same in both.
 In the second, the message is neither handled nor readable, which needs the notice. So the first gets it too. Storing each result before the next delivery does not help, since the gateway can fail before that write.
 Without the expiry, the same uncertainty repeats the message. `TestExpiredMessageWithAnUnknownResultGivesANotice` has the required notice.
-The same holds for an MQTT session, whose PUBACK reaches only its gateway.
 
-## Where a surviving worker's success does not count
+## A surviving worker
 
-The proof does not cover these cases. In all but the last, a message that has not expired is repeated instead.
+An SDK worker reports each success until a gateway has confirmed its storage ([RTY-3](bug-RTY-3-expired-call-of-a-failed-gateway.md#every-unconfirmed-success)). These cases remain.
 
-| Case | Reason |
+| Case | Why the notice stays |
 |---|---|
-| An MQTT member | The protocol has no late acknowledgment |
-| A call of under 1 s whose acknowledgment dies with the gateway | The SDK keeps only slow calls |
-| Another call of the worker has used half of its timeout | The worker may be hung, so it joins again only after that call. Its finished calls hold their shards for at most 3 s |
-| The broker cannot list the gap | It has over 64 topics or a redelivery, or the shard has over 65,536 topics. Or the replica has forgotten too many topics since, or has started from a snapshot after that |
+| An MQTT member or session | Its PUBACK reaches only the failed gateway, and the client then forgets the message. Its next connection has the same packets whether or not the message had arrived, so the two runs above are equal with a surviving client too. Only a session at QoS 2 still holds an identifier, for which a PUBREL could ask. A library need not answer that, and [some fail at it](../mqtt-overtaking.md#options) |
+| The member has timed out | Its unacknowledged calls have then failed by definition, and their topics have moved. It joins again only after its last call, since it may be hung |
+| The group has removed the member, and a topic has several unconfirmed successes | Only the first is reported. Another member may have repeated it since, and the later ones must then be repeated too. If they are removed, that is a real gap for the repetition |
+| Over 16,384 unconfirmed successes of a member, or 8,192 on one shard | A gateway can stay cut off while its worker continues, so any memory overflows |
+| The broker cannot list the gap | A gap can have any number of topics, and the broker has freed their memory by definition. The list has 64 topics per shard, and up to 2,048 for a filter of few shards. A replica keeps 4 KiB of forgotten topics, none from before its snapshot, and searches 65,536 topics |
+| The message was a redelivered dead letter | The worker names it by its original position, which only the removed content had. This is a cost and no proof: each topic's record would need 16 more bytes |

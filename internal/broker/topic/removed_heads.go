@@ -40,22 +40,22 @@ func (f *forgottenTopics) add(name []byte, head wire.Position, headOffset uint64
 
 // ListRemovedHeads returns the last removed message of each topic that has a removed match of selector from offset on.
 // A topic that was forgotten and created again has one for each epoch. The result is nil unless this replica knows
-// them all, they are at most wire.MaxRemovedHeadCount, and each starts before endOffset.
-func (s *Shard) ListRemovedHeads(selector Selector, offset, endOffset uint64) (heads []wire.RemovedHead) {
-	addHead := func(name []byte, position wire.Position, headOffset uint64) (isListable bool) {
+// them all, and they are at most maxCount.
+func (s *Shard) ListRemovedHeads(selector Selector, offset uint64, maxCount int) (heads []wire.RemovedHead) {
+	addHead := func(name []byte, position wire.Position) (isListable bool) {
 		// A redelivery has the position of its original, which only its content had.
 		groupID, _ := wire.SplitRedeliveryTopic(name)
 		heads = append(heads, wire.RemovedHead{
 			Key: wire.ComputeTopicKey(name), Digest: wire.ComputeMessageDigest(name, position),
 		})
-		return groupID == nil && headOffset < endOffset && len(heads) <= wire.MaxRemovedHeadCount
+		return groupID == nil && len(heads) <= maxCount
 	}
 	if offset < s.forgotten.omittedOffset && s.mayHaveForgottenMatch(selector, offset) {
 		return nil
 	}
 	for r := wire.NewReader(s.forgotten.entries); r.HasMore(); {
 		name, head, headOffset := readForgottenTopic(&r)
-		if headOffset >= offset && selector.Matches(name) && !addHead(name, head, headOffset) {
+		if headOffset >= offset && selector.Matches(name) && !addHead(name, head) {
 			return nil
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Shard) ListRemovedHeads(selector Selector, offset, endOffset uint64) (h
 			return nil
 		}
 		isRemovedMatch := gap == wire.GapNone && last.Offset >= offset
-		if isRemovedMatch && !addHead(name, s.makePosition(record.creation, last.Sequence), last.Offset) {
+		if isRemovedMatch && !addHead(name, s.makePosition(record.creation, last.Sequence)) {
 			return nil
 		}
 	}

@@ -212,6 +212,7 @@ func (m *Member) Acknowledge(firstSequence, lastSequence uint64) {
 
 // HandleResult records a worker's result. It ignores deliveries that are not pending. The caller then calls Resume.
 func (m *Member) HandleResult(result *wire.GroupResult) {
+	m.resultFrameCount++
 	switch result.Outcome {
 	case wire.GroupAcknowledged:
 		m.Acknowledge(result.FirstSequence, result.LastSequence)

@@ -24,7 +24,8 @@ func (o *ownedShard) mayBeHandled(heads []wire.RemovedHead) bool {
 	isUnhandled := func(head wire.RemovedHead) bool {
 		return !o.isKeyHeld(head.Key) && !o.late.canPass(head.Key, head.Digest)
 	}
-	return len(heads) > 0 && o.notice == nil && o.canAddStrand() && !slices.ContainsFunc(heads, isUnhandled)
+	hasRoom := o.canAddStrand() && len(o.strands)+len(heads) <= maxShardStrandCount
+	return len(heads) > 0 && o.notice == nil && hasRoom && !slices.ContainsFunc(heads, isUnhandled)
 }
 
 // leaveGapToRereads moves the front to end, as if the topics of heads had let their removed messages pass.
@@ -49,5 +50,12 @@ func (o *ownedShard) leaveGapToRereads(heads []wire.RemovedHead, end wire.ShardC
 			s.closeFeed()
 			s.continueIfIdle()
 		}
+	}
+	// A head can follow end, where no reread looks for it. The gap's receipt would then hide it from the feed too, so the
+	// feed starts again without that, until all heads have their digests.
+	if !o.isGapHandled(heads) {
+		o.stopReading()
+		o.hasOpened = false
+		o.scheduleStart()
 	}
 }

@@ -29,6 +29,8 @@ type heartbeatSender struct {
 	// changedShards have a change that the coordinator has not confirmed.
 	changedShards     []*ownedShard
 	storedCallVersion uint64
+	// storedFrameCount is the last argument of TopicWorker.ConfirmResults.
+	storedFrameCount  uint64
 	cursorsReportedAt time.Duration
 	// detachTimeout, unless it is 0, keeps the member after the attachment. keepsShards then leaves it its shards.
 	detachTimeout time.Duration
@@ -49,6 +51,8 @@ type sentHeartbeat struct {
 	validUntil            time.Duration
 	shards                []reportedShard
 	hasRenewed            bool
+	// frameCount is Member.resultFrameCount if the heartbeat has the effects of all those frames, and otherwise 0.
+	frameCount uint64
 }
 
 type reportedShard struct {
@@ -178,6 +182,10 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 		command.Calls, sent.callVersion = a.listCalls(), a.callVersion
 	}
 	isComplete = isComplete && hasReports && a.addShardReports(command, sent)
+	// A strand that is handed over reports its progress only after its last delivery.
+	if isComplete && len(a.handedOver) == 0 {
+		sent.frameCount = m.resultFrameCount
+	}
 	isFinished := m.state == memberClosed || (m.isLeaving() && m.pendingCount == 0 && len(a.declaredCalls) == 0)
 	switch {
 	case a.state == attachmentJoining && (!isFinished || len(a.results) > 0):
@@ -293,6 +301,10 @@ func (a *attachment) confirmHeartbeat(sent *sentHeartbeat) {
 	a.confirmResults(sent.resultCount)
 	a.storedCallVersion = max(a.storedCallVersion, sent.callVersion)
 	a.hasRenewed = a.hasRenewed && !sent.hasRenewed
+	if m := a.member; sent.frameCount > a.storedFrameCount && m.request.TopicWorker != nil && m.state < memberClosed {
+		a.storedFrameCount = sent.frameCount
+		m.request.TopicWorker.ConfirmResults(sent.frameCount)
+	}
 	for _, reported := range sent.shards {
 		reported.storedVersion = max(reported.storedVersion, reported.reportedVersion)
 	}

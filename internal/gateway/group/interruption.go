@@ -63,6 +63,7 @@ func (t *Groups) computeLateReportLimit() int {
 
 // HandleLateAcknowledgment keeps the messages of report from being repeated. It does not retain report.
 func (m *Member) HandleLateAcknowledgment(report *wire.GroupLateAcknowledgment) {
+	m.resultFrameCount++
 	if int(report.Shard) < m.tier.shardCount && !report.Token.IsZero() {
 		m.coordination.handleLateAcknowledgment(report)
 	}

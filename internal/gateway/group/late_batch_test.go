@@ -3,6 +3,7 @@ package group_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -237,6 +238,86 @@ func TestLateAcknowledgmentHidesNoMessageOfAnUnlistedTopic(t *testing.T) {
 	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
 	h.runFor(time.Second)
 	w.expectBatch("expired[0]")
+}
+
+// The shard's stream has a purged message, a stored one, and another purged one. The worker joins while the broker is
+// still erasing earlier messages, so a reread of the first gap does not find the second.
+func TestLateAcknowledgmentDecidesTheNoticeOfAPurgeBehindAStoredMessage(t *testing.T) {
+	for expected, hasSucceeded := range map[string]bool{"": true, "purged[0]": false} {
+		t.Run(fmt.Sprint("hasSucceeded=", hasSucceeded), func(t *testing.T) {
+			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 3)
+			// Passing these takes the erasure about 100 ms.
+			for number, count := 0, 0; count < 100; number++ {
+				if topic := fmt.Sprint("other/", number); wire.HashToShard([]byte(topic), shardCount) == 0 {
+					h.publishTo(topic, make([]string, 2000)...)
+					count++
+				}
+			}
+			killed := h.addGateway()
+			w := killed.joinTopicWorker(1)
+			w.grantCredit(3, 3)
+			h.publishTo(topics[1], "stored")
+			h.runFor(time.Second)
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("stored#1")...)
+			h.runFor(time.Second)
+			h.publishTo(topics[0], "first")
+			h.publishTo(topics[1], strings.Repeat("x", 10_000))
+			h.publishTo(topics[2], "last")
+			batch := w.takeBatch()
+			killed.process.Kill()
+			h.purge(0, topics[0], topics[2])
+			w = h.joinTopicWorker(1, wire.GroupCall{Key: wire.WholeShardKey})
+			if w.reportLateBatch(batch[:2]); hasSucceeded {
+				w.reportLateBatch(batch[2:])
+			}
+			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{{Key: wire.WholeShardKey}}) })
+			h.runFor(time.Second)
+			w.expectBatch(expected)
+		})
+	}
+}
+
+func TestLateAcknowledgmentsOfManyTopicsDecideTheNotice(t *testing.T) {
+	const topicCount = 300
+	for expected, reportedCount := range map[string]int{"": topicCount, "purged[0]": topicCount - 1} {
+		t.Run(fmt.Sprint(reportedCount), func(t *testing.T) {
+			h := newHarness(t, 0, wire.Version6)
+			killed := h.addGateway()
+			w := killed.joinTopicWorker(1)
+			w.grantCredit(1, topicCount)
+			for _, topic := range findTopics(0, topicCount) {
+				h.publishTo(topic, "job")
+			}
+			batch, wholeShard := w.takeBatch(), wire.GroupCall{Key: wire.WholeShardKey}
+			killed.process.Kill()
+			h.purge(0, "job/+")
+			w = h.joinTopicWorker(1, wholeShard)
+			w.reportLateBatch(batch[:reportedCount])
+			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{wholeShard}) })
+			h.runFor(time.Second)
+			w.expectBatch(expected)
+		})
+	}
+}
+
+func TestResultsAreConfirmedOnlyOnceTheyAreStored(t *testing.T) {
+	h := newHarness(t, 0, wire.Version6)
+	killed := h.addGateway()
+	w := killed.joinTopicWorker(1)
+	h.publishTo(findTopic(0), "handled")
+	batch := w.expectBatch("handled#1")
+	killed.process.Call(func() { w.sendResults(wire.GroupAcknowledged, batch...) })
+	h.checkEqual("confirmed frames", w.storedFrameCount, 0)
+	for range time.Second / time.Millisecond {
+		if h.runFor(time.Millisecond); w.storedFrameCount > 0 {
+			break
+		}
+	}
+	h.checkEqual("confirmed frames", w.storedFrameCount, 1)
+	killed.process.Kill()
+	w = h.joinTopicWorker(1)
+	h.runFor(time.Second)
+	w.expectBatch("")
 }
 
 // The same inputs follow a call that has succeeded, if its worker reports nothing.

@@ -125,6 +125,8 @@ type TopicWorker interface {
 	RecallTopics(keys []wire.TopicKey)
 	// ChangeAssignment precedes the first delivery of a gained shard.
 	ChangeAssignment(change *wire.GroupAssignment)
+	// ConfirmResults counts the calls of HandleResult and HandleLateAcknowledgment whose effects are stored.
+	ConfirmResults(frameCount uint64)
 	// MeasureSilence returns the time for which the gateway has been reading the worker in vain.
 	MeasureSilence() time.Duration
 }
@@ -173,6 +175,10 @@ type Member struct {
 	deliveries
 	notices
 	rereads
+	// resultFrameCount counts the calls of HandleResult and HandleLateAcknowledgment.
+	resultFrameCount uint64
+	// oldestTenure is set before Sink.ConfirmJoin.
+	oldestTenure wire.Position
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
 	// idleHandler is the argument of FinishDeliveries, until it is called.
@@ -196,6 +202,9 @@ func (m *Member) setState(next memberState) {
 }
 
 func (m *Member) isLeaving() bool { return m.state >= memberDraining }
+
+// GetOldestTenure returns wire.GroupEvent.OldestTenure.
+func (m *Member) GetOldestTenure() wire.Position { return m.oldestTenure }
 
 // Join adds a member.
 func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.RequestError) {

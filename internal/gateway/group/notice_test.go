@@ -19,10 +19,17 @@ func (h *harness) publishAmongPurgedMessages(shard int, payloads ...string) {
 		h.publishContents(purgedTopic, wire.Content{})
 		h.publish(shard, payload)
 	}
-	h.runOnGateway(func() {
-		h.broker.ProposePurge(wire.ShardID(shard), &wire.PurgeCommand{Filter: []byte(purgedTopic)}, func(wire.Status, wire.PurgeResult) {})
-	})
+	h.purge(shard, purgedTopic)
 	h.runFor(2 * time.Second)
+}
+
+func (h *harness) purge(shard int, topics ...string) {
+	h.process.Call(func() {
+		for _, topic := range topics {
+			command := &wire.PurgeCommand{Filter: []byte(topic)}
+			h.broker.ProposePurge(wire.ShardID(shard), command, func(wire.Status, wire.PurgeResult) {})
+		}
+	})
 }
 
 func TestNewGroupGetsOneNoticeForAllRemovedMessages(t *testing.T) {

@@ -14,15 +14,17 @@ import (
 // topicWorker is a worker as today's SDK is.
 type topicWorker struct {
 	*worker
-	client       uint64
-	recalledKeys []wire.TopicKey
-	tenures      map[wire.ShardID]wire.Position
+	client           uint64
+	recalledKeys     []wire.TopicKey
+	tenures          map[wire.ShardID]wire.Position
+	storedFrameCount uint64
 }
 
 func (w *topicWorker) RecallTopics(keys []wire.TopicKey) {
 	w.recalledKeys = append(w.recalledKeys, keys...)
 }
-func (w *topicWorker) MeasureSilence() time.Duration { return 0 }
+func (w *topicWorker) ConfirmResults(frameCount uint64) { w.storedFrameCount = frameCount }
+func (w *topicWorker) MeasureSilence() time.Duration    { return 0 }
 
 func (w *topicWorker) ChangeAssignment(change *wire.GroupAssignment) {
 	for _, changed := range change.Shards {

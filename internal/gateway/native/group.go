@@ -233,6 +233,9 @@ func (k *memberSink) sendEvent(frameType wire.Type) {
 			Type: frameType, ID: k.id, AcceptsResults: true, AcceptsDrain: true, AcceptsLateAcknowledgments: true,
 			IsCoordinated: k.isCoordinated,
 		}
+		if k.isCoordinated {
+			event.OldestTenure = k.member.GetOldestTenure()
+		}
 		c.Conn.Commit(event.Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
@@ -278,6 +281,13 @@ func (k *memberSink) ChangeAssignment(change *wire.GroupAssignment) {
 	if c := k.connection; !c.IsClosed() {
 		change.ID = k.id
 		c.Conn.Commit(change.Append(c.Conn.Buffer(0)), stream.Normal)
+	}
+}
+
+// ConfirmResults implements group.TopicWorker.
+func (k *memberSink) ConfirmResults(frameCount uint64) {
+	if c := k.connection; !c.IsClosed() {
+		c.Conn.Commit((&wire.GroupResultsStored{ID: k.id, FrameCount: frameCount}).Append(c.Conn.Buffer(0)), stream.Normal)
 	}
 }
 

@@ -21,7 +21,7 @@ type groupJoin struct {
 	bodyChunk []byte
 	// failedKeys has the keys whose deliveries are returned until the next recall, since they would overtake a failed one.
 	failedKeys      map[wire.TopicKey]bool
-	slowCalls       slowCalls
+	unstored        unstoredSuccesses
 	startedSequence uint64
 	recallCount     int
 	// unsent is a result that later ones may extend, or has no Outcome. Its first call started at unsentSince.
@@ -255,15 +255,16 @@ func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *Group
 		// The recall may be from a stopping gateway, which can end the member before this acknowledgment arrives.
 		s.group.late.addBatch(batch)
 	}
-	if j.isCoordinated && now-batch.startedAt >= minSlowCallDuration {
-		j.slowCalls.addBatch(now, batch)
-	}
 	if j.unsent.Outcome == 0 || batch.startedAt < j.unsentSince {
 		j.unsentSince = batch.startedAt
 	}
 	for index := range batch.Messages {
 		c.addResult(s, wire.GroupResult{Outcome: wire.GroupAcknowledged}, batch.Messages[index].Sequence)
 		isRepetition = isRepetition || batch.Messages[index].Attempt > 1
+		if j.isCoordinated && batch.Messages[index].Gap == wire.GapNone {
+			// The next frame has its result.
+			j.unstored.add(batch.describeSuccess(index), j.unstored.sentFrameCount+1)
+		}
 	}
 	// After a repetition, the next message may crash the process.
 	if isRepetition || now-j.unsentSince >= AcknowledgmentInterval {
@@ -308,6 +309,7 @@ func (c *Core) FlushResults(s *Subscription) {
 	case j.unsent.Outcome == 0 || !s.isSent:
 	case j.acceptsResults:
 		c.egress.control = j.unsent.Append(c.egress.control)
+		j.unstored.sentFrameCount++
 	default:
 		c.egress.control = (&wire.GroupAcknowledgment{ID: s.id, Sequence: j.unsent.LastSequence}).Append(c.egress.control)
 	}

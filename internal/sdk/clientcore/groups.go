@@ -43,6 +43,11 @@ func (g *groupState) getTimeout() time.Duration {
 	return time.Duration(g.request.TimeoutMillis) * time.Millisecond
 }
 
+// hasTimedOut allows for the gateway's timeout, which starts a little before the call.
+func (g *groupState) hasTimedOut(now, startedAt time.Duration) bool {
+	return now+callTimeoutMargin >= startedAt+g.getTimeout()
+}
+
 // findOldestStart returns now if no batch is running.
 func (g *groupState) findOldestStart(now time.Duration) time.Duration {
 	for _, batch := range g.running {
@@ -123,8 +128,8 @@ func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
 }
 
 // resetMember follows the end of a join. A member with a coordinator joins again at once, and names its running calls.
-// One whose call has used half of its timeout may be hung, and would then stop a share again. It stays paused until
-// its last batch has finished, as any member without a coordinator does.
+// One whose call has timed out may be hung, and would then stop a share again. It stays paused until its last batch
+// has finished, as any member without a coordinator does.
 func (c *Core) resetMember(s *Subscription) {
 	switch g := s.group; {
 	case g == nil:
@@ -132,9 +137,9 @@ func (c *Core) resetMember(s *Subscription) {
 		c.endSubscription(s, nil)
 	default:
 		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
-		g.reportSlowCalls(c.now)
+		g.keepUnstoredSuccesses()
 		g.join = newGroupJoin()
-		mayBeHung := c.now-g.findOldestStart(c.now) >= g.getTimeout()/2
+		mayBeHung := g.hasTimedOut(c.now, g.findOldestStart(c.now))
 		if s.isPaused = len(g.running) > 0 && (s.isPaused || !g.hasCoordinator || mayBeHung); s.isPaused {
 			c.addRunningCalls(s)
 		}
@@ -156,6 +161,8 @@ func (c *Core) handleGroupFrame(s *Subscription, frameType wire.Type, body []byt
 		return c.handleGroupTopicRecall(s, body)
 	case wire.TypeGroupAssignment:
 		return c.handleGroupAssignment(s, body)
+	case wire.TypeGroupResultsStored:
+		return s.group.join.unstored.handleConfirmation(body)
 	}
 	return nil
 }
@@ -175,6 +182,7 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 		g.assignment.joinTenures = make(map[wire.ShardID]wire.Position)
 	}
 	c.sendCredit(s)
+	g.late.dropOvertakenSuccesses(frame.OldestTenure)
 	c.sendLateReports(s)
 	switch {
 	case g.leavesAfterJoin:

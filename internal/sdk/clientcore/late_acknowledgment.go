@@ -2,106 +2,69 @@ package clientcore
 
 import (
 	"slices"
-	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A gateway can fail before it has stored an acknowledgment. The message is then repeated, or gives a gap notice if it
-// has expired. Both matter most for a slow call, so a member keeps those for a while and reports them again.
-const (
-	minSlowCallDuration = time.Second
-	// slowCallMemory exceeds the detection of a silent gateway plus wire.GroupHeartbeatInterval.
-	slowCallMemory = 3 * time.Second
-)
-
-// slowCalls has the messages of one join's recent successful calls of at least minSlowCallDuration, oldest first. On
-// overflow, the oldest is dropped.
-type slowCalls struct{ messages fifo.Queue[handledMessage] }
-
-type handledMessage struct {
-	call    wire.GroupCall
-	token   wire.Position
-	digest  uint64
-	endedAt time.Duration
+// success is a message whose call has succeeded.
+type success struct {
+	call   wire.GroupCall
+	token  wire.Position
+	digest uint64
 }
 
-func (c *slowCalls) addBatch(now time.Duration, batch *GroupBatch) {
-	for index := range batch.Messages {
-		if message := &batch.Messages[index]; message.Gap == wire.GapNone {
-			c.messages.Push(handledMessage{
-				call: wire.GroupCall{Shard: message.Shard, Key: batch.keys[index]}, token: message.Token,
-				digest: wire.ComputeMessageDigest(message.Topic, message.Position), endedAt: now,
-			})
-		}
-	}
-	c.dropOldMessages(now)
-}
-
-func (c *slowCalls) dropOldMessages(now time.Duration) {
-	for q := &c.messages; q.Len() > wire.MaxGroupCallCount || (q.Len() > 0 && now-q.Get(0).endedAt > slowCallMemory); {
-		q.Pop()
+func (b *GroupBatch) describeSuccess(index int) success {
+	message := &b.Messages[index]
+	return success{
+		call: wire.GroupCall{Shard: message.Shard, Key: b.keys[index]}, token: message.Token,
+		digest: wire.ComputeMessageDigest(message.Topic, message.Position),
 	}
 }
 
-// reportSlowCalls follows the end of a join whose gateway may not have stored its last acknowledgments.
-func (g *groupState) reportSlowCalls(now time.Duration) {
-	slow := &g.join.slowCalls
-	if slow.dropOldMessages(now); slow.messages.Len() == 0 || g.late.wasEndedByGateway {
-		return
-	}
-	// The end of a call would release a topic that has another one running.
-	isRunning := make(map[wire.GroupCall]bool)
-	for _, batch := range g.running {
-		for _, call := range batch.appendCalls(nil) {
-			isRunning[call] = true
-		}
-	}
-	for slow.messages.Len() > 0 {
-		message := slow.messages.Pop()
-		g.late.addDigest(message.call.Shard, message.token, message.digest)
-		if !isRunning[message.call] {
-			g.late.endedCalls = append(g.late.endedCalls, message.call)
-		}
-	}
-}
-
-// lateAcknowledgments has the successful calls that a member reports after its next join: those that were running when
-// the last one ended, and those whose ordinary acknowledgment may have reached a stopping gateway too late.
+// lateAcknowledgments has the successes that a member reports after its next join, oldest first.
 type lateAcknowledgments struct {
-	// reports has one element per shard and token, at reportIndexes.
-	reports       []wire.GroupLateAcknowledgment
-	reportIndexes map[reportKey]int
+	// interrupted has those of the calls that were running when their join ended, and those whose ordinary
+	// acknowledgment may have reached a stopping gateway too late. A gateway compares them with what it has interrupted,
+	// so they share no frame with unstored.
+	interrupted []success
+	// unstored has the unstoredSuccesses of the last confirmed join, and isTruncated its hasOverflowed.
+	unstored    []success
+	isTruncated bool
 	// endedCalls are those of the batches of earlier joins that have finished since the last report.
 	endedCalls []wire.GroupCall
 	// wasEndedByGateway means that the last join ended with a failure frame or a GoAway, after which a lease may wait for reports.
 	wasEndedByGateway bool
 }
 
-type reportKey struct {
-	shard wire.ShardID
-	token wire.Position
-}
-
 func (a *lateAcknowledgments) addBatch(batch *GroupBatch) {
-	for _, message := range batch.Messages {
-		if message.Gap == wire.GapNone {
-			a.addDigest(message.Shard, message.Token, wire.ComputeMessageDigest(message.Topic, message.Position))
+	for index := range batch.Messages {
+		if batch.Messages[index].Gap == wire.GapNone {
+			a.interrupted = append(a.interrupted, batch.describeSuccess(index))
 		}
 	}
 }
 
-func (a *lateAcknowledgments) addDigest(shard wire.ShardID, token wire.Position, digest uint64) {
-	if a.reportIndexes == nil {
-		a.reportIndexes = make(map[reportKey]int)
+// sendSuccesses sends one report for each shard and token.
+func (c *Core) sendSuccesses(s *Subscription, successes []success) {
+	type reportKey struct {
+		shard wire.ShardID
+		token wire.Position
 	}
-	index, found := a.reportIndexes[reportKey{shard, token}]
-	if !found {
-		index, a.reportIndexes[reportKey{shard, token}] = len(a.reports), len(a.reports)
-		a.reports = append(a.reports, wire.GroupLateAcknowledgment{Shard: shard, Token: token})
+	var reports []wire.GroupLateAcknowledgment
+	indexes := make(map[reportKey]int)
+	for _, handled := range successes {
+		key := reportKey{handled.call.Shard, handled.token}
+		index, found := indexes[key]
+		if !found {
+			index, indexes[key] = len(reports), len(reports)
+			reports = append(reports, wire.GroupLateAcknowledgment{ID: s.id, Shard: key.shard, Token: key.token})
+		}
+		reports[index].Digests = wire.AppendUint64(reports[index].Digests, handled.digest)
 	}
-	a.reports[index].Digests = wire.AppendUint64(a.reports[index].Digests, digest)
+	for index := range reports {
+		c.egress.control = reports[index].Append(c.egress.control)
+	}
+	s.group.join.unstored.sentFrameCount += uint64(len(reports))
 }
 
 // listUnreportedCalls takes a member without a join. Its next one keeps other members from those calls' topics.
@@ -123,9 +86,18 @@ func (c *Core) sendLateReports(s *Subscription) {
 	if !s.isSent || !j.isConfirmed {
 		return
 	}
-	for index := 0; j.acceptsLateReports && index < len(g.late.reports); index++ {
-		g.late.reports[index].ID = s.id
-		c.egress.control = g.late.reports[index].Append(c.egress.control)
+	if j.acceptsLateReports {
+		// A waiting result has the next frame's number.
+		c.FlushResults(s)
+		c.sendSuccesses(s, g.late.interrupted)
+		c.sendSuccesses(s, g.late.unstored)
+	}
+	if j.isCoordinated {
+		// This gateway can fail too.
+		for _, handled := range slices.Concat(g.late.unstored, g.late.interrupted) {
+			j.unstored.add(handled, j.unstored.sentFrameCount)
+		}
+		j.unstored.hasOverflowed = j.unstored.hasOverflowed || g.late.isTruncated
 	}
 	ended := g.late.endedCalls
 	if !slices.ContainsFunc(g.running, func(batch *GroupBatch) bool { return batch.join != j }) {
@@ -142,7 +114,7 @@ func (c *Core) sendLateReports(s *Subscription) {
 
 // mustJoinBeforeLeave is false during a call, since the join would wait for it and a leave must not.
 func (g *groupState) mustJoinBeforeLeave() bool {
-	return g.late.wasEndedByGateway && len(g.late.reports) > 0 && len(g.running) == 0 && !g.leavesAfterJoin
+	return g.late.wasEndedByGateway && len(g.late.interrupted) > 0 && len(g.running) == 0 && !g.leavesAfterJoin
 }
 
 func (c *Connection) recordGoAway() {

@@ -42,8 +42,8 @@ func (c *Core) addRunningCalls(s *Subscription) {
 	calls := runningCalls{member: s, joinEndedAt: c.now, endTimes: make(map[wire.ShardID]time.Duration)}
 	calls.callCounts = make(map[wire.ShardID]int)
 	for _, batch := range s.group.running {
-		// The gateway's timeout starts a little earlier. An announcement would keep the shards for another second.
-		if c.now+callTimeoutMargin >= batch.startedAt+s.group.getTimeout() {
+		// An announcement would keep the shards for another second.
+		if s.group.hasTimedOut(c.now, batch.startedAt) {
 			continue
 		}
 		for _, shard := range batch.listShards() {

@@ -19,6 +19,17 @@ func TestFinishedCallsDoNotWaitForALongOne(t *testing.T) {
 	expectAnnouncement(t, connection, maxReportWait, maxReportWait, wire.ShardList(nil).Add(0))
 }
 
+func TestMemberWithACoordinatorJoinsAgainUnlessItsCallHasTimedOut(t *testing.T) {
+	for now, expected := range map[time.Duration]bool{59 * time.Second: false, time.Minute - callTimeoutMargin: true} {
+		connection, member, _ := startCalls(0)
+		member.group.hasCoordinator = true
+		connection.HandleData(now, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
+		if member.isPaused != expected {
+			t.Errorf("isPaused=%t after a call of %s, expected %t", member.isPaused, now, expected)
+		}
+	}
+}
+
 // startCalls starts a call on another shard at each of startTimes, in a member with a timeout of a minute.
 func startCalls(startTimes ...time.Duration) (*Connection, *Subscription, []GroupBatch) {
 	core, connection := connectCore(func(Event) {})

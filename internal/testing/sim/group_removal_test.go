@@ -23,8 +23,6 @@ type removalModel struct {
 	noticedAt map[wire.ShardID]time.Duration
 	// skipped has the messages whose topics have continued without them.
 	skipped map[topicPosition]bool
-	// permitsNeedlessNotices turns the second rule off, for a scenario in which a success can stay unreported.
-	permitsNeedlessNotices bool
 }
 
 type purgeInterval struct{ startedAt, endedAt time.Duration }
@@ -87,9 +85,6 @@ func (g *groupService) checkNoticeCause(notice *wire.GroupMessage) {
 		if !s.mayHaveGap(notice.Gap) {
 			s.failf("the group got a gap (%s) on shard %d without a cause", notice.Gap, notice.Shard)
 		}
-		return
-	}
-	if g.removals.permitsNeedlessNotices {
 		return
 	}
 	hasLoss := make(map[wire.ShardID]bool)
@@ -160,8 +155,8 @@ func TestGroupGetsExactNoticesForLongCallsOfFailedGateways(t *testing.T) {
 		}
 		g.checkGapsExactly()
 		if s.config.Seed%4 == 0 {
-			// A worker joins again only after a call that has used half of its timeout (RTY-3b).
-			g.timeout, g.removals.permitsNeedlessNotices = callDuration+3*time.Second, true
+			// Most failures then strike a call that has used half of its timeout.
+			g.timeout = callDuration + 3*time.Second
 		}
 		for index := range topicCount {
 			if topic := fmt.Sprint("job/", index); s.config.Retention == retention {
@@ -218,7 +213,7 @@ func (g *groupService) finishRound() {
 			delete(g.gapCounts, s.findShard([]byte(key.topic)))
 		}
 	}
-	if len(g.gapCounts) > 0 && !g.removals.permitsNeedlessNotices {
+	if len(g.gapCounts) > 0 {
 		s.abortf("the notices by shard are %v, where the group has missed no message", g.gapCounts)
 	}
 	g.acknowledged = nil
