@@ -149,3 +149,30 @@ narrowly. The release d4d5e483 is as fast in this test, so an earlier figure of 
 |---|---|
 | Reusing the goroutines, whose stacks grow in each handshake | Built, and not committed. Growing and shrinking took 3.6 and 1.5% instead of 2.3 and 3.4% |
 | No post-quantum key exchange | Rejected: it gains at most 12%, and weakens the default |
+
+## A storm on a busy core
+
+One of three gateways is killed at `real-phones-failover.toml`'s scale 0.008, and each of the others gets 4,480 phones beside its own 9,000. A quiet 32-core VM; the pause includes the phones' own 1 s and the 0.25 s of `releaseTimeout`.
+
+| | The last phone's pause | Connects/s per core | Services' pause |
+|---|---|---|---|
+| Almost no traffic, two runs | 4.9, 4.9 s | 1,230 | 0.12, 0.13 s |
+| With the workload's traffic | 6.7 s | 830 | 0.11 s |
+| The same, and steps without a pause once a handshake has waited for 100 ms (b86331b2, removed again) | 7.8 s | 690 | 0.15 s |
+
+I expected the pacer's quarter of the time to be the limit. It is not: a pause ends as soon as the loop has no backlog, and the core is simply full. So the aims of 2,000/s and 2 s are **missed**.
+A connect that takes over a dead gateway's session costs 0.8 ms. In a profile on a busy VM, TLS was about 49% of that, the token 14%, the takeover, with its 13 or so log entries, and the resume 14%, and growing stacks 6%.
+The key exchange and the token's signature alone are over a third, and `crypto/tls` can neither precompute the first nor resume without it.
+
+| Option | Verdict |
+|---|---|
+| A host's cores share its new connections | They already do, through one accept queue under `serve` |
+| Resumption on any gateway | Exists, and was in use in these runs |
+| A cache of verified tokens | A phone returns to another gateway. The session's record could carry the verdict, but then an unverified client could make brokers read |
+| One large stack at the goroutine's start | Kept. Growing stacks took 1.1% of the core instead of 2.4% |
+| No wait for the release once a gateway has missed several | Not built. It would save 8 entries and 0.22 s, but a slow gateway would get no time to find a DISCONNECT, and its wills would be false |
+
+Within 2 s, a busy core can thus take about 600 phones, and an idle one 900. With 16,000 phones per gateway, that needs 27 surviving cores for each one that fails.
+
+**Services.** The stress test of [Classes](#classes) now shows 0.69, 0.66 and 0.65 s on a busy VM, which still misses 0.5 s. A plain TCP dial in its one process took up to 0.38, 0.33 and 0.32 s.
+The benchmark's services have their own processes and paused for 0.11 to 0.15 s, but they dial before its phones do.

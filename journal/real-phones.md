@@ -87,11 +87,64 @@ On that last VM, three runs at 0.035 had a worst small topic of 201, 19 and 4.9 
 
 So the layout and the generator changed with the code, and the table does not separate them. The benchmark's own choice of layout gives brokers too few cores, since it does not count their sessions.
 
-**0.075 is out of reach on 20 cores.** Its 253,000 connections need 14 gateways under a limit of 20,000 files, which leaves 6 brokers, and those missed 5 ms at 0.05. The surge topics depend on the number of
+**0.075 was out of reach on 20 cores.** Its 253,000 connections need 14 gateways under a limit of 20,000 files, which leaves 6 brokers, and those missed 5 ms at 0.05. The surge topics depend on the number of
 gateways, since each delivery is a write of about 11 µs. Not built: records without pointers, which would shorten the marking.
 
 **Faults.** `real-phones-failover.toml` at 0.02, with its faults twice as fast, was correct: 18,076 broken connections, 4,401 wills, and none of them for a phone that had dialed in time. Services paused for 0.35 s.
 Phones paused for up to 6.5 s, which **misses** 2 s. At scale 0.001 on two cores it was 3.8 s, at the kill of a machine.
+
+## Where the time goes
+
+A profile of 21 s at scale 0.027 on three hosts, each with one broker and two gateways. A gateway then has 15,200 connections, as at 0.063 on 20 cores. The build had the first four changes of the next section.
+The VM was busy, and its calibration loop took 1.7 times as long as on a quiet one, so the shares are more reliable than the microseconds. Times are per connection and second. Gateways were 73% busy and brokers 77%, and the rest was spinning.
+
+| Gateway | Share | µs | | Broker | Share | µs |
+|---|---|---|---|---|---|---|
+| **Kernel: writes** | 35.5% | 17.1 | | **Kernel: writes and reads** | 33.3% | 8.4 |
+| **Kernel: reads**, of which 60% are PUBACKs | 6.9% | 3.3 | | Kernel: other | 6.2% | 1.6 |
+| Kernel: epoll, interrupts, page faults | 6.1% | 2.9 | | Replication | 15.2% | 3.8 |
+| Kernel: `SO_LINGER`, twice per delivery | 2.4% | 1.2 | | Event loop, rings and links | 10.6% | 2.7 |
+| Event loop, scheduler, timers and rings | 11.4% | 5.5 | | Session saves, wills, pins and holds | 10.0% | 2.5 |
+| TLS records | 6.3% | 3.0 | | TLS records | 5.8% | 1.5 |
+| Deliveries of topics | 6.0% | 2.9 | | Wildcards and the groups' feeds | 5.7% | 1.4 |
+| Handshakes and closes, 22 per second | 4.6% | 2.2 | | Storing messages | 4.3% | 1.1 |
+| Publishes | 4.4% | 2.1 | | Saved state | 3.1% | 0.8 |
+| Services and groups | 4.2% | 2.0 | | Collector | 3.1% | 0.8 |
+| Session saves and holds | 2.9% | 1.4 | | Catalog, and the groups' backlogs | 2.0% | 0.5 |
+| Handling PUBACKs | 2.8% | 1.4 | | Coordinators | 0.8% | 0.2 |
+| The scan for lagging clients | 2.5% | 1.2 | | | | |
+| Wildcards | 2.2% | 1.1 | | | | |
+| Churn: SUBSCRIBE and UNSUBSCRIBE | 1.4% | 0.7 | | | | |
+| Collector | 0.3% | 0.1 | | | | |
+| All | | 48 | | All | | 25 |
+
+**The limit** is the kernel's time for one write and one read per publish and per delivery at QoS 1. A connection needs 0.94 of each per second, at 17 and 3 µs on this VM. On loopback a write includes the receiver's half of TCP.
+So a gateway takes 2.4 times its limit, and no item of ours is above an eighth of it. A broker's writes are batches, whose number falls as its load rises.
+
+**The mean was not what limited the scale.** Most seconds had a p99 of 1 to 3 ms, and a few had 50 to 900. These were the causes, the largest first.
+
+| Cause | Measurement | Change |
+|---|---|---|
+| The gateway paced its phones | A collection or a fan-out made one socket wait for 40 ms while the demand had risen. Deliveries to phones were then held for 750 ms or more, for 3 to 5 s | Only a wait that five ticks in a row find counts |
+| Collections | A gateway marked for 65 ms and a broker for 130 to 210 ms, spread over up to 0.6 s in slices of up to 14 ms, every 15 to 25 s. A message passes four nodes | The headroom grows with the marking time, up to the memory limit |
+| Garbage | A third of a gateway's 6.7 MB/s was session records | They are built in one reused structure |
+| Cache misses | A read passed through six objects of `crypto/tls`, each found through the one before | They are loaded together, before the system call |
+| The measurement of 120 groups' backlogs | Every 10 s each broker decoded a megabyte of JSON for 10 ms at a time. That second's p99 was 15 ms | The decoder yields. The scan of the clients is also 2.5 times less frequent |
+| A fan-out's PUBACKs | Their reads took turns with the fan-out's writes | They are read afterwards, for clients that never publish |
+
+RESULTS
+
+**What did not work.**
+
+| Attempt | Result |
+|---|---|
+| Headroom by the runtime's `/gc/scan/heap:bytes` | I expected that to be most of the heap. It is 45 of a gateway's 160 MB, and no more on a broker that marks three times as long |
+| Shorter slices of the marking | By the runtime's source, one processor gives slices of 7% of the cycle's age, and nothing can preempt them. Four processors give a dedicated worker, but its thread would need a lower priority, which a process cannot raise again. Not built |
+| A turn four times as long for fan-outs | Surge p99 52 instead of 56 ms, and trips 4.4 instead of 3.7, in one run each. Not committed |
+| Handshakes without pauses once they have waited 100 ms | No gain ([handshakes.md](handshakes.md#a-storm-on-a-busy-core)) |
+
+**Costs.** A gateway with 16,000 phones reaches 590 to 640 MB instead of 360, and a broker 800 MB instead of 700, if `--memory-limit` permits. While a heap grows, each new huge page can cost a hypervisor's page fault of 10 ms, so the benchmark's reserve now includes that growth.
+A collection is as slow as before, and only rarer. A client that has never published waits up to 100 ms longer for a SUBACK during a fan-out.
 
 ## The pause of phones after a kill
 
