@@ -175,4 +175,7 @@ The key exchange and the token's signature alone are over a third, and `crypto/t
 Within 2 s, a busy core can thus take about 600 phones, and an idle one 900. With 16,000 phones per gateway, that needs 27 surviving cores for each one that fails.
 
 **Services.** The stress test of [Classes](#classes) now shows 0.69, 0.66 and 0.65 s on a busy VM, which still misses 0.5 s. A plain TCP dial in its one process took up to 0.38, 0.33 and 0.32 s.
-The benchmark's services have their own processes and paused for 0.11 to 0.15 s, but they dial before its phones do.
+The benchmark's services have their own processes. With `reconnect_delay_s = 0`, so that 8,960 phones dial at the same time as they do, they paused for 0.13 and 0.11 s, and the groups for 0.20 and 0.13 s.
+That supports the explanation above, and meets the aim.
+
+Side by side on a VM with steal time, 098370e4 and the build with more [headroom](real-phones.md#where-the-time-goes) had the last phone back after 9.7 and 9.1 s. So the storm itself has not become shorter.

@@ -132,7 +132,29 @@ So a gateway takes 2.4 times its limit, and no item of ours is above an eighth o
 | The measurement of 120 groups' backlogs | Every 10 s each broker decoded a megabyte of JSON for 10 ms at a time. That second's p99 was 15 ms | The decoder yields. The scan of the clients is also 2.5 times less frequent |
 | A fan-out's PUBACKs | Their reads took turns with the fan-out's writes | They are read afterwards, for clients that never publish |
 
-RESULTS
+**Results** on 20 cores as three hosts with 6 brokers and 14 gateways. Each row is one correct run of 20 s, with p99s in ms. "Host" is the longest pause of the VM itself.
+
+| Build | Scale | Trips | Dispatch | Inboxes | Surge | Host |
+|---|---|---|---|---|---|---|
+| The first four changes, with too little headroom | 0.05 | 6.9 | 6.4 | 11 | 47 | 7 |
+| | 0.0625 | 3.0 | 3.7 | 6.1 | 84 | 0 |
+| | 0.075, with 15 gateways, so that two nodes shared a core | 41 | 14 | 30 | 188 | 80 |
+| All but the last | 0.0625 | 4.5 | 4.5 | 5.7 | 74 | 5 |
+| **All** | 0.0625 | 3.7 | 4.1 | 6.3 | 56 | 9 |
+| All, and the longer turn below | 0.07 | 8.9 | 10 | 13 | 69 | 6 |
+
+So 0.0625 misses narrowly, by its inboxes and its surge. Most inboxes are on the phones of the surge topics, whose generator processes lagged by 8 ms at the p99.
+The prefetch by itself lowered a gateway's user time per kernel time by 9, 5 and 12%, in three pairs that ran side by side. That is about 3% of the gateway. The first three changes were not measured apart.
+
+A later series alternated 098370e4 with all changes, at 0.055. Its VM had up to 15% of steal time, so it **shows nothing** about the code.
+
+| Build | The worst small topic | Surge | Steal time | Host |
+|---|---|---|---|---|
+| 098370e4 | 216, 35, 19 | 292, 74, 90 | 5, 1, 1% | 55, 28, 29 |
+| All changes; the third run lasted 120 s | 38, 171, 14 | 95, 222, 52 | 5, 15, 0% | 61, 83, 66 |
+
+**What stands in the way of 0.075.** The surge. Its largest topic then has 1,430 phones per gateway, and a gateway's other traffic takes about 60% of its core. Even at the kernel's 12 µs per write on a quiet VM, the
+remaining 40% need 43 ms, without TLS or any code of ours. More gateways would help, but 3 brokers and 17 gateways collapsed at 0.0625, with a p99 of 13 s (one run, correct).
 
 **What did not work.**
 
@@ -143,7 +165,7 @@ RESULTS
 | A turn four times as long for fan-outs | Surge p99 52 instead of 56 ms, and trips 4.4 instead of 3.7, in one run each. Not committed |
 | Handshakes without pauses once they have waited 100 ms | No gain ([handshakes.md](handshakes.md#a-storm-on-a-busy-core)) |
 
-**Costs.** A gateway with 16,000 phones reaches 590 to 640 MB instead of 360, and a broker 800 MB instead of 700, if `--memory-limit` permits. While a heap grows, each new huge page can cost a hypervisor's page fault of 10 ms, so the benchmark's reserve now includes that growth.
+**Costs.** At 0.055, a gateway reached 540 to 660 MB in 20 s instead of 310, and 760 MB in 120 s. A broker reached 690 to 810 MB instead of 590 to 660. `--memory-limit` bounds both. While a heap grows, each new huge page can cost a hypervisor's page fault of 10 ms, so the benchmark's reserve now includes that growth.
 A collection is as slow as before, and only rarer. A client that has never published waits up to 100 ms longer for a SUBACK during a fan-out.
 
 ## The pause of phones after a kill
