@@ -153,8 +153,8 @@ A later series alternated 098370e4 with all changes, at 0.055. Its VM had up to 
 | 098370e4 | 216, 35, 19 | 292, 74, 90 | 5, 1, 1% | 55, 28, 29 |
 | All changes; the third run lasted 120 s | 38, 171, 14 | 95, 222, 52 | 5, 15, 0% | 61, 83, 66 |
 
-**What stands in the way of 0.075.** The surge. Its largest topic then has 1,430 phones per gateway, and a gateway's other traffic takes about 60% of its core. Even at the kernel's 12 µs per write on a quiet VM, the
-remaining 40% need 43 ms, without TLS or any code of ours. More gateways would help, but 3 brokers and 17 gateways collapsed at 0.0625, with a p99 of 13 s (one run, correct).
+**What stands in the way of 0.075.** The surge. Its largest topic then has 1,430 phones per gateway, and by the profile above, scaled to a quiet VM's 12 µs per write, a gateway's other traffic takes about 55% of its core.
+In the remaining time the kernel's writes alone need 38 of the 50 ms, and our code and `SO_LINGER` add about half of that. More gateways would help, but 3 brokers and 17 gateways collapsed at 0.0625, with a p99 of 13 s (one run, correct).
 
 **What did not work.**
 
