@@ -17,7 +17,6 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [K18b](bugs/bug-K18b-unreported-call-repeats.md) | File admits that the third case is fixable; nothing was built |
 | [ADM-9b](bugs/bug-ADM-9b-long-election-on-slow-disks.md) | Partial fix only; one transaction for term and vote was never built |
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | Partial fixes only; the trial for the rest changed the simulator, not Hivelane |
-| [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | Not traced |
 | [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | Impossible for MQTT 3.1.1; MQTT 5's Server Keep Alive was never tried |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | No fix was built; the trial changed only the test's client |
 

@@ -32,6 +32,8 @@ const (
 // ownAssessment is what the reports of the other machines said about this node at the last tick.
 type ownAssessment struct {
 	isOutlier, isStarved, isMissingBrokers bool
+	// outlierAt is the latest tick with isOutlier, and outlierSince the first after a gap of minQuarantineDuration.
+	outlierSince, outlierAt time.Duration
 	// responsiveBrokerCount includes this node if it is a broker.
 	responsiveBrokerCount int
 	// lostBrokerContactAt is the latest time at which a broker whose session has ended sent a frame.
@@ -305,5 +307,11 @@ func (m *Manager) assessThisNode() {
 	}
 	if voterCount > 0 {
 		m.assessment.isOutlier = hasOutlierVote && 2*slowVoteCount > voterCount
+	}
+	if own := &m.assessment; own.isOutlier {
+		if own.outlierAt == 0 || now-own.outlierAt > minQuarantineDuration {
+			own.outlierSince = now
+		}
+		own.outlierAt = now
 	}
 }

@@ -123,21 +123,26 @@ func (t *hostTable) notifyObservers() {
 	}
 }
 
-// getBacklogLimit grows during a long quarantine. The host may have the only complete log of a shard, and each end of
-// a session restarts its snapshot.
-func (h *host) getBacklogLimit(now time.Duration) time.Duration {
-	return max(failover.MaxPause, (now-h.quarantinedAt)/backlogLimitDivisor)
+// computeBacklogLimit grows with the duration of a quarantine. The host may have the only complete log of a shard, and
+// each end of a session restarts its snapshot.
+func computeBacklogLimit(duration time.Duration) time.Duration {
+	return max(failover.MaxPause, duration/backlogLimitDivisor)
 }
 
-// hasQuarantineBacklog reports whether the session queues for more than getBacklogLimit to a quarantined host, and
+// hasQuarantineBacklog reports whether the session with a slow host queues for more than computeBacklogLimit, and
 // should end. The tiers have repeated those frames elsewhere, and the host could serve nothing new until the last of
-// them had arrived.
+// them had arrived. The slow host applies that rule too, since the other end's close can wait behind the backlog.
 //
 // A gateway keeps its sessions: it would return to a new one, which looks fast until it has a backlog again.
 func (p *Peer) hasQuarantineBacklog() bool {
-	m, h := p.manager, p.liveness.host
-	if h == nil || !h.isQuarantined || !m.config.Self.Roles.Has(wire.RoleBroker) || m.IsCongested() {
+	m, h, now := p.manager, p.liveness.host, p.clock.Now
+	switch {
+	case h == nil || !m.config.Self.Roles.Has(wire.RoleBroker) || m.IsCongested():
 		return false
+	case h.isQuarantined:
+		return p.EstimateRoundTrip() > computeBacklogLimit(now-h.quarantinedAt)+m.hostTable.slowRoundTrip
 	}
-	return p.EstimateRoundTrip() > h.getBacklogLimit(m.clock.Now)+m.hostTable.slowRoundTrip
+	// The margin lets the other end, whose quarantine of this host began at about outlierSince, act first.
+	margin := convertFromMillis(p.liveness.report.SlowRoundTripMillis) + failover.SuspicionDuration
+	return m.IsOutlier() && p.estimateRoundTripBeforeSilence() > computeBacklogLimit(now-m.assessment.outlierSince)+margin
 }

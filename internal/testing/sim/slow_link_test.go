@@ -45,16 +45,8 @@ func TestFairlySharedCapOnOneBroker(t *testing.T) {
 			})
 		}
 	}
-	t.Run("slow-seed", func(t *testing.T) {
-		t.Parallel()
-		configure := func(config *Config) {
-			configureOnePublisher(config)
-			config.MaxPause *= 2
-		}
-		expectKnownPauseAtTimes(t, "LEA-3", measurePause(t, 144, configure, capLeadersInTurn(1, true)))
-	})
 	// With three brokers, a cap begins while the backlog of the previous one still drains.
-	for _, seed := range []uint64{20, 32} {
+	for _, seed := range []uint64{20, 32, 144, 396, 604} {
 		t.Run(fmt.Sprintf("overlapping-caps-seed-%d", seed), func(t *testing.T) {
 			testScenarioSeeds(t, seed, seed, configureOnePublisher, capLeadersInTurn(1, true))
 		})
