@@ -105,10 +105,13 @@ func (m *Manager) assessPreemption() {
 	}
 	canOthersTakeOver := hasOtherMachine && !m.IsCongested()
 	ownTime := meter.preempted.recentTime
+	// Preemptions that coincide with the heartbeats lengthen this node's own round trips, but not those of the others.
+	areOthersFast := canOthersTakeOver && m.congestion.reportedMedian <= maxFastRoundTrip
+	isNetworkFast := m.isNetworkFast() || (areOthersFast && m.hostTable.baseline <= maxFastRoundTrip+maxCountedPreemption)
 	switch {
 	case m.IsPreempted() && (!canOthersTakeOver || othersTime*preemptionFactor/2 > meter.verdictTime):
 		meter.preemptedUntil, meter.nextVerdictAt = now, now+minQuarantineDuration
-	case !hasOtherMachine || !m.isNetworkFast() || now < meter.nextVerdictAt:
+	case !hasOtherMachine || !isNetworkFast || now < meter.nextVerdictAt:
 	case ownTime > max(minPreemptedTime, preemptionFactor*othersTime):
 		meter.verdictTime, meter.preemptedUntil = ownTime, now+minQuarantineDuration
 	}
