@@ -39,11 +39,12 @@ That replaces both constants, and also covers a second failure during the report
 | A worker whose call had used half of its timeout joined again only after it, so its other calls went unreported | It now waits only after a timeout. The test of long calls no longer excuses those seeds |
 | 64 topics are too few for a filter of one shard | The limit is 65,536 divided by the filter's shards, from 64 to 2,048 |
 
-500 seeds of the new test pass, and 400 of the one with long calls, both before the last fix. The SDK's cost was measured with `experiments/groups` against one server build without PGO, alternately, on 14 CPUs of a busy machine:
+1,000 seeds of the new test pass, and 300 of the one with long calls. The SDK's cost was measured with `experiments/groups` against one server build without PGO, alternately, on 14 CPUs of a busy machine:
 
 | Case | Slow calls only | Every success |
 |---|---|---|
 | `backlog`, messages/s, three runs | 285,000, 314,000, 319,000 | 282,000, 287,000, 365,000 |
+| The same with a server built with PGO | 396,000, 428,000, 394,000 | 373,000, 453,000, 429,000 |
 | `-groups 1000 -rate 1600 failover`, longest wait in s, three runs | 0.92, 0.93, 3.6 | 0.88, 1.0, 1.4 |
 | Its repeated messages, of 480,000 | 696, 1,042, 989 | 0 |
 
