@@ -49,3 +49,25 @@ collector's worker, and the loop's iterations reach 6 to 13 ms. Without the peri
 | Messages on huge pages until a fault takes 1 ms (2054920, reverted by dafc863) | Median −2, +2 and −1%. Six faults took longer, in three runs of 16 s | No |
 
 Not tried: egress topics and subscriptions without pointers, which would shorten the marking.
+
+## Huge pages after all
+
+At 600,000 publishes/s, faults on small pages took 0.46 µs of a publish's 10, which made them the largest single cost
+outside of the sockets. The last option above was therefore measured again, and is now the default
+(`retention/page_size.go`). Its earlier runs, at 405,000/s, had not shown a gain; why is not known.
+
+The size of the next slab's pages alternated every 97 ms, at 520,000/s on 6 cores of an idle VM. Each figure is one run.
+
+| | Huge pages | Small pages, against that |
+|---|---|---|
+| Median period's p50 | 2.5, 1.9, 1.7 ms | +7, +7, +6% |
+| Its p99 | 5.8, 4.1, 3.6 ms | +8, +7, +7% |
+| A fault of 2 MiB: median; longest | 203, 180, 186; 413, 332, 525 µs | |
+
+- Three pairs of separate runs had not resolved this: their p99 was 7.1, 6.2 and 5.8 ms against 8.2, 6.4 and 5.9.
+- The gain ends when the window is full, apart from shorter page walks, which were not measured.
+- **The price** is one stall per 2 GiB of growth where the hypervisor backs memory on demand. In a run of 120 s, each of
+  the six nodes had one of 5 to 7 ms. The worst second's p99 was 5.9 ms, and the run's 3.2.
+- A limit of 0.7 ms was too low: on a busy VM, all six nodes exceeded it within 2 s, with faults of 0.85 to 1.4 ms.
+- Linux frees the discarded part of a huge page only under memory pressure, so a cgroup's use can stay above the
+  resident size after the load has fallen.
