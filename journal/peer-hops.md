@@ -84,6 +84,25 @@ At 330,000/s with expiry running, the catalog's leader allocated 1.4 MB/s, and n
 `beginReport` and `acquireChunk` had 5 and 8%. A collection marks for 3 to 5 ms. In 120 s at 360,000/s with a retention
 of 50 s, the worst second had a p99 of 5.9 ms. So nothing was changed. A full window of 10 minutes was not run.
 
+## The p99 at low load
+
+At 1,500 publishes/s, the worst group's p99 had risen from 0.24 to 0.30 ms to 0.35 to 0.48. A trace of the scheduler
+showed the saver's flush taking about 1 ms of a loop's CPU twice per second: 0.6 ms to create the file on a busy file
+system (0.1 to 0.2 on an idle one), and the rest in two `fsync` calls. The table has the largest group in µs, from three
+alternating runs of 8 s without an optimization profile.
+
+| Variant | p99 | p99.9 |
+|---|---|---|
+| d4d5e483, which saves nothing | 268, 315, 217 | 545, 618, 301 |
+| `--save off` | 276, 230, 242 | 412, 315, 377 |
+| **A flush every 0.5 s, as before** | 255, 262, 252 | 659, 623, 659 |
+| All brokers flush at the same instants (000e768a, since reverted) | 243, 255, 264 | 4,719, 627, 885 |
+| A flush every 1.5 s | 276, 241, 226 | 774, 537, 422 |
+
+So the flush moves the p99.9 of a large group, and not its p99. The smallest group has 320 publishes in such a run, so
+its p99 is its fourth-slowest message, which a flush can decide. **Nothing was changed.** Rarer flushes would need a third
+more saves to keep the state's age. A time slice of 100 µs for the writer (`sched_setattr`) had no effect in a probe.
+
 ## What stands in the way
 
 - **The clients' sockets.** Two thirds of the latency is the wait for them, and time that is saved elsewhere only

@@ -251,7 +251,7 @@ func (b *Broker) continueSaving() time.Duration {
 	if budgetBytes < saveStepBytes && !b.isShuttingDown {
 		v.nextStepAt = max(v.nextStepAt, b.clock.Now) + saveStepInterval
 	}
-	return min(getDeadline(), v.store.GetFlushTime())
+	return getDeadline()
 }
 
 // runSaveStep copies messages or encodes a part of the state, and returns their size.

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// A batch is written once it has batchBytes, or at the next flush time. A Store holds two at most.
+	// A batch is written once it has batchBytes, or after Config.FlushInterval. A Store holds two at most.
 	batchBytes = 4 << 20
-	// A write within flushTolerance before a flush time stands for that flush.
-	flushTolerance = time.Millisecond
 	// retryDelay follows a failed write.
 	retryDelay = 2 * time.Second
 	// stallTimeout is the duration from which a write counts as failed until it ends.
@@ -65,7 +63,6 @@ type Store struct {
 	isWriting        bool
 	// lastWriteAt is the start of the running write, or the end of the last.
 	lastWriteAt time.Duration
-	nextFlushAt time.Duration
 	// writeError is that of the last write, at failedAt. needsSpace is set until files are removed for it.
 	writeError   error
 	failedAt     time.Duration
@@ -166,27 +163,14 @@ func (s *Store) GetError() error {
 // CountWrittenBytes returns the size of all files that the store has written.
 func (s *Store) CountWrittenBytes() uint64 { return s.writtenBytes }
 
-// GetFlushTime returns the time at which Poll writes the open batches, or stream.Never. A removal or a listing needs
-// no wake-up besides the links' ticks.
-func (s *Store) GetFlushTime() time.Duration {
-	if s.isWriting || s.states.byteCount+s.messages.byteCount == 0 {
-		return stream.Never
-	}
-	return s.nextFlushAt
-}
-
-// Poll starts the next write if it is due.
-//
-// A write takes an event loop's CPU for up to a millisecond, and a message passes several nodes. So all brokers flush
-// at the multiples of Config.FlushInterval on their wall clocks, and their writes delay the same messages.
+// Poll starts the next write if it is due. It needs no wake-up besides the link's ticks.
 func (s *Store) Poll() {
 	now, queuedBytes := s.config.Clock.Now, s.states.byteCount+s.messages.byteCount
-	isDue := now >= s.nextFlushAt || queuedBytes >= batchBytes || (s.IsFinishing && queuedBytes > 0)
+	isDue := now >= s.lastWriteAt+s.config.FlushInterval || queuedBytes >= batchBytes || (s.IsFinishing && queuedBytes > 0)
 	if s.isWriting || !isDue {
 		return
 	}
-	interval, wallTime := s.config.FlushInterval, time.Duration(s.config.Clock.UnixMicro)*time.Microsecond
-	s.lastWriteAt, s.nextFlushAt = now, now+interval-(wallTime+flushTolerance)%interval+flushTolerance
+	s.lastWriteAt = now
 	if removed := s.listRemovedFiles(); queuedBytes > 0 || len(removed) > 0 || s.isListingDue() {
 		s.startWrite(removed)
 	}
