@@ -265,7 +265,7 @@ That fleet had 60 brokers with four cores each, 480 gateways and 460 generators.
 
 ## The whole peak
 
-`docs/capacity.md` has the results. These are the decisions and the runs that it leaves out.
+[The last section](#figures-up-to-the-fifth-version) has the results. These are the decisions and the runs that it leaves out.
 
 **Small VMs instead of the planned 8-core ones.** A VM's tunnel is one thread, so it carries about 20,000 packets/s whatever the VM's size. On 24 VMs of
 8 cores, `peak.toml` at 0.2 saturated the two slowest, and the planned 112 gateways would have had more than that each. The limit of 2,048 cores therefore went
@@ -372,3 +372,96 @@ and took 20 s on other VMs. The host's return took 62 s on the first fleet and 3
 One VM had 4.4 cores of steal time, and its loops were stalled for a third of the time. The others had 0.1 to 2.0. When the load began, every node declared a congestion, which lasted 30 s
 with two short breaks. The slow host was quarantined 2 s after its end, and moved no client. All 24 hosts throttled publishers, and the slowest acknowledgments were on healthy gateways.
 So the step of the load probably made a slow host pass for an overload, whose queue admission then spread to every service. No other build ran on that fleet, so a regression is neither shown nor excluded.
+
+## Figures up to the fifth version
+
+`docs/capacity.md` had these until [the runs with real phones](where-the-time-goes.md) replaced them.
+
+### Method
+
+All runs used `hivelane serve` with 3 replicas and without TLS, and the native protocol. benchmark.md has the commands.
+
+The virtual machines' network is a tunnel that runs as one thread on each of them. It has a round trip of 2 to 3 ms, and saturates near 20,000 packets/s
+or 130 to 200 MB/s. **The latencies below are mostly queueing in that tunnel.** Five do-nothing hops had a p99 of 11 ms at 47,000 messages/s, and 181 ms at 330,000,
+which is the traffic that 47,000 publishes/s cause on a host. Processors differ by up to a factor of two, and clocks by up to 12 ms.
+
+Nodes ran with `--spin off` unless a row says "defaults". Set it wherever the network needs the nodes' cores: at 30,000 publishes/s, spinning raised the median from 8 to 15 ms.
+
+### Phones
+
+`peak.toml` on machines of 4 cores with `--cores 2`, in three zones, with as many machines for the load as for gateways. Every publish was acknowledged, and every delivery correct.
+
+| | A quarter, one run of 12 s at b8e8bff | The whole peak, two runs of 30 s at d8bd9e5 |
+|---|---|---|
+| Machines with brokers + with gateways | 16 + 56 | 63 + 225 |
+| Publishes/s; subscribes/s | 375,000; 12,100 | 1,500,000; 49,500 |
+| Connections; subscribers of the largest topic | 843,000; 50,000 | 3,374,000; 200,000 |
+| Dispatch services: p50; p99 | 34; 72 ms | 85 and 89; 208 and 178 ms |
+| The worst group's p99 | 78 ms | 380 and 201 ms |
+| Longest pause of any subscriber | 0.2 s | **3.4 and 4.3 s**; single messages took up to 21 s |
+| CPU time per publish: brokers + gateways | 29 + 60 µs | 28 + 53 µs |
+| Packets sent per publish: brokers + gateways | 0.6 + 2.4 | 0.5 + 2.7 |
+| An idle broker's machine: cores; packets/s | 0.10; 740 | 0.18; 2,100 |
+
+The gateways' packets are the limit, because a phone's messages share none. Hivelane used 0.35 cores of a gateway's machine.
+Such pauses were reproduced on 18 machines, where that build's admission throttled gateways with a slow path.
+Admission has since been replaced, but the whole peak has not been run again.
+
+### Services
+
+`backend.toml` on 24 machines of 8 cores with all roles, and 36 for the load. Cells have the worst group's p50; p99 in ms. They are single runs of 5 to 10 s on
+the same machines, at 79a7e56 to befb40b. 4feb343 had the same clients.
+
+| Publishes/s | Hivelane | Release 4feb343 | Core NATS, without replication |
+|---|---|---|---|
+| 30,000 | 8; 29 | 9; 30 | 5; 12 |
+| 375,000 | 18; 42 | 19; 40 | 8; 20 |
+| 750,000 | | 22; 47 | 14; 87 |
+| 1,125,000 | | 26; 95 | 47; 528, and it missed 133 messages |
+| 1,500,000 | **38; 81, 81 and 92** in three runs of 60 s with defaults | 32; 156 | |
+| 1,875,000 | 40; 2,400 and 5,100, with failed publishes in the second run | | |
+| 2,250,000 with JSON payloads | 43; 87 | | |
+
+On other machines, 7773169 had a p99 of 76, 80 and 56 ms in those three runs, with one pause of 2.7 s, and 103 ms at 1,875,000/s. The slowest machine sets the limit.
+dc16ca5 had one run of 60 s with defaults, on a third fleet, where the hypervisor took 4.4 of one machine's 8 cores. Nothing was lost, but the p99 was **575 ms**, the longest pause **3.9 s**,
+and 0.2% of the publishes were refused. That broke P5. The fix has been measured only on one machine.
+
+At 1,500,000/s a publish of about 200 B costs 34 to 38 µs of CPU time and about 1,700 B on the network; 4feb343 needs 48 µs and 2,190 B. JSON payloads
+compress to 1,230 B. At dc16ca5, the median idle host uses 0.24 cores and 440 packets/s.
+
+| p99 in ms at the same load per host | 8 hosts | 16 hosts | 32 hosts |
+|---|---|---|---|
+| 47,000 publishes/s each | 53 | 46 | 101 |
+| 62,500 publishes/s each | 49 | 76 | 91 |
+
+### Congestion
+
+The 24 hosts were offered 3,600,000 publishes/s for 30 s, in one run. They acknowledged 1,860,000/s, and the rest waited in the clients or was refused.
+One outcome was unknown, nothing was lost, and no shard was under-replicated afterwards. The clients' backlog ended 25 s after the load.
+That build preceded the present admission and limit on backlogs, with which this fleet was not run.
+Phones that saturate a gateway's network are paced, which delays their messages by seconds, so size for their peak.
+
+### Faults
+
+`failover.toml`, one run each. No publish was lost, refused or of unknown outcome.
+
+| Fleet and load | Fault | Longest delay of any message |
+|---|---|---|
+| 63 + 225 machines at 55% of the peak | A broker's host hangs, and is restarted | 0.9 s |
+| | A broker's host gets 400 ms of delay | 1.1 s |
+| | A gateway's host is killed | 0.5 s |
+| | A zone is killed, and 620,000 phones reconnect | **5.5 s**; services paused for 3.1 s |
+| 16 + 56 machines at 16% | A zone is killed, and 180,000 phones reconnect | 1.9 s |
+| 6 + 6 machines, at 55%, 112% and 157% of the peak's load per gateway | A zone is killed, and each other gateway gets 4,100, 8,400 and 11,800 phones | 0.5, 1.5 and 1.5 s; services paused for at most 0.6 s |
+
+Only the last row has the SDK's present reconnect. Its machines, of 3 cores, saturate at 60,000 packets/s or more. At 157%, the remaining gateways sent 39,000 packets/s, and 59,000 while
+the phones reconnected. So the limit of 2 s held with a third of the packet rate free after the loss; less was not tried.
+
+A killed host's shards have two replicas until its **repair** ends. Each row is one run on machines of 8 cores, and every publish was acknowledged.
+
+| Hosts; publishes/s | Stored per host | Repair, from the kill | Copying its share back |
+|---|---|---|---|
+| 6 in three zones; 75,000 | 14.5 GB of 16 KB messages: 48% of `--memory-limit`, a full window | 20 s | 37 s, at 410 MB/s |
+| 24; 600,000 | 8.5 GB | 19 s | 46 s, at 190 MB/s |
+
+In the first row, no subscriber paused for more than 0.4 s. All other hosts copy at once in a repair, but a return is limited by one host's network.

@@ -64,11 +64,44 @@ A delivery had a p50 of 41 ms and a p99 of 236 to 281 ms. A publish cost 26 µs 
 Offered 2,400,000/s and 3,600,000/s for 15 s, the hosts acknowledged 2,000,000/s and 2,010,000/s, and lost nothing. 0.1 and 3.2 million outcomes were unknown.
 Hivelane then used 26% of the cores, and the mean host still idled for 32%, so the slowest hosts set that limit.
 
+## Real phones at full size
+
+`real-phones.toml` at 1 on d85690fd: 3,374,000 connections on 84 broker hosts of 4 cores, 234 gateway hosts and 180 workers, with 2,048 shards. 500 VMs were the most available, and the fixed loop's median was 54 ms, against about 35 on the last fleet.
+**The run did not finish, so it has no report, no latencies and no audit.** The table comes from the recordings and the progress lines.
+
+It took three attempts. The first [never formed a cluster](#the-catalogs-queue-had-no-bound), so the second spread the hosts' starts over 40 s. Its setup ended when one connect took over 10 s.
+The third used the same cluster with `--response-timeout-s 30`, and so began with the second's abandoned sessions and their wills.
+
+| Phase | Limit | 50% | 90% | Last | Gateways: computing, kernel, tunnel, stolen, waiting | Brokers: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start until ready | The 40 s over which they started | 30 s | 38 s | 42 s | | | They started last |
+| Connect: workers at 99% of their sockets | 1.2 s: 14,400 phones × 170 µs on 2 cores | 40 s | 42 s | 63 s | 17, 8, 26, 13, 35% | 17, 9, 29, 11, 33% | A slow worker: 43% of steal time |
+| Subscribe, and the clocks' measurement | The same | | | 96 s | | | Not recorded |
+| Steady, t = 20 to 100 s, with three hosts' faults | 59 gateways would carry 2.9 packets per publish | | | | 15, 9, 41, 13, 22% | 22, 8, 22, 13, 35% | 1,516,000/s were acknowledged, and 1.7% failed |
+| A zone is killed at 100 s, and starts at 115 s | 1.5 s | | | **Over 270 s** | 27, 9, 31, 14, 20% from 160 s | 24, 7, 26, 12, 31% | The cluster stayed saturated |
+
+- Nearly all brokers failed `/readyz` from the second attempt's end on, and the catalog elected a leader 17 times.
+- Each broker quarantined other hosts all the time: one did so 234 times in 8 minutes, for 33 different hosts. Whether the new rule for outliers made that worse is unknown, since no other build ran there.
+- From t = 162 s, 23 brokers of the restarted zone ran out of their 20,000 file descriptors, and their catalogs reported a failed disk.
+- At the end, the catalog had no leader, three nodes saw 1,081 to 1,745 unavailable shards, and 405,000 subscribers were offline. Without any publishes, the gateways still used 250 cores.
+
+## The catalog's queue had no bound
+
+When 720 nodes started at once, the first founder had half of its CPU time stolen. After 100 s no host was ready, and 19,700 of its goroutines waited for the catalog's time slice, each with a socket.
+A caller gives up after 1 s and dials again, so the broker most likely answered only callers that had left. The exhausted descriptors after the zone's return look the same, but have no profile.
+
+I tried to close each connection beyond 256 unread requests. On 48 VMs with 713 nodes, and half of a core for the first founder's whole host, no host was ready within 48 s in two starts with that bound and two without.
+The founder had 10,500 and 11,800 sockets with it, and 3,600 and 11,900 without. So they also queue earlier, in the TLS handshakes or in the accept queue, which I had raised to 65,535. The change was not kept.
+That founder may also have been too slow for any design. The retries themselves probably have to fall with the catalog's load.
+
 ## The three largest costs
 
 1. Waiting for the slowest brokers.
 2. Connects: 1.7 ms of a gateway and 0.5 ms of the brokers per phone, ten times the cryptography.
 3. Packets. A gateway sends 4.2 per publish, where QoS 1 needs 2.9 with TCP's acknowledgments, and the tunnel takes twice Hivelane's CPU time.
+
+No phase is within twice its limit. The full size adds a fourth that precedes all speed work: after a fault or a simultaneous start, retries can keep a saturated cluster from recovering.
+The runs used 608 core-hours, of which the full size took 450.
 
 ## Slow hosts passed for an overload
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` in `internal/peer/link`
-- **Known issue:** If hundreds of gateways share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 gateways on 32 cores, one kill did so for the 40 s that were measured. Give brokers cores of their own.
+- **Known issue:** If hundreds of gateways share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 gateways on 32 cores, one kill did so for the 40 s that were measured. Give brokers cores of their own. A [fleet of 318 hosts](../../docs/capacity.md#faults) with little free CPU time did not recover from the loss of a zone either, and formed a cluster only when its hosts started gradually.
 
 Found by the run of `dev --brokers 60 --gateways 940` in [idle-cost.md](../idle-cost.md). [redial.md](../redial.md) has the measurements and the partial fix.
 
@@ -12,3 +12,5 @@ The redials now back off, but the gateways' other work keeps the cores saturated
 **The test** models only the part in the links: brokers that need 10 s to start a session with every gateway never keep one, because a dialer waits for 5 s at most. It has no routes and no catalog.
 
 **Next.** Profile the gateways in the first 5 s after the kill, before the sessions end. If routes dominate, a broker could send them in batches.
+
+**On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too, with the catalog's unbounded queue of requests as one cause. It is listed here for its symptom. The test above does not cover it.
