@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 )
 
 // The buckets logsBucket and stableBucket are those of hashicorp/raft-boltdb, which earlier releases use.
@@ -126,7 +127,8 @@ func (f *boltFile) write(changes []change) error {
 
 func (f *boltFile) commit(changes []change) error {
 	return f.db.Update(func(transaction *bbolt.Tx) error {
-		if err := transaction.DeleteBucket([]byte(checksumBucket)); err != nil && !errors.Is(err, bbolt.ErrBucketNotFound) {
+		err := transaction.DeleteBucket([]byte(checksumBucket))
+		if err != nil && !errors.Is(err, bolterrors.ErrBucketNotFound) {
 			return err
 		}
 		for _, name := range []string{logsBucket, stableBucket, checksumBucket} {
