@@ -156,3 +156,26 @@ func BenchmarkDenseScan(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*messageCount), "ns/message")
 }
+
+// The walk over the topics takes several scans, between which further topics get their first match.
+func TestSparseScanOfAShardWithManyTopicsSkipsOtherTraffic(t *testing.T) {
+	const topicCount, roundCount = 10_000, 20
+	state, publishedCount := newPurgedShard(), roundCount
+	for index := range topicCount * roundCount {
+		state.publish(fmt.Sprint("phone/", index%topicCount, "/in"), 100)
+	}
+	request := &scanRequest{Scan: wire.Scan{Cursor: wire.ShardCursor{Generation: 1}, Filter: []byte("+/9000/#")}}
+	messageCount, resultCount := 0, 0
+	for ; request.Cursor.Offset < state.GetEndOffset(); resultCount++ {
+		if resultCount > 0 {
+			state.publish(fmt.Sprint("phone/9000/", resultCount), 1)
+			publishedCount++
+		}
+		result := new(Broker).scanState(state.Shard, request.Cursor, request)
+		messageCount += bytes.Count(result.Messages, []byte("phone/9000/"))
+		request.Cursor = result.Range.GetEnd()
+	}
+	if messageCount != publishedCount || resultCount > 4 {
+		t.Errorf("%d results have %d messages, expected at most 4 with %d", resultCount, messageCount, publishedCount)
+	}
+}

@@ -19,7 +19,7 @@ const (
 	maxMatchingTopicCount = 64
 	// maxQuietCandidateCount is lower, since one frame opens a feed on all of a broker's shards.
 	maxQuietCandidateCount = 8
-	// maxWalkedTopicCount limits the walk over all topics, for a filter that the index cannot narrow. Visiting a topic
+	// maxWalkedTopicCount limits one scan's walk over all topics, for a filter that the index cannot narrow. A visit
 	// takes about as long as reading a message, which has at least walkedTopicBytes in most streams.
 	maxWalkedTopicCount = 4096
 	walkedTopicBytes    = 128
@@ -91,13 +91,8 @@ func (s *Shard) listMatchingSlots(selector Selector, offset uint64) (_ []int, is
 }
 
 // walkMatchingSlots is listMatchingSlots without the index. It ends once it has more than maxCount slots.
-func (s *Shard) walkMatchingSlots(selector Selector, offset uint64, maxCount int) (slots []int) {
-	used := &s.topics.used
-	for slot := used.FindNext(0); slot >= 0 && len(slots) <= maxCount; slot = used.FindNext(slot + 1) {
-		if s.hasMatchFrom(slot, selector, offset) {
-			slots = append(slots, slot)
-		}
-	}
+func (s *Shard) walkMatchingSlots(selector Selector, offset uint64, maxCount int) []int {
+	slots, _ := s.walkSlots(nil, selector, offset, 0, maxSlotCount, maxCount)
 	return slots
 }
 
@@ -132,6 +127,8 @@ type MatchFinder struct {
 	topics []matchingTopic
 	// headOffsets is ascending, and has the newest messages of the latest-only topics, which are not in topics.
 	headOffsets []uint64
+	// endOffset ends the range for which the finder has all topics.
+	endOffset uint64
 }
 
 type matchingTopic struct {
@@ -146,10 +143,20 @@ type matchingTopic struct {
 // topic that matches latestOnly, only the newest message counts, and only while it is not removed.
 func (s *Shard) NewMatchFinder(selector Selector, latestOnly filter.List, offset uint64) *MatchFinder {
 	slots, isComplete := s.listMatchingSlots(selector, offset)
+	finder := &MatchFinder{shard: s, endOffset: s.GetEndOffset()}
 	switch topicCount := s.topics.used.Count(); {
 	case isComplete:
-	case topicCount > maxWalkedTopicCount:
+	case topicCount > maxWalkedTopicCount && slots != nil:
 		return nil
+	case topicCount > maxWalkedTopicCount:
+		walk := s.continueWalk(selector, offset)
+		if walk == nil {
+			return nil
+		}
+		finder.endOffset = walk.endOffset
+		slots = slices.DeleteFunc(slices.Clone(walk.slots), func(slot int) bool {
+			return !s.topics.used.Contains(slot) || !s.hasMatchFrom(slot, selector, offset)
+		})
 	case len(latestOnly) > 0:
 		slots = s.walkMatchingSlots(selector, offset, topicCount)
 	case slots == nil && offset+uint64(topicCount)*walkedTopicBytes < s.GetEndOffset():
@@ -157,7 +164,6 @@ func (s *Shard) NewMatchFinder(selector Selector, latestOnly filter.List, offset
 	default:
 		return nil
 	}
-	finder := &MatchFinder{shard: s}
 	for _, slot := range slots {
 		record := s.topics.get(slot)
 		name := s.topics.getName(slot, record)
@@ -178,9 +184,9 @@ func (s *Shard) NewMatchFinder(selector Selector, latestOnly filter.List, offset
 // SkipToMatch returns the start of a message or the end of the stream, with no match between offset and it. offset is
 // within the retention window and does not fall between calls. Once skipsRemoved is set, removed matches do not count.
 func (f *MatchFinder) SkipToMatch(offset uint64, skipsRemoved bool) uint64 {
-	matchOffset := f.shard.GetEndOffset()
+	matchOffset := max(f.endOffset, offset)
 	if index, _ := slices.BinarySearch(f.headOffsets, offset); index < len(f.headOffsets) {
-		matchOffset = f.headOffsets[index]
+		matchOffset = min(matchOffset, f.headOffsets[index])
 	}
 	for index := range f.topics {
 		topic := &f.topics[index]

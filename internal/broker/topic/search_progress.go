@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -55,8 +54,7 @@ func (s *Shard) continueSearch(selector Selector, offset uint64, firstSlot int, 
 	case s.CountMissingBytes() > 0 || s.HasLostMessages():
 		// This replica does not see the erasure of what it lacks.
 	default:
-		selector.Filter, selector.GroupID = bytes.Clone(selector.Filter), bytes.Clone(selector.GroupID)
-		selector.Excluded = selector.Excluded.Clone()
+		selector = selector.clone()
 		progress := searchProgress{
 			selector: selector, offset: offset, nextSlot: int(nextSlot), matchOffset: min(matchOffset, known.matchOffset),
 		}

@@ -89,6 +89,7 @@ type Shard struct {
 	records       recordSet
 	retained      retainedSet
 	removals      removalSet
+	walks         walkSet
 	// streamCharges is in order of offset, and streamChargeBytes is their sum.
 	streamCharges     []streamCharge
 	streamChargeBytes int64
