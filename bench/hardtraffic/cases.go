@@ -40,6 +40,7 @@ var trafficCases = map[string]trafficCase{
 	"retained-readers":   {nil, runRetainedReaders},
 	"wide-filters":       {nil, runWideFilters},
 	"browser":            {nil, runBrowser},
+	"mqtt-wildcards":     {nil, runMQTTWildcards},
 	"full-window":        {[]string{"--retention", "10s"}, runFullWindow},
 	"slow-filters":       {nil, func() { runSlowReaders("t/#", 300) }},
 	"latest-only":        {nil, runLatestOnly},
@@ -441,6 +442,9 @@ func runFullWindow() {
 			load.publishRange(half*load.messageCount/2, (half+1)*load.messageCount/2)
 		})
 		fmt.Println("delivered:", deliveryCount.Load())
+	}
+	if wrongAnswerCount.Load() > 0 {
+		return // After a gap, the subscription never has all messages.
 	}
 	pending.Wait()
 }

@@ -24,6 +24,9 @@ const (
 	// The subscriptions that read several shards divide nodeWindowBytes, though each may have one read in flight. Brokers
 	// build a page while they apply their logs, so these windows bound the time for which publishes wait behind pages.
 	nodeWindowBytes = 1 << 20
+	// A read in transit delays no publish. So that window is multiplied by the hosts' distance in units of nearDistance.
+	nearDistance    = 2 * time.Millisecond
+	maxWindowFactor = 16
 	// A topic that a page has skipped counts as skippedTopicBytes, since it has taken about as long as copying those.
 	skippedTopicBytes = 64
 	// maxNodePageBytes limits the waiting pages of all subscriptions. Above it, each reads one page at a time while
@@ -128,7 +131,9 @@ func (u *startup) advance() {
 func (u *startup) isNodeFull() bool { return u.subscription.feed.tier.pageBytes >= maxNodePageBytes }
 
 func (u *startup) hasFreeSlot() bool {
-	windowBytes := min(startupWindowBytes, nodeWindowBytes/max(u.subscription.feed.tier.wideReaderCount, 1))
+	t := u.subscription.feed.tier
+	factor := int(min(max(t.links.GetMedianDistance()/nearDistance, 1), maxWindowFactor))
+	windowBytes := min(startupWindowBytes, factor*nodeWindowBytes/max(t.wideReaderCount, 1))
 	return u.slotCount == 0 || (!u.isNodeFull() && u.slotCount*u.pageBytes < windowBytes)
 }
 

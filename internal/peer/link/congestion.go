@@ -67,11 +67,16 @@ func (m *Manager) GetCongestedSilence() time.Duration {
 	return m.GetRoundTripMargin()
 }
 
+// GetMedianDistance returns the part of a typical round trip between hosts that is no queue.
+func (m *Manager) GetMedianDistance() time.Duration {
+	// The reports exclude a node that has started while only its own machine was slow.
+	return min(m.congestion.medianDistance, m.congestion.reportedMedian)
+}
+
 // GetRoundTripMargin returns the time that queues or a long distance can add to a round trip between nodes. A timeout
 // adds it for each round trip that it covers: one that expired only because of those would cause a needless retry.
 func (m *Manager) GetRoundTripMargin() time.Duration {
-	// The reports exclude a node that has started while only its own machine was slow.
-	if distance := min(m.congestion.medianDistance, m.congestion.reportedMedian); distance >= failover.SlowRoundTrip {
+	if distance := m.GetMedianDistance(); distance >= failover.SlowRoundTrip {
 		return max(m.GetQueueingMargin(), slowFactor*distance)
 	}
 	return m.GetQueueingMargin()
