@@ -90,6 +90,7 @@ type Feeds struct {
 	mustReconcileWideFeeds bool
 	isRebalanceScheduled   bool
 	scanQueues             map[link.Session]*scanQueue
+	unsentScanCount        int
 	// catchUpJob serves runnable, whose subscriptions may start a scan, and answered, which has a queue
 	// once for each of its undelivered results.
 	catchUpJob stream.Job
@@ -100,6 +101,10 @@ type Feeds struct {
 	limit             wideLimit
 	pins              pinQueue
 	timers            timer.Queue[func()]
+	// sharedReads has an element for each topic with an unanswered ReadRetained. readJob serves answeredReads.
+	sharedReads   map[string]*sharedRead
+	answeredReads fifo.Queue[*sharedRead]
+	readJob       stream.Job
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
 	message wire.FilterMessage
@@ -127,6 +132,8 @@ func New(config Config) *Feeds {
 	t.pins.confined = make(map[wire.Partition]*pinBatch)
 	t.reconcileJob = stream.Job{Class: stream.Handshake, RunStep: t.runReconcileStep}
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
+	t.sharedReads = make(map[string]*sharedRead)
+	t.readJob = stream.Job{Class: stream.FanOut, RunStep: t.runReadStep}
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
 	config.Links.Handle(wire.TypeFilterRefusal, t.handleRefusal)

@@ -8,12 +8,6 @@ import (
 // CanRead reports whether every replica knows the commands of ReadRetained and FindHistory.
 func (feeds *Feeds) CanRead() bool { return feeds.routes.GetFinalizedVersion() >= wire.Version6 }
 
-// ReadRetained proposes one wire.RecordReadRetained. The sink gets one result, possibly before the call returns.
-func (feeds *Feeds) ReadRetained(sink ingress.Sink, topic []byte) {
-	command := &wire.RecordCommand{Operation: wire.RecordReadRetained, Key: topic}
-	feeds.proposeRecord(sink, feeds.routes.FindShard(topic), command)
-}
-
 // FindHistory proposes command. The sink gets one result, possibly before the call returns.
 func (feeds *Feeds) FindHistory(sink ingress.Sink, command wire.FindHistoryCommand) {
 	feeds.proposeRecord(sink, feeds.routes.FindShard(command.Topic), command)

@@ -1,13 +1,9 @@
 package filterfeed
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/gateway/ingress"
-	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -27,23 +23,12 @@ func TestRetainedReadsKeepTheBrokersQueueShort(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newShardedFixture(t, shardCount)
-			f.feeds.ingress = ingress.New(ingress.Config{
-				Clock: &f.gateway.Clock, Links: f.gateway.Links, Routes: f.gateway.Routes, Logger: slog.New(slog.DiscardHandler),
-			})
-			f.gateway.Tiers = append(f.gateway.Tiers, f.feeds.ingress)
-			var answers fifo.Queue[func()]
-			f.brokers[0].Links.Handle(wire.TypePropose, func(peer link.Session, body []byte) error {
-				var propose wire.Propose
-				err := propose.Decode(body)
-				result := &wire.Result{
-					Cookie: propose.Cookie, Position: wire.ShardCursor{Generation: routetest.Generation}.ConvertToPosition(),
-					Status: wire.StatusAcknowledged, Value: (&wire.RetainedList{SkippedCount: uint16(test.skippedCount)}).Append(nil),
+			answers := f.handleProposals(func() wire.Result {
+				return wire.Result{
+					Position: wire.ShardCursor{Generation: routetest.Generation}.ConvertToPosition(),
+					Status:   wire.StatusAcknowledged, Value: (&wire.RetainedList{SkippedCount: uint16(test.skippedCount)}).Append(nil),
 				}
-				answers.Push(func() { peer.Send(result) })
-				return err
 			})
-			f.AnnounceRoutes(1, 3)
-			f.RunFor(10 * time.Millisecond)
 			var subscriptions []*Subscription
 			f.RunOn(f.gateway.Process, func() {
 				for range test.subscriptionCount {

@@ -72,7 +72,13 @@ func (r *logRead) HandleResult(_ ingress.Tag, status wire.Status, position wire.
 func (r *logRead) ResumeProposals() {}
 
 func (r *logRead) sendResult(status wire.Status, position wire.Position, value []byte) {
-	conn := r.connection.Conn
-	result := wire.ReadResult{ID: r.id, Status: status, Position: position, Value: value}
-	conn.Commit(result.Append(conn.Buffer(len(value))), stream.Normal)
+	c, result := r.connection, wire.ReadResult{ID: r.id, Status: status, Position: position}
+	if len(value) < stream.MinSharedPayloadBytes {
+		result.Value = value
+		c.Conn.Commit(result.Append(c.Conn.Buffer(len(value))), stream.Normal)
+		return
+	}
+	// The send queues of a large message's readers share one copy.
+	buffer := c.BeginDelivery(0, len(value))
+	c.FinishDelivery(wire.ExtendFrame(result.Append(buffer), len(buffer), len(value)), value)
 }
