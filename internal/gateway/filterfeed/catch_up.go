@@ -5,6 +5,14 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+const (
+	// A subscription's turn starts up to maxTurnScanCount scans, until it expects maxScanCostBytes of results. Those of
+	// one broker arrive together, so the progress frames of a sparse filter share a write to its client.
+	maxTurnScanCount = 128
+	// While maxUnsentScanCount scans wait, a turn starts only one. That bounds what the turns add to another's wait.
+	maxUnsentScanCount = 16 << 10
+)
+
 // catchUpState is what a Subscription needs to find and scan the shards in which it is behind. A scan
 // exists only from its turn until its result, so a subscription that is behind in every shard holds few.
 type catchUpState struct {
@@ -15,12 +23,13 @@ type catchUpState struct {
 	remainingScanCount int
 	// retries have failed at a replica, and are ready for the next.
 	retries fifo.Queue[*scan]
-	// unsent waits for room at its broker. The subscription starts no other meanwhile, so the
-	// subscriptions take turns there.
-	unsent *scan
+	// unsentCount scans wait for room at their brokers. The subscription starts no other turn meanwhile, so the
+	// subscriptions alternate there.
+	unsentCount int
 	// awaitedResultBytes is the estimate for the scans that a broker has or will get.
 	awaitedResultBytes int
 	selectivity        selectivity
+	window             scanWindow
 	order              scanOrder
 	// removalChecks has an element only for a shard that is behind and has passed removed messages.
 	removalChecks map[int]removalCheck
@@ -62,12 +71,14 @@ func (s *Subscription) checkAllShards() {
 }
 
 func (s *Subscription) canStartScan() bool {
-	hasRoom := s.unsent == nil && s.awaitedResultBytes < maxSubscriptionResultBytes
+	hasRoom := s.awaitedResultBytes < maxSubscriptionResultBytes
 	return hasRoom && s.canDeliver() && s.retries.Len()+s.uncheckedCount > 0
 }
 
+func (s *Subscription) canStartTurn() bool { return s.unsentCount == 0 && s.canStartScan() }
+
 func (s *Subscription) scheduleScan() {
-	if !s.isScheduled && s.canStartScan() {
+	if !s.isScheduled && s.canStartTurn() {
 		t := s.feed.tier
 		s.isScheduled = true
 		t.runnable.Push(s)
@@ -112,26 +123,32 @@ func (s *Subscription) takeNextScan(quiet *wire.Spans) *scan {
 	return nil
 }
 
-// runCatchUpStep delivers one scan's result, and lets one subscription start a scan.
+// runCatchUpStep delivers one scan's result, and lets one subscription take a turn.
 func (feeds *Feeds) runCatchUpStep() (hasMoreWork bool) {
 	if feeds.answered.Len() > 0 {
 		feeds.applyNextResult(feeds.answered.Pop())
 	}
 	if feeds.runnable.Len() > 0 {
-		feeds.runnable.Pop().startNextScan()
+		feeds.runnable.Pop().startTurn()
 	}
 	return feeds.answered.Len()+feeds.runnable.Len() > 0
 }
 
-func (s *Subscription) startNextScan() {
+func (s *Subscription) startTurn() {
 	s.isScheduled = false
-	if !s.canStartScan() {
+	if !s.canStartTurn() {
 		return
 	}
 	t := s.feed.tier
 	t.spans = t.spans[:0]
-	if sc := s.takeNextScan(&t.spans); sc != nil {
-		sc.start()
+	scanCount, endBytes := maxTurnScanCount, s.awaitedResultBytes+maxScanCostBytes
+	if t.unsentScanCount >= maxUnsentScanCount {
+		scanCount = 1
+	}
+	for ; scanCount > 0 && s.awaitedResultBytes < endBytes && s.canStartScan(); scanCount-- {
+		if sc := s.takeNextScan(&t.spans); sc != nil {
+			sc.start()
+		}
 	}
 	if len(t.spans) > 0 && !s.deliverProgress(wire.FilterProgress{Spans: t.spans}) {
 		s.checkAllShards()

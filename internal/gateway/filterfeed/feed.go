@@ -56,6 +56,7 @@ type feed struct {
 	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
 	subscriptions    []*Subscription
 	liveMessageCount uint64
+	liveBytes        uint64
 	sweeper          sweeper
 	// retryAt is the time of the latest timer that reopens closed shards.
 	retryAt   time.Duration
@@ -182,6 +183,7 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 		return err
 	}
 	f.liveMessageCount++
+	f.liveBytes += uint64(len(body))
 	if f.liveMessageCount%latencySampleInterval == 0 {
 		feeds.statistics.DeliveryLatency.Observe(time.Duration(feeds.clock.UnixMicro-wire.ReadTimestamp(message.Content)) * time.Microsecond)
 	}

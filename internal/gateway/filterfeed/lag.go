@@ -21,7 +21,7 @@ type lagEstimate struct {
 // blockAt records that the sink has refused a message with the timestamp unixMicro.
 func (s *Subscription) blockAt(unixMicro int64) {
 	if !s.isClosed {
-		s.isBlocked = true
+		s.isBlocked, s.window.acceptedBytes = true, 0
 		s.startOrdering()
 		s.lag = lagEstimate{oldestUnixMicro: unixMicro, liveMessageCount: s.feed.liveMessageCount}
 	}

@@ -26,6 +26,8 @@ const (
 	maxSubscriptionResultBytes = reader.WindowBytes
 	// minResultBytes is charged for a scan that is expected to match nothing.
 	minResultBytes = 256
+	// Bytes that a scan is expected to skip count at 1/skippedCostDivisor, since they take no room on the link.
+	skippedCostDivisor = 16
 	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
 	maxBrokerScanBytes = 4 * maxScanCostBytes
 
@@ -43,6 +45,12 @@ type scan struct {
 	latest            *latestSelection
 	// costBytes counts against the broker's limit, and resultBytes against the subscription's.
 	costBytes, resultBytes int
+	// backlogBytes is the result of estimateCost, or 0 in the first pass.
+	backlogBytes int
+	// liveBytes is that of the feed when the request was sent.
+	liveBytes uint64
+	// isUnsent is set while the scan is in scanQueue.waiting.
+	isUnsent bool
 
 	// The remaining fields describe the failures so far.
 	round      reader.Round
@@ -58,7 +66,7 @@ type scan struct {
 // scanQueue holds the scans for one broker, which answers in order.
 type scanQueue struct {
 	peer link.Session
-	// waiting has at most one scan of each subscription.
+	// waiting has at most one turn of each subscription.
 	waiting fifo.Queue[*scan]
 	// sent keeps a request until its result has been delivered, so maxBrokerScanBytes bounds results too.
 	sent      fifo.Queue[sentScan]
@@ -121,11 +129,19 @@ func (sc *scan) start() {
 	scannedBytes := sc.estimateCost()
 	if s.order.cutoff == initialCutoff {
 		scannedBytes = min(scannedBytes, ageScanCostBytes)
+	} else {
+		sc.backlogBytes = scannedBytes
 	}
-	sc.costBytes = t.reader.ScaleCost(peer, scannedBytes)
-	sc.resultBytes = t.reader.ScaleCost(peer, s.selectivity.estimateResultBytes(scannedBytes))
+	resultBytes := s.selectivity.estimateResultBytes(scannedBytes)
+	scaleCost := func(byteCount int) int {
+		return min(t.reader.ScaleCost(peer, byteCount), s.window.scaleCost(byteCount))
+	}
+	sc.costBytes = scaleCost(max(resultBytes, scannedBytes/skippedCostDivisor, minScanCostBytes))
+	sc.resultBytes = scaleCost(resultBytes)
 	s.awaitedResultBytes += sc.resultBytes
-	s.unsent = sc
+	sc.isUnsent = true
+	s.unsentCount++
+	t.unsentScanCount++
 	queue.waiting.Push(sc)
 	t.sendScans(queue)
 }
@@ -173,11 +189,12 @@ func (sc *scan) finishRound() {
 func (feeds *Feeds) sendScans(queue *scanQueue) {
 	for queue.sentBytes < maxBrokerScanBytes && queue.waiting.Len() > 0 {
 		sc := queue.waiting.Pop()
+		feeds.clearUnsent(sc)
 		s := sc.subscription
 		if s.isClosed {
 			continue
 		}
-		sc.requested = s.cursors[sc.shardIndex].get()
+		sc.requested, sc.liveBytes = s.cursors[sc.shardIndex].get(), s.feed.liveBytes
 		sc.check, sc.latest, sc.minEnd = s.getRemovalCheck(sc.shardIndex), s.latest, s.latest.getMinEnd(sc.shardIndex)
 		request := wire.Scan{
 			Shard: s.feed.partition.GetShard(sc.shardIndex), Cursor: sc.requested, AcceptLoss: sc.acceptLoss,
@@ -201,8 +218,19 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		queue.sent.Push(sentScan{scan: sc, shard: request.Shard, costBytes: sc.costBytes, sentAt: feeds.clock.Now})
 		queue.sentBytes += sc.costBytes
 		feeds.statistics.ScanCount++
-		s.unsent = nil
 		s.scheduleScan()
+	}
+}
+
+// clearUnsent follows the removal of a scan from its scanQueue, whether it was sent or not.
+func (feeds *Feeds) clearUnsent(sc *scan) {
+	if !sc.isUnsent {
+		return
+	}
+	sc.isUnsent = false
+	feeds.unsentScanCount--
+	if !sc.subscription.isClosed {
+		sc.subscription.unsentCount--
 	}
 }
 
@@ -212,7 +240,7 @@ func (feeds *Feeds) abortScans(peer link.Session) {
 		return
 	}
 	delete(feeds.scanQueues, peer)
-	restartScans(queue.takeScans(func(*scan) bool { return true }))
+	feeds.restartScans(queue.takeScans(func(*scan) bool { return true }))
 }
 
 // moveInterruptedScans stops waiting for the brokers that the new routes bypass. The route of a silent
@@ -239,12 +267,13 @@ func (feeds *Feeds) restartScansIf(predicate func(*scan) bool) {
 	for _, peer := range slices.SortedFunc(maps.Keys(feeds.scanQueues), func(a, b link.Session) int { return cmp.Compare(a.GetInfo().ID, b.GetInfo().ID) }) {
 		taken = append(taken, feeds.scanQueues[peer].takeScans(func(sc *scan) bool { return !sc.subscription.isClosed && predicate(sc) })...)
 	}
-	restartScans(taken)
+	feeds.restartScans(taken)
 }
 
 // restartScans starts new rounds. The losses that a part of the replicas offered may not be the smallest.
-func restartScans(scans []*scan) {
+func (feeds *Feeds) restartScans(scans []*scan) {
 	for _, sc := range scans {
+		feeds.clearUnsent(sc)
 		sc.round.Reset()
 		sc.acceptLoss, sc.smallestLoss, sc.lossLimit = false, wire.ShardCursor{}, wire.ShardCursor{}
 		sc.finish(scanFailed)
@@ -275,9 +304,6 @@ func (sc *scan) finish(outcome scanOutcome) {
 	if s.awaitedResultBytes < 0 {
 		invariant.Panicf("filter %q: awaitedResultBytes=%d after a scan of cursor %d", s.feed.filter, s.awaitedResultBytes, sc.shardIndex)
 	}
-	if s.unsent == sc {
-		s.unsent = nil
-	}
 	switch outcome {
 	case scanFailed:
 		s.retries.Push(sc)
@@ -307,6 +333,10 @@ func (feeds *Feeds) handleScanResult(peer link.Session, body []byte) error {
 		return err
 	}
 	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
+	if sc := sent.scan; sc != nil && !sc.subscription.isClosed {
+		s := sc.subscription
+		s.window.recordRoundTrip(feeds.clock.Now-sent.sentAt, int(s.feed.liveBytes-sc.liveBytes))
+	}
 	sent.bodyBytes, _ = queue.results.Write(body)
 	queue.answeredCount++
 	feeds.answered.Push(queue)
@@ -374,7 +404,10 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		}
 		return scanFailed
 	default:
-		s.selectivity.recordScan(int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes)), len(result.Messages))
+		// A cutoff ends a result long before the head, so the share is that of the backlog, which the next scan has too.
+		scannedBytes := int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes))
+		s.selectivity.recordScan(max(scannedBytes, sc.backlogBytes), len(result.Messages))
+		s.window.acceptedBytes += len(result.Messages)
 		// A group needs no notice of a restart, since its members have no cursors.
 		needsNotice := result.Gap != wire.GapNone && (result.Gap != wire.GapRestart || s.groupID == "")
 		hasGap := needsNotice && result.Range.GetStart() != sc.requested

@@ -121,7 +121,7 @@ func (s *Subscription) finishPass() {
 	switch {
 	case oldestTime != stream.Never:
 		age := t.clock.Now - oldestTime
-		step := max(age/stepsPerAge, minRoundTripsPerStep*t.links.GetBaselineRoundTrip())
+		step := max(age/stepsPerAge, minRoundTripsPerStep*max(t.links.GetBaselineRoundTrip(), s.window.roundTrip))
 		o.cutoff = oldestTime + max(min(step, (t.routes.GetCluster().Retention-age)/2), minCutoffStep)
 		s.checkAllShards()
 	case !isAnyShardBehind:

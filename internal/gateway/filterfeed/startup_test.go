@@ -26,7 +26,8 @@ func TestRetainedReadsKeepTheBrokersQueueShort(t *testing.T) {
 			answers := f.handleProposals(func() wire.Result {
 				return wire.Result{
 					Position: wire.ShardCursor{Generation: routetest.Generation}.ConvertToPosition(),
-					Status:   wire.StatusAcknowledged, Value: (&wire.RetainedList{SkippedCount: uint16(test.skippedCount)}).Append(nil),
+					Status:   wire.StatusAcknowledged,
+					Value:    (&wire.RetainedList{SkippedCount: uint16(test.skippedCount)}).Append(nil),
 				}
 			})
 			var subscriptions []*Subscription
