@@ -235,7 +235,7 @@ func (b *Broker) Poll() time.Duration {
 	deadline := min(sweepDeadline, b.continueLoading(), b.continueSaving())
 	deadline = min(deadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {
-		return min(deadline, b.announceWaitingRoutes())
+		return deadline
 	}
 	for index := 0; index < len(b.changedShards); index++ { //nolint:intrange // The list can grow during the loop.
 		b.changedShards[index].reconcile()

@@ -2,11 +2,8 @@ package broker
 
 import (
 	"slices"
-	"time"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -37,64 +34,25 @@ func (s *shard) updateRoute() {
 	s.broker.announceRoute(s)
 }
 
-// A round of announcements costs a packet and a wake-up on every gateway. So the next round waits for
-// roundDelayPerGateway times their number above maxUnpacedGatewayCount, and has only each shard's latest route.
-const (
-	maxUnpacedGatewayCount = 32
-	roundDelayPerGateway   = 100 * time.Microsecond
-	maxRoundDelay          = failover.LinkCheckInterval
-)
-
-// routeLog numbers the changes of a broker's routes. A gateway without clients gets them with its next heartbeat, so a
-// failover sends it no packet of its own.
+// routeLog numbers the changes of a broker's routes. A gateway without clients gets them with its next heartbeat, and
+// then only each shard's latest, so a failover sends it no packet of its own.
 type routeLog struct {
 	lastNumber uint64
 	// firstUnsent has, for each idle session that lacks a change, the number of the first one.
 	firstUnsent map[link.Session]uint64
-	// waiting has the shards for the round at nextRoundAt. The previous round, at roundAt, lasts for one Poll.
-	waiting              []*shard
-	roundAt, nextRoundAt time.Duration
 }
 
 func (b *Broker) announceRoute(s *shard) {
-	log, now := &b.routeLog, b.clock.Now
-	if now > log.roundAt && now < log.nextRoundAt {
-		if !slices.Contains(log.waiting, s) {
-			log.waiting = append(log.waiting, s)
-		}
-		return
-	}
+	log := &b.routeLog
 	log.lastNumber++
 	s.routeNumber = log.lastNumber
-	sentCount := 0
 	for _, gateway := range b.gateways {
 		if !gateway.IsIdle() {
 			gateway.Send(&s.route)
-			sentCount++
 		} else if log.firstUnsent[gateway] == 0 {
 			log.firstUnsent[gateway] = s.routeNumber
 		}
 	}
-	log.roundAt = now
-	log.nextRoundAt = now + min(time.Duration(sentCount-maxUnpacedGatewayCount)*roundDelayPerGateway, maxRoundDelay)
-}
-
-// announceWaitingRoutes returns the time at which it has more work.
-func (b *Broker) announceWaitingRoutes() time.Duration {
-	log := &b.routeLog
-	switch {
-	case len(log.waiting) == 0:
-		return stream.Never
-	case b.clock.Now > log.roundAt && b.clock.Now < log.nextRoundAt:
-		return log.nextRoundAt
-	}
-	for _, s := range log.waiting {
-		if s.route.Generation != 0 {
-			b.announceRoute(s)
-		}
-	}
-	log.waiting = nil
-	return stream.Never
 }
 
 func (b *Broker) sendUnsentRoutes(gateway link.Session) {

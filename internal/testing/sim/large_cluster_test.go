@@ -61,20 +61,3 @@ func TestClientsOfALostZoneMoveToAnIdleGateway(t *testing.T) {
 		})
 	}
 }
-
-// With this many serving gateways, a broker's routes wait for rounds.
-func TestFailoverWithManyServingGatewaysKeepsItsPause(t *testing.T) {
-	configure := func(config *Config) {
-		config.GatewayCount, config.ShardCount, config.TopicCount, config.ClientCount = 150, 8, 16, 0
-		config.MaxPause = 150 * time.Millisecond
-	}
-	testScenario(t, configure, func(s *Simulation) {
-		for index, topic := range s.topics {
-			s.addClient(s.getGateway(index)).subscribeAndWait(subscribeRequest{topic: topic})
-		}
-		s.workload.isRunning = true
-		s.publishEvenly([]*client{s.addClient(s.getGateway(s.config.GatewayCount - 1))}, 20*time.Millisecond, 100)
-		s.findLeader(0).crash(false)
-		s.runFor(time.Second)
-	})
-}
