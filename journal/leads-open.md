@@ -20,7 +20,7 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | Under repeated faults, wills came up to 45 s late. Each new leader restarts the 10 s of a lost holder, as the [manual](../docs/mqtt.md#wills) says |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
-| Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 1 of 300 seeds. In seed 263, the first stall at the start of the load passes for an overload, so the leader is not suspected and stays |
+| Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 1 of 300 seeds. In seed 263, the first stall at the start of the load passes for an overload, so the leader is not suspected and stays. `TestClientsPreferADegradedGatewayToAnIsolatedOne` fails seed 1003 of 1001 to 1100, and failed none of them at 8cf1f332 |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
 
 ## Traced without a find

@@ -2,15 +2,15 @@
 
 - **State:** open
 - **Test:** `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` in `internal/peer/link`
-- **Known issue:** If hundreds of gateways share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 gateways on 32 cores, one kill did so for the 40 s that were measured. Give brokers cores of their own. A [fleet of 318 hosts](../../docs/capacity.md#faults) with little free CPU time did not recover from the loss of a zone either, and formed a cluster only when its hosts started gradually.
+- **Known issue:** If hundreds of gateways with clients share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 such gateways on 32 cores, one kill did so for the 20 s that were measured. Give brokers cores of their own, or a higher priority. A [fleet of 318 hosts](../../docs/capacity.md#faults) with little free CPU time did not recover from the loss of a zone either, and formed a cluster only when its hosts started gradually.
 
 Found by the run of `dev --brokers 60 --gateways 940` in [idle-cost.md](../idle-cost.md). [redial.md](../redial.md) has the measurements and the partial fix.
 
 **Cause.** On saturated CPUs every process gets the same share, and a broker needs over ten times as much as a gateway even without a fault. Its sessions then time out, and their restarts are more work.
-The redials now back off, but the gateways' other work keeps the cores saturated after a kill. That work was not profiled at this size. The routes that elections and repairs send to every gateway are the main suspect.
+Gateways without clients no longer contribute ([idle-sessions.md](../idle-sessions.md)), so the first reported case now passes. With a client on each of them it does not.
 
 **The test** models only the part in the links: brokers that need 10 s to start a session with every gateway never keep one, because a dialer waits for 5 s at most. It has no routes and no catalog.
 
-**Next.** Profile the gateways in the first 5 s after the kill, before the sessions end. If routes dominate, a broker could send them in batches.
+**Next.** Starved brokers sent each gateway 160 routes per second after the kill, and others 17. Find out what changes those routes.
 
 **On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too, with the catalog's unbounded queue of requests as one cause. It is listed here for its symptom. The test above does not cover it.
