@@ -59,6 +59,7 @@ type inbox struct {
 	own, named *publisher
 	// producerHash is the hashProducerName of that producer_id.
 	producerHash uint64
+	counters     counterSequence
 	// acks has one entry per unanswered publish.
 	acks     fifo.Queue[*pendingAck]
 	receipts *receiptTable
@@ -139,6 +140,9 @@ func (i *inbox) handlePublish(request *packet.Publish, bodyBytes int) (isHandled
 		i.refusePublish(request, ack, refusal, digest)
 	} else if !i.addPublish(target, &message, ack, digest) {
 		return false, nil
+	}
+	if refusal == nil && target == i.named {
+		i.counters.recordPublish(i.producerHash, message.Counter, request.Duplicate)
 	}
 	if ack != nil {
 		i.acks.Push(ack)

@@ -14,11 +14,14 @@ import (
 // publishes of a connection can overtake older ones. If they were stored, the shard would refuse the lower counters,
 // and Paho reports a refusal as a success.
 //
-// The first publish with a counter therefore waits in the driver's buffer while the connection is read on, and those
-// with lower counters are moved ahead of it. The acknowledgment of a delivery follows the queue, and so ends the wait.
-// A server cannot ask for such a packet (journal/mqtt-overtaking.md), so the wait also has a timeout.
+// If the first counter skips some (counter_sequence.go), its publish therefore waits in the driver's buffer while the
+// connection is read on, and those with lower counters are moved ahead of it. The acknowledgment of a delivery follows
+// the queue, and so ends the wait. A server cannot ask for such a packet (journal/mqtt-overtaking.md), so the wait also
+// has a timeout.
 //
-// Invariant: two publishes of a topic change their order only if the shard would otherwise refuse the second.
+// Invariants:
+//   - Two publishes of a topic change their order only if the shard would otherwise refuse the second.
+//   - No publish passes a SUBSCRIBE or an UNSUBSCRIBE.
 
 const (
 	// overtakingWindow is the time after the CONNACK in which the first counter may be ahead of a queue.
@@ -37,9 +40,9 @@ type publishSorter struct {
 	// heldCounter is that of the publish that waits, or 0. heldBytes covers it and the packets that stay behind it.
 	heldCounter uint64
 	heldBytes   int
-	// unnamedTopics has the topic hashes of the held publishes without a counter.
-	unnamedTopics map[uint64]bool
-	hasTimer      bool
+	// heldTopics has the topic hashes of the held publishes. A value is true if one of them has no counter.
+	heldTopics map[uint64]bool
+	hasTimer   bool
 }
 
 // startSorting follows the CONNACK. A client that starts clean, keeps no session and awaits its CONNACK has no queue.
@@ -50,7 +53,7 @@ func (i *inbox) startSorting() {
 	}
 }
 
-// sortInput moves the overtaken publishes to the start of data, and reports whether its first packet has to wait.
+// sortInput moves the passing packets to the start of data, and reports whether its first packet has to wait.
 func (s *publishSorter) sortInput(data []byte) (mustWait bool) {
 	client := s.inbox.client
 	now := client.server.clock.Now
@@ -73,13 +76,13 @@ func (s *publishSorter) sortInput(data []byte) (mustWait bool) {
 		s.stop()
 		return false
 	case s.heldCounter != 0:
-	case first.Duplicate || counter == 1:
-		// A repetition is part of the queue, and no counter is below 1.
+	case hasNoQueuedPredecessor(counter, first.Duplicate), s.inbox.isNextCounter(&first, counter):
 		s.stop()
 		return false
 	case first.QoS == 0:
 		return false // Its client would not repeat it after a close.
 	default:
+		s.heldTopics = make(map[uint64]bool)
 		if s.heldCounter = counter; now < s.deadline {
 			s.deadline = now + timeout
 		}
@@ -88,7 +91,7 @@ func (s *publishSorter) sortInput(data []byte) (mustWait bool) {
 			s.inbox.decoder.pipelinedUntil = stream.Never
 		}
 	}
-	switch movedBytes, canWait := s.moveOvertakenPublishes(data); {
+	switch movedBytes, canWait := s.movePassingPackets(data); {
 	case canWait && movedBytes > 0:
 		return s.sortInput(data)
 	case canWait && now < s.deadline:
@@ -131,52 +134,57 @@ func (s *publishSorter) findCounter(request *packet.Publish) uint64 {
 	return 0
 }
 
-// moveOvertakenPublishes examines the packets after heldBytes. data starts with the held publish.
-func (s *publishSorter) moveOvertakenPublishes(data []byte) (movedBytes int, canWait bool) {
-	var overtaken []byte
+// movePassingPackets examines the packets after heldBytes. data starts with the held publish.
+func (s *publishSorter) movePassingPackets(data []byte) (movedBytes int, canWait bool) {
+	var passing []byte
 	for canWait = true; canWait; {
-		rest := data[s.heldBytes+len(overtaken):]
+		rest := data[s.heldBytes+len(passing):]
 		raw, packetBytes, err := packet.Split(rest, s.inbox.client.server.maxPacketBytes)
 		if packetBytes == 0 {
 			canWait = err == nil
 			break
 		}
-		var isOvertaken bool
-		if isOvertaken, canWait = s.classifyPacket(raw); isOvertaken {
-			overtaken = append(overtaken, rest[:packetBytes]...)
+		var isPassing bool
+		if isPassing, canWait = s.classifyPacket(raw); isPassing {
+			passing = append(passing, rest[:packetBytes]...)
 			continue
 		}
 		s.heldBytes += copy(data[s.heldBytes:], rest[:packetBytes])
 		canWait = canWait && s.heldBytes < maxBufferedBytes
 	}
-	if len(overtaken) > 0 {
-		copy(data[len(overtaken):], data[:s.heldBytes])
+	if len(passing) > 0 {
+		copy(data[len(passing):], data[:s.heldBytes])
 	}
-	return copy(data, overtaken), canWait
+	return copy(data, passing), canWait
 }
 
-// classifyPacket returns canBePassed = false for a packet that follows the queue, or on which the later publishes
-// depend: a token refresh, a topic alias or an error.
-func (s *publishSorter) classifyPacket(raw packet.Packet) (isOvertaken, canBePassed bool) {
+// classifyPacket returns canBePassed = false for a packet that follows the queue, or on which the later packets
+// depend: a token refresh, a retry request, a topic alias or an error.
+func (s *publishSorter) classifyPacket(raw packet.Packet) (isPassing, canBePassed bool) {
 	if raw.Type != packet.TypePublish {
-		return false, !followsQueue(raw.Type)
+		// A queued request's reply may need the subscription.
+		return raw.Type == packet.TypeSubscribe || raw.Type == packet.TypeUnsubscribe, !followsQueue(raw.Type)
 	}
 	var request packet.Publish
-	if request.Decode(raw, s.inbox.client.version) != nil || string(request.Topic) == tokenTopic {
+	err := request.Decode(raw, s.inbox.client.version)
+	if err != nil || string(request.Topic) == tokenTopic || string(request.Topic) == retryTopic {
 		return false, false
 	}
 	if _, hasAlias := request.Properties.Find(packet.TopicAlias); hasAlias {
 		return false, false
 	}
 	counter, topicHash := s.findCounter(&request), xxhash.Sum64(request.Topic)
-	if counter != 0 {
-		return counter < s.heldCounter && !s.unnamedTopics[topicHash], true
+	hasUnnamedPublish, isTopicHeld := s.heldTopics[topicHash]
+	if _, hasCounter := request.Properties.FindUser(propertyCounter); hasCounter {
+		isPassing = counter != 0 && counter < s.heldCounter && !hasUnnamedPublish
+	} else {
+		// Its client would not repeat it after a close.
+		isPassing = request.QoS == 0 && !isTopicHeld
 	}
-	if s.unnamedTopics == nil {
-		s.unnamedTopics = make(map[uint64]bool)
+	if !isPassing {
+		s.heldTopics[topicHash] = hasUnnamedPublish || counter == 0
 	}
-	s.unnamedTopics[topicHash] = true
-	return false, len(s.unnamedTopics) < maxPendingAckCount
+	return isPassing, len(s.heldTopics) < maxPendingAckCount
 }
 
 // scheduleTimeout has the driver offer the held input again at the deadline.

@@ -156,6 +156,91 @@ func TestOnlyAPublishThatMayOvertakeWaits(t *testing.T) {
 	}
 }
 
+func TestCounterThatFollowsTheAnsweredOnesDoesNotWait(t *testing.T) {
+	const wait = 150 * time.Millisecond
+	// publish awaits each answer, and skips the counters up to first.
+	publish := func(d *client, first, last int) {
+		for counter := first; counter <= last; counter++ {
+			d.sendCounted("earlier", counter, false)
+			d.expectSuccesses(1)
+		}
+	}
+	tests := []struct {
+		name string
+		// prepare uses the connection that precedes the one with the counter 7.
+		prepare       func(driver *client)
+		expectedDelay time.Duration
+	}{
+		{"consecutive counters", func(d *client) { publish(d, 1, 6) }, 0},
+		{"a missing predecessor", func(d *client) { publish(d, 1, 5) }, wait},
+		{"a gap that the queue may fill", func(d *client) { publish(d, 5, 6) }, wait},
+		{"a gap before a PINGREQ", func(d *client) { publish(d, 5, 6); d.send(&packets.Pingreq{}) }, 0},
+		{"a gap before a DISCONNECT", func(d *client) { publish(d, 5, 6); d.send(&packets.Disconnect{}) }, 0},
+		{"a DISCONNECT that awaits no answer", func(d *client) {
+			d.sendCounted("earlier", 6, false)
+			d.send(&packets.Disconnect{})
+		}, wait},
+		{"a gap before a repetition", func(d *client) {
+			d.sendCounted("earlier", 6, true)
+			d.expectSuccesses(1)
+		}, 0},
+		{"an unanswered predecessor", func(d *client) {
+			d.sendCounted("earlier", 6, true)
+			d.closeSocket()
+		}, wait},
+		{"another producer_id", func(d *client) {
+			d.send(&packets.Publish{
+				Topic: "earlier", QoS: 1, PacketID: 1, Duplicate: true,
+				Properties: makeUser("producer_id", "tablet", "counter", "6"),
+			})
+			d.expectSuccesses(1)
+		}, wait},
+		{"a connection without publishes between", func(d *client) {
+			publish(d, 1, 6)
+			d.tryConnect(0, "driver", withSession(60))
+		}, 0},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			rider := c.connect(0, "rider")
+			rider.subscribe("trip")
+			test.prepare(c.connect(0, "driver", withSession(60)))
+			c.run(time.Second)
+			driver, _ := c.tryConnect(1, "driver", withSession(60))
+			driver.sendCounted("trip", 7, false)
+			sentAt := c.world.GetUnixMicro()
+			expect[*packets.Publish](rider)
+			delay := time.Duration(c.world.GetUnixMicro()-sentAt) * time.Microsecond
+			checkEqual(t, "delay", delay.Round(50*time.Millisecond), test.expectedDelay)
+		})
+	}
+}
+
+func TestOvertakenPublishFollowsAnEarlierSubscribe(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	driver := c.connect(1, "driver", withSession(60))
+	driver.sendCounted("status", 9, false)
+	driver.send(&packets.Subscribe{PacketID: 100, Subscriptions: []packets.SubOptions{{Topic: "request"}}})
+	driver.sendCounted("request", 1, false)
+	expect[*packets.Suback](driver)
+	driver.expectSuccesses(1)
+	driver.expectPayloads("1")
+}
+
+func TestQoS0PublishPassesAHeldPublishOfAnotherTopic(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider"), c.connect(1, "driver", withSession(60))
+	rider.subscribe("trip")
+	rider.subscribe("location")
+	driver.sendCounted("trip", 7, false)
+	driver.send(&packets.Publish{Topic: "trip", Payload: []byte("after 7")})
+	driver.send(&packets.Publish{Topic: "location", Payload: []byte("passing")})
+	c.run(100 * time.Millisecond)
+	checkEqual(t, "deliveries during the wait", len(rider.received), 1)
+	rider.expectPayloads("passing", "7", "after 7")
+}
+
 // The packets were sent before the CONNACK, so they do not show that the client has read Session Present = 0.
 func TestHeldPipelinedPublishConfirmsNoSession(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})

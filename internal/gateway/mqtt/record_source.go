@@ -23,6 +23,7 @@ func (c *connection) buildRecord(isReleased bool) *sessionRecord {
 		c.session.recordClocks(record)
 	}
 	c.inbox.receipts.addToRecord(record)
+	record.nextCounterKey = c.inbox.getNextCounterKey()
 	return record
 }
 
@@ -55,6 +56,9 @@ func (c *connection) abandonPublishes() { c.inbox.abandonPublishes() }
 func (c *connection) adoptRecord(stored *sessionRecord, kept continuation) (subscriptionBytes int32) {
 	c.resetDeliveries()
 	c.inbox.adoptReceipts(stored, kept)
+	if stored != nil {
+		c.inbox.counters.nextKey = stored.nextCounterKey
+	}
 	if kept == continueSession {
 		c.outbox.window.resume(stored)
 		c.subscriptions.resume(stored.subscriptions)

@@ -34,6 +34,8 @@ type sessionRecord struct {
 	ownerNode wire.NodeID
 	// lastCounter is in the range of counters of the latest connection.
 	producer, lastCounter uint64
+	// nextCounterKey (version 6) is for the counters that the client chooses (counter_sequence.go).
+	nextCounterKey uint64
 	// connectionAge (extended) is the age of that connection at the write. An earlier one may publish for
 	// fenceDuration (extended) after the write.
 	connectionAge, fenceDuration time.Duration
@@ -101,6 +103,7 @@ func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
 		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
 		buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(r.timestampLeadMicro)), uint64(r.clusterEpoch))
+		buffer = wire.AppendUint64(buffer, r.nextCounterKey)
 	} else {
 		buffer = append(buffer, extendedSessionFormat)
 	}
@@ -233,6 +236,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 		r.ReadBytes32() // The padding.
 		record.isVersion6, record.pendingEntries = true, readPendingEntries(&r)
 		record.timestampLeadMicro, record.clusterEpoch = int64(r.ReadUint64()), int64(r.ReadUint64())
+		record.nextCounterKey = r.ReadUint64()
 		fallthrough
 	case extendedSessionFormat:
 		record.readExtension(&r)
