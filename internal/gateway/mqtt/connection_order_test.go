@@ -59,6 +59,30 @@ func TestLateConnectReplacesNoLaterConnection(t *testing.T) {
 	}
 }
 
+func TestLateCleanStartLeavesNoSessionToResume(t *testing.T) {
+	// The CONNECT becomes too old before its claim is sent, or before that is answered.
+	for _, isClaimSent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isClaimSent=", isClaimSent), func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			c.gateways[0].Pause()
+			abandoned, request := c.dial(0), makeConnect("rider", withSession(60))
+			request.CleanStart = true
+			abandoned.send(request)
+			if c.run(9 * time.Second); isClaimSent {
+				c.gateways[0].Resume()
+				c.run(100 * time.Microsecond)
+				c.gateways[0].Pause()
+			}
+			c.run(4 * time.Second)
+			c.gateways[0].Resume()
+			c.run(5 * time.Second)
+			abandoned.expectPlainClose()
+			_, connack := c.tryConnect(1, "rider", withSession(60))
+			checkEqual(t, "Session Present", connack.SessionPresent, false)
+		})
+	}
+}
+
 func TestDelayedConnectReplacesAnEarlierConnection(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	earlier := c.connect(1, "driver")

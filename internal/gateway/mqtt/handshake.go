@@ -152,7 +152,7 @@ func (h *handshake) begin() {
 	h.owner.register()
 	s.subscribeToNotices()
 	h.admitWill(0, func() {
-		h.awaitAbandonedClose(func() { h.claimSession(result{}, nil) })
+		h.awaitAbandonedClose(func() { h.prepareTakeover(result{}, unknownAge) })
 	})
 }
 

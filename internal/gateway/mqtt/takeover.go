@@ -69,6 +69,8 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		}
 		h.session.ownership = recordOwned
 		if stored == nil && h.client.getAge() > maxConnectAge {
+			// Its Clean Start has not ended the client's latest session, so nobody may resume this empty one.
+			h.session.confirmation.state = confirmationAwaitsSubscribe
 			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
 			return
 		}
