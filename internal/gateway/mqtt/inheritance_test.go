@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -43,6 +44,26 @@ func (c *cluster) recreateShards(shards ...wire.ShardID) {
 func (c *cluster) recreateEmptyShard(id wire.ShardID) {
 	c.changeShards(c.brokers, fenceShard, id)
 	c.changeShards(c.brokers, func(shard *assignment.Shard) { shard.Generation, shard.Fenced, shard.Recreated = 2, false, true }, id)
+}
+
+func TestTakeoverDoesNotWaitForAnUnreachableSurvivor(t *testing.T) {
+	isClosedInTime := func(isSurvivorReachable bool) bool {
+		c := newClusterWithBrokers(t, 1, gateway.Config{}, 4)
+		c.changeShards(c.brokers, fenceShard, 0, 1, 2, 3)
+		c.changeShards(c.brokers, func(shard *assignment.Shard) {
+			shard.Generation, shard.Fenced, shard.Recreated, shard.Survivors = 2, false, true, []wire.NodeID{4}
+		}, 0, 1, 2, 3)
+		if !isSurvivorReachable {
+			c.brokers[3].Kill()
+		}
+		c.run(5 * time.Second)
+		earlier := c.connect(0, "driver")
+		c.connect(1, "driver")
+		c.run(time.Second)
+		return earlier.isClosed
+	}
+	checkEqual(t, "closed with a reachable survivor", isClosedInTime(true), true)
+	knownbug.Expect(t, "TKN-1", !isClosedInTime(false), "the replaced connection is open after 1 s")
 }
 
 func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
