@@ -176,3 +176,30 @@ func TestFilterHasACursorForAShardWithoutARoute(t *testing.T) {
 		}
 	})
 }
+
+// The feed takes half of the link, so the catch-up never ends, and its scan window must not grow with its own queue.
+func TestCatchUpOnASaturatedLinkDelaysLiveMessagesLittle(t *testing.T) {
+	const stepInterval, messagesPerStep, payloadBytes, maxLagStepCount = 10 * time.Millisecond, 8, 8000, 25
+	configure := func(config *Config) { config.ShardCount, config.GatewayCount, config.Retention = 64, 1, time.Minute }
+	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
+		topics := listTripTopics(s.config.ShardCount)
+		behind, live := s.addBufferedReader(wire.StartNext, 1<<30), s.addBufferedReader(wire.StartNext, 1<<30)
+		s.runFor(time.Second)
+		gateway := s.selectNodes(wire.RoleEgress)[0]
+		defer s.startBottleneck(gateway, bottleneck{isInput: true, bytesPerSecond: 100 * megabit})()
+		behind.setPaused(true)
+		for step, publishedCount := 0, 0; step < 600; step++ {
+			if step == 200 {
+				behind.setPaused(false)
+			}
+			for range messagesPerStep {
+				s.clients[0].publish(topics[publishedCount%len(topics)], payloadBytes, func(wire.Position, error) {})
+				publishedCount++
+			}
+			s.runFor(stepInterval)
+			if lagCount := publishedCount - live.receivedCount; lagCount > maxLagStepCount*messagesPerStep {
+				s.abortf("the live reader is %d messages behind, expected at most %d", lagCount, maxLagStepCount*messagesPerStep)
+			}
+		}
+	})
+}
