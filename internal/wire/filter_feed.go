@@ -192,7 +192,7 @@ type ScanResult struct {
 	Messages []byte
 }
 
-// RemovedHead is the last removed message of one epoch of a topic.
+// RemovedHead is the last removed message of one epoch of a topic, or any removed redelivery.
 type RemovedHead struct {
 	Key TopicKey
 	// Digest is the result of ComputeMessageDigest.

@@ -49,3 +49,16 @@ That replaces both constants, and also covers a second failure during the report
 | Its repeated messages, of 480,000 | 696, 1,042, 989 | 0 |
 
 A further failover with the old SDK exceeded a timeout of 40 s, of which a run needs about 35.
+
+## Redelivered dead letters
+
+A worker names a redelivery by its original's position, which only the removed content had. So a gap with a redelivery had no list, and always gave the notice.
+
+| Option | Verdict |
+|---|---|
+| The last original position in each topic's record | Not built. The record fills its two cache lines, and the position is gone once a later redelivery follows |
+| List only a topic's last removed redelivery, as for other messages | **A silent loss.** A message can have both a dead letter and a late success, whose digest then excuses the earlier redeliveries too. The tests fail with it |
+| Each replica remembers a shard's last 128 redeliveries, and the list has every removed one (chosen) | About 4 KiB for a shard with redeliveries, nothing on the path of a publish, and no change to a snapshot or a frame |
+
+Each entry has the offset of its predecessor, so a list proves its own completeness. After an overflow or a snapshot, the group gets the notice.
+`TestLateAcknowledgmentsOfRemovedRedeliveriesDecideTheNotice` and the seeded `TestRemovedHeadsHaveEveryRemovedRedeliveryOrNone` both fail without the entries. The latter also fails if an incomplete list is returned.

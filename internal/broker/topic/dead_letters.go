@@ -160,7 +160,13 @@ func (s *Shard) appendRedelivery(letter *wire.DeadLetter, command *wire.DeadLett
 	if record == nil {
 		return wire.StatusMemoryLimit
 	}
-	s.appendMessage(slot, record, &publish)
+	var redelivery recentRedelivery
+	if record.chain.Sequence > 0 {
+		redelivery.previousEndOffset = record.chain.GetHeadOffset() + 1
+	}
+	redelivery.position = s.appendMessage(slot, record, &publish)
+	redelivery.digest = wire.ComputeMessageDigest([]byte(letter.Topic), letter.Position)
+	s.redeliveries.add(redelivery)
 	return wire.StatusAcknowledged
 }
 

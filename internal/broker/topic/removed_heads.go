@@ -39,16 +39,18 @@ func (f *forgottenTopics) add(name []byte, head wire.Position, headOffset uint64
 }
 
 // ListRemovedHeads returns the last removed message of each topic that has a removed match of selector from offset on.
-// A topic that was forgotten and created again has one for each epoch. The result is nil unless this replica knows
-// them all, and they are at most maxCount.
+// A topic that was forgotten and created again has one for each epoch, and each removed redelivery has its own. The
+// result is nil unless this replica knows them all, and they are at most maxCount.
 func (s *Shard) ListRemovedHeads(selector Selector, offset uint64, maxCount int) (heads []wire.RemovedHead) {
 	addHead := func(name []byte, position wire.Position) (isListable bool) {
-		// A redelivery has the position of its original, which only its content had.
-		groupID, _ := wire.SplitRedeliveryTopic(name)
-		heads = append(heads, wire.RemovedHead{
-			Key: wire.ComputeTopicKey(name), Digest: wire.ComputeMessageDigest(name, position),
-		})
-		return groupID == nil && len(heads) <= maxCount
+		groupID, topic := wire.SplitRedeliveryTopic(name)
+		key, isComplete := wire.ComputeTopicKey(topic), true
+		if groupID == nil {
+			heads = append(heads, wire.RemovedHead{Key: key, Digest: wire.ComputeMessageDigest(topic, position)})
+		} else {
+			heads, isComplete = s.redeliveries.appendRemoved(heads, key, position, offset)
+		}
+		return isComplete && len(heads) <= maxCount
 	}
 	if offset < s.forgotten.omittedOffset && s.mayHaveForgottenMatch(selector, offset) {
 		return nil

@@ -97,6 +97,7 @@ type Shard struct {
 	recordChargeBytes int64
 	expiryMarks       expiryMarks
 	forgotten         forgottenTopics
+	redeliveries      recentRedeliveries
 	pins              pinTable
 	filterPins        filterPinSet
 	overflowPin       overflowPin

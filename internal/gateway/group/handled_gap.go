@@ -8,7 +8,8 @@ import (
 
 // A message can expire during a call whose gateway fails. The next owner then finds a gap, and gets the worker's
 // success as a late digest. The gap needs no notice if the broker names the last removed message of each of its topics,
-// and each has such a digest: a worker starts a message only after its topic's earlier ones are finished.
+// and each has such a digest: a worker starts a message only after its topic's earlier ones are finished. That does
+// not hold for redeliveries, so the broker names each of them.
 //
 // Only a reread passes a gap, since it waits for the call of its topic. The feed must not, so it gives each named
 // topic a strand that has yet to read the gap, and continues.
