@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/csv"
@@ -34,8 +35,8 @@ type balancedCluster struct {
 	proxy     devclustertest.Proxy
 	tlsConfig *tls.Config
 	token     string
-	// checkerConfig is that of the second HAProxy process, which startChecker starts.
-	checkerConfig string
+	// These describe the second HAProxy process, which startChecker starts.
+	checkerConfig, checkerAddress string
 }
 
 func readText(t *testing.T, path string) string {
@@ -61,6 +62,7 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 	requireSuccess(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	checkerPort := strconv.Itoa(port)
+	c.checkerAddress = net.JoinHostPort("127.0.0.1", checkerPort)
 	// A test machine stalls for longer than a host may. bench/figures/load-balancer measures the real timeouts.
 	c.checkerConfig = strings.NewReplacer(
 		"7409", checkerPort, "/etc/haproxy/hivelane-ca.pem", caPath, "450ms", "3s",
@@ -70,6 +72,8 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
 		"/etc/haproxy/hivelane-ca.pem", caPath, "user haproxy", "nbthread 1", "group haproxy", "",
 		"7409", checkerPort, "timeout check 2s", "timeout check 1m", "timeout connect 300ms", "timeout connect 1m",
+		// Only the checker may close connections. The balancer's own checks could do so within testTimeout.
+		"fall 100", "fall 10000",
 	}
 	for index, h := range c.Nodes {
 		_, adminPort, _ := net.SplitHostPort(h.AdminAddress)
@@ -83,6 +87,32 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 
 func (c *balancedCluster) startChecker() {
 	devclustertest.StartProxy(c.t, c.checkerConfig, "haproxy", "-f")
+}
+
+// requireCheckerReportsUp asks the checker about the host at index. The balancer's state can precede its next question.
+func (c *balancedCluster) requireCheckerReportsUp(index int) {
+	c.t.Helper()
+	var conn net.Conn
+	waitUntil(c.t, "the checker listens", func() bool {
+		conn, _ = net.Dial("tcp", c.checkerAddress)
+		return conn != nil
+	})
+	defer conn.Close()
+	_, adminPort, _ := net.SplitHostPort(c.Nodes[index].AdminAddress)
+	_, err := fmt.Fprintf(conn, "GET /127.0.0.1/%s HTTP/1.0\n\n", adminPort)
+	requireSuccess(c.t, err)
+	statusLine, err := bufio.NewReader(conn).ReadString('\n')
+	if !strings.HasSuffix(statusLine, " up\r\n") {
+		c.t.Fatalf("the checker answers %q (error %v) for host %d, expected the reason up", statusLine, err, index)
+	}
+}
+
+func (c *balancedCluster) waitForHostState(index int, expected string) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("host %d is %s", index, expected), func() bool {
+		state, _ := c.readHostState(index)
+		return state == expected
+	})
 }
 
 // readHostState returns HAProxy's state of the host at index, and the number of its client connections.
@@ -146,6 +176,8 @@ func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t)
 	c.startChecker()
+	// Until one of the balancer's own checks has passed, a single failure of them closes the connections.
+	c.waitForHostState(0, "UP")
 	var phones []*listeningPhone
 	waitUntil(t, "the first host has a phone", func() bool {
 		phones = append(phones, c.connectPhone(strconv.Itoa(len(phones))))
@@ -171,10 +203,9 @@ func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
 			t.Errorf("a phone received %q, expected %q", payloads, expected)
 		}
 	}
-	waitUntil(t, "the checker reports the host", func() bool {
-		state, _ := c.readHostState(0)
-		return state == "DOWN (agent)"
-	})
+	c.waitForHostState(0, "DOWN (agent)")
+	requireSuccess(t, c.Nodes[0].Resume())
+	c.waitForHostState(0, "UP")
 }
 
 func TestBalancerLeavesADrainingHostItsClients(t *testing.T) {
@@ -195,34 +226,32 @@ func TestBalancerLeavesADrainingHostItsClients(t *testing.T) {
 	if !strings.HasPrefix(state, "NOLB") || connectionCount == 0 {
 		t.Errorf("the draining host is %s with %d connections, expected NOLB with most of its 20", state, connectionCount)
 	}
+	c.requireCheckerReportsUp(0)
 }
 
-// The checker does not run, which must take no host out of service.
+// At first the checker does not run, which must take no host out of service.
 func TestBalancerAvoidsUnhealthyHostsUnlessAllAre(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t)
-	waitForState := func(index int, expected string) {
-		waitUntil(t, fmt.Sprintf("host %d is %s", index, expected), func() bool {
-			state, _ := c.readHostState(index)
-			return state == expected
-		})
-	}
 	delay := devcluster.Fault{Kind: devcluster.FaultDelay, Delay: 400 * time.Millisecond}
 	endDelay, err := delay.Start(t.Context(), c.Nodes[0])
 	requireSuccess(t, err)
-	waitForState(0, "NOLB")
+	c.waitForHostState(0, "NOLB")
+	c.startChecker()
+	c.requireCheckerReportsUp(0)
 	requireSuccess(t, endDelay())
 	c.Isolate(c.Nodes[0])
 	c.Isolate(c.Nodes[1])
 	for index := range c.Nodes {
-		waitForState(index, "NOLB")
+		c.waitForHostState(index, "NOLB")
+		c.requireCheckerReportsUp(index)
 	}
 	conn, err := c.proxy.Dial("clients")
 	requireSuccess(t, err)
 	defer conn.Close()
 	requireSuccess(t, tls.Client(conn, c.tlsConfig).HandshakeContext(newTestContext(t)))
 	c.Heal()
-	waitForState(0, "UP")
+	c.waitForHostState(0, "UP")
 }
 
 func TestHostAcceptsClientsWhileOneNodeCanServeThem(t *testing.T) {
