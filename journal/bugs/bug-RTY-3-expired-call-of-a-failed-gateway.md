@@ -56,7 +56,7 @@ A worker names a redelivery by its original's position, which only the removed c
 
 | Option | Verdict |
 |---|---|
-| The last original position in each topic's record | Not built. The record fills its two cache lines, and the position is gone once a later redelivery follows |
+| The last original position in each topic's record | Not built. The record fills its two cache lines, and one position per topic has the next row's fault |
 | List only a topic's last removed redelivery, as for other messages | **A silent loss.** A message can have both a dead letter and a late success, whose digest then excuses the earlier redeliveries too. The tests fail with it |
 | Each replica remembers a shard's last 128 redeliveries, and the list has every removed one (chosen) | About 4 KiB for a shard with redeliveries, nothing on the path of a publish, and no change to a snapshot or a frame |
 

@@ -35,7 +35,7 @@ A gateway sends a QoS 2 delivery, and fails before it has stored the PUBREC. The
 the stored identifier, and omit the notice if the client knows it. That fails for two reasons.
 
 **MQTT has no such question.** A PUBREL is the answer to a PUBREC (MQTT-4.3.3-4), which the next gateway may never have got. In MQTT 3.1.1, a PUBCOMP has only the identifier.
-MQTT 5 has the reason code 0x92 for an unknown one, but a client may answer with success.
+MQTT 5 has the reason code 0x92 for an unknown one, but none of these libraries sends it.
 
 **No library's answer differs.** `go run ./journal/experiments/release_probe` plays the server. It sends the PUBLISH with identifier 7 or omits it, closes the connection, and sends the PUBREL on the next one. One run each:
 
