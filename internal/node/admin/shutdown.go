@@ -154,10 +154,28 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	}
 	// A command that ended here could not be repeated. Only a broker that misses the call needs the catalog's record.
 	ctx = context.WithoutCancel(ctx)
+	s.addLateNodes(ctx, c)
 	_ = s.Advance(ctx, control.ShutdownExiting)
 	unansweredNames := c.runStep(ctx, ShutdownExit)
 	c.report.UnreachableNodes = append(c.report.UnreachableNodes, unansweredNames...)
 	return &c.report, nil
+}
+
+// addLateNodes extends the nodes of c by those that the catalog has listed since the check. A gateway serves clients
+// before it has a session with the catalog's leader, as after its start or an election, and only a session lists it.
+func (s *Shutdown) addLateNodes(ctx context.Context, c *clusterShutdown) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownCallTimeout)
+	defer cancel()
+	latest, err := s.GetStatus(ctx)
+	if err != nil {
+		return // Everything is saved, so a gateway that keeps running loses nothing.
+	}
+	for _, node := range latest.Nodes {
+		if !slices.ContainsFunc(c.status.Nodes, func(known control.NodeStatus) bool { return known.Name == node.Name }) {
+			c.status.Nodes = append(c.status.Nodes, node)
+			c.report.NodeCount++
+		}
+	}
 }
 
 func (c *clusterShutdown) checkCluster(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -76,5 +77,33 @@ func TestShutdownOfDrainedNodesOutlastsAnElectionOfTheCatalog(t *testing.T) {
 	}
 	if _, err := f.shutDownCluster(t.Context(), ShutdownRequest{}); err != nil {
 		t.Errorf("the repeated shutdown returned %v, expected nil", err)
+	}
+}
+
+func TestShutdownEndsAGatewayThatTheCatalogListsLate(t *testing.T) {
+	f, mux := newShutdownFixture(t), http.NewServeMux()
+	var hasExited atomic.Bool
+	gateway := Shutdown{RunStep: func(_ context.Context, request ShutdownStepRequest) (*NodeShutdown, error) {
+		hasExited.Store(request.Step == ShutdownExit)
+		return &NodeShutdown{Name: "gateway"}, nil
+	}}
+	gateway.AddPeerRoutes(mux)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	laterStatus := f.status
+	laterStatus.Nodes = append(slices.Clone(f.status.Nodes),
+		control.NewNodeStatus(wire.NodeInfo{Name: "gateway", Address: server.Listener.Addr().String()}))
+	f.GetStatus = func(context.Context) (*control.Status, error) {
+		if f.isSaving.Load() {
+			return &laterStatus, nil
+		}
+		return &f.status, nil
+	}
+	f.Advance = func(context.Context, control.ShutdownPhase) error {
+		f.isSaving.Store(true)
+		return nil
+	}
+	if _, err := f.shutDownCluster(t.Context(), ShutdownRequest{}); err != nil || !hasExited.Load() {
+		t.Errorf("the shutdown returned %v with hasExited=%t, expected nil and true", err, hasExited.Load())
 	}
 }
