@@ -37,6 +37,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [APP-5](bugs/bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
 | [APP-6](bugs/bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
+| [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |

@@ -19,6 +19,7 @@ An independent model reviewer classified the open bugs, except the last ones fou
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | Partial fixes only; the trial for the rest changed the simulator, not Hivelane |
 | [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | Impossible for MQTT 3.1.1; MQTT 5's Server Keep Alive was never tried |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | No fix was built; the trial changed only the test's client |
+| [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | A feed that carries only the heads was not built |
 
 ## Tried and failed
 

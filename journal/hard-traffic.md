@@ -72,6 +72,8 @@ A token bucket that answers "busy" would make each subscription ask all shards a
 
 ## What stands in the way of the rest
 
+[catch-up.md](catch-up.md) has the later work on the first five rows, and corrects the cause of the fifth.
+
 | Case | Measurement | Cause, and what a fix needs |
 |---|---|---|
 | `wide-filters` with a kill, while publishers saturate the cluster | A million publishes reach 1,000 filters in 22 s, and did not in 34 s before the changes. 4,000 filters did not finish in 56 s. Without a kill, 2,000 need 4.3 s. The light client waits 290 ms at most | By reading, not by a profile: a moved filter without a prefix scans every shard that has advanced, with a request and a progress frame for each. The manual's 2 ms per filter do not hold under this load. Scans would have to be batched by broker. |

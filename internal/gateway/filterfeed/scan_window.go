@@ -14,7 +14,7 @@ const (
 	// windowGain is the window's multiple of the live bytes of one round trip.
 	windowGain = 3
 	// The round trip includes the window's own queue on a slow link. maxWindowRoundTrip ends that feedback, and so limits
-	// that queue to windowGain times as long.
+	// that queue to windowGain times as long (journal/catch-up.md).
 	maxWindowRoundTrip = 40 * time.Millisecond
 	maxWindowBytes     = 16 * reader.WindowBytes
 	windowSampleCount  = 16

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -177,29 +178,55 @@ func TestFilterHasACursorForAShardWithoutARoute(t *testing.T) {
 	})
 }
 
-// The feed takes half of the link, so the catch-up never ends, and its scan window must not grow with its own queue.
-func TestCatchUpOnASaturatedLinkDelaysLiveMessagesLittle(t *testing.T) {
-	const stepInterval, messagesPerStep, payloadBytes, maxLagStepCount = 10 * time.Millisecond, 8, 8000, 25
-	configure := func(config *Config) { config.ShardCount, config.GatewayCount, config.Retention = 64, 1, time.Minute }
-	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
-		topics := listTripTopics(s.config.ShardCount)
-		behind, live := s.addBufferedReader(wire.StartNext, 1<<30), s.addBufferedReader(wire.StartNext, 1<<30)
-		s.runFor(time.Second)
-		gateway := s.selectNodes(wire.RoleEgress)[0]
-		defer s.startBottleneck(gateway, bottleneck{isInput: true, bytesPerSecond: 100 * megabit})()
-		behind.setPaused(true)
-		for step, publishedCount := 0, 0; step < 600; step++ {
-			if step == 200 {
-				behind.setPaused(false)
-			}
+// catchUpOnSaturatedLink resumes one of two readers of a filter, whose feed takes 51% of their gateway's link.
+// It returns the other reader's longest lag, and the growth of the resumed one's backlog, as times of the feed.
+func (s *Simulation) catchUpOnSaturatedLink(duration time.Duration) (longestLiveLag, backlogGrowth time.Duration) {
+	const stepInterval, messagesPerStep, payloadBytes = 10 * time.Millisecond, 8, 8000
+	topics, publishedCount := listTripTopics(s.config.ShardCount), 0
+	behind, live := s.addBufferedReader(wire.StartNext, 1<<30), s.addBufferedReader(wire.StartNext, 1<<30)
+	s.runFor(time.Second)
+	gateway := s.selectNodes(wire.RoleEgress)[0]
+	defer s.startBottleneck(gateway, bottleneck{isInput: true, bytesPerSecond: 100 * megabit})()
+	measureLag := func(reader *bufferedReader) time.Duration {
+		return time.Duration(publishedCount-reader.receivedCount) * stepInterval / messagesPerStep
+	}
+	publishFor := func(duration time.Duration) {
+		for range duration / stepInterval {
 			for range messagesPerStep {
 				s.clients[0].publish(topics[publishedCount%len(topics)], payloadBytes, func(wire.Position, error) {})
 				publishedCount++
 			}
 			s.runFor(stepInterval)
-			if lagCount := publishedCount - live.receivedCount; lagCount > maxLagStepCount*messagesPerStep {
-				s.abortf("the live reader is %d messages behind, expected at most %d", lagCount, maxLagStepCount*messagesPerStep)
-			}
+			longestLiveLag = max(longestLiveLag, measureLag(live))
+		}
+	}
+	behind.setPaused(true)
+	publishFor(2 * time.Second)
+	initialLag := measureLag(behind)
+	behind.setPaused(false)
+	publishFor(duration)
+	return longestLiveLag, measureLag(behind) - initialLag
+}
+
+func configureSaturatedLink(config *Config) {
+	config.ShardCount, config.GatewayCount, config.Retention = 64, 1, time.Minute
+}
+
+// The scan window must not grow with its own queue.
+func TestCatchUpOnASaturatedLinkDelaysLiveMessagesLittle(t *testing.T) {
+	const maxLag = 250 * time.Millisecond
+	testScenarioSeeds(t, 1, 1, configureSaturatedLink, func(s *Simulation) {
+		if lag, _ := s.catchUpOnSaturatedLink(4 * time.Second); lag > maxLag {
+			s.abortf("the live reader was %s behind, expected at most %s", lag, maxLag)
 		}
 	})
+}
+
+func TestFilterCatchesUpWithAFeedOfHalfItsLink(t *testing.T) {
+	var growth time.Duration
+	testScenarioSeeds(t, 1, 1, configureSaturatedLink, func(s *Simulation) {
+		_, growth = s.catchUpOnSaturatedLink(2 * time.Second)
+	})
+	// The rest of the link could carry 1.9 s of the backlog.
+	knownbug.Expect(t, "CAT-1", growth > -500*time.Millisecond, "the backlog has grown by %s in 2 s", growth)
 }
