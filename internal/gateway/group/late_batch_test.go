@@ -336,3 +336,28 @@ func TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 	deliveries := fmt.Sprint(w.takeBatch())
 	knownbug.Expect(t, "RTY-3b", deliveries == "[expired[0]]", "the deliveries are %s", deliveries)
 }
+
+func TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure(t *testing.T) {
+	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	first, second := h.addGateway(), h.addGateway()
+	w := first.joinTopicWorker(1)
+	h.publishTo(topics[0], "handled")
+	batch := w.expectBatch("handled#1")
+	first.process.Kill()
+
+	// The topic stays in a call, so the second gateway does not pass its message.
+	call := wire.GroupCall{Key: wire.ComputeTopicKey([]byte(topics[0]))}
+	w = second.joinTopicWorker(1, call)
+	w.reportLateBatch(batch)
+	h.publishTo(topics[1], "other")
+	h.runFor(time.Second)
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("other#1")...)
+	h.runFor(time.Second)
+	h.checkEqual("confirmed frames", w.storedFrameCount, 2)
+	second.process.Kill()
+
+	w = h.joinTopicWorker(1)
+	h.runFor(time.Second)
+	deliveries := fmt.Sprint(w.takeBatch())
+	knownbug.Expect(t, "RTY-3c", deliveries == "[handled#1]", "the deliveries are %s", deliveries)
+}
