@@ -23,6 +23,8 @@ const (
 	goodputMemory   = 200 * time.Millisecond
 	usualRiseMemory = time.Second
 	usualFallMemory = 10 * time.Second
+	// After goodputSettlingTime, less than 1% of an earlier rate is left in the goodput.
+	goodputSettlingTime = 5 * goodputMemory
 	// These are shares of the usual goodput. An overload starts above risenShare, unless the goodput was below
 	// fallenShare within failover.HoldTimeout: the clients then only catch up. It ends below collapsedShare.
 	risenShare     = 1.05
@@ -54,6 +56,8 @@ type overloadMeter struct {
 	// usualAt is the last time at which a client waited or the goodput had not fallen.
 	usualAt        time.Duration
 	hasFallenUntil time.Duration
+	// fallenPeak is the highest goodput since goodputSettlingTime after usualAt.
+	fallenPeak float64
 	// collapsedTime is how long the goodput has been below collapsedShare.
 	collapsedTime time.Duration
 	// isClusterOverloaded is the opinion of this node, if it is a broker.
@@ -146,9 +150,13 @@ func (o *overloadMeter) classifyGoodput(now, elapsed time.Duration, goodput floa
 	if isThrottled || !hasFallen {
 		o.usualAt = now
 	}
+	if o.fallenPeak = max(o.fallenPeak, goodput); now-o.usualAt < goodputSettlingTime {
+		o.fallenPeak = 0
+	}
 	if now-o.usualAt > failover.HoldTimeout {
-		// No failover takes this long, so the demand has fallen.
-		o.usualGoodput, o.hasFallenUntil = goodput, 0
+		// No failover takes this long, so the demand has fallen. The latest goodput may be a further dip, as while
+		// clients move, and their backlog would then pass for a rise.
+		o.usualGoodput, o.usualAt, o.hasFallenUntil = o.fallenPeak, now, 0
 	} else if hasFallen {
 		o.hasFallenUntil = now + failover.HoldTimeout
 	}

@@ -75,6 +75,29 @@ func TestOverloadIsToldFromAFaultByTheGoodput(t *testing.T) {
 	}
 }
 
+func TestOverloadAfterAFallOfTheDemand(t *testing.T) {
+	for name, test := range map[string]struct {
+		// fallenRates has the goodput of each half second before clients wait.
+		fallenRates []int
+		expected    bool
+	}{
+		"steady demand":        {[]int{4_000, 4_000, 4_000, 4_000, 4_000, 4_000, 4_000}, true},
+		"no demand":            {[]int{0, 0, 0, 0, 0, 0, 0}, true},
+		"catch-up after a dip": {[]int{4_000, 4_000, 4_000, 4_000, 4_000, 4_000, 0}, false},
+	} {
+		f := newFixture()
+		nodes := f.startBrokersOn("a", "b", "c")
+		f.runAdmission(nodes[0], 10*time.Second, 10_000, false)
+		for _, rate := range test.fallenRates {
+			f.runAdmission(nodes[0], time.Second/2, rate, false)
+		}
+		f.runAdmission(nodes[0], time.Second, 6_000, true)
+		if actual := nodes[1].manager.IsCongested(); actual != test.expected {
+			t.Errorf("%s: IsCongested() = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
 // The broker has seen no goodput during the partition.
 func TestBrokerThatReturnsDuringAFaultReportsNoOverload(t *testing.T) {
 	const rate = 2000
