@@ -59,6 +59,14 @@ func (f *fixture) commit(name string, urgency stream.Urgency) *mockSocket {
 	return s
 }
 
+// acknowledgeRead queues an acknowledgment for a new client.
+func (f *fixture) acknowledgeRead(name string) *mockSocket {
+	s := f.newSocket(name)
+	s.flow.RecordClientRead(false)
+	f.ScheduleWrite(&s.flow, stream.Deferred)
+	return s
+}
+
 func (f *fixture) runRound(load Load) time.Duration {
 	f.clock.Now = f.now
 	return f.RunRound(load)
@@ -222,10 +230,12 @@ func TestAcknowledgmentDelay(t *testing.T) {
 		{"saturated driver, sending client", true, true, true, maxDeferralCount},
 	} {
 		f := newFixture()
+		f.commit("earlier delivery", stream.Normal)
+		f.runRound(Load{})
 		if test.isSaturated {
 			f.commit("delivery", stream.Normal).partialWriteCount = 1 << 30
 		}
-		client := f.commit("client", stream.Deferred)
+		client := f.acknowledgeRead("client")
 		for !slices.Contains(f.written, "client") {
 			if test.isSending {
 				client.flow.RecordClientRead(false)
@@ -233,8 +243,30 @@ func TestAcknowledgmentDelay(t *testing.T) {
 			f.runRound(Load{IsBusy: test.isBusy})
 			f.now += writeCost
 		}
-		if count := f.clock.Now / deferralDelay; count != test.expectedDeferralCount {
-			t.Errorf("%s: written after %s, expected %s", test.name, f.clock.Now, test.expectedDeferralCount*deferralDelay)
+		if count := f.clock.Now / maxDeferralDelay; count != test.expectedDeferralCount {
+			expected := test.expectedDeferralCount * maxDeferralDelay
+			t.Errorf("%s: written after %s, expected %s", test.name, f.clock.Now, expected)
+		}
+	}
+}
+
+func TestAcknowledgmentDelayWithoutDeliveriesFollowsTheWaitingFlows(t *testing.T) {
+	for waitingCount, expected := range map[int]time.Duration{0: 0, 4: 4 * deferralPerFlow, 20: maxDeferralDelay} {
+		f := newFixture()
+		f.commit("earlier delivery", stream.Normal)
+		f.runRound(Load{})
+		f.now += maxDeferralDelay
+		f.runRound(Load{})
+		startedAt := f.now
+		for range waitingCount {
+			f.acknowledgeRead("other")
+		}
+		f.acknowledgeRead("client")
+		for ; !slices.Contains(f.written, "client"); f.now += writeCost {
+			f.runRound(Load{IsBusy: true})
+		}
+		if delay := f.clock.Now - startedAt; delay < expected || delay >= expected+deferralPerFlow {
+			t.Errorf("behind %d flows: written after %s, expected %s", waitingCount, delay, expected)
 		}
 	}
 }
@@ -260,4 +292,23 @@ func TestBacklogOfJobsKeepsItsShareOfALongIteration(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDeferredBytesOfAPeerWaitWithoutDeliveries(t *testing.T) {
+	f := newFixture()
+	f.commit("peer", stream.Deferred)
+	if deadline := f.runRound(Load{IsBusy: true}); deadline != maxDeferralDelay {
+		t.Errorf("deadline = %s, expected %s", deadline, maxDeferralDelay)
+	}
+	f.expectWrites(t)
+}
+
+func TestAcknowledgmentWaitsWithoutDeliveriesWhileTheNetworkQueues(t *testing.T) {
+	f := newFixture()
+	f.SetDeliveryInterval(time.Millisecond)
+	f.acknowledgeRead("client")
+	if deadline := f.runRound(Load{IsBusy: true}); deadline != maxDeferralDelay {
+		t.Errorf("deadline = %s, expected %s", deadline, maxDeferralDelay)
+	}
+	f.expectWrites(t)
 }
