@@ -496,6 +496,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [WPA-1b](bugs/bug-WPA-1b-round-trip-above-the-producers-window.md) | open | A round trip above 1.5 s throttles the SDK | `TestRoundTripAboveTheProducersWindowKeepsTheGoodput` |
 | [WPA-1c](bugs/bug-WPA-1c-varying-delay-passes-for-a-queue.md) | open | Gateways refuse publishes while a long round trip varies | `TestOnsetOfALongDelayKeepsTheGoodput` |
 | [WPA-2](bugs/bug-WPA-2-congestion-alternates.md) | no bug | An overload with one slightly slower host alternates with "not congested" |  |
+| [WPA-3](bugs/bug-WPA-3-onset-favors-a-gateway.md) | open | A gateway can take the others' share of an overload | `TestOnsetOfAnOverloadFavorsNoGateway` |
 | [XCO-1](bugs/bug-XCO-1-snapshot-loop-in-a-recreated-shard.md) | fixed | An upgrade paused shards that had once been re-created | Deleted with the support for 8b2de0e |
 | [XCO-2](bugs/bug-XCO-2-survivor-holds-the-reservation.md) | fixed | A survivor that waited to stop kept the other hosts from stopping | Deleted with the support for 8b2de0e |
 | [XGR-1](bugs/bug-XGR-1-watchdog-searches-before-it-kills.md) | fixed | The handlers of a killed `sub` run for seconds beside the next member | `TestWatchdogKillsTheCommandBeforeItSearchesAllProcesses` |
