@@ -98,6 +98,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [broker-cache-misses](broker-cache-misses.md) | Prefetching in the broker | |
 | [broker-entry-path](broker-entry-path.md) | Hints, receipts and staggered time marks | |
 | [tail-at-capacity](tail-at-capacity.md) | The p99 near the capacity: a scrape, three queues and slow cores | |
+| [socket-rounds](socket-rounds.md) | What a schedule can still gain; a cheap scrape; acknowledgments of a client with a window | |
 | [node-time-table](node-time-table.md) | Where the time of one machine goes, beside the limits | |
 | [gateway-message-path](gateway-message-path.md) | The linger, egress without pointers, and what limits a fan-out | |
 | [hard-traffic](hard-traffic.md) | Valid traffic that the benchmark does not have: what held, what was fixed, and what remains | |

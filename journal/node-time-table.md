@@ -22,8 +22,8 @@ A temporary build read the clock at each change of phase, which adds about 1% to
 | Writes to peers; reads from peers | 6.7%; 2.4% | 4.7%; 2.1% | 6.9%; 2.6% |
 | epoll; the runtime and other goroutines | 1.7%; 1.2% | 1.4%; 1.0% | 1.9%; 0.9% |
 | Spinning or waiting | 0% | 0% | 0% |
-| An iteration; a round of writes; the linger, ms | 0.40; 1.8; 1.3 | 0.69; 2.8; 1.5 | 0.37; 2.0; 1.3 |
-| The round of writes on the fastest and the slowest node, ms | 1.5; 2.3 | 2.5; 3.5 | 1.4; 3.4 |
+| An iteration; a socket's wait for its write; the linger, ms | 0.40; 1.8; 1.3 | 0.69; 2.8; 1.5 | 0.37; 2.0; 1.3 |
+| That wait on the fastest and the slowest node, ms | 1.5; 2.3 | 2.5; 3.5 | 1.4; 3.4 |
 
 | Call | Per publish at 520,000/s; 650,000/s | Messages per call | µs per call | Limit, µs |
 |---|---|---|---|---|
@@ -46,4 +46,6 @@ The sum of the three waits is least if each share is proportional to `√K`, and
 | With the limits above | 176 µs | 540 µs | 100 µs | 12% | 2.5 ms |
 
 The measured shares are already near that proportion, which is why no quantum has gained. The p99 is higher than the sum because it belongs to the slowest node of the moment:
-a node whose calls take 12.5 µs instead of 10 also has 62% in Go instead of 53, and its round of writes takes 6 ms instead of 3.
+a node whose calls take 12.5 µs instead of 10 also has 62% in Go instead of 53, and its sockets wait 6 ms for their writes instead of 3.
+
+[socket-rounds](socket-rounds.md) has the variants that this table suggested.
