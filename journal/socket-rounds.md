@@ -12,23 +12,23 @@ A figure is the change of a period's p99 in one run of 18 to 35 s. Equal variant
 
 ## A model of the queues
 
-A throwaway simulation of the six loops has only the table's costs per call and per message. Each core's speed is drawn anew every 150 ms, within ±20%. Nothing else was fitted.
+`go run ./journal/experiments/queue_model` simulates the six loops, and has only the table's costs per call and per message. Each core's speed is drawn anew every 150 ms, within ±20%. Nothing else was fitted.
 
 | Publishes/s | Measured: p50; p99, ms | The model |
 |---|---|---|
-| 420,000 | 1.6 to 2.3; 3.7 to 4.7 | 2.3; 4.3 |
-| 520,000 | 3.4; 7.4 | 3.5; 7.1 |
-| 650,000 | 6.7; 15 | 6.8; 15 |
+| 420,000 | 1.6 to 2.3; 3.7 to 4.7 | 2.2; 4.2 |
+| 520,000 | 3.4; 7.4 | 3.4; 7.1 |
+| 650,000 | 6.7; 15 | 7.0; 15 |
 | 780,000, with a quarter of the time in Go | The server without failure handling: a p99 of 5.2 to 7.6 | 2.7; 5.4 |
 
 | In the model, at 520,000/s | p99 |
 |---|---|
-| A tenth less time in Go, which is 5% of a core; a fifth less | −16%; −25% |
+| A tenth less time in Go, which is 5% of a core; a fifth less | −15%; −25% |
 | Equal cores | −25% |
 | The best of about 30 quanta, lingers and orders | −6% |
 | Two stalls of 1.1 ms per node and second, as the saver causes (at 480,000/s) | +3% |
 
-So 1% of a core is worth about 3% of the p99, and 1% of the capacity.
+The last two rows are from a draft of the model with more switches. So 1% of a core is worth about 3% of the p99, and 1% of the capacity.
 
 ## Variants
 
@@ -55,7 +55,7 @@ is that sockets and shards no longer share a cache. At 570,000/s a slow broker c
 
 ## What stands in the way
 
-Go takes 58% of a core at 650,000/s, and the model needs about 25% for 5 ms. The gateway and the driver have about 18% in a profile on a busy VM, in which no function has more than 1.3% and no line more than 0.4%.
+Go takes 58% of a core at 650,000/s, and the model needs two fifths of that for 5 ms (`-rate 650000 -go 0.4`). The gateway and the driver have about 18% in a profile on a busy VM, in which no function has more than 1.3% and no line more than 0.4%.
 A write's 8 to 9.5 µs are within 1.5 times a program's that does nothing else, and the workload fixes the number of sockets.
 
 ## A scrape of the metrics
