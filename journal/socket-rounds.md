@@ -84,6 +84,7 @@ One gateway and three brokers had a core each, without spinning, on a VM whose o
 | The same with 20 in flight | 37, 28, 36, 38 | 71, 70, 48, 63 |
 | 64 connections with one each | 30, 24, 36, 28 | 33, 42, 21, 34 |
 
-A gateway that also delivers gains nothing.
+A gateway that also delivers gains nothing. That build also shortened the wait of the links' deferred frames, and did so while the network queued. Both were unintended and are now excluded:
+three tests of the simulator failed with the first. With the second, `TestRestartedHostCatchesUpUnderALastingCap` failed, which it does in a tenth of its seeds anyway ([K45](bugs/bug-K45-pauses-under-a-cap.md)).
 
 The same rule beside deliveries raised the median by 7% at 60,000/s and by 4% at 150,000/s, and changed nothing above. Writing at once from 8 queued acknowledgments gained nothing that a busy VM could show.
