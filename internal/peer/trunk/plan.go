@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -20,6 +21,10 @@ const (
 	maxDialRank  = 5
 	// maxDialsPerTick lets a new gateway learn of its siblings before it has dialed every machine.
 	maxDialsPerTick = 4
+	// supersededDialInterval spaces the dials for a broker that has restarted, while the directory lists its previous
+	// process. Each of them opens a trunk, so at dialInterval they would overload the host before it has registered.
+	// They do not stop, because the answer could also have come from an older process at an outdated IP address.
+	supersededDialInterval = time.Minute
 	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
 	ringWait = 300 * time.Millisecond
 )
@@ -53,6 +58,8 @@ type planner struct {
 	isDialing map[string]bool
 	// needsSocket has the brokers that a trunk may not reach.
 	needsSocket map[wire.NodeID]bool
+	// supersededUntil has the brokers for which another process of the same name has answered.
+	supersededUntil map[wire.NodeID]time.Duration
 
 	// advised has the last TrunkAdvice.TrunkCount sent on each session, and advisedTrunkCount the last one received.
 	advised           map[*link.Peer]int
@@ -60,7 +67,10 @@ type planner struct {
 }
 
 func newPlanner(now time.Duration) planner {
-	return planner{startedAt: now, dials: map[string]*machineDials{}, isDialing: map[string]bool{}, needsSocket: map[wire.NodeID]bool{}}
+	return planner{
+		startedAt: now, dials: map[string]*machineDials{}, isDialing: map[string]bool{},
+		needsSocket: map[wire.NodeID]bool{}, supersededUntil: map[wire.NodeID]time.Duration{},
+	}
 }
 
 // OpenTunnel implements link.Transport.
@@ -72,7 +82,10 @@ func (t *Trunks) OpenTunnel(id wire.NodeID, accept link.TunnelAcceptor) (needsSo
 	if t.planner.needsSocket[id] || t.countTrunksTo(id) == 0 {
 		return true
 	}
-	t.requestTrunk(t.getFleet().brokers[id])
+	// A node without a broker dials in any case, to learn the new directory: see checkAnswer.
+	if _, isSuperseded := t.planner.supersededUntil[id]; !isSuperseded || !t.links.HasBroker() {
+		t.requestTrunk(t.getFleet().brokers[id])
+	}
 	return false
 }
 
@@ -172,6 +185,9 @@ func (t *Trunks) checkAnswer(dialed *wire.NodeInfo, answer *wire.Handshake) bool
 	isDirectoryStale := answer.Node.ID != dialed.ID && !t.links.HasBroker()
 	isCompatible := answer.ClusterID == t.config.Cluster.ID
 	if isCompatible && !isDirectoryStale {
+		if answer.Node.ID != dialed.ID && answer.Node.Name == dialed.Name {
+			p.supersededUntil[dialed.ID] = t.clock.Now + timer.AddJitter(supersededDialInterval, t.config.Random.Uint64())
+		}
 		return answer.Node.Machine != t.self.Machine
 	}
 	if m := t.getFleet().machines[dialed.Machine]; m != nil {
@@ -192,6 +208,7 @@ func (t *Trunks) startPlan() {
 		t.updateFleet()
 	}
 	maps.DeleteFunc(p.needsSocket, func(id wire.NodeID, _ bool) bool { return p.fleet.brokers[id] == nil || t.isReachable(id) })
+	maps.DeleteFunc(p.supersededUntil, func(_ wire.NodeID, until time.Duration) bool { return t.clock.Now > until })
 	maps.DeleteFunc(p.dials, func(_ string, dials *machineDials) bool {
 		return t.clock.GetRunningTime()-dials.requestedAt > 2*planInterval
 	})

@@ -179,6 +179,25 @@ func TestPausedHostReturnsWithFewDials(t *testing.T) {
 	}
 }
 
+func TestRestartedHostGetsFewDialsUntilItHasRegistered(t *testing.T) {
+	const brokerHostCount, nodesPerHost = 5, 3
+	f := startFleet(t, 1, brokerHostCount, nodesPerHost, 1)
+	for _, n := range f.Nodes[:nodesPerHost] {
+		n.Kill()
+	}
+	f.Run(2 * time.Second)
+	for _, n := range f.Nodes[:nodesPerHost] {
+		f.RestartNode(n)
+	}
+	f.dialCount = 0
+	f.Run(25 * time.Second)
+	// Each node dials once for each previous process, and the new ones dial each host.
+	if limit := len(f.Nodes)*nodesPerHost + brokerHostCount*nodesPerHost; f.dialCount > limit {
+		t.Errorf("%d dials in 25 s, expected at most %d", f.dialCount, limit)
+	}
+	t.Logf("%d dials", f.dialCount)
+}
+
 func TestAutomaticTrunkCount(t *testing.T) {
 	for _, test := range []struct{ hostCount, nodesPerHost, expected int }{
 		{3, 6, 0}, {6, 3, 0}, {3, 16, 0}, {6, 4, 1}, {6, 8, 2}, {37, 16, 1}, {100, 1, 0},

@@ -49,6 +49,8 @@ type Fleet[T Transport] struct {
 	// LongestDelay and LostSessionCount cover the sessions between other nodes.
 	LongestDelay     time.Duration
 	LostSessionCount int
+
+	startNode func(*Node[T])
 }
 
 // Shape is BrokerHostCount hosts with brokers and then one with gateways, all with NodesPerHost nodes.
@@ -75,7 +77,7 @@ func Start[T Transport](test testing.TB, seed uint64, shape Shape, newTransport 
 		f.SetHost(info.Address, info.Machine)
 		f.Nodes = append(f.Nodes, &Node[T]{Fleet: f, Info: info, sentCounts: map[link.Session]uint64{}, receivedCounts: map[link.Session]uint64{}})
 	}
-	for _, n := range f.Nodes {
+	f.startNode = func(n *Node[T]) {
 		n.Process = f.StartProcess(n.Info.Address)
 		n.Links = link.New(link.Config{
 			Self: n.Info, Directory: directory, MaxVersion: shape.Version, FinalizedVersion: shape.Version,
@@ -86,9 +88,18 @@ func Start[T Transport](test testing.TB, seed uint64, shape Shape, newTransport 
 		n.Links.Observe(n)
 		n.Links.Handle(wire.TypePropose, n.checkFrame)
 	}
+	for _, n := range f.Nodes {
+		f.startNode(n)
+	}
 	f.Run(6 * time.Second)
 	f.LostSessionCount = 0 // Two gateways may have dialed each other.
 	return f
+}
+
+// RestartNode starts a killed node with a new ID. No directory gets that ID, as while the catalog has no leader.
+func (f *Fleet[T]) RestartNode(n *Node[T]) {
+	n.Info.ID = wire.NodeID(f.Random.Uint64())
+	f.startNode(n)
 }
 
 // Run advances the time.
