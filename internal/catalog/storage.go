@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -34,6 +35,11 @@ func (a *Agent) GetDiskError() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.diskError
+}
+
+// isDescriptorShortage reports whether err is from the limit on open files, and so says nothing about the disk.
+func isDescriptorShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // recordDiskFailure cuts the Raft node's connections and lets superviseDisk stop it. It does not block.
@@ -73,7 +79,11 @@ func (a *Agent) checkDisk() {
 	case isRunning && a.GetDiskError() != nil:
 		a.closeRaft()
 	case isRunning:
-		if err := cmp.Or(a.dataDirectory.probe(probeBytes), a.store.Probe()); err != nil {
+		err := a.dataDirectory.probe(probeBytes)
+		if isDescriptorShortage(err) {
+			err = nil
+		}
+		if err := cmp.Or(err, a.store.Probe()); err != nil {
 			a.recordDiskFailure(err)
 		}
 	case a.dataDirectory.probe(repairProbeBytes) == nil:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -74,6 +75,8 @@ type boltFile struct {
 	// mutex guards the fields below. Only close waits for it, behind an operation that has timed out.
 	mutex sync.Mutex
 	db    *bbolt.DB
+	// file belongs to db. Reading it needs no further descriptor, so a process that has none left can still vote.
+	file *os.File
 	// contentSum is the value in checksumBucket.
 	contentSum uint64
 	// info and fileHash describe the file after the last transaction.
@@ -90,7 +93,12 @@ func (f *boltFile) create(changes []change) (err error) {
 		return err
 	}
 	defer os.Remove(temporaryPath)
-	if f.db, err = bbolt.Open(temporaryPath, 0o600, nil); err != nil {
+	options := *bbolt.DefaultOptions
+	options.OpenFile = func(path string, flags int, mode fs.FileMode) (_ *os.File, err error) {
+		f.file, err = os.OpenFile(path, flags, mode)
+		return f.file, err
+	}
+	if f.db, err = bbolt.Open(temporaryPath, 0o600, &options); err != nil {
 		return err
 	}
 	if err := f.commit(changes); err != nil {
@@ -99,7 +107,7 @@ func (f *boltFile) create(changes []change) (err error) {
 	if err := os.Rename(temporaryPath, f.path); err != nil {
 		return err
 	}
-	f.info, f.fileHash, err = hashFile(f.path)
+	f.info, f.fileHash, err = f.inspectFile()
 	return errors.Join(err, SyncPath(filepath.Dir(f.path)))
 }
 
@@ -111,7 +119,7 @@ func (f *boltFile) create(changes []change) (err error) {
 func (f *boltFile) write(changes []change) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	info, fileHash, err := hashFile(f.path)
+	info, fileHash, err := f.inspectFile()
 	if err != nil {
 		return err
 	}
@@ -121,7 +129,7 @@ func (f *boltFile) write(changes []change) error {
 	if err := f.commit(changes); err != nil {
 		return fmt.Errorf("commit to %s: %w", f.path, err)
 	}
-	f.info, f.fileHash, err = hashFile(f.path)
+	f.info, f.fileHash, err = f.inspectFile()
 	return err
 }
 
@@ -168,17 +176,13 @@ func (f *boltFile) close() {
 	}()
 }
 
-func hashFile(path string) (fs.FileInfo, uint64, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer file.Close()
+// inspectFile describes the file that is now at the path, and hashes the open one.
+func (f *boltFile) inspectFile() (fs.FileInfo, uint64, error) {
 	hash := xxhash.New()
-	if _, err := io.Copy(hash, file); err != nil {
+	if _, err := io.Copy(hash, io.NewSectionReader(f.file, 0, math.MaxInt64)); err != nil {
 		return nil, 0, err
 	}
-	info, err := file.Stat()
+	info, err := os.Stat(f.path)
 	return info, hash.Sum64(), err
 }
 

@@ -43,7 +43,7 @@ func readSnapshot(directory string) (*snapshot, error) {
 	// The library takes an unreadable file for a missing one, but only a missing one is damage.
 	err := filepath.WalkDir(filepath.Join(directory, snapshotDirectoryName), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
-			_, _, err = hashFile(path)
+			_, err = os.ReadFile(path)
 		}
 		return err
 	})
