@@ -120,6 +120,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
 | [idle-sessions](idle-sessions.md) | Rare heartbeats and deferred routes where no client waits | |
 | [redial](redial.md) | Backing off from brokers whose CPUs are saturated | |
+| [catalog-overload](catalog-overload.md) | Admission of catalog requests, and the dials of restarted hosts | |
 | [fleet](fleet.md) | The bottlenecks on 30 to 1,000 machines | |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job on a fleet, beside the limits | |
 

@@ -88,7 +88,7 @@ The third used the same cluster with `--response-timeout-s 30`, and so began wit
 ## The catalog's queue had no bound
 
 When 720 nodes started at once, the first founder had half of its CPU time stolen. After 100 s no host was ready, and 19,700 of its goroutines waited for the catalog's time slice, each with a socket.
-A caller gives up after 1 s and dials again, so the broker most likely answered only callers that had left. The exhausted descriptors after the zone's return look the same, but have no profile.
+A caller gives up after 1 s and dials again, so the broker most likely answered only callers that had left. The exhausted descriptors after the zone's return had another cause. [catalog-overload.md](catalog-overload.md) has both fixes.
 
 I tried to close each connection beyond 256 unread requests. On 48 VMs with 713 nodes, and half of a core for the first founder's whole host, no host was ready within 48 s in two starts with that bound and two without.
 The founder had 10,500 and 11,800 sockets with it, and 3,600 and 11,900 without. So they also queue earlier, in the TLS handshakes or in the accept queue, which I had raised to 65,535. The change was not kept.
@@ -134,12 +134,13 @@ On 24 VMs, `backend.toml` ran at 600,000/s for 15 s, while two hosts were stoppe
 
 In the last two runs, the hypervisor took half or more of three other VMs, which used up the three spare hosts. Six runs of a true overload on those VMs gave no result, because my script left too little time for their setup.
 
-After that day's other changes to the links, the test's longest delivery was 0.9 to 1.5 s in 12 of 16 seeds, and 2.2 to 2.8 s in the others.
+After that day's other changes to the links, the test's longest delivery was 0.9 to 1.5 s in 12 of 16 seeds, and 2.2 to 2.8 s in the others ([PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md)).
 
 **Why the overload lasted.** A gateway learned its usual rate only while no acknowledgment was late. With a few noisy hosts one always is, so after a step from idle the demand stayed above the usual rate for good.
 My first simulation, in which every host paused now and then, did not show that. With six of 24 hosts pausing often, the cluster was overloaded for 65 to 97% of the tenth to twentieth second in three of four runs, although no client waited.
 The rate now rises then too, with a time constant of 3 s, which left 11 to 15%. It changed no latency there, and the six true overloads stayed within -7% to +6% of the second row's goodput.
 `TestStepOfTheLoadOnNoisyHostsIsNoLastingOverload` first allowed 12 s, a guess. The overload takes about 13 s to end, so it allows 20.
+A second reader ran seeds 1 to 8: all fail without the change to the usual rate, and all pass with it. So the limit separates an overload that ends from one that lasts, and does not guard the 13 s.
 
 ## A crash can look silent
 

@@ -86,6 +86,8 @@ type Agent struct {
 	savedHistory savedHistory
 
 	projectedMemoryBytes atomic.Int64
+	// refusalCount counts the requests of this node that recordOverload has accepted.
+	refusalCount atomic.Uint64
 	// savedVersion is that of the state whose summary this process has last saved.
 	savedVersion atomic.Uint64
 	// hasStopClaim is the claim of ReserveStop.
@@ -397,7 +399,9 @@ func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() err
 				return
 			}
 		}
-		if err := save(); err != nil {
+		if err := save(); isDescriptorShortage(err) && a.ctx.Err() == nil {
+			signal.Notify()
+		} else if err != nil {
 			a.recordDiskFailure(err)
 		}
 		wakeup.Wait(a.ctx, saveInterval, urgentSignal)

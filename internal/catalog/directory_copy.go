@@ -44,9 +44,13 @@ func (a *Agent) checkOriginalStopped() error {
 		return nil
 	}
 	// With this agent's identity, the other process would record this one's address as the voter's.
-	prober := newAgent(Config{Self: wire.NodeInfo{ID: a.config.Self.ID, Name: a.config.Self.Name}, DialRPC: a.config.DialRPC, Logger: a.logger})
+	prober := newAgent(Config{
+		Self:    wire.NodeInfo{ID: a.config.Self.ID, Name: a.config.Self.Name},
+		DialRPC: a.config.DialRPC, DialRaft: a.config.DialRaft, Logger: a.logger,
+	})
 	defer prober.Close()
-	sender, err := prober.call(a.ctx, requestTimeout, record.Info.Address, request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}, nil)
+	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64, onRefusal: bypassAdmission}
+	sender, err := prober.call(a.ctx, requestTimeout, record.Info.Address, message, nil)
 	if err == nil && sender.DirectoryID == record.DirectoryID {
 		return fmt.Errorf("the data directory %s is a copy of that of broker %q, which is running at %s; use an empty directory and another --name",
 			a.dataDirectory.path, sender.Node.Name, record.Info.Address)

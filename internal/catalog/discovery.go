@@ -136,6 +136,10 @@ func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough 
 	}
 	isNew := a.identity.Cluster.ID == 0
 	a.mutex.Unlock()
+	message.onRefusal = returnRefusal
+	if a.isFounding() {
+		message.onRefusal = bypassAdmission
+	}
 	replies := callAll(ctx, a, addresses, message, isEnough)
 	for index := range replies {
 		if result := &replies[index]; isNew && result.err == nil {
@@ -179,6 +183,11 @@ func (a *Agent) sampleAddresses() []string {
 	return removeDuplicates(sample)
 }
 
+// isFounding reports whether the node is a founder that has no cluster yet.
+func (a *Agent) isFounding() bool {
+	return a.isBroker && len(a.config.Bootstrap) > 0 && a.getIdentity().Cluster.ID == 0
+}
+
 // fatalError is an error after which the agent must stop.
 type fatalError struct{ error }
 
@@ -187,7 +196,7 @@ type fatalError struct{ error }
 func (a *Agent) discoverLeader() (string, error) {
 	addresses := a.sampleAddresses()
 	isNew := a.getIdentity().Cluster.ID == 0
-	isFounder := isNew && a.isBroker && len(a.config.Bootstrap) > 0
+	isFounder := isNew && a.isFounding()
 	if isFounder {
 		addresses = removeDuplicates(slices.Concat(addresses, a.seeds[:1], sampleValues(a.listCallers(), probeCount)))
 	}

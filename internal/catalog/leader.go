@@ -22,6 +22,10 @@ const (
 	minPlanInterval = 10 * time.Millisecond
 	// announceInterval spaces the announcements to brokers that have no session.
 	announceInterval = 2 * time.Second
+	// Hundreds of simultaneous TLS handshakes would all time out on a slow leader. So a batch of announcements waits
+	// for the previous one, but only for announceBatchDelay, since that may include an unreachable broker.
+	announceBatchSize  = 32
+	announceBatchDelay = 150 * time.Millisecond
 	// unusableVoterDelay is how long a broker that could not be dialed is not made a voter.
 	unusableVoterDelay = 10 * time.Second
 )
@@ -150,7 +154,16 @@ func (l *leader) runAnnouncements() {
 			}
 		}
 		l.mutex.Unlock()
-		callAll[any](l.ctx, l.agent, addresses, request{Kind: kindAnnounce, Term: l.term}, nil)
+		var batches sync.WaitGroup
+		for batch := range slices.Chunk(sampleValues(addresses, len(addresses)), announceBatchSize) {
+			doneSignal := wakeup.NewSignal()
+			batches.Go(func() {
+				callAll[any](l.ctx, l.agent, batch, request{Kind: kindAnnounce, Term: l.term}, nil)
+				doneSignal.Notify()
+			})
+			wakeup.Wait(l.ctx, announceBatchDelay, doneSignal)
+		}
+		batches.Wait()
 		if !wakeup.Wait(l.ctx, announceInterval, nil) {
 			return
 		}

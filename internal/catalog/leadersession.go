@@ -119,7 +119,8 @@ func (l *leader) registerBroker(registration control.Registration) error {
 		return nil
 	}
 	// A broker that its peers cannot dial would receive replicas that never catch up.
-	reached, err := l.agent.call(l.ctx, requestTimeout, info.Address, request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64}, nil)
+	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64, onRefusal: bypassAdmission}
+	reached, err := l.agent.call(l.ctx, requestTimeout, info.Address, message, nil)
 	if err == nil && reached.Node.ID != info.ID {
 		err = fmt.Errorf("node %q answered", reached.Node.Name)
 	}

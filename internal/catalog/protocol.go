@@ -16,6 +16,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -90,6 +91,8 @@ type request struct {
 	Relay relayTarget `json:"relay,omitzero"`
 	// skipsRouteSearch is not sent. It keeps a failure from starting a search for a relay.
 	skipsRouteSearch bool
+	// onRefusal is not sent either.
+	onRefusal refusalPolicy
 }
 
 type response struct {
@@ -152,6 +155,9 @@ func readFrame(conn io.Reader, maxBytes uint32, value any) error {
 	if err := binary.Read(conn, binary.BigEndian, &length); err != nil {
 		return err
 	}
+	if length == binary.BigEndian.Uint32([]byte(admission.Refusal)) {
+		return admission.ErrBusy
+	}
 	if length > maxBytes {
 		return fmt.Errorf("%w: a frame of %d bytes exceeds the limit of %d bytes", errWrongProtocol, length, maxBytes)
 	}
@@ -204,8 +210,9 @@ func (a *Agent) observePeer(peer header, isRaftGoroutine bool) error {
 // connection. It takes the current route to address. ctx limits only this exchange.
 func (a *Agent) openConnection(ctx context.Context, dial DialFunc, address string, message request, body any) (net.Conn, header, error) {
 	target := relayTarget{Address: address, IsRaft: message.Kind == kindRaft}
-	conn, sender, err := a.openOnRoute(ctx, dial, a.getRelay(address), target, message, body)
-	if sender.Node.Address != address && !errors.Is(err, context.Canceled) && !message.skipsRouteSearch {
+	conn, sender, err := a.openWhenAdmitted(ctx, dial, a.getRelay(address), target, message, body)
+	isReachable := sender.Node.Address == address || errors.Is(err, admission.ErrBusy)
+	if !isReachable && !errors.Is(err, context.Canceled) && !message.skipsRouteSearch {
 		a.handleRouteFailure(address, 0)
 	}
 	return conn, sender, err
@@ -221,7 +228,7 @@ func (a *Agent) exchangeRequest(ctx context.Context, conn net.Conn, address stri
 		err = readFrame(conn, maxMessageBytes, &answer)
 	}
 	if !stopWatching() {
-		err = ctx.Err()
+		err = admission.MarkNoAnswer(ctx.Err())
 	}
 	if err != nil {
 		err = fmt.Errorf("send a %s request to the broker at %s: %w", message.Kind, address, err)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"slices"
+
+	"github.com/hivelane/hivelane/internal/driver/admission"
 )
 
 // maxRelayCount bounds the relays of one connection.
@@ -76,7 +78,7 @@ func (a *Agent) dialRelayTarget(target relayTarget) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, requestTimeout)
 	defer cancel()
 	conn, err := a.dialRoute(ctx, dial, a.getRelay(target.Address), target)
-	if err != nil {
+	if err != nil && !errors.Is(err, admission.ErrBusy) {
 		// The origin's next search then finds a route through two relays.
 		a.handleRouteFailure(target.Address, target.SearchDepth+1)
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -30,6 +32,8 @@ const (
 	// A relay that cannot reach a destination starts a search of its own, one level deeper. Without maxSearchDepth,
 	// those for a dead broker would spread to every broker and never end.
 	maxSearchDepth = 2
+	// maxSearchCount limits a node's background searches. A leader can fail to reach hundreds of brokers at once.
+	maxSearchCount = 8
 	// directRoute is the relay address of a route without a relay.
 	directRoute = ""
 )
@@ -39,6 +43,8 @@ type routeTable struct {
 	// relays and searchedAt are keyed by the destination's address.
 	relays     map[string]string
 	searchedAt map[string]time.Time
+	// searchCount is the number of running background searches.
+	searchCount int
 	// unlinkedBrokers is from the broker's latest report. They are the last choice as relays.
 	unlinkedBrokers []wire.NodeID
 }
@@ -98,13 +104,22 @@ func (a *Agent) startRouteSearch(address string, minInterval time.Duration, dept
 	if a.ctx.Err() != nil || a.identity.Cluster.ID == 0 || time.Since(a.routes.searchedAt[address]) < minInterval {
 		return
 	}
+	if a.routes.searchCount == maxSearchCount {
+		return
+	}
 	for other, searchedAt := range a.routes.searchedAt {
 		if time.Since(searchedAt) > relayRecheckInterval {
 			delete(a.routes.searchedAt, other)
 		}
 	}
 	a.routes.searchedAt[address] = time.Now()
-	a.goroutines.Go(func() { _, _ = a.searchRoute(a.ctx, address, backgroundRelayCount, depth) }) // The next failed request searches again.
+	a.routes.searchCount++
+	a.goroutines.Go(func() {
+		_, _ = a.searchRoute(a.ctx, address, backgroundRelayCount, depth) // The next failed request searches again.
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.routes.searchCount--
+	})
 }
 
 // searchRoute adopts the first route on which the broker that advertises address answers. If there is
@@ -183,7 +198,8 @@ func (a *Agent) probeRoutes(ctx context.Context, address string, stages [][]stri
 		for isStageOver := false; pendingCount > 0 && !isStageOver; {
 			select {
 			case result := <-results:
-				if result.err == nil {
+				isDirectRefusal := result.relay == directRoute && errors.Is(result.err, admission.ErrBusy)
+				if result.err == nil || isDirectRefusal {
 					return result.relay, nil
 				}
 				if result.relay == directRoute {
@@ -214,7 +230,10 @@ func (a *Agent) probeRoute(ctx context.Context, address, relay string, depth int
 }
 
 // openOnRoute is openConnection on the route through relay.
-func (a *Agent) openOnRoute(ctx context.Context, dial DialFunc, relay string, target relayTarget, message request, body any) (net.Conn, header, error) {
+func (a *Agent) openOnRoute(
+	ctx context.Context, dial DialFunc, relay string, target relayTarget, message request, body any,
+) (_ net.Conn, _ header, err error) {
+	defer func() { a.recordOverload(err) }()
 	conn, err := a.dialRoute(ctx, dial, relay, target)
 	if err != nil {
 		return nil, header{}, err

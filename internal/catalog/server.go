@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/admission"
 )
 
 const (
@@ -35,6 +36,11 @@ func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *r
 			var message request
 			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(timeSlicedReader{conn}, maxRequestBytes, &message) != nil {
 				return
+			}
+			// Reading waits in the same queue for the time slice as responding, so the slots bound both. They must
+			// not be held while a request waits for a commit or for another broker.
+			if admitted, hasSlot := conn.(admission.Conn); hasSlot {
+				admitted.ReleaseSlot()
 			}
 			a.recordCaller(&message)
 			if err := a.checkRequest(&message); err != nil {
@@ -117,6 +123,10 @@ func (a *Agent) serveRequest(conn net.Conn, message *request) {
 // serveRaft admits only connections meant for this data directory. The Raft library does not check
 // whom a message is for, and a broker with an empty directory must not vote as its predecessor.
 func (a *Agent) serveRaft(conn net.Conn, message *request) {
+	if message.Kind == kindDescribe || message.Kind == kindSession {
+		a.serveRequest(conn, message) // See bypassAdmission.
+		return
+	}
 	node := a.getRaftNode()
 	if node == nil || node.identity.DirectoryID != message.VoterID || node.identity.Epoch != message.Sender.Epoch {
 		a.respond(conn, nil, fmt.Errorf("broker %q is not catalog voter %016x: %w", a.config.Self.Name, message.VoterID, control.ErrRetry))

@@ -57,6 +57,7 @@ type session struct {
 func (a *Agent) runSessions() {
 	failureCount, warnedAt := 0, time.Now().Add(control.SilenceTimeout-warningInterval)
 	var retryingSince time.Time
+	backoff := busyBackoff{limit: a.getMaxBusyDelay()}
 	for {
 		address, err := a.findLeaderAddress()
 		wasOpen := false
@@ -92,6 +93,9 @@ func (a *Agent) runSessions() {
 			warnedAt = time.Now()
 		}
 		delay := timer.ComputeBackoff(max(minRetryDelay, fleetDelay), max(maxRetryDelay, fleetDelay), failureCount, rand.Uint64())
+		if !a.isFounding() {
+			delay = max(delay, backoff.computeDelay(a.refusalCount.Load(), wasOpen))
+		}
 		wakeup.Wait(a.ctx, delay, a.connectSignal)
 		failureCount++
 	}
@@ -138,6 +142,10 @@ func (a *Agent) runSession(address string, retryingSince time.Time) (wasOpen boo
 	current.incarnation = message.Registration.GetIncarnation()
 	if !retryingSince.IsZero() {
 		message.Registration.RetryDuration = time.Since(retryingSince)
+	}
+	if a.isBroker && a.wasRegistered {
+		// It must be back before the repair delay ends, however many gateways wait.
+		message.onRefusal = bypassAdmission
 	}
 	state := a.state
 	message.Registration.Revision = cmp.Or(state, a.savedState).GetRevision()
@@ -213,7 +221,8 @@ func (a *Agent) dialSession(current *session, message request) (conn net.Conn, t
 	}
 	ctx, cancel := context.WithTimeout(current.ctx, registrationTimeout)
 	defer cancel()
-	conn, _, err = a.openOnRoute(ctx, a.config.DialRPC, current.relay, relayTarget{Address: current.leaderAddress}, message, &term)
+	target := relayTarget{Address: current.leaderAddress}
+	conn, _, err = a.openWhenAdmitted(ctx, a.config.DialRPC, current.relay, target, message, &term)
 	return conn, term, err
 }
 

@@ -106,7 +106,9 @@ func (a *Agent) listVacantSeeds(seedNodes []wire.NodeID, unlinked []wire.NodeInf
 // callDirectly returns the header of any answer. A failure on the current route would start a search through other brokers.
 func (a *Agent) callDirectly(ctx context.Context, address string, record recordedBroker) header {
 	message := request{Kind: kindDescribe, DirectoryVersion: math.MaxUint64, RecordedBroker: record}
-	conn, sender, err := a.openOnRoute(ctx, a.config.DialRPC, directRoute, relayTarget{Address: address}, message, nil)
+	message.onRefusal = bypassAdmission
+	target := relayTarget{Address: address}
+	conn, sender, err := a.openWhenAdmitted(ctx, a.config.DialRPC, directRoute, target, message, nil)
 	if err == nil {
 		conn.Close()
 	}

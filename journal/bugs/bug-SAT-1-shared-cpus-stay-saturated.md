@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` in `internal/peer/link`
-- **Known issue:** If hundreds of gateways with clients share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 such gateways on 32 cores, one kill did so for the 20 s that were measured. Give brokers cores of their own, or a higher priority. A [fleet of 318 hosts](../../docs/capacity.md#faults) with little free CPU time did not recover from the loss of a zone either, and formed a cluster only when its hosts started gradually.
+- **Known issue:** If hundreds of gateways with clients share their CPUs with the brokers, a fault can leave those CPUs saturated, and links keep timing out. With 60 brokers and 940 such gateways on 32 cores, one kill did so for the 20 s that were measured. Give brokers cores of their own, or a higher priority.
 
 Found by the run of `dev --brokers 60 --gateways 940` in [idle-cost.md](../idle-cost.md). [redial.md](../redial.md) has the measurements and the partial fix.
 
@@ -13,4 +13,4 @@ Gateways without clients no longer contribute ([idle-sessions.md](../idle-sessio
 
 **Next.** Starved brokers sent each gateway 160 routes per second after the kill, and others 17. Find out what changes those routes.
 
-**On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too, with the catalog's unbounded queue of requests as one cause. It is listed here for its symptom. The test above does not cover it.
+**On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too. That is [SAT-2](bug-SAT-2-link-handshakes-have-no-admission.md).

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -35,6 +36,8 @@ type peerConn struct {
 	net.Conn
 	socket *net.TCPConn
 	codec  *codec // Nil without TLS.
+	// releaseSlot is nil unless the connection has been admitted.
+	releaseSlot func()
 }
 
 // The TLS connection sits on a recordConn, which leaves these to the owner of the socket.
@@ -47,7 +50,18 @@ func (p *peerConn) SetReadDeadline(deadline time.Time) error {
 func (p *peerConn) SetWriteDeadline(deadline time.Time) error {
 	return p.socket.SetWriteDeadline(deadline)
 }
-func (p *peerConn) Close() error { return p.socket.Close() }
+
+func (p *peerConn) Close() error {
+	p.ReleaseSlot()
+	return p.socket.Close()
+}
+
+// ReleaseSlot implements admission.Conn.
+func (p *peerConn) ReleaseSlot() {
+	if p.releaseSlot != nil {
+		p.releaseSlot()
+	}
+}
 
 // negotiatePeer secures socket with newTLSConn (tls.Client or tls.Server) and then runs
 // exchangePreamble. It closes socket if either fails or ctx ends first.
@@ -109,12 +123,19 @@ func (d PeerDialer) dialRecord(ctx context.Context, address string, service Serv
 	if err != nil {
 		return nil, err
 	}
-	p, err := negotiatePeer(ctx, socket.(*net.TCPConn), d.TLS, tls.Client, func(conn net.Conn) error {
+	newTLSClient := tls.Client
+	if service == ServiceCatalogRPC {
+		newTLSClient = newCatalogRPCClient
+	}
+	p, err := negotiatePeer(ctx, socket.(*net.TCPConn), d.TLS, newTLSClient, func(conn net.Conn) error {
 		_, err := conn.Write([]byte{byte(service)})
+		if isRefusal(err) {
+			return admission.ErrBusy
+		}
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("handshake with peer %s (tls=%t): %w", address, d.TLS != nil, err)
+		return nil, fmt.Errorf("handshake with peer %s (tls=%t): %w", address, d.TLS != nil, admission.MarkNoAnswer(err))
 	}
 	return p, nil
 }

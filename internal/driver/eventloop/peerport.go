@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/handoff"
 	"github.com/hivelane/hivelane/internal/driver/ring"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -36,6 +37,8 @@ type PeerPort struct {
 	ringListener net.Listener
 	// unidentified has the connections that have not sent their preamble.
 	unidentified IdleSet
+	// requestLimiter admits the connections of ServiceCatalogRPC.
+	requestLimiter *admission.Limiter
 
 	mutex    sync.Mutex // Guards handlers.
 	handlers map[Service]func(*peerConn)
@@ -53,6 +56,8 @@ func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPor
 		logger:     cmp.Or(logger, slog.Default()),
 		logSampler: rate.Sometimes{Interval: refusalLogInterval},
 		handlers:   make(map[Service]func(*peerConn)),
+
+		requestLimiter: admission.NewLimiter(),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(func() { p.acceptConnections(listener, p.routeConnection) })
@@ -126,7 +131,9 @@ func (p *PeerPort) acceptConnections(listener net.Listener, negotiate func(conte
 
 func (p *PeerPort) routeConnection(ctx context.Context, socket net.Conn) error {
 	var preamble [1]byte
-	conn, err := negotiatePeer(ctx, socket.(*net.TCPConn), p.peerTLS, tls.Server, func(conn net.Conn) error {
+	slot := &slotRequest{limiter: p.requestLimiter, socket: socket.(*net.TCPConn)}
+	newTLSServer := func(conn net.Conn, config *tls.Config) *tls.Conn { return slot.newTLSServer(ctx, conn, config) }
+	conn, err := negotiatePeer(ctx, slot.socket, p.peerTLS, newTLSServer, func(conn net.Conn) error {
 		if _, err := io.ReadFull(conn, preamble[:]); err != nil {
 			return err
 		}
@@ -137,6 +144,11 @@ func (p *PeerPort) routeConnection(ctx context.Context, socket net.Conn) error {
 	})
 	p.unidentified.remove(socket)
 	if err != nil {
+		slot.releaseSlot()
+		return err
+	}
+	if err := slot.admitService(ctx, conn, Service(preamble[0])); err != nil {
+		_ = conn.Close()
 		return err
 	}
 	p.mutex.Lock()

@@ -187,8 +187,22 @@ func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
 // Every host's round trip varies, as on virtual machines. One host is slow when the load starts, and another follows.
 // They are in one zone, so each shard keeps a fast majority.
 func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
+	testTwoSlowHosts(t, max(*replaySeed, 1), func(g *loadGenerator, duration time.Duration) {
+		t.Logf("the longest delivery took %s", g.measureLongestDelivery(duration, failover.MaxPause))
+	})
+}
+
+func TestTwoSlowHostsOnANoisyNetworkAtASlowSeed(t *testing.T) {
+	const maxKnownPause = 4 * time.Second
+	testTwoSlowHosts(t, 2, func(g *loadGenerator, duration time.Duration) {
+		expectKnownPauseAtTimes(t, "PAU-12", g.measureLongestDelivery(duration, maxKnownPause))
+	})
+}
+
+func testTwoSlowHosts(t *testing.T, seed uint64, measure func(g *loadGenerator, duration time.Duration)) {
 	const brokerCount, gatewayCount, zoneCount, slowdown = 16, 2, 4, 8
 	configure := func(config *Config) {
+		config.Seed = seed
 		config.HostCount, config.ZoneCount, config.ShardCount = brokerCount+gatewayCount, zoneCount, 4*brokerCount
 		config.BrokerCount, config.CombinedCount, config.GatewayCount = brokerCount, 0, gatewayCount
 	}
@@ -204,7 +218,7 @@ func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
 		s.world.SetBudget(s.nodes[0].info.Machine, budget)
 		s.world.Schedule(4*time.Second, func() { s.world.SetBudget(s.nodes[zoneCount].info.Machine, budget) })
 		g.publishesPerSecond = moderateRate
-		t.Logf("the longest delivery took %s", g.measureLongestDelivery(8*time.Second, failover.MaxPause))
+		measure(g, 8*time.Second)
 	})
 }
 
