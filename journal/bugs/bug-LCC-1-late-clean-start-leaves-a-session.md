@@ -10,5 +10,11 @@ paused gateway, while its client had a session elsewhere, which then expired.
 refused connection released a resumable session. The client's next one got Session Present = 1, did not subscribe, and
 received nothing.
 
-**Fix** (`takeover.go`). The age is also checked before the first claim. If the CONNECT becomes too old during that write,
-its release marks the session as ended. A gateway that dies between those two writes still leaves the empty session.
+**Fix** (`takeover.go`). The age is also checked before the first claim. A Clean Start creates a persistent session as
+an ended one, which nobody can resume. If the age is still valid after that write, a second one makes the session
+resumable, before the CONNACK. That one is conditional on the created version, so it cannot follow a later session. It
+costs one round trip to the shard, only for a Clean Start with an expiry that finds no record.
+
+**Tried first:** marking the session as ended in the release of the refused connection. The wrong answer remained if the
+gateway died before the release, or if the claim's answer was lost with its link. The test of that fix paused the
+gateway before it had sent the claim, and so missed both.

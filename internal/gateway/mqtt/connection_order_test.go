@@ -61,26 +61,44 @@ func TestLateConnectReplacesNoLaterConnection(t *testing.T) {
 
 func TestLateCleanStartLeavesNoSessionToResume(t *testing.T) {
 	// The CONNECT becomes too old before its claim is sent, or before that is answered.
-	for _, isClaimSent := range []bool{false, true} {
-		t.Run(fmt.Sprint("isClaimSent=", isClaimSent), func(t *testing.T) {
+	for name, test := range map[string]struct{ isClaimSent, isGatewayKilled bool }{
+		"before the claim": {},
+		"during the claim": {isClaimSent: true},
+		"without release":  {isClaimSent: true, isGatewayKilled: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
-			c.gateways[0].Pause()
 			abandoned, request := c.dial(0), makeConnect("rider", withSession(60))
 			request.CleanStart = true
-			abandoned.send(request)
-			if c.run(9 * time.Second); isClaimSent {
-				c.gateways[0].Resume()
-				c.run(100 * time.Microsecond)
-				c.gateways[0].Pause()
+			if test.isClaimSent {
+				c.run(time.Second)
+				abandoned.send(request)
+				c.run(600 * time.Microsecond)
+			} else {
+				abandoned.send(request)
 			}
-			c.run(4 * time.Second)
-			c.gateways[0].Resume()
-			c.run(5 * time.Second)
-			abandoned.expectPlainClose()
-			_, connack := c.tryConnect(1, "rider", withSession(60))
-			checkEqual(t, "Session Present", connack.SessionPresent, false)
+			c.gateways[0].Pause()
+			if c.run(13 * time.Second); test.isGatewayKilled {
+				c.gateways[0].Kill()
+			} else {
+				c.gateways[0].Resume()
+				c.run(5 * time.Second)
+				abandoned.expectPlainClose()
+			}
+			next := c.dial(1)
+			next.send(makeConnect("rider", withSession(60)))
+			c.run(20 * time.Millisecond)
+			checkEqual(t, "the CONNACK waits for the owner of a stored claim", len(next.received) == 0, test.isClaimSent)
+			checkEqual(t, "Session Present", expect[*packets.Connack](next).SessionPresent, false)
 		})
 	}
+}
+
+func TestAcceptedCleanStartIsResumableAfterAGatewayKill(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	c.connect(0, "rider", withSession(60), func(request *packets.Connect) { request.CleanStart = true })
+	c.gateways[0].Kill()
+	c.resume(1, "rider", withSession(60))
 }
 
 func TestDelayedConnectReplacesAnEarlierConnection(t *testing.T) {

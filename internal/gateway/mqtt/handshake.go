@@ -45,6 +45,7 @@ const maxClientIDBytes = 1024
 //	authenticate        checks the CONNECT and the token
 //	admitWill           checks the will's permission and rate
 //	claimSession        swaps the record. A conflict leads to prepareTakeover, which leads back here (takeover.go)
+//	confirmCleanStart   makes a session resumable that a Clean Start has created
 //	storeWill           creates the will's record
 //	cancelEarlierWills  cancels the delayed wills that this connection replaces
 //	accept              sends the CONNACK

@@ -69,7 +69,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		}
 		h.session.ownership = recordOwned
 		if stored == nil && h.client.getAge() > maxConnectAge {
-			// Its Clean Start has not ended the client's latest session, so nobody may resume this empty one.
+			// The client may have had a later session, whose end its next connection must be told.
 			h.session.confirmation.state = confirmationAwaitsSubscribe
 			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
 			return
@@ -77,7 +77,24 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 		if stored != nil && stored.owner != h.noticedOwner {
 			h.client.server.sendTakeoverNotice(stored, func() {})
 		}
-		h.storeWill()
+		h.confirmCleanStart(h.storeWill)
+	})
+}
+
+// confirmCleanStart makes a session resumable that a Clean Start has created, and then calls next. The creation can be
+// applied after a later session has expired. This write cannot, because it is conditional on the created version.
+func (h *handshake) confirmCleanStart(next func()) {
+	if !h.client.hasCleanStart || !h.session.confirmation.isPending() {
+		next()
+		return
+	}
+	h.session.confirmation.state = confirmationDone
+	h.session.save(func(isSaved bool) {
+		if isSaved {
+			next()
+		} else {
+			h.abort("confirm the session", wire.StatusRetry)
+		}
 	})
 }
 
@@ -199,6 +216,8 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 		s.confirmation.entries, h.savedAtUnixMicro = stored.pendingEntries, stored.writtenAtUnixMicro
 	}
 	switch {
+	case h.client.hasCleanStart && stored == nil && s.isPersistent():
+		s.confirmation.state = confirmationAwaitsSubscribe // Until confirmCleanStart.
 	case h.client.hasCleanStart:
 	case !s.isPersistent() && hasEnded:
 		s.confirmation.state = confirmationLeftToSuccessor
