@@ -117,42 +117,68 @@ func TestResumedWildcardRepeatsNoArrivedQoS0MessageAsRetained(t *testing.T) {
 func TestManyResumedWildcardsRepeatNoRetainedMessage(t *testing.T) {
 	t.Parallel()
 	const filterCount, topicCount = 16, 1000
-	n := newShardedSingleNode(gateway.Config{}, 1024)
-	driver, rider := n.open(), n.open()
-	driver.deliver(t, encodePackets(makeConnect("driver")))
-	for index := range topicCount {
-		driver.deliver(t, encodePackets(&packets.Publish{Topic: fmt.Sprint("a/a/a/a/", index), Payload: []byte("x"), QoS: 1, PacketID: 1, Retain: true}))
-	}
-	var subscribes []byte
-	levels := [2]string{"a/", "+/"}
-	for index := range filterCount {
-		filter := levels[index&1] + levels[index>>1&1] + levels[index>>2&1] + levels[index>>3] + "+"
-		subscribes = append(subscribes, encodePackets(&packets.Subscribe{
-			PacketID: uint16(index + 1), Properties: &packets.Properties{SubscriptionIdentifier: new(index + 1)},
-			Subscriptions: []packets.SubOptions{{Topic: filter, QoS: 1}},
-		})...)
-	}
-	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
-	rider.deliver(t, subscribes)
-	// The last messages of each wildcard stay unacknowledged, so that none is complete. Shards answer in any order.
-	acknowledgedCount, deliveryCounts := 0, make(map[int]int)
-	for range 100 {
-		deliveries, _ := rider.takeDeliveries(t)
-		var answers []byte
-		for _, message := range deliveries {
-			identifier := *message.Properties.SubscriptionIdentifier
-			if deliveryCounts[identifier]++; deliveryCounts[identifier] <= topicCount-4 {
-				answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
-				acknowledgedCount++
+	// Each filter matches the topicCount topics of one of prefixes. identifyFilter tells the filter of a delivery.
+	checkResume := func(t *testing.T, prefixes []string, subscribes []byte, identifyFilter func(*packets.Publish) string) {
+		n := newShardedSingleNode(gateway.Config{}, 1024)
+		driver := n.open()
+		driver.deliver(t, encodePackets(makeConnect("driver")))
+		for _, prefix := range prefixes {
+			for index := range topicCount {
+				driver.deliver(t, encodePackets(&packets.Publish{
+					Topic: fmt.Sprint(prefix, index), Payload: []byte(prefix), QoS: 1, PacketID: 1, Retain: true,
+				}))
 			}
 		}
-		rider.deliver(t, answers)
+		rider := n.open()
+		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+		rider.deliver(t, subscribes)
+		// The last messages of each wildcard stay unacknowledged, so that none is complete. Shards answer in any order.
+		acknowledgedCount, deliveryCounts := 0, make(map[string]int)
+		for range 100 {
+			deliveries, _ := rider.takeDeliveries(t)
+			var answers []byte
+			for _, message := range deliveries {
+				filter := identifyFilter(message)
+				if deliveryCounts[filter]++; deliveryCounts[filter] <= topicCount-4 {
+					answers = append(answers, encodePackets(&packets.Puback{PacketID: message.PacketID})...)
+					acknowledgedCount++
+				}
+			}
+			rider.deliver(t, answers)
+		}
+		checkEqual(t, "acknowledged deliveries before the resume", acknowledgedCount, filterCount*(topicCount-4))
+		rider.handler.HandleClose(nil)
+		rider = n.open()
+		rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
+		acknowledgedCount += rider.acknowledgeDeliveries(t, filterCount*topicCount)
+		checkEqual(t, "acknowledged deliveries", acknowledgedCount, filterCount*topicCount)
 	}
-	checkEqual(t, "acknowledged deliveries before the resume", acknowledgedCount, filterCount*(topicCount-4))
-	rider.handler.HandleClose(nil)
-	rider = n.open()
-	rider.deliver(t, encodePackets(makeConnect("rider", withSession(600))))
-	checkEqual(t, "acknowledged deliveries", acknowledgedCount+rider.acknowledgeDeliveries(t, filterCount*topicCount), filterCount*topicCount)
+	t.Run("overlapping filters in separate SUBSCRIBE packets", func(t *testing.T) {
+		var subscribes []byte
+		levels := [2]string{"a/", "+/"}
+		for index := range filterCount {
+			filter := levels[index&1] + levels[index>>1&1] + levels[index>>2&1] + levels[index>>3] + "+"
+			subscribes = append(subscribes, encodePackets(&packets.Subscribe{
+				PacketID: uint16(index + 1), Properties: &packets.Properties{SubscriptionIdentifier: new(index + 1)},
+				Subscriptions: []packets.SubOptions{{Topic: filter, QoS: 1}},
+			})...)
+		}
+		checkResume(t, []string{"a/a/a/a/"}, subscribes, func(message *packets.Publish) string {
+			return fmt.Sprint(*message.Properties.SubscriptionIdentifier)
+		})
+	})
+	// The filters of one SUBSCRIBE share its identifier, so only disjoint ones can be told apart.
+	t.Run("disjoint filters in one SUBSCRIBE", func(t *testing.T) {
+		var prefixes []string
+		subscribe := &packets.Subscribe{PacketID: 1}
+		for index := range filterCount {
+			prefixes = append(prefixes, fmt.Sprint("a/a/a/", index, "/"))
+			subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: prefixes[index] + "+", QoS: 1})
+		}
+		checkResume(t, prefixes, encodePackets(subscribe), func(message *packets.Publish) string {
+			return string(message.Payload)
+		})
+	})
 }
 
 // acknowledgeDeliveries returns their number, which is at most maxCount.
