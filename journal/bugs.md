@@ -440,7 +440,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SYS-12](bugs/bug-SYS-12-deposed-leader-confirms.md) | fixed | A deposed catalog leader confirms a command that has no effect | `TestLeaderWithoutAMajorityConfirmsNothing` |
 | [SYS-13](bugs/bug-SYS-13-damaged-log-on-read-only-disk.md) | fixed | A start with a damaged log on a read-only disk blocks a later re-creation | `TestUnsavedVoterIDIsNotRegistered` |
 | [SYS-14](bugs/bug-SYS-14-backfill-queue.md) | fixed | A backfill's queue exceeded its limit on a link with jitter | `TestBackfillUsesTheFreeCapacityWithAShortQueue` |
-| [TKN-1](bugs/bug-TKN-1-takeover-notice-waits-for-a-survivor.md) | open | A takeover notice waits for an unreachable survivor | `TestTakeoverDoesNotWaitForAnUnreachableSurvivor` |
+| [TKN-1](bugs/bug-TKN-1-takeover-notice-waits-for-a-survivor.md) | fixed | A takeover notice waited for an unreachable survivor | `TestTakeoverDoesNotWaitForAnUnreachableSurvivor` |
 | [TMQ-1](bugs/bug-TMQ-1-unread-disconnect-misses-a-takeover.md) | fixed | An unread DISCONNECT missed a takeover on another gateway | `TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway` |
 | [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |

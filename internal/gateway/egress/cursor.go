@@ -33,6 +33,9 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 		s.cursor = wire.Position{Epoch: wire.MakeEpoch(wire.FirstGeneration, 0)}
 	}
 	if t.isOpen {
+		if e.getSubscriber(s).Skip == SkipArchives {
+			e.skipArchives(s)
+		}
 		if !s.isConfirmed {
 			e.resolveStart(s)
 		}
@@ -43,7 +46,7 @@ func (e *Egress) advanceCursor(s *Subscription) progress {
 			}
 		}
 	}
-	if e.getSubscriber(s).SkipsToNewest {
+	if e.getSubscriber(s).Skip == SkipToNewest {
 		e.skipToNewest(s)
 	}
 	for turnBytes := 0; turnBytes < maxTurnBytes; {
@@ -91,6 +94,12 @@ func (e *Egress) skipToNewest(s *Subscription) {
 	newest := e.GetNewestPosition(s)
 	if s.isConfirmed && s.cursor.Epoch == newest.Epoch && s.cursor.Sequence < newest.Sequence {
 		s.cursor.Sequence = newest.Sequence - 1
+	}
+}
+
+func (e *Egress) skipArchives(s *Subscription) {
+	if newest := e.GetNewestPosition(s); !s.cursor.IsZero() && wire.GetGeneration(s.cursor) < wire.GetGeneration(newest) {
+		s.cursor = wire.Position{Epoch: newest.Epoch}
 	}
 }
 

@@ -2,7 +2,7 @@
 //
 // Each subscribed topic has one feed of live messages, from a broker or from a relay, and each
 // subscription is only a cursor. A cursor moves to the next sequence number or over a reported gap,
-// and in no other way, unless its Subscriber has SkipsToNewest. Whatever a subscription misses, because it
+// and in no other way, unless its Subscriber has a SkipMode. Whatever a subscription misses, because it
 // resumed, because its sink was full or because the feed broke, it reads from a bounded cache or fetches from a
 // replica. No message is therefore queued per subscriber, and losing any state here costs only time.
 //

@@ -31,12 +31,24 @@ type Sink interface {
 	AppendPrincipal(buffer []byte) []byte
 }
 
+// SkipMode selects the messages that a Subscriber omits without a gap.
+type SkipMode uint8
+
+const (
+	// SkipNothing is the default.
+	SkipNothing SkipMode = iota
+	// SkipToNewest moves a cursor that is behind to just before the newest message of its epoch.
+	SkipToNewest
+	// SkipArchives moves a cursor of an earlier generation to the start of the open feed's epoch, so that it does not
+	// wait for an unreachable survivor.
+	SkipArchives
+)
+
 // Subscriber holds the subscriptions of one connection. Its owner embeds it and sets Sink. It must not
 // be copied, or used again after RemoveSubscriber.
 type Subscriber struct {
 	Sink Sink
-	// SkipsToNewest moves a cursor that is behind to just before the newest message of its epoch, without a gap.
-	SkipsToNewest bool
+	Skip SkipMode
 	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
 	isBlocked bool
 	isRemoved bool

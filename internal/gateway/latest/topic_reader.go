@@ -55,7 +55,7 @@ func NewTopicReader(tier *egress.Egress, sink TopicSink, request *TopicRequest) 
 	r := &TopicReader{
 		egress: tier, sink: sink, topic: bytes.Clone(request.Topic), head: request.Head, lastSent: request.After,
 	}
-	r.subscriber.Sink, r.subscriber.SkipsToNewest = (*egressSink)(r), true
+	r.subscriber.Sink, r.subscriber.Skip = (*egressSink)(r), egress.SkipToNewest
 	return r
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -47,23 +46,32 @@ func (c *cluster) recreateEmptyShard(id wire.ShardID) {
 }
 
 func TestTakeoverDoesNotWaitForAnUnreachableSurvivor(t *testing.T) {
-	isClosedInTime := func(isSurvivorReachable bool) bool {
-		c := newClusterWithBrokers(t, 1, gateway.Config{}, 4)
-		c.changeShards(c.brokers, fenceShard, 0, 1, 2, 3)
-		c.changeShards(c.brokers, func(shard *assignment.Shard) {
-			shard.Generation, shard.Fenced, shard.Recreated, shard.Survivors = 2, false, true, []wire.NodeID{4}
-		}, 0, 1, 2, 3)
-		if !isSurvivorReachable {
-			c.brokers[3].Kill()
-		}
-		c.run(5 * time.Second)
-		earlier := c.connect(0, "driver")
-		c.connect(1, "driver")
-		c.run(time.Second)
-		return earlier.isClosed
+	for name, test := range map[string]struct{ isSurvivorReachable, hasEarlierSubscription bool }{
+		"reachable survivor":   {isSurvivorReachable: true},
+		"new subscription":     {},
+		"earlier subscription": {hasEarlierSubscription: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithBrokers(t, 1, gateway.Config{}, 4)
+			if test.hasEarlierSubscription {
+				c.connect(0, "rider")
+				c.connect(1, "rider")
+				c.run(time.Second)
+			}
+			c.changeShards(c.brokers, fenceShard, 0, 1, 2, 3)
+			c.changeShards(c.brokers, func(shard *assignment.Shard) {
+				shard.Generation, shard.Fenced, shard.Recreated, shard.Survivors = 2, false, true, []wire.NodeID{4}
+			}, 0, 1, 2, 3)
+			if !test.isSurvivorReachable {
+				c.brokers[3].Kill()
+			}
+			c.run(5 * time.Second)
+			earlier := c.connect(0, "driver")
+			c.connect(1, "driver")
+			c.run(time.Second)
+			checkEqual(t, "the replaced connection is closed", earlier.isClosed, true)
+		})
 	}
-	checkEqual(t, "closed with a reachable survivor", isClosedInTime(true), true)
-	knownbug.Expect(t, "TKN-1", !isClosedInTime(false), "the replaced connection is open after 1 s")
 }
 
 func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {

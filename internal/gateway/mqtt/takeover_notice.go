@@ -62,7 +62,8 @@ type noticeSink struct {
 }
 
 func (n *noticeSink) initialize(s *Server) {
-	n.server, n.subscriber.Sink = s, n
+	// A notice is useful only briefly, and the owner of a session also finds a takeover by its next write.
+	n.server, n.subscriber.Sink, n.subscriber.Skip = s, n, egress.SkipArchives
 	n.watchCounts, n.suffixes = make(map[wire.ShardID]int), make(map[noticeAddress]uint64)
 }
 
