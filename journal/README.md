@@ -103,6 +103,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [gateway-message-path](gateway-message-path.md) | The linger, egress without pointers, and what limits a fan-out | |
 | [hard-traffic](hard-traffic.md) | Valid traffic that the benchmark does not have: what held, what was fixed, and what remains | |
 | [catch-up](catch-up.md) | Filters that catch up under load, shared reads of a retained message, and what a larger scan window costs | |
+| [earlier-figures](earlier-figures.md) | Phones, hot topics, groups and clients, as last measured | |
 | [peer-hops](peer-hops.md) | The waits and the cost between ingress and egress, and what stands in the way | |
 | [short-overload-queues](short-overload-queues.md) | Goodput and light clients in an overload at high rates | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | Its own "Huge pages after all" |

@@ -60,7 +60,7 @@ Most digests name messages that the cursor has passed, and stay for 15 s. So onl
 ## Measurements
 
 Three `serve` hosts with one node each and 1,024 shards shared three CPUs with their clients, on a busy machine. Up to four of the light runs shared them too. Each number is one run. *Before* is d4d5e483 with its own SDK.
-[docs/performance.md](../docs/performance.md#consumer-groups) has the current figures, which were measured under a load average of 50 to 95 from other work.
+[earlier-figures](earlier-figures.md#consumer-groups) has the figures, which were measured under a load average of 50 to 95 from other work.
 
 | Case | Before | The first coordinator |
 |---|---|---|

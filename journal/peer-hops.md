@@ -8,7 +8,8 @@ message crosses TCP up to three times: to its leader, to the followers, and as a
 needlessly, and what else is left to remove.
 
 **The target was missed.** [Huge pages](page-faults.md#huge-pages-after-all) cut the latency by 7%, and nothing else
-below gains more than 3%.
+below gains more than 3%. Commit 48ff229d carries 472,000/s (390,000 to 520,000), and 989,000 on 18 cores against a
+target of 1,300,000. Its goodput in an overload is 958,000/s, against 1,000,000.
 
 ## Method
 
