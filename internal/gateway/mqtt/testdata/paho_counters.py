@@ -28,8 +28,13 @@ def main() -> None:
     client = mqtt.Client(client_id=topic, protocol=mqtt.MQTTv5)
     acknowledgments = threading.Semaphore(0)
     unsent = [counters[-1]]
+
+    def publish_unsent(*_: object) -> None:
+        if unsent:
+            publish_counter(client, topic, unsent.pop())
+
     client.on_publish = lambda *_: acknowledgments.release()
-    client.on_connect = lambda *_: unsent and publish_counter(client, topic, unsent.pop())
+    client.on_connect = publish_unsent
     for counter in counters[:-1]:
         publish_counter(client, topic, counter)
     properties = Properties(PacketTypes.CONNECT)
