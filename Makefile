@@ -25,8 +25,8 @@ lint:
 	for module in $(MODULES); do (cd $$module && golangci-lint run ./...) || exit 1; done
 	for module in $(MODULES); do (cd $$module && golangci-lint run $(LINE_LENGTH_FLAGS) ./...) || exit 1; done
 	npm run lint
-	flake8 --max-line-length 120 internal/gateway/mqtt/testdata examples/driver
-	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata examples/driver
+	flake8 --max-line-length 120 internal/gateway/mqtt/testdata examples/driver journal/experiments
+	mypy --strict --ignore-missing-imports --cache-dir /dev/null internal/gateway/mqtt/testdata examples/driver journal/experiments
 	git grep -lI -E '^#!/(usr/)?bin/(env )?(ba)?sh' | xargs shellcheck
 	promtool test rules deploy/monitoring/alerts_test.yml
 

@@ -2,27 +2,38 @@
 
 Usage: repair_time.py HIVELANE
 """
-import json, os, signal, subprocess, sys, tempfile, time, urllib.request
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from typing import Any
 
 hivelane = sys.argv[1]
-QUIET = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+QUIET: dict[str, Any] = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 
 with tempfile.TemporaryDirectory() as directory:
     state_path = directory + "/state.json"
-    processes = [subprocess.Popen([hivelane, "dev", "--memory-limit", "4GiB", "--base-port", "0", "--state-file", state_path], **QUIET)]
+    processes = [subprocess.Popen([hivelane, "dev", "--memory-limit", "4GiB", "--base-port", "0",
+                                   "--state-file", state_path], **QUIET)]
     try:
         while not os.path.exists(state_path) and processes[0].poll() is None:
             time.sleep(0.1)
         nodes = json.load(open(state_path))["nodes"]
         admin = nodes[-1]["admin_address"]
         verify = [hivelane, "verify", "--server", ",".join(node["client_address"] for node in nodes[5:])]
-        subprocess.run(verify + "--duration 22s --rate 1000 --payload-bytes 80000 --topics 4000 --joiners 0".split(), check=True, **QUIET)
+        subprocess.run(verify + "--duration 22s --rate 1000 --payload-bytes 80000 --topics 4000 --joiners 0".split(),
+                       check=True, **QUIET)
         load = subprocess.Popen(verify + ["--duration", "75s"], stderr=subprocess.DEVNULL)
         processes.append(load)
         for index in (1, 2, 3):
             time.sleep(2)
             os.kill(nodes[index]["pid"], signal.SIGKILL)
-            killed_at, times, retained_mib = time.monotonic(), {}, None
+            killed_at, retained_mib = time.monotonic(), None
+            times: dict[str, float] = {}
             while "copied" not in times:
                 status = json.load(urllib.request.urlopen(f"http://{admin}/v1/cluster/status"))
                 victim = status["nodes"][index]
@@ -34,7 +45,8 @@ with tempfile.TemporaryDirectory() as directory:
                     if has_happened:
                         times.setdefault(name, round(time.monotonic() - killed_at, 2))
                 time.sleep(0.05)
-            print(victim["name"], retained_mib, "MiB", "catalog leader", status["catalog"].get("leader"), times, flush=True)
+            print(victim["name"], retained_mib, "MiB", "catalog leader", status["catalog"].get("leader"), times,
+                  flush=True)
             processes.append(subprocess.Popen(nodes[index]["command"], **QUIET))
             subprocess.run([hivelane, "status", "--wait", "--admin", admin], check=True, **QUIET)
             time.sleep(1)

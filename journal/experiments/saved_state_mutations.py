@@ -54,7 +54,8 @@ MUTATIONS = [
     ], "TestPowerCutKeepsTheSavedState"),
     Mutation("let a replica wait for the disk", [
         ("broker/saving.go", "\tv.store.IsFinishing =",
-         "\tif b.shards[0] != nil && v.store.GetError() != nil {\n\t\tb.shards[0].group.PauseApply()\n\t}\n\tv.store.IsFinishing ="),
+         "\tif b.shards[0] != nil && v.store.GetError() != nil {\n\t\tb.shards[0].group.PauseApply()\n\t}\n"
+         "\tv.store.IsFinishing ="),
     ], "TestBadDisks"),
     Mutation("report a restart to a reader that is behind", [
         ("broker/topic/restart.go", "case missedGeneration == 0:", "case true:"),
