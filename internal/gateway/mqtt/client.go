@@ -37,6 +37,7 @@ type client struct {
 	closing closingStage
 	// sendsPositions is the client's user property "positions", and sendsDetails its Request Problem Information.
 	sendsPositions, sendsDetails bool
+	keepAliveSeconds             uint16
 	// receiveMaximum, aliasMaximum and maxPacketBytes are the client's Receive Maximum, Topic Alias Maximum and Maximum
 	// Packet Size. The first two are at most maxInFlightCount and maxAliasCount.
 	receiveMaximum, aliasMaximum uint16
@@ -56,7 +57,6 @@ type client struct {
 	memberLimits memberLimits
 	// countedCopyBytes is the part of the waiting deliveries that acquireCopy has charged.
 	countedCopyBytes int32
-	keepAliveSeconds uint16
 	// setupMillis is the age of the connection at its CONNECT, up to maxQueueTimeout.
 	setupMillis uint16
 	// closeReason replaces the reason code that sendFailure derives from a status.

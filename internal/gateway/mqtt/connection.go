@@ -105,7 +105,7 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	default:
 		err = packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
 	}
-	if c.inbox.counters.hasGap {
+	if c.inbox.hasCounterGap {
 		c.inbox.recordQueueEnd(request.Type)
 	}
 	if err == nil && c.client.phase == phaseConnected && c.session.confirmation.isPending() {

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"unsafe"
 )
 
 // The order is that of the table in connection.go.
@@ -21,5 +22,12 @@ func TestPartRefersOnlyToEarlierParts(t *testing.T) {
 				t.Errorf("field %s of %s is a %s, expected an earlier part or an interface", field.Name, part, field.Type)
 			}
 		}
+	}
+}
+
+// The allocator adds a header of 8 bytes, and its next size class after 1,408 bytes has 1,536.
+func TestConnectionFitsItsSizeClass(t *testing.T) {
+	if size := unsafe.Sizeof(connection{}); size > 1400 {
+		t.Errorf("connection has %d bytes, expected at most 1400", size)
 	}
 }

@@ -59,7 +59,8 @@ type inbox struct {
 	own, named *publisher
 	// producerHash is the hashProducerName of that producer_id.
 	producerHash uint64
-	counters     counterSequence
+	// nextCounterKey is the buildCounterKey of the latest accepted counter's successor, or 0 (counter_sequence.go).
+	nextCounterKey uint64
 	// acks has one entry per unanswered publish.
 	acks     fifo.Queue[*pendingAck]
 	receipts *receiptTable
@@ -76,6 +77,8 @@ type inbox struct {
 	awaitedSaveCount int32
 	isSaveBatchOpen  bool
 	intake           intake
+	// hasCounterGap means that the counters have skipped some, which may still be in the client's queue.
+	hasCounterGap bool
 }
 
 func (i *inbox) countBufferedBytes() int {
@@ -142,7 +145,7 @@ func (i *inbox) handlePublish(request *packet.Publish, bodyBytes int) (isHandled
 		return false, nil
 	}
 	if refusal == nil && target == i.named {
-		i.counters.recordPublish(i.producerHash, message.Counter, request.Duplicate)
+		i.recordCounter(message.Counter, request.Duplicate)
 	}
 	if ack != nil {
 		i.acks.Push(ack)

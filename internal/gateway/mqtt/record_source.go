@@ -57,7 +57,7 @@ func (c *connection) adoptRecord(stored *sessionRecord, kept continuation) (subs
 	c.resetDeliveries()
 	c.inbox.adoptReceipts(stored, kept)
 	if stored != nil {
-		c.inbox.counters.nextKey = stored.nextCounterKey
+		c.inbox.nextCounterKey = stored.nextCounterKey
 	}
 	if kept == continueSession {
 		c.outbox.window.resume(stored)

@@ -35,8 +35,6 @@ type subscriptionSet struct {
 	// filterCursorCount is the number of cursors of the wildcards.
 	filterCursorCount        int32
 	filterCount, memberCount int16
-	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
-	usedIDRanges uint8
 }
 
 func (s *subscriptionSet) countSubscriptions() int { return len(s.byID) - len(s.freeIDs) }
@@ -82,7 +80,7 @@ func (s *subscriptionSet) add(added *subscription) {
 	s.savedBytes += countSavedBytes(added.filter, len(added.cursors))
 	s.progressBytes += added.retainedProgress.getByteCount()
 	s.outbox.window.updateCrashReset()
-	s.usedIDRanges |= getIDRangeBit(added.idBase)
+	s.outbox.window.usedIDRanges |= getIDRangeBit(added.idBase)
 	s.client.usesNoLocal = s.client.usesNoLocal || added.options&packet.OptionNoLocal != 0
 	if readsAllShards(added.filter) {
 		s.filterCount++
@@ -100,7 +98,7 @@ func (s *subscriptionSet) remove(removed *subscription) {
 	delete(s.byFilter, removed.filter)
 	s.byID[removed.id], s.freeIDs = nil, append(s.freeIDs, removed.id)
 	s.savedBytes -= countSavedBytes(removed.filter, len(removed.cursors))
-	s.usedIDRanges &^= getIDRangeBit(removed.idBase)
+	s.outbox.window.usedIDRanges &^= getIDRangeBit(removed.idBase)
 	switch {
 	case removed.member != nil:
 		removed.member.leave()
@@ -185,7 +183,7 @@ func (s *subscriptionSet) revokeForbiddenSubscriptions() (closeCause *packet.Err
 
 // drawIDBase returns 0 if no range is free. The random start separates the topics that own a range in turn.
 func (s *subscriptionSet) drawIDBase() uint16 {
-	index := bits.TrailingZeros8(^s.usedIDRanges)
+	index := bits.TrailingZeros8(^s.outbox.window.usedIDRanges)
 	if index >= idRangeCount {
 		return 0
 	}

@@ -276,6 +276,13 @@ type willReference struct {
 	shard wire.ShardID
 }
 
+func (w *will) listEarlierWills() []willReference {
+	if w.earlier == nil {
+		return nil
+	}
+	return *w.earlier
+}
+
 // settleStoredWills ends the wills of stored, except those that it leaves in will.earlier, and then calls next.
 // That precedes the claim, which overwrites the only reference to them.
 func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding bool, next func()) {
@@ -295,14 +302,17 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 		due, delayed = slices.Concat(delayed, due), nil
 	}
 	excessCount := max(len(delayed)-maxEarlierWillCount, 0)
-	h.will.earlier, h.will.replacesEarlier = delayed[excessCount:], h.will.replacesEarlier || excessCount > 0
+	h.will.earlier, h.will.replacesEarlier = nil, h.will.replacesEarlier || excessCount > 0
+	if len(delayed) > 0 {
+		h.will.earlier = new(delayed[excessCount:])
+	}
 	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:excessCount]), false, next) })
 }
 
 // cancelEarlierWills is the last step before the CONNACK.
 func (h *handshake) cancelEarlierWills(next func()) {
-	h.will.replacesEarlier = h.will.replacesEarlier || len(h.will.earlier) > 0
-	h.endWills(h.will.earlier, false, func() {
+	h.will.replacesEarlier = h.will.replacesEarlier || h.will.earlier != nil
+	h.endWills(h.will.listEarlierWills(), false, func() {
 		h.will.earlier = nil
 		next()
 	})

@@ -62,8 +62,8 @@ type will struct {
 	isUnsettled bool
 	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
 	replacesEarlier bool
-	// earlier are the delayed wills that the handshake has yet to cancel.
-	earlier []willReference
+	// earlier are the delayed wills that the handshake has yet to cancel, or nil if there is none.
+	earlier *[]willReference
 	version wire.RecordVersion
 	delay   time.Duration
 	// hold is nil until the cluster is finalized. Until then, the will is renewed periodically.
@@ -79,7 +79,7 @@ func (w *will) isDue() bool { return w.isPending() && !w.isDiscarded() }
 
 // addToRecord tells the session's next connection what to do with the will.
 func (w *will) addToRecord(record *sessionRecord) {
-	record.earlierWills = w.earlier
+	record.earlierWills = w.listEarlierWills()
 	if w.isPending() {
 		record.willToken, record.willShard = w.session.client.token, w.shard
 	}

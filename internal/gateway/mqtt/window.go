@@ -45,6 +45,8 @@ type window struct {
 	// exactlyOnce is nil unless the connection has had QoS 2 deliveries lately.
 	exactlyOnce *exactlyOnceQueue
 	pool        packetIDPool
+	// usedIDRanges has a bit for each range of packet identifiers that has an owner.
+	usedIDRanges uint8
 	// isInFlightMapSmall is set while inFlight has come from spareMaps and has not grown.
 	isInFlightMapSmall bool
 	// lacksFinalSave means that the previous connection may have sent deliveries that its record does not list.
