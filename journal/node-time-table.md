@@ -35,7 +35,23 @@ A temporary build read the clock at each change of phase, which adds about 1% to
 
 The limits of the calls are those of a C program that does nothing else, on 64 loopback sockets. The limit for Go is 1.15 µs, which a replicated server without failure handling takes.
 
-## What follows
+## Commit b27b2f18
+
+This VM was faster: the same write took 7.3 µs instead of 8.9. So the difference from the first table is mostly the VM's, and no measure of the changes in between.
+
+| | 520,000/s | 650,000/s |
+|---|---|---|
+| p50; window; the run's p99, ms | 2.2; 5.4; 6.2 | 3.4; 8.4; 10 |
+| Go: frames of peers and of the node itself; of clients; the loop | 35.4%; 3.9%; 4.3% | 39.6%; 4.5%; 4.2% |
+| **Go in all,** and per publish | **44%, 5.0 µs** | **48%, 4.5 µs** |
+| Writes of deliveries: share; µs per call; messages per call | 28.9%; 7.3; 4.5 | 25.7%; 7.8; 6.8 |
+| Reads from clients: the same | 11.3%; 4.5; 3.5 | 10.3%; 4.8; 5.1 |
+| Writes of acknowledgments alone | 2.9% | 3.6% |
+| Writes to peers; reads from peers | 7.6%; 2.5% | 6.7%; 2.6% |
+| epoll; the runtime and other goroutines; spinning | 2.1%; 1.1%; 0% | 1.8%; 1.0%; 0% |
+| A socket's wait for its write on the fastest and the slowest node, ms | 0.8; 1.4 | 1.3; 2.1 |
+
+## What follows from the first table
 
 No node waits, so the latency is the time of its rounds. A round over sockets takes their fixed cost `K`, divided by its share of the core, and all rounds share what Go leaves.
 The sum of the three waits is least if each share is proportional to `√K`, and is then `(√K_read + √K_write + √K_hops)² ÷ (1 − Go's share)`.

@@ -74,17 +74,20 @@ A node still spends about 2 ms per scrape, a third of it reading `/proc`.
 
 A loop that was half busy let every acknowledgment wait for 2 ms. A client with a fixed number of publishes in flight thus held its gateway at that half. Without deliveries, the wait now follows the number of clients that wait.
 
-One gateway and three brokers had a core each, without spinning, on a VM whose other cores were busy. A cell has four alternating runs of 1 s, with persistent MQTT sessions and 200 B.
+One gateway and three brokers had a core each, without spinning, on an otherwise idle VM. A cell has three alternating runs of 1 s, with persistent MQTT sessions and 200 B.
 
 | Thousand publishes/s | Before | After |
 |---|---|---|
-| One connection, QoS 2, 1,000 in flight | 100, 89, 97, 127 | 151, 123, 177, 154 |
-| The same with 20 in flight | 10, 11, 8.9, 8.3 | 16, 14, 14, 15 |
-| QoS 1, 1,000 in flight | 300, 269, 211, 248 | 510, 524, 422, 450 |
-| The same with 20 in flight | 37, 28, 36, 38 | 71, 70, 48, 63 |
-| 64 connections with one each | 30, 24, 36, 28 | 33, 42, 21, 34 |
+| One connection, QoS 2, 1,000 in flight | 188, 156, 137 | 219, 160, 175 |
+| The same with 20 in flight | 9.0, 8.7, 7.9 | 13, 10, 11 |
+| QoS 1, 1,000 in flight | 328, 312, 282 | 424, 314, 388 |
+| The same with 20 in flight | 28, 27, 27 | 54, 35, 42 |
+| Four such connections | 78, 70, 68 | 89, 65, 82 |
+| 64 connections with one each | 32, 26, 26 | 37, 24, 26 |
 
-A gateway that also delivers gains nothing. That build also shortened the wait of the links' deferred frames, and did so while the network queued. Both were unintended and are now excluded:
+The gain is clear with 20 in flight. With 1,000 the ranges overlap. QoS 2 meets its target of 150,000/s, and was near it before.
+
+A gateway that also delivers gains nothing. A first version also shortened the wait of the links' deferred frames, and did so while the network queued. Both were unintended and are now excluded:
 three tests of the simulator failed with the first. With the second, `TestRestartedHostCatchesUpUnderALastingCap` failed, which it does in a tenth of its seeds anyway ([K45](bugs/bug-K45-pauses-under-a-cap.md)).
 
 The same rule beside deliveries raised the median by 7% at 60,000/s and by 4% at 150,000/s, and changed nothing above. Writing at once from 8 queued acknowledgments gained nothing that a busy VM could show.
