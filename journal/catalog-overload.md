@@ -24,9 +24,11 @@ The first four cases below use real agents and TLS peer ports in one process, wi
 | 400 gateways, 5 ms, the leader is killed: the brokers have sessions; all nodes have | Not within 60 s, three times | 3.9, 6.2, 6.3 s; 10 to 12 s |
 | 2 gateways, no added cost, five runs: start | 1.7 to 2.6 s | 1.7 to 2.6 s |
 | The same: the leader is killed | 1.7 to 2.5 s | 1.9 to 2.5 s |
-| 409 processes, and founders with about 4% of a core each: the cluster is created | Not within 70 s, three times | 23, 24 and 36 s, before the slots ignored slow callers |
+| 409 processes, and founders with about 4% of a core each: nodes that have joined after 70 s; ready ones | 0, 3, 3; none | 186, 280, 304; 0, 271, 301 |
 
-In the last row, no run had all nodes ready within 70 s. The founders lost their links as the gateways joined. With 606 processes and faster founders, neither build had a node ready, in one run each; the old one created the cluster after 3 s, and the new one after 8 s.
+The last row's builds did not alternate. Three earlier pairs did, before the slots ignored slow callers: no node joined with the old build, and 159, 252 and 283 with the new one.
+No run had all nodes ready within 70 s. A founder of the new build had up to 3,500 descriptors, most likely of links, which have no admission.
+With 606 processes and faster founders, neither build had a node ready, in one run each; the old one created the cluster after 3 s, and the new one after 8 s.
 
 **What failed.**
 
