@@ -20,8 +20,21 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | Under repeated faults, wills came up to 45 s late. Each new leader restarts the 10 s of a lost holder, as the [manual](../docs/mqtt.md#wills) says |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
-| Simulator | `TestLeaderIsReplacedIfItsLastLinkIsUnstable` with `stalled=true` fails 1 of 300 seeds. In seed 263, the first stall at the start of the load passes for an overload, so the leader is not suspected and stays. `TestClientsPreferADegradedGatewayToAnIsolatedOne` fails seed 1003 of 1001 to 1100, and failed none of them at 8cf1f332 |
 | Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
+
+## Scenarios that fail for some seeds
+
+212 scenarios ran 17,490 new seeds at bff15386, and 25,549 with the change of d8f17aae. Each had 1 to 200 seeds per sweep, with medians of 46 and 143.
+None lost a message or gave a wrong answer. These failed, and each also does at 098370e4:
+
+| Scenario | Seed | Failed seeds | At 098370e4 | Failure |
+|---|---|---|---|---|
+| `TestRestartedHostCatchesUpUnderALastingCap` | 6004 | 11 of 60 | 10 of 60 | A topic's publishes fail for over 90 s, the test's bound for K45 |
+| `TestHostRestartsOnANetworkThatWasAlwaysDistant` | 6054 | 26 of 1,200 | 16 of 1,200 | A pause just above 2 s at a round trip of 380 ms, which is PAU-5. The difference is within chance, and comes from the first 300 seeds |
+| `TestCappedBrokerOnABusyMachine` | 6051 | 8 of 800 | 7 of 800 | A pause of up to 2.4 s, probably PAU-2. The quarantine follows the cap by about 2 s |
+| `TestHostHangsAfterAllRoundTripsHaveJumped` | 6005 | 2 of 200 | 1 of 200 | A pause of 2.85 s, above the test's bound of 2.8 s for PAU-5 |
+| `TestLeaderIsReplacedIfItsLastLinkIsUnstable/stalled=true` | 263 | 6 of 1,500 | The same seeds | A stall 0.5 s after the load's start passes for an overload, since the usual goodput is still a fraction of the load. The leader is not suspected, and keeps committing over its last link |
+| `TestUnavailableShardIsolatesNoNode` | 6053 | 1 of 400 | The same seed | After three brokers hang together, a gateway finds itself isolated and moves its client. Not traced |
 
 ## Traced without a find
 

@@ -67,7 +67,7 @@ Two of the seeds have trunks. A preempted node keeps those that it owns, which p
   above paused for 2,963 and 2,374 ms with those two signals. The goodput of the whole cluster has neither flaw.
 - **A dip passed for the demand.** After 3 s of a low goodput, its latest sample became the usual one. If a degraded gateway's clients were moving just then,
   their backlog looked like an overload, in which that gateway was healthy, and it then moved them again. `TestClientsPreferADegradedGatewayToAnIsolatedOne` had
-  that false verdict in 2 of 61 seeds at 098370e4 and 5 of 66 at bff15386, and seed 1003 failed. The peak of the last 2 s now becomes the usual goodput.
+  that false verdict in 2 of 61 seeds at 098370e4 and 5 of 66 at bff15386, and seed 1003 failed. The peak of the last 2 s now becomes the usual goodput, and none of the 66 has it.
 - **An excused silence hid a one-way partition** for up to 620 ms, where 500 are allowed. The other end now decides.
 - **Excusing a silence by a path's whole queueing delay** slowed the detection of a lost zone on a congested network: 19 of 80 seeds failed. With only the excess over the other hosts, 1 did, and none at 4feb343.
 - **A starved node called itself healthy.** It had to be paused three times as much as the others, which is impossible beside busy machines: 3.3 to 5.3 s.

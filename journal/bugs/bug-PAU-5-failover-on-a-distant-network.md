@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestHostHangsAfterAllRoundTripsHaveJumped` in `internal/testing/sim`
-- **Known issue:** At a round trip of 280 ms or more between all hosts, a host's failure can pause delivery for over 2 s: up to 2.8 s at 380 ms.
+- **Known issue:** At a round trip of 280 ms or more between all hosts, a host's failure can pause delivery for over 2 s: up to 2.9 s at 380 ms.
 
 Found by an independent model tester on real processes.
 
