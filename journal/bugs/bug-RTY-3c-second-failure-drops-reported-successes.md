@@ -1,8 +1,8 @@
 # RTY-3c: a second gateway failure drops a worker's reported successes
 
 - **State:** open
-- **Test:** `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure` in `internal/gateway/group`
-- **Known issue:** If an SDK worker's next gateway also fails before it has passed the successes that the worker has reported again, those messages and the later ones of their topics can be repeated. One that is removed meanwhile gives a needless gap.
+- **Test:** `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports` in `internal/gateway/group`
+- **Known issue:** If an SDK worker's next gateway also fails before it has passed the successes that the worker has reported again, those messages and the later ones of their topics can be repeated. One that is removed meanwhile gives a needless gap. If the worker also had over 8,192 unstored successes on the shard, a topic can end with a repeat of an older message.
 
 A gateway confirms a late report once the coordinator has stored it, and the SDK then forgets it. The shard's next
 heartbeat replaces that report with `encodeDigests`, which is empty once any topic of the shard has had a delivery. So

@@ -361,3 +361,26 @@ func TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure(t *testing.T) 
 	deliveries := fmt.Sprint(w.takeBatch())
 	knownbug.Expect(t, "RTY-3c", deliveries == "[handled#1]", "the deliveries are %s", deliveries)
 }
+
+// The first report lacks "a", as it does once the worker has more successes than the SDK keeps.
+func TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports(t *testing.T) {
+	h := newHarness(t, 0, wire.Version6)
+	batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
+	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
+	second := h.addGateway()
+	w := second.joinTopicWorker(1, call)
+	w.reportLateBatch(batch[1:])
+	h.runFor(time.Second)
+	second.process.Call(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+	h.world.RunUntil(time.Second, func() bool { return len(w.received) > 0 })
+	repeated := w.takeBatch()
+	h.checkEqual("the second gateway's deliveries", fmt.Sprint(repeated), "[a#1 b#1]")
+	second.process.Kill()
+
+	// The worker has handled "a" again, so "b" must follow.
+	w = h.joinTopicWorker(1, call)
+	w.reportLateBatch(repeated[:1])
+	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+	h.runFor(time.Second)
+	knownbug.Expect(t, "RTY-3c", len(w.takeBatch()) == 0, "the third gateway delivers nothing")
+}
