@@ -264,11 +264,11 @@ func TestHostAcceptsClientsWhileOneNodeCanServeThem(t *testing.T) {
 	}
 	waitUntil(t, "the host accepts clients", func() bool { return checkAcceptance() == nil })
 	processes := listProcesses(t, h)
-	requireSuccess(t, h.SignalProcess(processes[1].PID, syscall.SIGSTOP))
+	pauseProcess(t, h, processes[1].PID)
 	// This takes longer than the watchdog needs to find the node hung.
 	expectAnswer(t, h, "/readyz", "the process does not answer")
 	waitUntil(t, "the host accepts clients despite the hung node", func() bool { return checkAcceptance() == nil })
-	requireSuccess(t, h.SignalProcess(processes[0].PID, syscall.SIGSTOP))
+	pauseProcess(t, h, processes[0].PID)
 	waitUntil(t, "the host asks for no clients", func() bool { return checkAcceptance() != nil })
 	expectAnswer(t, h, admin.AcceptancePath, "no node")
 }

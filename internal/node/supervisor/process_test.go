@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -66,6 +67,17 @@ func listProcesses(t *testing.T, h *devcluster.Node) []host.ProcessStatus {
 	return status.Nodes
 }
 
+// pauseProcess returns once the process has stopped. SIGSTOP takes effect only when the thread that gets it runs, and
+// on a busy machine the others can answer a request until then.
+func pauseProcess(t *testing.T, h *devcluster.Node, processID int) {
+	t.Helper()
+	requireSuccess(t, h.SignalProcess(processID, syscall.SIGSTOP))
+	waitUntil(t, "the process stops", func() bool {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
+		return err != nil || strings.Contains(string(stat), ") T ")
+	})
+}
+
 // expectAnswer checks that the answer or the error of an admin path contains each of expected.
 func expectAnswer(t *testing.T, h *devcluster.Node, path string, expected ...string) {
 	t.Helper()
@@ -120,8 +132,8 @@ func TestWatchdogResetsTheClientsOfOneHungGateway(t *testing.T) {
 		hungIndex = slices.IndexFunc(listProcesses(t, h), func(process host.ProcessStatus) bool { return process.ConnectionCount > 0 })
 		return hungIndex >= 0
 	})
-	requireSuccess(t, h.SignalProcess(before[0].PID, syscall.SIGSTOP))
-	requireSuccess(t, h.SignalProcess(before[hungIndex].PID, syscall.SIGSTOP))
+	pauseProcess(t, h, before[0].PID)
+	pauseProcess(t, h, before[hungIndex].PID)
 	pausedAt := time.Now()
 	if _, err := client.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("the client of the hung gateway is still connected")
@@ -129,7 +141,7 @@ func TestWatchdogResetsTheClientsOfOneHungGateway(t *testing.T) {
 	t.Logf("the connection ended %s after the pause", time.Since(pausedAt))
 
 	// /readyz waits for the paused nodes for longer than the watchdog would.
-	requireSuccess(t, h.SignalProcess(before[3-hungIndex].PID, syscall.SIGSTOP))
+	pauseProcess(t, h, before[3-hungIndex].PID)
 	expectAnswer(t, h, "/readyz", "node host-0-0: the process does not answer")
 	expectAnswer(t, h, "/healthz", "ok")
 	for index, process := range listProcesses(t, h) {
@@ -146,7 +158,7 @@ func TestPauseOfTheWholeHostKillsNoNode(t *testing.T) {
 	h := startHost(t)
 	requireSuccess(t, h.SignalSupervisor(syscall.SIGSTOP))
 	gateway := listProcesses(t, h)[1]
-	requireSuccess(t, h.SignalProcess(gateway.PID, syscall.SIGSTOP))
+	pauseProcess(t, h, gateway.PID)
 	if _, err := h.FetchAdminPath(t.Context(), "/healthz"); err == nil {
 		t.Error("/healthz succeeds while the supervisor is paused")
 	}
@@ -206,7 +218,7 @@ func TestChildrenEndWithTheSupervisorAndReturnWithoutCores(t *testing.T) {
 		return err == nil && current.AdminPID != status.AdminPID && current.Nodes[0].PID == status.Nodes[0].PID
 	})
 	if runtime.GOOS == "linux" {
-		requireSuccess(t, h.SignalProcess(status.Nodes[0].PID, syscall.SIGSTOP))
+		pauseProcess(t, h, status.Nodes[0].PID)
 	}
 	requireSuccess(t, h.KillSupervisor(ctx))
 

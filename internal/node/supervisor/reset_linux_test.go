@@ -32,7 +32,7 @@ func TestHungBrokerLosesItsClientsButNoReplicaThatIsNeeded(t *testing.T) {
 			return index >= 0
 		})
 		pid := listProcesses(t, h)[index].PID
-		requireSuccess(t, h.SignalProcess(pid, syscall.SIGSTOP))
+		pauseProcess(t, h, pid)
 		if _, err := client.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
 			t.Fatalf("the client of the hung node read %v, expected a reset", err)
 		}

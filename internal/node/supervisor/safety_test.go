@@ -94,7 +94,7 @@ func TestUnsafeStopNeedsASecondSignal(t *testing.T) {
 func pauseNodes(t *testing.T, h *devcluster.Node) {
 	t.Helper()
 	for _, process := range listProcesses(t, h) {
-		requireSuccess(t, h.SignalProcess(process.PID, syscall.SIGSTOP))
+		pauseProcess(t, h, process.PID)
 	}
 }
 
