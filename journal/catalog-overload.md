@@ -62,3 +62,8 @@ A node now dials only once in 30 to 60 s for a broker whose name has answered wi
 **The smallest run that would verify both fixes** keeps the number of nodes and drops the clients: 720 TLS nodes on 48 VMs in three zones, for about 5 minutes per build.
 Start all at once, with half of a core for the first founder's host. Then kill one zone, and start it after 15 s. Pause the catalog's voters for the next 30 s, so that the directory stays old.
 Every host should be ready within 90 s of each step, and no node should have more trunks than twice the hosts. Only a run with the phones can clear the suspects above.
+
+## The question for a fleet
+
+Does a cluster of 720 TLS nodes form when all start at once, and recover from a zone's loss while its directory is old?
+One machine cannot answer that: 606 TLS processes saturated its cores with either build.
