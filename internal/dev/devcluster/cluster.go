@@ -328,11 +328,6 @@ func (c *Cluster) GetState(ctx context.Context) (state State) {
 	return state
 }
 
-// WriteStateFile atomically replaces the file at path with the cluster's State.
-func (c *Cluster) WriteStateFile(path string) error {
-	return c.GetState(context.Background()).WriteFile(path)
-}
-
 // WriteFile atomically replaces the file at path.
 func (s State) WriteFile(path string) error {
 	data, err := json.MarshalIndent(s, "", "  ")
