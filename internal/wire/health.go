@@ -1,12 +1,6 @@
 package wire
 
-import "math"
-
-// assumedSlowRoundTripMillis is the HealthReport.SlowRoundTripMillis of a node of peer protocol 3.
-const assumedSlowRoundTripMillis = 300
-
-// HealthReport is the end of a Heartbeat: how its sender sees the cluster. Peer protocol 3 ends after the first
-// field at the latest, and ignores the others.
+// HealthReport is the end of a Heartbeat: how its sender sees the cluster.
 type HealthReport struct {
 	// IsReceiverSlow is set if the sender's round trip to the receiver's machine stays above SlowRoundTripMillis,
 	// and IsReceiverOutlier if it stays far above.
@@ -41,14 +35,7 @@ func (h *HealthReport) append(buffer []byte) []byte {
 }
 
 func (h *HealthReport) read(r *Reader) {
-	h.IsReceiverSlow = r.HasMore() && r.ReadBool()
-	if !r.HasMore() {
-		*h = HealthReport{IsReceiverSlow: h.IsReceiverSlow, SlowRoundTripMillis: assumedSlowRoundTripMillis}
-		// A leader of peer protocol 3 never takes back a follower that has yielded, so no node may be worse than it.
-		h.PreemptedMillis = math.MaxUint16
-		return
-	}
-	h.IsReceiverOutlier, h.IsSlowMachineConfirmed = r.ReadBool(), r.ReadBool()
+	h.IsReceiverSlow, h.IsReceiverOutlier, h.IsSlowMachineConfirmed = r.ReadBool(), r.ReadBool(), r.ReadBool()
 	h.SlowRoundTripMillis, h.CommonRoundTripMillis = r.ReadUint16(), r.ReadUint16()
 	h.Goodput, h.IsThrottled, h.IsClusterOverloaded = r.ReadUint32(), r.ReadBool(), r.ReadBool()
 	h.PausedMillis, h.PreemptedMillis = r.ReadUint16(), r.ReadUint16()

@@ -1,7 +1,7 @@
 package wire
 
 // A re-created shard inherits the retained messages and the keyed records of an earlier generation from a
-// broker that survived it. These frames need peer protocol 3, and use the end of the brokers' range of types.
+// broker that survived it. These frames use the end of the brokers' range of types.
 const (
 	TypeInheritanceRequest Type = 158 + iota
 	TypeInheritanceReply

@@ -109,10 +109,7 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 func (f *Heartbeat) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Clock, f.Echo, f.DirectoryVersion = time.Duration(r.ReadUint64()), time.Duration(r.ReadUint64()), r.ReadUint64()
-	f.EchoDelay = 0
-	if r.HasMore() {
-		f.EchoDelay = time.Duration(r.ReadUint64())
-	}
+	f.EchoDelay = time.Duration(r.ReadUint64())
 	f.Health.read(&r)
 	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
 	f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = false, false, false

@@ -30,7 +30,7 @@ func (f *UnlinkedBrokers) Decode(body []byte) error {
 	return r.Finish("unlinked brokers frame")
 }
 
-// SlowBrokers is like UnlinkedBrokers, for the brokers to which the gateway's link is slow. It needs peer protocol 3.
+// SlowBrokers is like UnlinkedBrokers, for the brokers to which the gateway's link is slow.
 type SlowBrokers struct {
 	UnlinkedBrokers
 }

@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// The frames that enforce a token's limits across gateways need peer protocol 3.
+// These frames enforce a token's limits across gateways.
 const (
 	// TypeQuotaReport is a QuotaUsage from a gateway to the subject's coordinator, about that gateway.
 	TypeQuotaReport Type = 176 + iota
