@@ -270,9 +270,6 @@ func (l *leader) reportChange(previous *control.State, change *control.Change) {
 	}
 	if recreatedCount > 0 {
 		logger.Warn("re-created shards under a new generation", "shard_count", recreatedCount)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.history.RecordLoss(time.Now(), recreatedCount)
 	}
 }
 

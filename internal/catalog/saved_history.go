@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 )
@@ -12,15 +11,13 @@ import (
 // savedHistory is the part of a control.History that outlasts a restart of every observer. The rest describes
 // processes that have ended by then.
 type savedHistory struct {
-	Events         []control.Event `json:"events"`
-	LostShardCount int             `json:"lost_shard_count,omitempty"`
-	LostAt         time.Time       `json:"lost_at,omitzero"`
+	Events []control.Event `json:"events"`
 }
 
 // saveHistory writes the latest history that a leader has sent.
 func (a *Agent) saveHistory() error {
 	history := a.history.Load()
-	return a.dataDirectory.writeFile(historyFileName, savedHistory{Events: history.Events, LostShardCount: history.LostShardCount, LostAt: history.LostAt})
+	return a.dataDirectory.writeFile(historyFileName, savedHistory{Events: history.Events})
 }
 
 func (a *Agent) loadHistory() (saved savedHistory) {
@@ -34,5 +31,5 @@ func (a *Agent) loadHistory() (saved savedHistory) {
 // restoreHistory must wait until every running observer could send its copy, which is more recent than the saved one.
 func (l *leader) restoreHistory() {
 	saved := &l.agent.savedHistory
-	l.inheritHistory(&control.History{Events: slices.Clone(saved.Events), LostShardCount: saved.LostShardCount, LostAt: saved.LostAt})
+	l.inheritHistory(&control.History{Events: slices.Clone(saved.Events)})
 }

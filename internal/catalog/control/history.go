@@ -64,10 +64,6 @@ type History struct {
 	SeenRoles wire.Roles
 	// HasAllGateways is set once every running gateway has had the time to be recorded.
 	HasAllGateways bool
-	// LostShardCount shards were re-created, the last at LostAt, without a pause of lossReportDuration.
-	// Only a successor with peer protocol 4 reads them; later ones count the shards in the state.
-	LostShardCount int
-	LostAt         time.Time
 
 	// The remaining fields are as the Events last reported them. NodeStates omits NodeUp.
 	OpenProblems []problem.Problem
@@ -95,9 +91,6 @@ func (h *History) Prepend(earlier *History) bool {
 	}
 	for _, record := range h.Gateways {
 		earlier.SetGateway(record)
-	}
-	if h.LostShardCount > 0 {
-		earlier.RecordLoss(h.LostAt, h.LostShardCount)
 	}
 	earlier.Version += h.Version
 	*h = *earlier
@@ -164,16 +157,6 @@ func (h *History) UpdateGateways(now time.Time, hasSession func(wire.NodeID) boo
 			h.RemoveGateway(record.Info.Name)
 		}
 	}
-}
-
-// RecordLoss notes that shardCount shards have been re-created.
-func (h *History) RecordLoss(now time.Time, shardCount int) {
-	if now.Sub(h.LostAt) >= lossReportDuration {
-		h.LostShardCount = 0
-	}
-	h.LostShardCount += shardCount
-	h.LostAt = now
-	h.Version++
 }
 
 // CompleteStatus adds the gateways, the nodes' reports and the past to the result of View.BuildStatus.

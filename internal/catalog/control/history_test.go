@@ -125,7 +125,6 @@ func TestStatusCountsARecreatedShardOnce(t *testing.T) {
 		c.start(c.brokers[1])
 		c.settle()
 		now, status := time.Unix(c.getUnixSeconds(), 0), c.getStatus()
-		history.RecordLoss(now, c.countRecreatedShards())
 		history.CompleteStatus(now, status, nil)
 		if problems := strings.Join(status.Problems, ";"); !strings.Contains(problems, "64 shards lost") {
 			t.Fatalf("the problems are %q, expected a loss of 64 shards", problems)
