@@ -60,10 +60,9 @@ func TestSketchTellsHeavyHittersFromManyPhones(t *testing.T) {
 	for index := range phoneCount {
 		sketch.Release(makePrincipal("phone-", index).Key, phoneBytes)
 	}
-	sketch.Halve()
 	key := makePrincipal("service-", 7).Key
-	if held, name := sketch.Estimate(key), sketch.FindPrincipal(key).String(); held != serviceBytes/2 || name != `subject "service-7"` {
-		t.Fatalf("%s holds %d, expected service-7 with %d", name, held, serviceBytes/2)
+	if held, name := sketch.Estimate(key), sketch.FindPrincipal(key).String(); held != serviceBytes || name != `subject "service-7"` {
+		t.Fatalf("%s holds %d, expected service-7 with %d", name, held, serviceBytes)
 	}
 }
 

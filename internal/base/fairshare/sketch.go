@@ -69,17 +69,6 @@ func (s *Sketch) GetLargestHolding() int64 { return s.heaviestHeld }
 // GetTotal returns what all principals hold.
 func (s *Sketch) GetTotal() int64 { return s.total }
 
-// Halve halves every amount. A sketch of work calls it periodically, instead of Release, to measure rates.
-func (s *Sketch) Halve() {
-	s.total /= 2
-	s.heaviestHeld /= 2
-	for row := range s.counters {
-		for column := range s.counters[row] {
-			s.counters[row][column] /= 2
-		}
-	}
-}
-
 // FindPrincipal returns the principal with key. It has its subject only if it is or was a heavy hitter.
 func (s *Sketch) FindPrincipal(key Key) Principal {
 	return Principal{Key: key, Subject: s.subjects[key]}

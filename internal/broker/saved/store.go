@@ -75,9 +75,6 @@ type Store struct {
 	damage damage
 }
 
-// ListEntries returns a shard's entries, which are valid until the next call of Drop.
-func (s *Store) ListEntries(id wire.ShardID) []*Entry { return s.entries[id] }
-
 // FindEntry returns nil if the store has nothing of the replica.
 func (s *Store) FindEntry(key Key) *Entry {
 	for _, entry := range s.entries[key.Shard] {

@@ -34,7 +34,6 @@ const (
 	ClientDescriptor
 	MQTTDescriptor
 	WebSocketDescriptor
-	DescriptorEnd
 )
 
 // The requests on ControlDescriptor.

@@ -69,7 +69,6 @@ const (
 	ReasonInvalidTopicAlias     Reason = 0x94
 	ReasonPacketTooLarge        Reason = 0x95
 	ReasonQuotaExceeded         Reason = 0x97
-	ReasonSharedNotSupported    Reason = 0x9e
 )
 
 // IsFailure reports whether the code refuses a request.
