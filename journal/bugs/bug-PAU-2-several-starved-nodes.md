@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestCappedBrokerBesideTwoStarvedOnes` in `internal/testing/sim`
-- **Known issue:** If all nodes are short of CPU time and two lack it for over half of the time, a move of clients or a slow broker can pause delivery for up to 2.4 s.
+- **Known issue:** If all nodes are short of CPU time, a move of clients or a slow broker can pause delivery for up to 3.3 s, in about 1 of 100 simulated runs.
 
 This remains of [K49](bug-K49-pauses-on-busy-machines.md): 2 of 400 seeds of its scenario, with 2.02 and 2.11 s.
 
