@@ -61,7 +61,8 @@ func TestSketchTellsHeavyHittersFromManyPhones(t *testing.T) {
 		sketch.Release(makePrincipal("phone-", index).Key, phoneBytes)
 	}
 	key := makePrincipal("service-", 7).Key
-	if held, name := sketch.Estimate(key), sketch.FindPrincipal(key).String(); held != serviceBytes || name != `subject "service-7"` {
+	held, name := sketch.Estimate(key), sketch.FindPrincipal(key).String()
+	if held != serviceBytes || name != `subject "service-7"` {
 		t.Fatalf("%s holds %d, expected service-7 with %d", name, held, serviceBytes)
 	}
 }
