@@ -17,3 +17,6 @@ Each step of a failover waits for a node that is paused for up to 250 ms at a ti
 That removed four of six failing seeds (`TestClientsStayOnGatewaysThatAreAsBusyAsTheBrokers`).
 
 **Failed attempt.** The voter with the longer log skipped its pre-vote. That fixed seed 104, but six of 400 seeds still failed, one with 2.6 s.
+
+**At 41f1ee7c,** seed 104 paused for only 1.2 s, so the test no longer ran its case. 18 of 1,728 seeds paused for over 2 s, and the worst, 1586, for 3.23 s.
+The test now runs seed 97, with 2.58 s. None of these seeds was traced, so the known issue no longer requires two starved brokers.

@@ -14,3 +14,5 @@ The third broker's input was delayed from that moment, so their common shards ha
 [slow-host-pauses.md](../slow-host-pauses.md#what-remains) has the earlier attempts.
 
 At 9cc17c9, seed 162 of that scenario paused for 2.25 s. It was not traced.
+
+**At 41f1ee7c,** seed 1034 paused for only 0.75 s, so the test no longer ran its case. 3 of 964 seeds paused for over 2 s. The test now runs the worst, 1260, with 2.66 s. It was not traced.

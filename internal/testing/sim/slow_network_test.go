@@ -107,14 +107,15 @@ func TestClientsStayOnGatewaysThatAreAsBusyAsTheBrokers(t *testing.T) {
 	testScenarioSeeds(t, seed, seed, configureSlowBroker, capBrokerOnBusyMachine)
 }
 
-// In this seed, both other brokers of three have no CPU for over half of the time.
+// About 1 of 100 seeds shows the bug. After a change of the timing, -scenario-seeds of
+// TestCappedBrokerOnABusyMachine finds another.
 func TestCappedBrokerBesideTwoStarvedOnes(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) {
 		configureSlowBroker(config)
 		config.MaxPause = failover.MaxPause * 3 / 2
 	}
-	expectKnownPauseAtTimes(t, "PAU-2", measurePause(t, 104, configure, capBrokerOnBusyMachine))
+	expectKnownPauseAtTimes(t, "PAU-2", measurePause(t, 97, configure, capBrokerOnBusyMachine))
 }
 
 // capBrokerOnBusyMachine takes the CPU from all nodes at random, and caps one broker's input just below its load.

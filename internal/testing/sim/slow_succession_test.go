@@ -41,7 +41,7 @@ func TestThreeRandomBottlenecksOfASlowSeed(t *testing.T) {
 		configureSlowBroker(config)
 		config.MaxPause *= 3
 	}
-	expectKnownPauseAtTimes(t, "PAU-4", measurePause(t, 1034, configure, runThreeRandomBottlenecks))
+	expectKnownPauseAtTimes(t, "PAU-4", measurePause(t, 1260, configure, runThreeRandomBottlenecks))
 }
 
 func runThreeRandomBottlenecks(s *Simulation) {
