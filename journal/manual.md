@@ -40,5 +40,5 @@ it shrinks only if the product has fewer of them.
 | The tests of all 38 open bugs | 36 bugs showed. The seeds of [PAU-2](bugs/bug-PAU-2-several-starved-nodes.md) and [PAU-4](bugs/bug-PAU-4-three-slow-brokers-in-a-row.md) no longer did, and were replaced. `ExpectAtTimes` does not report that, so read the tests' log before a release. |
 | `deadcode`, and a search for names that only their declaration or a test uses | Three methods and two constants, now deleted |
 | Peer protocols below 5 | The heartbeat of protocol 3 and the history's count of lost shards, now deleted |
-| Kept from earlier releases | The decoders of MQTT session records 3 and 4, since a session that never resumes keeps its record. `UnknownFingerprint`, since it is part of applying an entry. |
+| Kept from earlier releases | The decoders of MQTT session records 3 and 4, since such a record lasts until its session expires. `UnknownFingerprint`, since it is part of applying an entry. |
 | Repeated code of six lines or more | Outside of tests, the 200 largest pairs are imports, or codecs and declarations of the same shape. |
