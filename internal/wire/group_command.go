@@ -189,17 +189,20 @@ type ShardReport struct {
 	// sender by that many positions, cyclically, among those that take shards.
 	IsReleased   bool
 	BorrowerRank uint16
+	// KeepsDigests means that the stored Digests are still current, and replace those of ShardProgress.
+	KeepsDigests bool
 	ShardProgress
 }
 
 func (p *ShardReport) append(buffer []byte) []byte {
 	buffer = AppendUint64(AppendUint64(AppendUint16(buffer, uint16(p.Shard)), p.Token), p.ResultRevision)
-	return p.Append(AppendUint16(AppendBool(buffer, p.IsReleased), p.BorrowerRank))
+	return p.Append(AppendBool(AppendUint16(AppendBool(buffer, p.IsReleased), p.BorrowerRank), p.KeepsDigests))
 }
 
 func (r *Reader) readShardReport() ShardReport {
 	return ShardReport{
-		ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), r.ReadUint16(), r.ReadShardProgress(),
+		ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), r.ReadUint16(), r.ReadBool(),
+		r.ReadShardProgress(),
 	}
 }
 
@@ -209,20 +212,23 @@ type CallResult struct {
 	Shard ShardID
 	// Topics has the new progress of topics whose calls a gateway has followed to their end.
 	Topics BlockedTopics
-	// Digests are those of a GroupLateAcknowledgment, and Token is its fencing token.
-	Digests []byte
-	Token   Position
+	// Digests and Keys are those of a GroupLateAcknowledgment, and Token is its fencing token.
+	Digests, Keys []byte
+	Token         Position
 }
+
+// CountListBytes returns the size of the result's lists.
+func (c *CallResult) CountListBytes() int { return len(c.Topics) + len(c.Digests) + len(c.Keys) }
 
 // Append appends the result.
 func (c *CallResult) Append(buffer []byte) []byte {
 	buffer = AppendBytes32(AppendBytes32(AppendUint16(buffer, uint16(c.Shard)), c.Topics), c.Digests)
-	return AppendPosition(buffer, c.Token)
+	return AppendPosition(AppendBytes32(buffer, c.Keys), c.Token)
 }
 
 // ReadCallResult returns the next CallResult. Its slices alias the reader's bytes.
 func (r *Reader) ReadCallResult() CallResult {
-	return CallResult{ShardID(r.ReadUint16()), r.ReadBytes32(), r.ReadBytes32(), r.ReadPosition()}
+	return CallResult{ShardID(r.ReadUint16()), r.ReadBytes32(), r.ReadBytes32(), r.ReadBytes32(), r.ReadPosition()}
 }
 
 // GroupFlags are the options of a GroupCommand.

@@ -15,6 +15,8 @@ const (
 	TypeGroupKeepAlive
 	TypeGroupHeartbeat
 	TypeGroupResultsStored
+	// TypeGroupKeyedLateAcknowledgment is that of a GroupLateAcknowledgment with Keys.
+	TypeGroupKeyedLateAcknowledgment
 )
 
 const (

@@ -29,22 +29,41 @@ type GroupLateAcknowledgment struct {
 	Token Position
 	// Digests has the result of AppendMessageDigest for each message, in order.
 	Digests []byte
+	// Keys has the TopicKey of each digest, or is empty. It needs a GroupEvent with IsCoordinated.
+	Keys []byte
 }
 
 // Append appends the frame.
 func (f *GroupLateAcknowledgment) Append(buffer []byte) []byte {
-	buffer, start := BeginFrame(buffer, TypeGroupLateAcknowledgment)
+	frameType := TypeGroupLateAcknowledgment
+	if len(f.Keys) > 0 {
+		frameType = TypeGroupKeyedLateAcknowledgment
+	}
+	buffer, start := BeginFrame(buffer, frameType)
 	buffer = AppendPosition(AppendUint16(AppendUint32(buffer, f.ID), uint16(f.Shard)), f.Token)
-	return EndFrame(append(buffer, f.Digests...), start)
+	return EndFrame(append(append(buffer, f.Digests...), f.Keys...), start)
 }
 
-// Decode parses the frame's body. Digests aliases it.
+// Decode parses the body of a frame with TypeGroupLateAcknowledgment. Digests aliases it.
 func (f *GroupLateAcknowledgment) Decode(body []byte) error {
+	return f.decode(body, MessageDigestBytes)
+}
+
+// DecodeKeyed is Decode for TypeGroupKeyedLateAcknowledgment.
+func (f *GroupLateAcknowledgment) DecodeKeyed(body []byte) error {
+	err := f.decode(body, 2*MessageDigestBytes)
+	f.Digests, f.Keys = f.Digests[:len(f.Digests)/2], f.Digests[len(f.Digests)/2:]
+	return err
+}
+
+func (f *GroupLateAcknowledgment) decode(body []byte, bytesPerMessage int) error {
 	r := NewReader(body)
-	f.ID, f.Shard, f.Token, f.Digests = r.ReadUint32(), ShardID(r.ReadUint16()), r.ReadPosition(), r.ReadRest()
-	if err := r.Finish("group late acknowledgment frame"); err != nil || len(f.Digests)%MessageDigestBytes == 0 {
+	*f = GroupLateAcknowledgment{
+		ID: r.ReadUint32(), Shard: ShardID(r.ReadUint16()), Token: r.ReadPosition(), Digests: r.ReadRest(),
+	}
+	if err := r.Finish("group late acknowledgment frame"); err != nil || len(f.Digests)%bytesPerMessage == 0 {
 		return err
 	}
-	return fmt.Errorf("%w group late acknowledgment frame: digests have %d bytes, expected a multiple of %d",
-		ErrMalformed, len(f.Digests), MessageDigestBytes)
+	return fmt.Errorf("%w group late acknowledgment frame: the messages have %d bytes, expected a multiple of %d",
+		ErrMalformed, len(f.Digests), bytesPerMessage)
 }

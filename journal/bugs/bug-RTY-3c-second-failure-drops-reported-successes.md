@@ -1,13 +1,13 @@
-# RTY-3c: a second gateway failure drops a worker's reported successes
+# RTY-3c: a second gateway failure dropped a worker's reported successes
 
-- **State:** open
-- **Test:** `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports` in `internal/gateway/group`
-- **Known issue:** If an SDK worker's next gateway also fails before it has passed the successes that the worker has reported again, those messages and the later ones of their topics can be repeated. One that is removed meanwhile gives a needless gap. If the worker also had over 8,192 unstored successes on the shard, a topic can end with a repeat of an older message.
+- **State:** fixed
+- **Test:** `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports`, `TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures`, `TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports` in `internal/gateway/group`
+- **Symptom:** If an SDK worker's next gateway also fails before it has passed the successes that the worker has reported again, those messages and the later ones of their topics can be repeated. One that is removed meanwhile gives a needless gap. If the worker also had over 8,192 unstored successes on the shard, a topic can end with a repeat of an older message.
 
-A gateway confirms a late report once the coordinator has stored it, and the SDK then forgets it. The shard's next
-heartbeat replaces that report with `encodeDigests`, which is empty once any topic of the shard has had a delivery. So
-a digest whose message has not been passed yet exists only in that gateway. That lasts while the gateway reads the
-shard again, or while the topic has a running call.
+**Cause.** A gateway confirms a late report once the coordinator has stored it, and the SDK then forgets it. The shard's
+next heartbeat replaced that report with the owner's digests, which it omitted once any topic of the shard had had a
+delivery. So a digest whose message was not passed yet existed only in that gateway. That lasts while the gateway reads
+the shard again, or while the topic has a running call.
 
 With real processes, 6,000 messages/s on one shard and kills up to 0.3 s apart, 2 of 4 runs of about 18 faults repeated
 1,881 and 1,633 messages. Two runs at 200 and 1,000 messages/s repeated none in 55 faults. No message was lost.
@@ -38,6 +38,33 @@ before its next heartbeat, and the worker reports only `a`. The third passes bot
 The unfixed code does that too if no heartbeat has followed a delivery on the shard. By the code, such a first report
 needs more successes than the SDK or a shard keeps.
 
-**Left to try:** the second prototype, with two changes. A message that is passed by a digest from after the grant must
-invalidate the grant's digests for its topic, as a delivery does. Heartbeats carry the digests only until the shard's
-oldest cursor has passed its head at the report. Their size then needs a measurement with a backlog and 100,000 busy topics.
+## The fix
+
+`lateDigests` has two invariants, neither of which counts failures:
+
+1. **Tokens rise along a topic.** A digest has the fencing token of its call. It passes a message only if no earlier
+   message of the topic was delivered or passed under a higher token. This excludes an older last message, whichever
+   digests are dropped. It replaces the numbering of reports, under which a later report always won.
+2. **Each stored progress has all unread digests,** with the highest token of each of their topics. This excludes the
+   repetitions and the notice. A delivery that no heartbeat has stored is either repeated, or reported with its token.
+
+Two additions keep the second cheap:
+
+- The SDK reports each digest's topic key. So a heartbeat lists only those topics, and not each busy one.
+- A heartbeat has a shard's digests only after they have changed (`KeepsDigests`). After a deploy, all of them can name
+  messages that the cursor has passed, and they stay for 15 to 30 s.
+
+| Rejected | Why |
+|---|---|
+| The second prototype without keys, until the cursor has passed the head | With a backlog, or a topic per trip, the list of delivered topics has no bound |
+| Only reports that are a prefix of their topic | The SDK, the gateway and the coordinator each drop successes at a limit. All three would have to know the topics of what they have dropped |
+| A delivery invalidates the digest of the topic's next position | A removed message or a redelivery between the two breaks the chain |
+| The shard's cursor in each delivery | 12 bytes per delivery, and the released SDK would still need the digests |
+
+The released SDK sends no keys, and reports only its running calls. Its digests are stored as before, and follow the
+first invariant.
+
+| Property test, 1,000 seeds each | Failing seeds before | After |
+|---|---|---|
+| Complete reports, with purges | 281 with repetitions only, 50 with a notice, and 49 in which a repetition preceded a purge | 0 |
+| 30% of the successes are not reported | 93 with an older last message | 0 |

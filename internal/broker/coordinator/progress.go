@@ -32,7 +32,7 @@ func (d *shardDetails) countBytes() int64 {
 	}
 	byteCount := int64(int(unsafe.Sizeof(*d)) + len(d.topics) + len(d.digests))
 	for index := range d.results {
-		byteCount += resultOverheadBytes + int64(len(d.results[index].Topics)+len(d.results[index].Digests))
+		byteCount += resultOverheadBytes + int64(d.results[index].CountListBytes())
 	}
 	return byteCount
 }
@@ -97,7 +97,15 @@ func (g *group) applyReport(m *member, report *wire.ShardReport) {
 		return
 	}
 	isIncluded := func(result wire.RevisedResult) bool { return result.Revision <= report.ResultRevision }
-	g.storeProgress(s, &report.ShardProgress, slices.DeleteFunc(slices.Clone(s.getResults()), isIncluded))
+	progress, stored := report.ShardProgress, s.getProgress()
+	if report.KeepsDigests {
+		progress.Digests = stored.Digests
+	}
+	if !g.storeProgress(s, &progress, slices.DeleteFunc(slices.Clone(s.getResults()), isIncluded)) {
+		// The owner's next report may keep these digests, although this one has overridden them.
+		stored.Digests = nil
+		g.storeProgress(s, &stored, s.getResults())
+	}
 	if report.IsReleased {
 		g.releaseShard(m, s, int(report.BorrowerRank))
 	}
@@ -116,6 +124,7 @@ func (g *group) addResult(result *wire.CallResult) {
 }
 
 func cloneResult(result wire.CallResult) wire.CallResult {
-	result.Topics, result.Digests = cloneBytes(result.Topics), cloneBytes(result.Digests)
+	result.Topics = cloneBytes(result.Topics)
+	result.Digests, result.Keys = cloneBytes(result.Digests), cloneBytes(result.Keys)
 	return result
 }

@@ -35,7 +35,8 @@ type harness struct {
 	// config is that of gateway.
 	config engine.Config
 	// lastID names the next producer or worker.
-	lastID uint64
+	lastID            uint64
+	addedGatewayCount uint64
 }
 
 // newHarness takes 0 for the default retention and for defaultVersion.
@@ -79,11 +80,13 @@ func (h *harness) startNode() {
 	h.process.Machine, h.process.AcceptPeer = h.gateway, h.gateway.AcceptPeer
 }
 
-// addGateway returns a harness for a second gateway of the same cluster.
+// addGateway returns a harness for a further gateway of the same cluster.
 func (h *harness) addGateway() *harness {
-	other := *h
-	other.config.Self.ID, other.config.Self.Name, other.config.Self.Address = 3, "other", "other"
-	other.lastID += 1 << 16
+	h.addedGatewayCount++
+	other, name := *h, fmt.Sprint("other-", h.addedGatewayCount)
+	other.config.Self.ID += wire.NodeID(h.addedGatewayCount)
+	other.config.Self.Name, other.config.Self.Address = name, name
+	other.lastID += h.addedGatewayCount << 16
 	other.startNode()
 	h.runFor(time.Second)
 	return &other

@@ -205,7 +205,7 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 func (a *attachment) addResults(command *wire.GroupCommand, sent *sentHeartbeat) bool {
 	count := 0
 	for pageBytes := 0; count < len(a.results) && pageBytes < wire.GroupPageBytes; count++ {
-		pageBytes += shardReportBytes + len(a.results[count].Topics) + len(a.results[count].Digests)
+		pageBytes += shardReportBytes + a.results[count].CountListBytes()
 	}
 	command.Results, sent.resultCount = a.results[:count], a.storedResultCount+count
 	a.sentResultCount = max(a.sentResultCount, sent.resultCount)

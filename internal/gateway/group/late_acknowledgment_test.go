@@ -95,12 +95,24 @@ func TestLateAcknowledgmentOutlastsAHandover(t *testing.T) {
 	}
 }
 
-func (w *worker) reportLateBatch(batch []receivedMessage) {
-	report := wire.GroupLateAcknowledgment{Shard: batch[0].Shard, Token: batch[0].Token}
+func describeLateBatch(batch []receivedMessage) *wire.GroupLateAcknowledgment {
+	report := &wire.GroupLateAcknowledgment{Shard: batch[0].Shard, Token: batch[0].Token}
 	for _, message := range batch {
 		report.Digests = wire.AppendMessageDigest(report.Digests, message.Topic, message.Position)
+		report.Keys = wire.AppendUint64(report.Keys, uint64(wire.ComputeTopicKey(message.Topic)))
 	}
-	w.runOnGateway(func() { w.member.HandleLateAcknowledgment(&report) })
+	return report
+}
+
+// reportLateBatch omits the keys, as the previous release's SDK does.
+func (w *worker) reportLateBatch(batch []receivedMessage) {
+	report := describeLateBatch(batch)
+	report.Keys = nil
+	w.runOnGateway(func() { w.member.HandleLateAcknowledgment(report) })
+}
+
+func (w *topicWorker) reportLateBatch(batch []receivedMessage) {
+	w.runOnGateway(func() { w.member.HandleLateAcknowledgment(describeLateBatch(batch)) })
 }
 
 func TestLateAcknowledgmentCoversARemovedMessage(t *testing.T) {

@@ -358,8 +358,7 @@ func TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure(t *testing.T) 
 
 	w = h.joinTopicWorker(1)
 	h.runFor(time.Second)
-	deliveries := fmt.Sprint(w.takeBatch())
-	knownbug.Expect(t, "RTY-3c", deliveries == "[handled#1]", "the deliveries are %s", deliveries)
+	w.expectBatch("")
 }
 
 // The first report lacks "a", as it does once the worker has more successes than the SDK keeps.
@@ -382,5 +381,5 @@ func TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports(t *testing.T) {
 	w.reportLateBatch(repeated[:1])
 	h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
 	h.runFor(time.Second)
-	knownbug.Expect(t, "RTY-3c", len(w.takeBatch()) == 0, "the third gateway delivers nothing")
+	w.expectBatch("b#1")
 }

@@ -81,7 +81,7 @@ func (a *attachment) handleLateAcknowledgment(report *wire.GroupLateAcknowledgme
 	}
 	a.lateReportBytes += reportBytes
 	a.results = append(a.results, wire.CallResult{
-		Shard: report.Shard, Token: report.Token, Digests: slices.Clone(report.Digests),
+		Shard: report.Shard, Token: report.Token, Digests: slices.Clone(report.Digests), Keys: slices.Clone(report.Keys),
 	})
 	a.requestHeartbeat()
 }

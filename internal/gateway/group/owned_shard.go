@@ -64,7 +64,8 @@ type ownedShard struct {
 	shardWorkerState
 
 	// version rises with each change. attachment.changedShards lists the shard while storedVersion is behind.
-	version, storedVersion uint64
+	// digestsVersion is the version at the last change of late.
+	version, storedVersion, digestsVersion uint64
 	// finalReport is set from the release until its confirmation.
 	finalReport *wire.ShardReport
 	// isReleaseDue is set while a release waits for the result of the notice.
@@ -152,7 +153,7 @@ func (o *ownedShard) applyResult(result *wire.CallResult) {
 		s.startAfterDelay()
 	}
 	if !isComplete {
-		o.addDigests(result.Digests)
+		o.addDigests(result)
 	}
 }
 
@@ -245,7 +246,7 @@ func (o *ownedShard) buildReport(isReleasing bool) wire.ShardReport {
 			})
 		}
 	}
-	report.Digests = o.encodeDigests(isReleasing || o.attachment.member.state >= memberClosed)
+	o.reportDigests(&report, isReleasing || o.attachment.member.state >= memberClosed)
 	return report
 }
 

@@ -114,6 +114,9 @@ func (r *reread) receivePage(page *filterfeed.TopicPage) {
 			return
 		}
 		if o.isGapHandled(page.RemovedHeads) {
+			for _, head := range page.RemovedHeads {
+				o.recordPass(head.Key, head.Digest)
+			}
 			s.receivedEnd = selectEarlier(page.Range.GetStart(), s.lastEnd)
 			s.passEntry(s.receivedEnd)
 		} else {

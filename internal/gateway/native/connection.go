@@ -135,7 +135,9 @@ func (c *connection) handleRequest(frameType wire.Type, body []byte) error {
 	case wire.TypeGroupResult:
 		return c.handleGroupResult(body)
 	case wire.TypeGroupLateAcknowledgment:
-		return c.handleGroupLateAcknowledgment(body)
+		return c.handleGroupLateAcknowledgment(body, (*wire.GroupLateAcknowledgment).Decode)
+	case wire.TypeGroupKeyedLateAcknowledgment:
+		return c.handleGroupLateAcknowledgment(body, (*wire.GroupLateAcknowledgment).DecodeKeyed)
 	case wire.TypeGroupRunningCalls:
 		return c.handleGroupRunningCalls(body)
 	case wire.TypeGroupCallEnd:

@@ -131,9 +131,11 @@ func (c *connection) handleGroupResult(body []byte) error {
 	return nil
 }
 
-func (c *connection) handleGroupLateAcknowledgment(body []byte) error {
+func (c *connection) handleGroupLateAcknowledgment(
+	body []byte, decode func(*wire.GroupLateAcknowledgment, []byte) error,
+) error {
 	var frame wire.GroupLateAcknowledgment
-	if err := frame.Decode(body); err != nil {
+	if err := decode(&frame, body); err != nil {
 		return err
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {

@@ -60,6 +60,10 @@ func (c *Core) sendSuccesses(s *Subscription, successes []success) {
 			reports = append(reports, wire.GroupLateAcknowledgment{ID: s.id, Shard: key.shard, Token: key.token})
 		}
 		reports[index].Digests = wire.AppendUint64(reports[index].Digests, handled.digest)
+		// A lease's call has the key of its shard instead.
+		if s.group.join.isCoordinated && wire.IsCoordinatedToken(handled.token) {
+			reports[index].Keys = wire.AppendUint64(reports[index].Keys, uint64(handled.call.Key))
+		}
 	}
 	for index := range reports {
 		c.egress.control = reports[index].Append(c.egress.control)
