@@ -101,6 +101,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K1b](bugs/bug-K1b-subscribe-with-an-unread-connack.md) | open | A SUBSCRIBE beside an unread CONNACK hides a gap | `TestSubscribeWithAnUnreadConnackHidesNoGap` |
 | [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` |
 | [RTY-3c](bugs/bug-RTY-3c-second-failure-drops-reported-successes.md) | fixed | A second gateway failure dropped a worker's reported successes | `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports`, `TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures`, `TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports` |
+| [RTY-3d](bugs/bug-RTY-3d-late-call-of-a-removed-worker.md) | fixed | A removed worker's late call ended a topic with an older message | `TestLateCallOfARemovedWorkerPassesNoMessageAfterARepeatedOne`, `TestUnkeyedReportPassesNoMessageAfterARepeatedOne` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
 | [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |

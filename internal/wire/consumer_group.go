@@ -144,8 +144,8 @@ type GroupEvent struct {
 	AcceptsLateAcknowledgments bool
 	// IsCoordinated accepts JoinGroup.OrdersByTopic. Otherwise the worker has one call per shard.
 	IsCoordinated bool
-	// OldestTenure is zero, or a fencing token since which the worker has been a member without interruption.
-	OldestTenure Position
+	// MembershipStart is set with IsCoordinated. Lower fencing tokens are from before the worker has last been removed.
+	MembershipStart Position
 }
 
 // Append appends the frame.
@@ -153,8 +153,8 @@ func (f *GroupEvent) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, f.Type)
 	buffer = AppendBool(AppendBool(AppendUint32(buffer, f.ID), f.AcceptsResults), f.AcceptsDrain)
 	buffer = AppendBool(AppendBool(buffer, f.AcceptsLateAcknowledgments), f.IsCoordinated)
-	if !f.OldestTenure.IsZero() {
-		buffer = AppendPosition(buffer, f.OldestTenure)
+	if !f.MembershipStart.IsZero() {
+		buffer = AppendPosition(buffer, f.MembershipStart)
 	}
 	return EndFrame(buffer, start)
 }
@@ -167,8 +167,8 @@ func (f *GroupEvent) Decode(body []byte) error {
 	f.AcceptsDrain = r.HasMore() && r.ReadBool()
 	f.AcceptsLateAcknowledgments = r.HasMore() && r.ReadBool()
 	f.IsCoordinated = r.HasMore() && r.ReadBool()
-	if f.OldestTenure = (Position{}); r.HasMore() {
-		f.OldestTenure = r.ReadPosition()
+	if f.MembershipStart = (Position{}); r.HasMore() {
+		f.MembershipStart = r.ReadPosition()
 	}
 	return r.Finish("group event frame")
 }

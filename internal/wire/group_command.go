@@ -215,6 +215,8 @@ type CallResult struct {
 	// Digests and Keys are those of a GroupLateAcknowledgment, and Token is its fencing token.
 	Digests, Keys []byte
 	Token         Position
+	// The coordinator sets HasHeldShard if the sender has been a member since Token, and still has a call on the shard.
+	HasHeldShard bool
 }
 
 // CountListBytes returns the size of the result's lists.
@@ -223,12 +225,14 @@ func (c *CallResult) CountListBytes() int { return len(c.Topics) + len(c.Digests
 // Append appends the result.
 func (c *CallResult) Append(buffer []byte) []byte {
 	buffer = AppendBytes32(AppendBytes32(AppendUint16(buffer, uint16(c.Shard)), c.Topics), c.Digests)
-	return AppendPosition(AppendBytes32(buffer, c.Keys), c.Token)
+	return AppendBool(AppendPosition(AppendBytes32(buffer, c.Keys), c.Token), c.HasHeldShard)
 }
 
 // ReadCallResult returns the next CallResult. Its slices alias the reader's bytes.
 func (r *Reader) ReadCallResult() CallResult {
-	return CallResult{ShardID(r.ReadUint16()), r.ReadBytes32(), r.ReadBytes32(), r.ReadBytes32(), r.ReadPosition()}
+	return CallResult{
+		ShardID(r.ReadUint16()), r.ReadBytes32(), r.ReadBytes32(), r.ReadBytes32(), r.ReadPosition(), r.ReadBool(),
+	}
 }
 
 // GroupFlags are the options of a GroupCommand.
@@ -403,6 +407,8 @@ type GroupUpdate struct {
 	OtherMemberCount uint16
 	// ChangedWorkers are the other members whose shards the command has changed.
 	ChangedWorkers []uint64
+	// StartRevision precedes each token since the worker has last become a member.
+	StartRevision uint64
 }
 
 // Append appends the value.
@@ -410,7 +416,8 @@ func (u *GroupUpdate) Append(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, (len(u.Grants)+1)*plainGrantBytes)
 	buffer = AppendUint64(appendList(AppendUint64(buffer, u.Sequence), u.Grants, (*ShardGrant).append), u.Revision)
 	buffer = AppendBool(AppendBool(AppendBool(buffer, u.HasMore), u.IsRenewalDue), u.HasDeadLetters)
-	return appendList(AppendUint16(buffer, u.OtherMemberCount), u.ChangedWorkers, appendNumber)
+	buffer = appendList(AppendUint16(buffer, u.OtherMemberCount), u.ChangedWorkers, appendNumber)
+	return AppendUint64(buffer, u.StartRevision)
 }
 
 // DecodeGroupUpdate parses the value of a result. The byte slices alias value.
@@ -418,6 +425,6 @@ func DecodeGroupUpdate(value []byte) GroupUpdate {
 	r := NewReader(value)
 	return GroupUpdate{
 		r.ReadUint64(), readList(&r, (*Reader).readShardGrant), r.ReadUint64(), r.ReadBool(), r.ReadBool(), r.ReadBool(),
-		r.ReadUint16(), readList(&r, readNumber[uint64]),
+		r.ReadUint16(), readList(&r, readNumber[uint64]), r.ReadUint64(),
 	}
 }

@@ -138,6 +138,7 @@ func (g *group) releaseShard(m *member, s *shard, borrowerRank int) {
 // buildUpdate describes the member's shards after knownRevision, oldest first.
 func (g *group) buildUpdate(m *member, knownRevision uint64, update *wire.GroupUpdate) {
 	update.Sequence, update.Revision, update.HasDeadLetters = m.sequence, m.revision, g.hasDeadLetters
+	update.StartRevision = m.startRevision
 	var callers []*member
 	for other := range g.listMembers {
 		if other != m && other.state == memberActive {

@@ -71,13 +71,14 @@ func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte 
 func (m *member) append(buffer []byte) []byte {
 	buffer = wire.AppendUint64(append(wire.AppendUint64(buffer, m.worker), byte(m.state)), m.attachment)
 	buffer = wire.AppendUint64(appendDuration(wire.AppendUint64(buffer, m.sequence), m.deadline), m.revision)
-	return wire.AppendGroupCalls(buffer, m.calls)
+	return wire.AppendGroupCalls(wire.AppendUint64(buffer, m.startRevision), m.calls)
 }
 
 func readMember(r *wire.Reader, slot memberSlot) *member {
 	return &member{
 		slot: slot, worker: r.ReadUint64(), state: memberState(r.ReadUint8()), attachment: r.ReadUint64(),
-		sequence: r.ReadUint64(), deadline: readDuration(r), revision: r.ReadUint64(), calls: r.ReadGroupCalls(),
+		sequence: r.ReadUint64(), deadline: readDuration(r), revision: r.ReadUint64(), startRevision: r.ReadUint64(),
+		calls: r.ReadGroupCalls(),
 	}
 }
 

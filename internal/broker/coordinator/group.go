@@ -43,6 +43,8 @@ type member struct {
 	deadline time.Duration
 	// revision is at least the highest of the member's shards.
 	revision uint64
+	// startRevision precedes each token of this membership, and is at least those of the worker's earlier ones.
+	startRevision uint64
 	// calls is sorted.
 	calls []wire.GroupCall
 	// isChanged is set during a command that raises revision.
@@ -117,7 +119,9 @@ func (g *group) addMember(worker uint64) *member {
 		}
 		index, g.members = len(g.members), append(g.members, nil)
 	}
-	g.members[index] = &member{worker: worker, slot: memberSlot(index + 1), state: memberAnnouncing}
+	g.members[index] = &member{
+		worker: worker, slot: memberSlot(index + 1), state: memberAnnouncing, startRevision: *g.revision,
+	}
 	return g.members[index]
 }
 
@@ -261,7 +265,7 @@ func (g *group) applyHeartbeat(m *member, command *wire.GroupCommand) {
 		g.applyReport(m, &command.Shards[index])
 	}
 	for index := range command.Results {
-		g.addResult(&command.Results[index])
+		g.addResult(m, &command.Results[index])
 	}
 	if command.Flags&wire.GroupHasCalls != 0 {
 		g.replaceCalls(m, command.Calls)

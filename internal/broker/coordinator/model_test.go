@@ -408,3 +408,27 @@ func TestLargeGrantsArriveInPages(t *testing.T) {
 		t.Errorf("the pages have %v shards, expected %v", pageSizes, expected)
 	}
 }
+
+// The last report keeps the digests. In the second case, the one before it exceeds the limit of a shard.
+func TestReportKeepsOnlyTheDigestsOfTheLastReport(t *testing.T) {
+	for _, test := range []struct{ byteCount, expectedCount int }{{16, 16}, {3 << 20, 0}} {
+		m := newModel(t, 1)
+		m.settle(1)
+		for _, digests := range [][]byte{make([]byte, 8), make([]byte, test.byteCount), nil} {
+			c := m.buildHeartbeat(1)
+			c.Shards = c.Shards[:1]
+			c.Shards[0].Cursor.Offset = m.offsets[c.Shards[0].Shard]
+			c.Shards[0].Digests, c.Shards[0].KeepsDigests = digests, digests == nil
+			m.send(c, false)
+		}
+		join := wire.GroupCommand{Operation: wire.GroupJoin, Worker: 1, Attachment: 1, Sequence: 1, Timeout: timeout}
+		_, value := m.expectStatus(join, wire.StatusAcknowledged)
+		storedCount := 0
+		for _, grant := range wire.DecodeGroupUpdate(value).Grants {
+			storedCount += len(grant.Digests)
+		}
+		if storedCount != test.expectedCount {
+			t.Errorf("a report of %d bytes leaves %d, expected %d", test.byteCount, storedCount, test.expectedCount)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"unsafe"
 
@@ -111,7 +112,7 @@ func (g *group) applyReport(m *member, report *wire.ShardReport) {
 	}
 }
 
-func (g *group) addResult(result *wire.CallResult) {
+func (g *group) addResult(m *member, result *wire.CallResult) {
 	s := g.findShard(result.Shard)
 	// After a seek or a deletion, the messages of an earlier call are to be handled again.
 	isOutdated := !wire.IsCoordinatedToken(result.Token) || result.Token.Sequence <= g.startRevision
@@ -120,6 +121,10 @@ func (g *group) addResult(result *wire.CallResult) {
 	}
 	g.reviseShard(s)
 	added := wire.RevisedResult{Revision: s.revision, CallResult: cloneResult(*result)}
+	_, isOnShard := slices.BinarySearchFunc(m.calls, result.Shard, func(call wire.GroupCall, id wire.ShardID) int {
+		return cmp.Compare(call.Shard, id)
+	})
+	added.HasHeldShard = isOnShard && result.Token.Sequence > m.startRevision
 	g.storeProgress(s, new(s.getProgress()), append(slices.Clip(s.getResults()), added))
 }
 

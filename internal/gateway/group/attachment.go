@@ -1,8 +1,6 @@
 package group
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -128,10 +126,7 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 	m := a.member
 	a.otherMemberCount = int(update.OtherMemberCount)
 	if m.state == memberJoining {
-		if len(update.Grants) > 0 {
-			oldest := slices.MinFunc(update.Grants, func(a, b wire.ShardGrant) int { return cmp.Compare(a.Tenure, b.Tenure) })
-			m.oldestTenure = wire.MakeFencingToken(generation, oldest.Tenure)
-		}
+		m.membershipStart = wire.MakeFencingToken(generation, update.StartRevision+1)
 		m.activate()
 	}
 	if update.Revision <= a.knownRevision || m.state >= memberClosed {

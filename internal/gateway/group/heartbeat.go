@@ -306,7 +306,7 @@ func (a *attachment) confirmHeartbeat(sent *sentHeartbeat) {
 		m.request.TopicWorker.ConfirmResults(sent.frameCount)
 	}
 	for _, reported := range sent.shards {
-		reported.storedVersion = max(reported.storedVersion, reported.reportedVersion)
+		reported.confirmVersion(reported.reportedVersion)
 	}
 	a.changedShards = slices.DeleteFunc(a.changedShards, func(o *ownedShard) bool {
 		if o.storedVersion == o.version {

@@ -27,23 +27,34 @@ const (
 //  2. Each stored progress has all unread digests with their topics' entries. So an owner's failure loses no digest,
 //     and the next owner reads a message again if the entry that it has raised is lost.
 //
-// The previous release's SDK reports no topic keys. Invariant 2 would then need an entry for each busy topic, so such
-// digests are stored only while topicTokens is empty, and in an owner's last report.
+// A topic has no entry before a report names it. So the SDK omits the successes that another member may have overtaken
+// by then. The previous release's SDK does not, and sends no keys; addDigests decides for it.
 type lateDigests struct {
 	unread map[uint64]lateSuccess
-	// topicTokens has the key of each lateSuccess. While hasUnkeyed is set, it also gets all other topics.
+	// topicTokens has the topics of the digests. While tracksAllTopics is set, it also gets all others.
 	topicTokens map[wire.TopicKey]wire.Position
-	hasUnkeyed  bool
-	reportCount uint32
+	// tracksAllTopics means that a digest has anyTopicKey.
+	tracksAllTopics bool
+	reportCount     uint32
 }
 
 type lateSuccess struct {
-	// key is wire.WholeShardKey if the report has none.
 	key   wire.TopicKey
 	token wire.Position
 	// reportNumber is the reportCount at its arrival.
 	reportNumber uint32
 }
+
+// These stand for an unknown key. That of a topic is odd.
+const (
+	// Invariant 2 would need an entry for each busy topic, so a digest with anyTopicKey is stored only while topicTokens
+	// has no other, and in an owner's last report.
+	anyTopicKey = wire.WholeShardKey
+	// A digest with listedTopicKey applies only to the topics in topicTokens.
+	listedTopicKey wire.TopicKey = 2
+)
+
+func (s lateSuccess) hasKey() bool { return s.key != anyTopicKey && s.key != listedTopicKey }
 
 // canPass reports whether a message needs no delivery. It accepts a nil receiver.
 func (l *lateDigests) canPass(key wire.TopicKey, digest uint64) bool {
@@ -51,48 +62,57 @@ func (l *lateDigests) canPass(key wire.TopicKey, digest uint64) bool {
 		return false
 	}
 	success, isReported := l.unread[digest]
-	return isReported && !success.token.Before(l.topicTokens[key])
+	topicToken, isListed := l.topicTokens[key]
+	return isReported && (isListed || success.key == anyTopicKey) && !success.token.Before(topicToken)
 }
 
 // raiseToken reports whether it has changed topicTokens.
 func (l *lateDigests) raiseToken(key wire.TopicKey, token wire.Position) bool {
 	previous, isListed := l.topicTokens[key]
-	if (!isListed && !l.hasUnkeyed) || !previous.Before(token) {
+	if (!isListed && !l.tracksAllTopics) || !previous.Before(token) {
 		return false
 	}
 	l.topicTokens[key] = token
 	return true
 }
 
-func (l *lateDigests) add(digest uint64, key wire.TopicKey, token wire.Position) {
-	previous, isReported := l.unread[digest]
-	if !previous.token.Before(token) || (!isReported && len(l.unread) >= maxDigestCount) {
-		return
-	}
-	l.unread[digest] = lateSuccess{key, token, l.reportCount}
-	if key == wire.WholeShardKey {
-		l.hasUnkeyed = true
-	} else if _, isListed := l.topicTokens[key]; !isListed {
+func (l *lateDigests) addTopic(key wire.TopicKey) {
+	if _, isListed := l.topicTokens[key]; !isListed {
 		l.topicTokens[key] = wire.Position{}
 	}
 }
 
-// dropDigests also drops the entries of topicTokens that no other digest needs.
-func (l *lateDigests) dropDigests(isObsolete func(lateSuccess) bool) {
-	maps.DeleteFunc(l.unread, func(_ uint64, success lateSuccess) bool { return isObsolete(success) })
-	keyedTokens := l.collectKeyedTokens()
-	if _, l.hasUnkeyed = keyedTokens[wire.WholeShardKey]; !l.hasUnkeyed {
-		l.topicTokens = keyedTokens
+func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Position) {
+	previous, isReported := l.unread[digest]
+	if !previous.token.Before(token) || (!isReported && len(l.unread) >= maxDigestCount) {
+		return
+	}
+	added := lateSuccess{key, token, l.reportCount}
+	l.unread[digest], l.tracksAllTopics = added, l.tracksAllTopics || key == anyTopicKey
+	if added.hasKey() {
+		l.addTopic(key)
 	}
 }
 
-// collectKeyedTokens returns the part of topicTokens for the keys of the unread digests.
-func (l *lateDigests) collectKeyedTokens() map[wire.TopicKey]wire.Position {
-	tokens := make(map[wire.TopicKey]wire.Position)
-	for _, success := range l.unread {
-		tokens[success.key] = l.topicTokens[success.key]
+// filterDigests returns a copy with the digests for which isKept holds, and the entries of topicTokens that they need.
+func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
+	kept, needsAllEntries := *newLateDigests(), false
+	kept.reportCount = l.reportCount
+	for digest, success := range l.unread {
+		if !isKept(success) {
+			continue
+		}
+		kept.unread[digest], kept.tracksAllTopics = success, kept.tracksAllTopics || success.key == anyTopicKey
+		if success.hasKey() {
+			kept.topicTokens[success.key] = l.topicTokens[success.key]
+		} else {
+			needsAllEntries = true
+		}
 	}
-	return tokens
+	if needsAllEntries {
+		kept.topicTokens = l.topicTokens
+	}
+	return kept
 }
 
 // makeRoom drops the digests of the oldest tokens before token, until addedCount more fit. Those are the most likely to
@@ -108,7 +128,7 @@ func (l *lateDigests) makeRoom(addedCount int, token wire.Position) {
 		if oldest == token {
 			return
 		}
-		l.dropDigests(func(success lateSuccess) bool { return success.token == oldest })
+		*l = l.filterDigests(func(success lateSuccess) bool { return success.token != oldest })
 	}
 }
 
@@ -120,24 +140,17 @@ type tokenSection struct {
 }
 
 // encode returns a wire.ShardProgress.Digests.
-func (l *lateDigests) encode(includesUnkeyed bool) (encoded []byte) {
-	sections, topicTokens := make(map[wire.Position]tokenSection), l.topicTokens
+func (l *lateDigests) encode() (encoded []byte) {
+	sections := make(map[wire.Position]tokenSection)
 	for digest, success := range l.unread {
-		if includesUnkeyed || success.key != wire.WholeShardKey {
-			section := sections[success.token]
-			section.digests = append(section.digests, digest)
-			sections[success.token] = section
-		}
+		section := sections[success.token]
+		section.digests = append(section.digests, digest)
+		sections[success.token] = section
 	}
-	if !includesUnkeyed {
-		topicTokens = l.collectKeyedTokens()
-	}
-	for key, token := range topicTokens {
-		if !token.IsZero() {
-			section := sections[token]
-			section.keys = append(section.keys, key)
-			sections[token] = section
-		}
+	for key, token := range l.topicTokens {
+		section := sections[token]
+		section.keys = append(section.keys, key)
+		sections[token] = section
 	}
 	compareTokens := func(a, b wire.Position) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sequence, b.Sequence))
@@ -171,7 +184,7 @@ func (o *ownedShard) restoreDigests(encoded []byte) {
 	for r := wire.NewReader(encoded); r.HasMore(); {
 		token := r.ReadPosition()
 		for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
-			late.add(r.ReadUint64(), wire.TopicKey(r.ReadUint64()), token)
+			late.addDigest(r.ReadUint64(), wire.TopicKey(r.ReadUint64()), token)
 		}
 		for count := r.ReadUint32(); count > 0 && r.HasMore(); count-- {
 			late.topicTokens[wire.TopicKey(r.ReadUint64())] = token
@@ -181,10 +194,13 @@ func (o *ownedShard) restoreDigests(encoded []byte) {
 	o.scheduleDigestCheck(late)
 }
 
-// addDigests takes those of one late report.
-func (o *ownedShard) addDigests(result *wire.CallResult) {
-	if o.token.Before(result.Token) {
-		return // No owner has had that token, and no delivery could override it.
+// addDigests takes those of one late report, and the strands that still wait for its calls. A report without keys
+// counts only where no member can have repeated a message: for those strands, or for a shard that its calls have held.
+func (o *ownedShard) addDigests(result *wire.CallResult, interrupted []*strand) {
+	mayBeOvertaken := len(result.Keys) == 0 && len(interrupted) == 0 && !result.HasHeldShard
+	// No delivery could override a token above the owner's.
+	if mayBeOvertaken || o.token.Before(result.Token) {
+		return
 	}
 	if o.late == nil {
 		o.late = newLateDigests()
@@ -193,11 +209,16 @@ func (o *ownedShard) addDigests(result *wire.CallResult) {
 	o.late.reportCount++
 	o.late.makeRoom(len(result.Digests)/wire.MessageDigestBytes, result.Token)
 	for digests, keys := wire.NewReader(result.Digests), wire.NewReader(result.Keys); digests.HasMore(); {
-		key := wire.WholeShardKey
+		key := listedTopicKey
 		if keys.HasMore() {
 			key = wire.TopicKey(keys.ReadUint64())
+		} else if result.HasHeldShard {
+			key = anyTopicKey
 		}
-		o.late.add(digests.ReadUint64(), key, result.Token)
+		o.late.addDigest(digests.ReadUint64(), key, result.Token)
+	}
+	for _, s := range interrupted {
+		o.late.addTopic(s.key)
 	}
 	o.markDigestsChanged()
 }
@@ -210,15 +231,17 @@ func (o *ownedShard) markDigestsChanged() {
 // reportDigests sends them only after a change. Those of messages that the cursor had passed stay until the check, and
 // would fill each heartbeat meanwhile.
 func (o *ownedShard) reportDigests(report *wire.ShardReport, isLastReport bool) {
-	switch l := o.late; {
-	case l == nil:
-	case l.hasUnkeyed && isLastReport:
-		report.Digests = l.encode(len(l.topicTokens) <= maxDigestCount)
-	case o.digestsVersion <= o.storedVersion:
-		report.KeepsDigests = true
-	default:
-		report.Digests = l.encode(l.hasUnkeyed && len(l.topicTokens) == 0)
+	l := o.late
+	if l == nil {
+		return
 	}
+	// The stored digests may lack those with anyTopicKey.
+	if report.KeepsDigests = o.digestsVersion <= o.storedVersion && !l.tracksAllTopics; report.KeepsDigests {
+		return
+	}
+	hasRoom := !l.tracksAllTopics || len(l.topicTokens) == 0 || (isLastReport && len(l.topicTokens) <= maxDigestCount)
+	reported := l.filterDigests(func(success lateSuccess) bool { return hasRoom || success.hasKey() })
+	report.Digests = reported.encode()
 }
 
 // scheduleDigestCheck drops the digests of the reports so far, once the cursor has passed their messages.
@@ -230,10 +253,9 @@ func (o *ownedShard) scheduleDigestCheck(late *lateDigests) {
 			return
 		}
 		hasPassed := head.Generation != 0 && o.findOldestCursor().Compare(head) >= 0
-		if hasTooManyTopics := late.hasUnkeyed && len(late.topicTokens) > maxDigestCount; hasPassed || hasTooManyTopics {
-			late.dropDigests(func(success lateSuccess) bool {
-				isUnkeyed := success.key == wire.WholeShardKey
-				return success.reportNumber <= reportCount && (hasPassed || isUnkeyed)
+		if hasPassed || len(late.topicTokens) > maxDigestCount {
+			*late = late.filterDigests(func(success lateSuccess) bool {
+				return success.reportNumber > reportCount || (!hasPassed && success.hasKey())
 			})
 			o.markDigestsChanged()
 		}

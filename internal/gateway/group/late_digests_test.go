@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -201,5 +202,50 @@ func TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures(
 func TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports(t *testing.T) {
 	for seed := range uint64(failingGatewaySeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runFailingGateways(t, seed, 0.3, false) })
+	}
+}
+
+// The worker has the previous release's SDK, and reports its batch after another member has repeated "a".
+func TestUnkeyedReportPassesNoMessageAfterARepeatedOne(t *testing.T) {
+	for _, test := range []struct {
+		name                          string
+		isInterrupted, isSecondKilled bool
+	}{
+		{"killed gateway", false, false},
+		{"stopped gateway", true, false},
+		{"stopped gateway, and the next is killed", true, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t, 0, wire.Version6)
+			first, second := h.addGateway(), h.addGateway()
+			late := first.startWorker()
+			h.publish(0, "a", "b")
+			batch := late.expectBatch("a#1 b#1")
+			if late.mayFail = true; test.isInterrupted {
+				first.runOnGateway(first.gateway.Groups.InterruptMembers)
+			}
+			first.process.Kill()
+			w := second.joinTopicWorker(1)
+			h.world.RunUntil(time.Minute, func() bool { return len(w.received) > 0 })
+			repeated := w.takeBatch()[0]
+			call := wire.GroupCall{Key: wire.ComputeTopicKey(repeated.Topic)}
+			if test.isSecondKilled {
+				second.process.Kill()
+			} else {
+				w.finishBatch(wire.GroupAcknowledged, repeated)
+				w.closeMember(group.Moved)
+			}
+
+			w = h.joinTopicWorker(1, call)
+			late = h.startWorker()
+			late.reportLateBatch(batch)
+			late.closeMember(group.Left)
+			if test.isSecondKilled {
+				w.reportLateBatch([]receivedMessage{repeated})
+			}
+			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+			h.runFor(time.Second)
+			w.expectBatch("b#1")
+		})
 	}
 }

@@ -177,8 +177,8 @@ type Member struct {
 	rereads
 	// resultFrameCount counts the calls of HandleResult and HandleLateAcknowledgment.
 	resultFrameCount uint64
-	// oldestTenure is set before Sink.ConfirmJoin.
-	oldestTenure wire.Position
+	// membershipStart is set before Sink.ConfirmJoin.
+	membershipStart wire.Position
 	// removalHandlers are called in memberRemoved.
 	removalHandlers []func()
 	// idleHandler is the argument of FinishDeliveries, until it is called.
@@ -203,8 +203,8 @@ func (m *Member) setState(next memberState) {
 
 func (m *Member) isLeaving() bool { return m.state >= memberDraining }
 
-// GetOldestTenure returns wire.GroupEvent.OldestTenure.
-func (m *Member) GetOldestTenure() wire.Position { return m.oldestTenure }
+// GetMembershipStart returns wire.GroupEvent.MembershipStart.
+func (m *Member) GetMembershipStart() wire.Position { return m.membershipStart }
 
 // Join adds a member.
 func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.RequestError) {

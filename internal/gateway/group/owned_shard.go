@@ -33,7 +33,8 @@ type topicState struct {
 	// These are the strand's parts of the sums in shardStream.
 	countedEntries, countedBytes int32
 	isCountedFailing             bool
-	// isHeld means that the strand's delay has passed, and that it waits for a call of another attachment.
+	// isHeld means that the strand's delay has passed, and that it waits for a call of another attachment or for
+	// ownedShard.activationVersion.
 	isHeld, isHandedOver bool
 	// followsMessage is set in the strand of notices if another strand has got a message since its last gap.
 	followsMessage bool
@@ -64,8 +65,8 @@ type ownedShard struct {
 	shardWorkerState
 
 	// version rises with each change. attachment.changedShards lists the shard while storedVersion is behind.
-	// digestsVersion is the version at the last change of late.
-	version, storedVersion, digestsVersion uint64
+	// digestsVersion is the version at the last change of late. No strand activates until activationVersion is stored.
+	version, storedVersion, digestsVersion, activationVersion uint64
 	// finalReport is set from the release until its confirmation.
 	finalReport *wire.ShardReport
 	// isReleaseDue is set while a release waits for the result of the notice.
@@ -104,11 +105,7 @@ func (o *ownedShard) applyGrant(grant *wire.ShardGrant) {
 	}
 	slices.Sort(grant.HeldKeys)
 	o.heldKeys = grant.HeldKeys
-	for _, s := range o.strands {
-		if s.isHeld && !o.isKeyHeld(s.key) {
-			s.startAfterDelay()
-		}
-	}
+	o.restartHeldStrands()
 	if o.notice != nil {
 		o.notice.listHead()
 	}
@@ -116,6 +113,22 @@ func (o *ownedShard) applyGrant(grant *wire.ShardGrant) {
 		o.release(0)
 	} else {
 		o.returnIfFinished()
+	}
+}
+
+func (o *ownedShard) restartHeldStrands() {
+	for _, s := range o.strands {
+		if s.isHeld && !o.isKeyHeld(s.key) {
+			s.startAfterDelay()
+		}
+	}
+}
+
+// confirmVersion follows the storage of a report.
+func (o *ownedShard) confirmVersion(version uint64) {
+	wasHolding := o.storedVersion < o.activationVersion
+	if o.storedVersion = max(o.storedVersion, version); wasHolding && o.storedVersion >= o.activationVersion {
+		o.restartHeldStrands()
 	}
 }
 
@@ -153,7 +166,7 @@ func (o *ownedShard) applyResult(result *wire.CallResult) {
 		s.startAfterDelay()
 	}
 	if !isComplete {
-		o.addDigests(result)
+		o.addDigests(result, interrupted)
 	}
 }
 
@@ -331,9 +344,20 @@ func (a *attachment) runDueStarts() {
 	}
 }
 
+// prepareActivation first removes an interrupted call from the stored progress. Once its first message is repeated, no
+// owner may pass the others for a late report.
 func (o *ownedShard) prepareActivation(s *strand) (mayActivate bool) {
-	s.isHeld = o.isKeyHeld(s.key)
-	return !s.isHeld && s.member.state < memberClosed
+	if s.isHeld = o.isKeyHeld(s.key); s.isHeld || s.member.state >= memberClosed {
+		return false
+	}
+	if !s.getInterruptedToken().IsZero() {
+		s.failure.interrupted = interruptedCall{}
+		o.markChanged()
+		o.activationVersion = o.version
+		o.attachment.requestHeartbeat()
+	}
+	s.isHeld = o.storedVersion < o.activationVersion
+	return !s.isHeld
 }
 
 func (o *ownedShard) canSend(s *strand, end wire.ShardCursor) bool {

@@ -236,7 +236,7 @@ func (k *memberSink) sendEvent(frameType wire.Type) {
 			IsCoordinated: k.isCoordinated,
 		}
 		if k.isCoordinated {
-			event.OldestTenure = k.member.GetOldestTenure()
+			event.MembershipStart = k.member.GetMembershipStart()
 		}
 		c.Conn.Commit(event.Append(c.Conn.Buffer(0)), stream.Normal)
 	}

@@ -30,6 +30,7 @@ type groupJoin struct {
 	// The remaining fields are from the confirmation.
 	isConfirmed, isCoordinated                       bool
 	acceptsResults, acceptsDrain, acceptsLateReports bool
+	membershipStart                                  wire.Position
 }
 
 // GroupBatch is the input of one call of a handler. It can be reused after FinishBatch.
@@ -40,6 +41,8 @@ type GroupBatch struct {
 	Assignment *AssignmentChange
 	// keys has that of each message.
 	keys []wire.TopicKey
+	// isFirstUnstored is nil until the end of join. It then marks the messages whose topics' earlier ones are stored.
+	isFirstUnstored []bool
 	// runningIndex is that in groupState.running.
 	runningIndex int
 	join         *groupJoin
@@ -238,7 +241,7 @@ func (c *Core) finishUnlinkedBatch(now time.Duration, s *Subscription, batch *Gr
 		s.finishClusterNotice(batch, outcome)
 	default:
 		if outcome == wire.GroupAcknowledged {
-			g.late.addBatch(batch)
+			g.late.addBatch(batch, g.hasTimedOut(now, batch.startedAt))
 		}
 		g.late.endedCalls = batch.appendCalls(g.late.endedCalls)
 		c.finishRunningCall(now, s, batch, outcome)
@@ -253,7 +256,7 @@ func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *Group
 	j, isRepetition := batch.join, false
 	if batch.recallCount != j.recallCount {
 		// The recall may be from a stopping gateway, which can end the member before this acknowledgment arrives.
-		s.group.late.addBatch(batch)
+		s.group.late.addBatch(batch, false)
 	}
 	if j.unsent.Outcome == 0 || batch.startedAt < j.unsentSince {
 		j.unsentSince = batch.startedAt

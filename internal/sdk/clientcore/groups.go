@@ -141,6 +141,7 @@ func (c *Core) resetMember(s *Subscription) {
 		g.join = newGroupJoin()
 		mayBeHung := g.hasTimedOut(c.now, g.findOldestStart(c.now))
 		if s.isPaused = len(g.running) > 0 && (s.isPaused || !g.hasCoordinator || mayBeHung); s.isPaused {
+			g.late.hasAnnounced = true
 			c.addRunningCalls(s)
 		}
 	}
@@ -182,7 +183,7 @@ func (c *Core) handleGroupJoined(s *Subscription, body []byte) error {
 		g.assignment.joinTenures = make(map[wire.ShardID]wire.Position)
 	}
 	c.sendCredit(s)
-	g.late.dropOvertakenSuccesses(frame.OldestTenure)
+	j.membershipStart = frame.MembershipStart
 	c.sendLateReports(s)
 	switch {
 	case g.leavesAfterJoin:

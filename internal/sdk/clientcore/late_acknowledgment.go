@@ -11,6 +11,8 @@ type success struct {
 	call   wire.GroupCall
 	token  wire.Position
 	digest uint64
+	// hasPredecessor means that an earlier success of the topic may have been unstored at the end of their join.
+	hasPredecessor, hasTimedOut bool
 }
 
 func (b *GroupBatch) describeSuccess(index int) success {
@@ -27,19 +29,23 @@ type lateAcknowledgments struct {
 	// acknowledgment may have reached a stopping gateway too late. A gateway compares them with what it has interrupted,
 	// so they share no frame with unstored.
 	interrupted []success
-	// unstored has the unstoredSuccesses of the last confirmed join, and isTruncated its hasOverflowed.
-	unstored    []success
-	isTruncated bool
+	// unstored has the unstoredSuccesses of the last confirmed join.
+	unstored []success
+	// hasAnnounced means that the member has given up its shards to wait for its calls (runningCalls).
+	hasAnnounced bool
 	// endedCalls are those of the batches of earlier joins that have finished since the last report.
 	endedCalls []wire.GroupCall
 	// wasEndedByGateway means that the last join ended with a failure frame or a GoAway, after which a lease may wait for reports.
 	wasEndedByGateway bool
 }
 
-func (a *lateAcknowledgments) addBatch(batch *GroupBatch) {
+func (a *lateAcknowledgments) addBatch(batch *GroupBatch, hasTimedOut bool) {
 	for index := range batch.Messages {
 		if batch.Messages[index].Gap == wire.GapNone {
-			a.interrupted = append(a.interrupted, batch.describeSuccess(index))
+			handled := batch.describeSuccess(index)
+			handled.hasPredecessor = batch.isFirstUnstored == nil || !batch.isFirstUnstored[index]
+			handled.hasTimedOut = hasTimedOut
+			a.interrupted = append(a.interrupted, handled)
 		}
 	}
 }
@@ -90,6 +96,9 @@ func (c *Core) sendLateReports(s *Subscription) {
 	if !s.isSent || !j.isConfirmed {
 		return
 	}
+	if j.isCoordinated {
+		g.late.dropOvertakenSuccesses(j.membershipStart)
+	}
 	if j.acceptsLateReports {
 		// A waiting result has the next frame's number.
 		c.FlushResults(s)
@@ -101,7 +110,6 @@ func (c *Core) sendLateReports(s *Subscription) {
 		for _, handled := range slices.Concat(g.late.unstored, g.late.interrupted) {
 			j.unstored.add(handled, j.unstored.sentFrameCount)
 		}
-		j.unstored.hasOverflowed = j.unstored.hasOverflowed || g.late.isTruncated
 	}
 	ended := g.late.endedCalls
 	if !slices.ContainsFunc(g.running, func(batch *GroupBatch) bool { return batch.join != j }) {

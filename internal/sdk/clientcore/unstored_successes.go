@@ -50,9 +50,6 @@ func (u *unstoredSuccesses) handleConfirmation(body []byte) error {
 // their messages before it.
 func (g *groupState) keepUnstoredSuccesses() {
 	unstored := &g.join.unstored
-	if unstored.entries.Len() == 0 {
-		return
-	}
 	lastTokens, isRunning := make(map[wire.GroupCall]wire.Position), make(map[wire.GroupCall]bool)
 	for entry := range unstored.entries.All {
 		lastTokens[entry.call] = entry.token
@@ -63,29 +60,42 @@ func (g *groupState) keepUnstoredSuccesses() {
 			lastTokens[call], isRunning[call] = batch.Messages[index].Token, true
 		}
 	}
-	g.late.isTruncated = unstored.hasOverflowed
+	hasEarlier := make(map[wire.GroupCall]bool)
+	checkPredecessor := func(call wire.GroupCall) bool {
+		hasPredecessor := hasEarlier[call] || unstored.hasOverflowed
+		hasEarlier[call] = true
+		return hasPredecessor
+	}
 	for entry := range unstored.entries.All {
 		// A delivery under a later token shows that the report is stored, and may have repeated an earlier message.
 		if entry.token != lastTokens[entry.call] {
 			continue
 		}
-		g.late.unstored = append(g.late.unstored, entry.success)
+		kept := entry.success
+		kept.hasPredecessor = checkPredecessor(entry.call) || kept.hasPredecessor
+		g.late.unstored = append(g.late.unstored, kept)
 		// The end of a call would release a topic that has another one running.
 		if !isRunning[entry.call] {
 			g.late.endedCalls = append(g.late.endedCalls, entry.call)
 		}
 	}
+	for _, batch := range g.running {
+		if batch.join != g.join {
+			continue
+		}
+		batch.isFirstUnstored = make([]bool, len(batch.keys))
+		for index, key := range batch.keys {
+			batch.isFirstUnstored[index] = !checkPredecessor(wire.GroupCall{Shard: batch.Messages[index].Shard, Key: key})
+		}
+	}
 }
 
-// dropOvertakenSuccesses takes wire.GroupEvent.OldestTenure. If the group has removed the member since a success,
-// another member may have repeated an earlier message of its topic. The later ones must then be repeated too, or the
-// topic would end with an older message. So only the topic's first unstored success counts.
-func (a *lateAcknowledgments) dropOvertakenSuccesses(oldestTenure wire.Position) {
-	hasEarlier := make(map[wire.GroupCall]bool)
-	a.unstored = slices.DeleteFunc(a.unstored, func(handled success) bool {
-		isFirst := !hasEarlier[handled.call] && !a.isTruncated
-		hasEarlier[handled.call] = true
-		wasRemoved := oldestTenure.IsZero() || handled.token.Before(oldestTenure)
-		return wasRemoved && !isFirst
-	})
+// dropOvertakenSuccesses takes wire.GroupEvent.MembershipStart. If a success has not kept other members from its topic
+// until now, one of them may have repeated an earlier message. The later ones must then be repeated too, or the topic
+// would end with an older message. So only the topic's first unstored success counts.
+func (a *lateAcknowledgments) dropOvertakenSuccesses(membershipStart wire.Position) {
+	isOvertaken := func(handled success) bool {
+		return handled.hasPredecessor && (a.hasAnnounced || handled.hasTimedOut || handled.token.Before(membershipStart))
+	}
+	a.unstored, a.interrupted = slices.DeleteFunc(a.unstored, isOvertaken), slices.DeleteFunc(a.interrupted, isOvertaken)
 }

@@ -86,3 +86,35 @@ func TestReportOfARemovedWorkerPassesNoMessageAfterARepeatedOne(t *testing.T) {
 		}
 	})
 }
+
+// As above, but a call outlasts the gateway's failure. It has a topic's last message, or the whole topic as a batch.
+func TestLateCallOfARemovedWorkerPassesNoMessageAfterARepeatedOne(t *testing.T) {
+	const topicCount, messageCount, callDuration = 8, 2, 3 * time.Second
+	testScenario(t, configureTwoGatewaysWithClients, func(s *Simulation) {
+		g := newGroupService(s)
+		g.timeout, g.permitsOverlaps = wire.DefaultGroupTimeout, true
+		for index := range topicCount * messageCount {
+			g.publish(fmt.Sprint("job/", index%topicCount))
+		}
+		s.runUntil(livenessTimeout, func() bool { return g.pendingCount == 0 })
+		g.handler = groupHandler{minHandlingTime: callDuration, concurrency: topicCount, batchSize: 1}
+		if s.config.Seed%2 == 0 {
+			g.handler.batchSize = topicCount * messageCount
+		}
+		fast := g.startConfirmedWorker()
+		gateway := s.findMembersGateway(nil)
+		s.runUntil(livenessTimeout, func() bool { return len(g.startedAt) == topicCount*messageCount })
+		gateway.crash(false)
+		fast.process.Pause()
+		slow := g.startWorkerWithHandler(groupHandler{minHandlingTime: callDuration, concurrency: topicCount})
+		s.runUntil(2*callDuration, func() bool { return slow.runningCount == topicCount })
+		slow.stop()
+		fast.process.Resume()
+		s.runFor((messageCount + 1) * callDuration)
+		for index := range topicCount {
+			if last := g.lastCalls[fmt.Sprint("job/", index)].position; last.Sequence != messageCount {
+				s.abortf("the last call of topic %d has sequence %d, expected %d", index, last.Sequence, messageCount)
+			}
+		}
+	})
+}
