@@ -213,7 +213,8 @@ func TestSteadyTrafficAllocatesNothing(t *testing.T) {
 }
 
 func TestIdleConnectionHoldsNoBuffer(t *testing.T) {
-	const connectionCount, maxBytes = 200, 300
+	// The heap varies by a few kilobytes, which must be negligible per connection.
+	const connectionCount, maxBytes = 1500, 300
 	if defaultIOModel != IOModelEpoll {
 		t.Skip("each connection has goroutines")
 	}
