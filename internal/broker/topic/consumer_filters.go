@@ -99,7 +99,7 @@ func (s *Shard) mayHaveForgottenMatch(selector Selector, offset uint64) bool {
 		return false
 	}
 	if len(selector.GroupID) > 0 {
-		redeliveryOffset := s.pins.forgottenRedeliveryOffset
+		redeliveryOffset := s.pins.forgottenRedeliveries.findEnd(selector.GroupID).Offset
 		if lease := s.findLease(selector.GroupID); lease != nil {
 			redeliveryOffset = lease.forgottenRedeliveryOffset
 		}

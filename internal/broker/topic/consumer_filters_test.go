@@ -2,6 +2,7 @@ package topic_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,5 +80,53 @@ func TestDeepConsumerFilterHidesNoGapAfterARestart(t *testing.T) {
 		checkEqual(t, "gap of "+pattern+" before the message", f.ExplainScanGap(selector, cursor), wire.GapExpired)
 		cursor.Offset = missedEndOffset
 		checkEqual(t, "gap of "+pattern+" after the message", f.ExplainScanGap(selector, cursor), wire.GapRestart)
+	}
+}
+
+// The filter has no expired match, so only a redelivery can cause a gap, and only for the group that it was for.
+func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
+	const pattern = "job/+"
+	formatGroupID := func(index int) string { return fmt.Sprintf("%0*x", wire.GroupIDBytes, index) }
+	for _, version := range []int{wire.MinPeerProtocolVersion, wire.Version6} {
+		// 100 redeliveries exceed the number of groups that a shard tells apart.
+		for _, redeliveredCount := range []int{0, 2, 100} {
+			f := newFixtureOfVersion(t, topic.Config{}, version)
+			if version == wire.Version6 {
+				f.pinFilter(pattern, "service", 1)
+			}
+			const absentIndex = 100
+			for index := 0; index <= absentIndex && version < wire.Version6; index++ {
+				key := []byte(wire.GroupLeasePrefix + formatGroupID(index))
+				f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: key, Filter: []byte(pattern)}, wire.StatusAcknowledged)
+			}
+			for index := range redeliveredCount {
+				f.publish(string(wire.FormatRedeliveryTopic(formatGroupID(index), []byte("job/1"))), encodeContent("x"))
+			}
+			f.publish("other", encodeContent("x"))
+			f.advance(30 * time.Minute)
+			f.Apply(f.now, wire.AppendVersionCommand(nil, wire.Version6))
+			checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+			f.Apply(f.now, []byte{byte(wire.CommandStop)})
+
+			heir := newFixture(t, topic.Config{
+				Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
+			})
+			inheritance, _ := f.BuildInheritance(0, 1<<20)
+			heir.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+			heir.Apply(2*testRetention, tickCommand)
+			checkEqual(t, "Restore error", heir.Restore(heir.AppendSnapshot(nil)), nil)
+			for index := range absentIndex + 1 {
+				isMissed := index < redeliveredCount
+				if !isMissed && redeliveredCount == absentIndex {
+					continue
+				}
+				name := fmt.Sprintf("gap of group %d at version %d with %d redeliveries", index, version, redeliveredCount)
+				selector := topic.Selector{Filter: []byte(pattern), GroupID: []byte(formatGroupID(index))}
+				reason, _ := f.FindExpiredMatch(selector, 0, wire.RemovalCheck{})
+				checkEqual(t, name, reason == wire.GapExpired, isMissed)
+				reason = heir.ExplainScanGap(selector, wire.ShardCursor{Generation: testGeneration})
+				checkEqual(t, name+" after a restart", reason == wire.GapExpired, isMissed)
+			}
+		}
 	}
 }

@@ -110,7 +110,7 @@ func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
 	if !isComplete {
 		return s.GetEndOffset()
 	}
-	offset := max(s.findPinnedOffset(query, allTopics), s.pins.forgottenRedeliveryOffset)
+	offset := max(s.findPinnedOffset(query, allTopics), s.pins.forgottenRedeliveries.getLastEnd().Offset)
 	for _, slot := range slots {
 		record := s.topics.get(slot)
 		if record.chain.Sequence > 0 && filter.Match(query.filter, s.topics.getName(slot, record)) {

@@ -75,8 +75,8 @@ type shapeCount struct {
 type pinTable struct {
 	table[pinRecord]
 	sweep sweep
-	// forgottenRedeliveryOffset is the offset from which no forgotten topic had a redelivery, which no pin tracks.
-	forgottenRedeliveryOffset uint64
+	// forgottenRedeliveries accounts for the forgotten topics, all of which are of this generation.
+	forgottenRedeliveries redeliveryEnds
 	// shapes and ownedCounts are derived from the pins. The latter counts them by a hash of the principal.
 	shapes      []shapeCount
 	ownedCounts []uint32
@@ -252,7 +252,7 @@ func (s *Shard) releasePins() {
 // raisePins precedes the deletion of a topic that has no message from endOffset on.
 func (s *Shard) raisePins(name []byte, endOffset uint64) {
 	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
-		s.pins.forgottenRedeliveryOffset = max(s.pins.forgottenRedeliveryOffset, endOffset)
+		s.pins.forgottenRedeliveries.raiseEnd(groupID, s.extendEnd(wire.ShardCursor{}, endOffset))
 		return
 	}
 	for slot := range s.pins.iterateMatches(name) {
@@ -284,11 +284,11 @@ func (s *Shard) samplePin(slot int) UsageSample {
 
 var pinSnapshotSection = snapshotSection{
 	appendHeader: func(s *Shard, buffer []byte) []byte {
-		buffer = wire.AppendUint64(s.pins.sweep.append(buffer), s.pins.forgottenRedeliveryOffset)
+		buffer = s.pins.forgottenRedeliveries.append(s.pins.sweep.append(buffer))
 		return wire.AppendUint32(buffer, uint32(s.pins.used.Count()))
 	},
 	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
-		s.pins.sweep, s.pins.forgottenRedeliveryOffset = readSweep(r), r.ReadUint64()
+		s.pins.sweep, s.pins.forgottenRedeliveries = readSweep(r), readRedeliveryEnds(r)
 		pinCount := r.ReadUint32()
 		// A broker can have millions, whose indexes would otherwise be rebuilt at each doubling.
 		if pinCount > minBucketCount && pinCount <= maxPinCount {

@@ -112,7 +112,7 @@ func convertPinCommand(command wire.PinCommand) wire.FilterPin {
 // convertVersion5Pins is part of the upgrade to wire.Version6. Every cursor that had an exact gap keeps it.
 func (s *Shard) convertVersion5Pins() {
 	forgottenOffset := s.records.filters.forgottenOffset
-	s.pins.forgottenRedeliveryOffset = forgottenOffset
+	s.convertVersion5Redeliveries()
 	for _, old := range s.filterPins.pins {
 		offset := old.firstOffset
 		if expiredCount, _ := slices.BinarySearch(old.matchOffsets, s.GetStartOffset()); expiredCount > 0 {
@@ -128,6 +128,25 @@ func (s *Shard) convertVersion5Pins() {
 		}
 	}
 	s.releaseVersion5Pins()
+}
+
+// convertVersion5Redeliveries lists the groups whose cursors may precede a forgotten redelivery. It starts anew, since
+// the snapshots of version 5 have that knowledge only in the leases. A group without a lease gets a notice anyway.
+func (s *Shard) convertVersion5Redeliveries() {
+	s.pins.forgottenRedeliveries = redeliveryEnds{}
+	for _, record := range s.records.queue {
+		groupID, isLease := strings.CutPrefix(record.key, wire.GroupLeasePrefix)
+		if !isLease || record.expiresAt <= s.now {
+			continue
+		}
+		offset := s.records.filters.forgottenOffset
+		if record.filter != nil {
+			offset = record.forgottenRedeliveryOffset
+		}
+		if end := s.extendEnd(wire.ShardCursor{}, offset); wire.DecodeLeaseUsage(record.value).Cursor.Compare(end) < 0 {
+			s.pins.forgottenRedeliveries.raiseEnd([]byte(groupID), end)
+		}
+	}
 }
 
 func (s *Shard) releaseVersion5Pins() {

@@ -47,9 +47,10 @@ type restartHistory struct {
 	lossAge time.Duration
 	// topicHeads has, by slot, the position of the topic's last message in those generations.
 	topicHeads map[int]wire.Position
-	// pinEnds has, by slot, a cursor from which they had no match of the pin. redeliveryEnd is that of all redeliveries.
-	pinEnds       map[int]pinEnd
-	redeliveryEnd wire.ShardCursor
+	// pinEnds has, by slot, a cursor from which they had no match of the pin.
+	pinEnds map[int]pinEnd
+	// redeliveries accounts for all their topics.
+	redeliveries redeliveryEnds
 }
 
 func (h *restartHistory) countMemoryBytes() int64 {
@@ -167,7 +168,7 @@ func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.
 	explainScope := func(scope pinScope) wire.GapReason {
 		end := ends[scope]
 		if len(selector.GroupID) > 0 {
-			end = selectLater(end, s.restarts.redeliveryEnd)
+			end = selectLater(end, s.restarts.redeliveries.findEnd(selector.GroupID))
 		}
 		if cursor.Compare(end) >= 0 {
 			end.Generation = 0
@@ -218,7 +219,7 @@ func readCursor(r *wire.Reader) wire.ShardCursor {
 
 // appendHeader omits the maps.
 func (h *restartHistory) appendHeader(buffer []byte) []byte {
-	buffer = append(appendCursor(appendTime(buffer, h.lossAge), h.redeliveryEnd), byte(len(h.generations)))
+	buffer = append(h.redeliveries.append(appendTime(buffer, h.lossAge)), byte(len(h.generations)))
 	for _, ended := range h.generations {
 		buffer = appendTime(appendCursor(buffer, ended.end), ended.age)
 	}
@@ -226,7 +227,7 @@ func (h *restartHistory) appendHeader(buffer []byte) []byte {
 }
 
 func readRestartHeader(r *wire.Reader) restartHistory {
-	h := restartHistory{lossAge: readTime(r), redeliveryEnd: readCursor(r)}
+	h := restartHistory{lossAge: readTime(r), redeliveries: readRedeliveryEnds(r)}
 	for range r.ReadUint8() {
 		h.generations = append(h.generations, endedGeneration{readCursor(r), readTime(r)})
 	}
@@ -239,7 +240,7 @@ func readRestartHeader(r *wire.Reader) restartHistory {
 // appendInheritedRestart appends the first entry of a stopped shard's inheritance.
 func (s *Shard) appendInheritedRestart(buffer []byte) []byte {
 	next := restartHistory{lossAge: s.getTimeSinceLoss()}
-	next.redeliveryEnd = s.extendEnd(s.restarts.redeliveryEnd, s.pins.forgottenRedeliveryOffset)
+	next.redeliveries = s.restarts.redeliveries.mergeEnds(&s.pins.forgottenRedeliveries)
 	for _, ended := range s.restarts.generations {
 		next.generations = append(next.generations, endedGeneration{ended.end, ended.age + s.now})
 	}
@@ -359,7 +360,7 @@ func (s *Shard) inheritPin(pin pinRecord, end pinEnd) {
 func (s *Shard) raiseMatchEnds(name []byte, scopeCount pinScope, end wire.ShardCursor) {
 	h := &s.restarts
 	if groupID, _ := wire.SplitRedeliveryTopic(name); groupID != nil {
-		h.redeliveryEnd = selectLater(h.redeliveryEnd, end)
+		h.redeliveries.raiseEnd(groupID, end)
 		return
 	}
 	for slot := range s.pins.iterateMatches(name) {
