@@ -68,6 +68,7 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 		s = nil
 	}
 	b.resolvePending(id, record)
+	b.updateSurvivors(id, record)
 	if member.ID == 0 {
 		return
 	}

@@ -565,6 +565,29 @@ func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
 	})
 }
 
+// The operators' commands add up what the brokers count.
+func TestSavedMessagesAreCountedOnceAfterAFurtherRestart(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.publishSeveral(5, 100)
+		s.shutDown()
+		s.startAndWait()
+		brokers := s.selectNodes(wire.RoleBroker)
+		for _, restarted := range brokers {
+			s.waitUntilRepaired()
+			restarted.crash(false)
+			restarted.start()
+			s.runFor(3 * time.Second)
+			archiveCount := 0
+			for _, n := range brokers {
+				archiveCount += len(n.engine.Broker.ListCountedArchives(0))
+			}
+			if archiveCount != 1 {
+				s.abortf("the brokers count %d archives after the restart of %s, expected 1", archiveCount, restarted.info.Name)
+			}
+		}
+	})
+}
+
 func TestShardWaitsForMostCopiesAndKeepsThatOfALateBroker(t *testing.T) {
 	configure := func(config *Config) { config.Broker.Save.Mode, config.BrokerCount = broker.SaveState, 5 }
 	testScenario(t, configure, func(s *Simulation) {
