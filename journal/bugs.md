@@ -206,7 +206,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K41](bugs/bug-K41-phones-lose-a-zone.md) | open | Phones pause for over 2 s after a zone's loss | `TestSuspectedConnectionPassesAWholeLostZone`, `TestPhonesLoseAZoneBelowTheCapacity` |
 | [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md) | open | A client that only listens leaves a silent machine at its keepalive | `TestPhonesLoseAZoneBelowTheCapacity`, `TestListeningPhoneLeavesASilentGateway` |
 | [K43](bugs/bug-K43-phone-on-a-delayed-gateway.md) | open | A listening phone waits for a delayed gateway | `TestListeningPhoneLeavesADelayedGateway` |
-| [K44](bugs/bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow` |
+| [K44](bugs/bug-K44-pauses-add-up.md) | open | The pauses of consecutive failures add up | `TestPauseAfterThreeSilentGatewaysInARow`, `TestPauseAfterTwoCutOffGatewaysInARow` |
 | [K45](bugs/bug-K45-pauses-under-a-cap.md) | open | Topics pause for a minute under a lasting cap | `TestRestartedHostCatchesUpUnderALastingCap` |
 | [K46](bugs/bug-K46-latency-beyond-the-capacity.md) | no bug | Clients wait for seconds at twice the capacity | `TestOverloadKeepsTheGoodput` |
 | [K47](bugs/bug-K47-new-delay-holds-phones.md) | open | A new delay with a rising demand holds phones for seconds | `TestNewDelayWithARisingDemandHoldsNoPhone` |
@@ -294,6 +294,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | fixed | Subscribers below a capped relay without a broker pause for over 2 s | `TestPauseBelowACappedRelayThatIsOnlyAGateway` |
 | [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | fixed | Acknowledgments take over 2 s after a cut from a commit point to a gateway | `TestAcknowledgmentsAfterACutFromTheCommitPoint` |
 | [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | open | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
+| [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md) | fixed | MQTT and HTTP clients waited on an isolated gateway for up to 3 s | `TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit`, `TestIsolatedGatewayClosesANewConnectionAtOnce`, `TestIsolatedGatewayRefusesRequestsWithoutWaiting` |
 | [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
 | [PER-2](bugs/bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bugs/bug-PER-2b-ping-behind-a-large-backlog.md) | documented | A PINGREQ behind a large backlog is not answered in time | `TestPingBeyondTheReadAheadWaits` |

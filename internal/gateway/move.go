@@ -80,6 +80,15 @@ func (g *Gateway) IsIsolated() bool {
 	return g.Health.GetStatus().State == health.Isolated && !g.Health.MayServeAsMuchAsOthers()
 }
 
+// CheckIsolation refuses the request of an MQTT or HTTP client if the node is isolated from shard. That request would
+// wait for failover.HoldTimeout, and its client would try no other gateway meanwhile.
+func (g *Gateway) CheckIsolation(shard wire.ShardID) *Refusal {
+	if !g.IsIsolated() || g.Routes.GetLeader(shard) != nil {
+		return nil
+	}
+	return &Refusal{Status: wire.StatusBusy, Detail: g.mover.detail}
+}
+
 func (g *Gateway) handleHealthChange(status health.Status) {
 	m := &g.mover
 	if status.State == health.Healthy {
@@ -220,13 +229,14 @@ func (c *Client) requestMove() {
 	}
 	g.statistics.MovedCount++
 	c.isMoving, c.closeAt = true, g.Clock.Now+goAwayTimeout
-	switch {
-	case g.isDraining():
-	case c.isService:
-		c.closeAt = g.Clock.Now + failover.MoveTimeout
-		stream.ResetOnClose(c.Conn)
-	case c.Conn.CountUnacknowledgedBytes() > 0:
-		stream.ResetOnClose(c.Conn)
+	if !g.isDraining() {
+		// An MQTT connection waits for the results of its publishes, which an isolated gateway may never get.
+		if c.isService || g.Health.GetStatus().State == health.Isolated {
+			c.closeAt = g.Clock.Now + failover.MoveTimeout
+		}
+		if c.isService || c.Conn.CountUnacknowledgedBytes() > 0 {
+			stream.ResetOnClose(c.Conn)
+		}
 	}
 	c.scheduleCheck()
 	c.protocol.SendGoAway()

@@ -86,7 +86,7 @@ const (
 	// TimedOutIsolationDelay replaces IsolationDelay after links that timed out, and so were silent for long already.
 	// Ingress answers the proposals that it holds in that time.
 	TimedOutIsolationDelay = MaxPause / 200
-	// MoveTimeout is how long a degraded or isolated gateway waits for a service to leave, before it resets the connection.
+	// MoveTimeout is how long a degraded gateway waits for a service to leave, and an isolated one for any client.
 	MoveTimeout = MaxPause / 20
 )
 

@@ -30,7 +30,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"silent gateway, then a silent leader": clientFailoverTime + brokerFailoverTime,
 		"silent gateway, long keepalive":       ProbePingDelay + ProbePingTimeout + resumeTime,
 		"silent gateway that was congested":    CongestedProbePingDelay + ProbePingTimeout + resumeTime,
-		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + resumeTime,
+		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + MoveTimeout + resumeTime,
 		"degraded gateway":                     degradationTime + MoveTimeout + resumeTime,
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,
 		"silent relay, then a silent leader":   RelayLinkTimeout + tickInterval + resumeTime + brokerFailoverTime,

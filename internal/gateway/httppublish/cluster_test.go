@@ -262,3 +262,23 @@ func TestTokensApplyToEachRequest(t *testing.T) {
 	}
 	dialGateway(t, gateway, config).expectResponse(formatRequest("user/bob", "x", bob), 401, 0)
 }
+
+// A request that waited for its shard would instead be refused for the lack of a majority.
+func TestIsolatedGatewayRefusesRequestsWithoutWaiting(t *testing.T) {
+	t.Parallel()
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: 4})
+	node := cluster.FindNode("gateway-0")
+	requireNoError(t, cluster.FindNode("broker-0").Kill())
+	isIsolated := func() bool { return strings.Contains(fmt.Sprint(node.CheckReadiness(t.Context())), "isolated") }
+	for deadline := time.Now().Add(time.Minute); !isIsolated(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the gateway is not isolated a minute after its only broker's death")
+		}
+	}
+	for _, request := range []string{formatRequest("trip", "a"), formatRead("trip"), formatGet("/messages/trip")} {
+		statusCode, line := dialGateway(t, node, nil).sendRequest(request)
+		if statusCode != http.StatusServiceUnavailable || line.Outcome != "refused" || !strings.Contains(line.Error, "isolated") {
+			t.Errorf("%.40q: status %d with %+v, expected 503 from an isolated gateway", request, statusCode, line)
+		}
+	}
+}

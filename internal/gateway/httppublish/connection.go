@@ -7,6 +7,7 @@ package httppublish
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"math/rand/v2"
 	"net/http"
@@ -126,12 +127,18 @@ func (c *connection) continueRequest(data []byte) (consumedBytes int) {
 		return requestBytes
 	}
 	headers := c.request.buildMessageHeaders()
-	if refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(headers)); refusal != nil {
+	refusal := c.CheckPublish([]byte(c.request.topic), len(payload), len(headers))
+	if refusal = cmp.Or(refusal, c.checkIsolation()); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
 	} else {
 		c.startPublish(headers, payload)
 	}
 	return requestBytes
+}
+
+func (c *connection) checkIsolation() *gateway.Refusal {
+	g := c.server.Gateway
+	return g.CheckIsolation(g.Cluster.FindShard([]byte(c.request.topic)))
 }
 
 // beginRequest checks a complete header and its token, so that a stranger's body is never buffered.

@@ -87,7 +87,10 @@ func (c *connection) startRead() {
 	if c.mayBeRebound() {
 		c.sendFailure(newFailure(http.StatusForbidden,
 			"the cluster has no credentials, so origin %.100q must be in --websocket-origin", "http://"+c.request.host))
-	} else if refusal := c.request.read.checkClient(&c.Client, []byte(c.request.topic)); refusal != nil {
+		return
+	}
+	refusal := c.request.read.checkClient(&c.Client, []byte(c.request.topic))
+	if refusal = cmp.Or(refusal, c.checkIsolation()); refusal != nil {
 		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
 	} else {
 		c.request.read.start(c)

@@ -152,6 +152,10 @@ func (h *handshake) begin() {
 	h.session.shard, h.client.token = wire.HashToShard(h.session.key, s.gateway.Cluster.ShardCount), s.drawID()
 	h.owner.register()
 	s.subscribeToNotices()
+	if refusal := s.gateway.CheckIsolation(h.session.shard); refusal != nil {
+		h.abort("claim the session", refusal.Status)
+		return
+	}
 	h.admitWill(0, func() {
 		h.awaitAbandonedClose(func() { h.prepareTakeover(result{}, unknownAge) })
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
@@ -164,4 +165,42 @@ func (v *narrowingVerifier) VerifyToken(token string) (*auth.Identity, error) {
 		return v.subjectVerifier.VerifyToken(token)
 	}
 	return auth.NewIdentity("ann", v.getTime().Add(time.Hour), auth.Permissions{Publish: []string{"ann/trip"}})
+}
+
+// An unanswered publish delays a move, but an isolated gateway may never get its answer.
+func TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit(t *testing.T) {
+	for qos := byte(1); qos <= 2; qos++ {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(600))
+		rider.subscribe("trip")
+		for _, host := range c.brokers {
+			c.world.Block(c.gateways[0].Address, host.Address)
+			c.world.Block(host.Address, c.gateways[0].Address)
+		}
+		publish := packets.Publish{Topic: "trip", Payload: []byte("arrived"), QoS: qos, PacketID: 1}
+		driver.send(&publish)
+		if !c.world.RunUntil(failover.MaxPause*3/4, func() bool { return driver.isClosed }) {
+			t.Fatalf("QoS %d: the connection is still open after %s", qos, failover.MaxPause*3/4)
+		}
+		driver.expectPlainClose()
+		publish.Duplicate = true
+		c.connect(1, "driver").send(&publish)
+		rider.expectPayloads("arrived")
+	}
+}
+
+func TestIsolatedGatewayClosesANewConnectionAtOnce(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	for _, host := range c.brokers {
+		c.world.Block(c.gateways[0].Address, host.Address)
+		c.world.Block(host.Address, c.gateways[0].Address)
+	}
+	c.waitUntil("isolation", c.gateways[0].engine.Gateway.IsIsolated)
+	c.run(failover.MoveTimeout) // The last link may be younger than the others.
+	rider := c.dial(0)
+	rider.send(makeConnect("rider"))
+	if !c.world.RunUntil(failover.MoveTimeout, func() bool { return rider.isClosed }) {
+		t.Fatalf("the connection is still open after %s", failover.MoveTimeout)
+	}
+	rider.expectPlainClose()
 }
