@@ -86,6 +86,33 @@ func TestPauseAfterTwoSilentGatewaysInARow(t *testing.T) {
 	testScenario(t, configure, silenceGatewaysInARow(2))
 }
 
+// The subscriber's gateway loses its links just as the publisher leaves one that has lost its own.
+func TestPauseAfterTwoCutOffGatewaysInARow(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		configureListeningPhone(failover.MaxPause * 6 / 5)(config)
+		config.GatewayCount, config.ShardCount, config.TopicCount = 4, 12, 24
+	}
+	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, func(s *Simulation) {
+		gateways := s.selectNodes(wire.RoleEgress)
+		subscriber := s.newClient(gateways[2:]...)
+		for _, topic := range s.topics {
+			subscriber.subscribeAndWait(subscribeRequest{topic: topic})
+		}
+		s.addClient(gateways[:2]...)
+		s.workload.isRunning = true
+		s.publishOnAllTopics(10 * time.Millisecond)
+		s.runFor(time.Second)
+		hasClient := func(n *node) bool { return n.engine.Gateway.GetStatistics().ConnectionCount > 0 }
+		for pair := range slices.Chunk(gateways, 2) {
+			gateway := pair[slices.IndexFunc(pair, hasClient)]
+			defer s.startPartition(FaultIsolate, gateway)()
+			s.runUntil(failover.MaxPause, gateway.engine.Gateway.IsIsolated)
+		}
+		s.runFor(failover.MaxPause)
+	}))
+}
+
 func silenceGatewaysInARow(gatewayCount int) func(s *Simulation) {
 	return func(s *Simulation) {
 		gateways := s.selectNodes(wire.RoleEgress)
