@@ -20,6 +20,7 @@ const (
 	slowDetectionTime = 2*tickInterval + SlowRoundTrip + brokerDetectionTime + LargeClusterAllowance + tickInterval
 	// degradationTime allows for the two heartbeat periods of a gateway's link, which are shorter than its timeout.
 	degradationTime = GatewayLinkTimeout + 2*SlowRoundTrip + DegradationDelay + tickInterval
+	isolationTime   = MaxGatewayLinkTimeout + tickInterval + IsolationDelay
 )
 
 func TestFailoversEndWithinMaxPause(t *testing.T) {
@@ -30,7 +31,7 @@ func TestFailoversEndWithinMaxPause(t *testing.T) {
 		"silent gateway, then a silent leader": clientFailoverTime + brokerFailoverTime,
 		"silent gateway, long keepalive":       ProbePingDelay + ProbePingTimeout + resumeTime,
 		"silent gateway that was congested":    CongestedProbePingDelay + ProbePingTimeout + resumeTime,
-		"isolated gateway":                     MaxGatewayLinkTimeout + tickInterval + IsolationDelay + MoveTimeout + resumeTime,
+		"isolated gateway":                     isolationTime + MoveTimeout + resumeTime,
 		"degraded gateway":                     degradationTime + MoveTimeout + resumeTime,
 		"broken link from gateway to leader":   MaxGatewayLinkTimeout + tickInterval + 2*LinkCheckInterval + resumeTime,
 		"silent relay, then a silent leader":   RelayLinkTimeout + tickInterval + resumeTime + brokerFailoverTime,

@@ -277,7 +277,8 @@ func TestIsolatedGatewayRefusesRequestsWithoutWaiting(t *testing.T) {
 	}
 	for _, request := range []string{formatRequest("trip", "a"), formatRead("trip"), formatGet("/messages/trip")} {
 		statusCode, line := dialGateway(t, node, nil).sendRequest(request)
-		if statusCode != http.StatusServiceUnavailable || line.Outcome != "refused" || !strings.Contains(line.Error, "isolated") {
+		isRefused := statusCode == http.StatusServiceUnavailable && line.Outcome == "refused"
+		if !isRefused || !strings.Contains(line.Error, "isolated") {
 			t.Errorf("%.40q: status %d with %+v, expected 503 from an isolated gateway", request, statusCode, line)
 		}
 	}
