@@ -53,9 +53,10 @@ A digest does not tell its topic. Once a topic has had a message that no digest 
 |---|---|
 | Drop the digests from the report after any delivery (built first) | A second move repeated their messages. Within one owner, a stale digest also made it ignore later reports for the delivered topics |
 | Store the delivered topics with the digests | Every later report was useless for those topics |
-| Number the reports, and store for each topic the count at its last delivery (chosen) | A delivery overrides only the earlier reports |
+| Number the reports, and store for each topic the count at its last delivery | A delivery overrides only the earlier reports. A later report could pass a message after a repeated one |
+| Compare fencing tokens, and report each digest's topic (chosen) | [RTY-3c](bugs/bug-RTY-3c-second-failure-drops-reported-successes.md#the-fix) has the invariants |
 
-Most digests name messages that the cursor has passed, and stay for 15 s. So only an owner's last report lists the topics; by calculation, 100,000 busy topics would otherwise add 5 MB/s of heartbeats.
+Digests of messages that the cursor has passed stay for 15 s. So for the released SDK, which reports no topics, only an owner's last report lists the delivered ones; by calculation, 100,000 busy topics would otherwise add 5 MB/s of heartbeats.
 
 ## Measurements
 

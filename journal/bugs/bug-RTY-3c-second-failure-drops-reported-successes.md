@@ -40,19 +40,23 @@ needs more successes than the SDK or a shard keeps.
 
 ## The fix
 
-`lateDigests` has two invariants, neither of which counts failures:
+`lateDigests` has three invariants, none of which counts failures:
 
 1. **Tokens rise along a topic.** A digest has the fencing token of its call. It passes a message only if no earlier
    message of the topic was delivered or passed under a higher token. This excludes an older last message, whichever
    digests are dropped. It replaces the numbering of reports, under which a later report always won.
 2. **Each stored progress has all unread digests,** with the highest token of each of their topics. This excludes the
-   repetitions and the notice. A delivery that no heartbeat has stored is either repeated, or reported with its token.
+   repetitions and the notice.
+3. **A delivery that may precede a digest's message waits until its topic's token is stored.** The first version lacked
+   this, since the next owner would read that message again. But it cannot if both are removed by then, and the digest
+   then hid the notice (`TestRemovedMessageAfterARepeatedOneGivesANotice`).
 
-Two additions keep the second cheap:
+Three additions keep that cheap:
 
 - The SDK reports each digest's topic key. So a heartbeat lists only those topics, and not each busy one.
 - A heartbeat has a shard's digests only after they have changed (`KeepsDigests`). After a deploy, all of them can name
   messages that the cursor has passed, and they stay for 15 to 30 s.
+- A delivery drops the digests of the positions directly before it, so those need no wait.
 
 | Rejected | Why |
 |---|---|
@@ -62,9 +66,13 @@ Two additions keep the second cheap:
 | The shard's cursor in each delivery | 12 bytes per delivery, and the released SDK would still need the digests |
 
 The released SDK sends no keys, and reports only its running calls. Its digests are stored as before, and follow the
-first invariant.
+first and the third invariant. The first also needed [RTY-3d](bug-RTY-3d-late-call-of-a-removed-worker.md).
+
+## Measurements
 
 | Property test, 1,000 seeds each | Failing seeds before | After |
 |---|---|---|
-| Complete reports, with purges | 281 with repetitions only, 50 with a notice, and 49 in which a repetition preceded a purge | 0 |
-| 30% of the successes are not reported | 93 with an older last message | 0 |
+| Complete reports, with purges | 150 with repetitions only, 8 with a notice, 1 with an older last message | 0 |
+| 30% of the successes are not reported, half of the seeds with purges | 29 with an older last message | 0 |
+
+Its first version waited only 20 ms for a notice, which takes 50 ms, and so counted more failures.

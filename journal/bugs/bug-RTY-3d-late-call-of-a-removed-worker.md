@@ -11,7 +11,7 @@ It was found by checking the first invariant of [RTY-3c](bug-RTY-3c-second-failu
 | Reporter | Fix |
 |---|---|
 | The SDK | The rule now covers running calls. It also applies after a call's timeout, and once the worker has given up its shards to wait for its calls |
-| The released SDK | Its report counts if its calls have held the shard since their token, which the coordinator checks. Otherwise it counts only for topics that still wait for the interrupted call. An owner stores the end of that wait before it repeats a message, which costs one round trip |
+| The released SDK | Its report counts if its calls have held the shard since their token, which the coordinator checks. Otherwise it counts only for topics that still wait for the interrupted call. An owner stores the end of that wait before it repeats a message, which costs that topic one round trip |
 
 The SDK used to infer its removal from its oldest shard's tenure. A worker that leaves, or has no shard, would then repeat its batches in a deploy. So the coordinator now stores when each membership has started.
 

@@ -24,18 +24,20 @@ const (
 //  1. A message is passed only if its digest's fencing token is at least its topic's entry in topicTokens. A delivery
 //     raises that entry to the owner's token, and a pass to the digest's. So the last calls of a topic's messages have
 //     rising tokens, whichever reports are missing.
-//  2. Each stored progress has all unread digests with their topics' entries. So an owner's failure loses no digest,
-//     and the next owner reads a message again if the entry that it has raised is lost.
+//  2. Each stored progress has all unread digests with their topics' entries. So an owner's failure loses no digest.
+//  3. A delivery that may precede a digest's message waits until its entry is stored.
 //
 // A topic has no entry before a report names it. So the SDK omits the successes that another member may have overtaken
 // by then. The previous release's SDK does not, and sends no keys; addDigests decides for it.
 type lateDigests struct {
 	unread map[uint64]lateSuccess
-	// topicTokens has the topics of the digests. While tracksAllTopics is set, it also gets all others.
+	// topicTokens has the topics of the digests. While tracksAllTopics holds, it also gets all others.
 	topicTokens map[wire.TopicKey]wire.Position
-	// tracksAllTopics means that a digest has anyTopicKey.
-	tracksAllTopics bool
-	reportCount     uint32
+	// digestCounts counts the unread digests by their keys.
+	digestCounts map[wire.TopicKey]int
+	// unkeyedDropVersion is the first ownedShard.version without the digests with anyTopicKey, or 0.
+	unkeyedDropVersion uint64
+	reportCount        uint32
 }
 
 type lateSuccess struct {
@@ -56,6 +58,18 @@ const (
 
 func (s lateSuccess) hasKey() bool { return s.key != anyTopicKey && s.key != listedTopicKey }
 
+func (l *lateDigests) tracksAllTopics() bool { return l.digestCounts[anyTopicKey] > 0 }
+
+// removeDigest reports whether it was unread.
+func (l *lateDigests) removeDigest(digest uint64) bool {
+	success, isReported := l.unread[digest]
+	if isReported {
+		l.digestCounts[success.key]--
+		delete(l.unread, digest)
+	}
+	return isReported
+}
+
 // canPass reports whether a message needs no delivery. It accepts a nil receiver.
 func (l *lateDigests) canPass(key wire.TopicKey, digest uint64) bool {
 	if l == nil {
@@ -69,7 +83,7 @@ func (l *lateDigests) canPass(key wire.TopicKey, digest uint64) bool {
 // raiseToken reports whether it has changed topicTokens.
 func (l *lateDigests) raiseToken(key wire.TopicKey, token wire.Position) bool {
 	previous, isListed := l.topicTokens[key]
-	if (!isListed && !l.tracksAllTopics) || !previous.Before(token) {
+	if (!isListed && !l.tracksAllTopics()) || !previous.Before(token) {
 		return false
 	}
 	l.topicTokens[key] = token
@@ -88,7 +102,9 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 		return
 	}
 	added := lateSuccess{key, token, l.reportCount}
-	l.unread[digest], l.tracksAllTopics = added, l.tracksAllTopics || key == anyTopicKey
+	l.removeDigest(digest)
+	l.unread[digest] = added
+	l.digestCounts[key]++
 	if added.hasKey() {
 		l.addTopic(key)
 	}
@@ -97,12 +113,13 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 // filterDigests returns a copy with the digests for which isKept holds, and the entries of topicTokens that they need.
 func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
 	kept, needsAllEntries := *newLateDigests(), false
-	kept.reportCount = l.reportCount
+	kept.reportCount, kept.unkeyedDropVersion = l.reportCount, l.unkeyedDropVersion
 	for digest, success := range l.unread {
 		if !isKept(success) {
 			continue
 		}
-		kept.unread[digest], kept.tracksAllTopics = success, kept.tracksAllTopics || success.key == anyTopicKey
+		kept.unread[digest] = success
+		kept.digestCounts[success.key]++
 		if success.hasKey() {
 			kept.topicTokens[success.key] = l.topicTokens[success.key]
 		} else {
@@ -172,7 +189,10 @@ func (l *lateDigests) encode() (encoded []byte) {
 }
 
 func newLateDigests() *lateDigests {
-	return &lateDigests{unread: make(map[uint64]lateSuccess), topicTokens: make(map[wire.TopicKey]wire.Position)}
+	return &lateDigests{
+		unread: make(map[uint64]lateSuccess), topicTokens: make(map[wire.TopicKey]wire.Position),
+		digestCounts: make(map[wire.TopicKey]int),
+	}
 }
 
 // restoreDigests takes the wire.ShardProgress.Digests of the shard's grant.
@@ -236,10 +256,10 @@ func (o *ownedShard) reportDigests(report *wire.ShardReport, isLastReport bool) 
 		return
 	}
 	// The stored digests may lack those with anyTopicKey.
-	if report.KeepsDigests = o.digestsVersion <= o.storedVersion && !l.tracksAllTopics; report.KeepsDigests {
+	if report.KeepsDigests = o.digestsVersion <= o.storedVersion && !l.tracksAllTopics(); report.KeepsDigests {
 		return
 	}
-	hasRoom := !l.tracksAllTopics || len(l.topicTokens) == 0 || (isLastReport && len(l.topicTokens) <= maxDigestCount)
+	hasRoom := !l.tracksAllTopics() || len(l.topicTokens) == 0 || (isLastReport && len(l.topicTokens) <= maxDigestCount)
 	reported := l.filterDigests(func(success lateSuccess) bool { return hasRoom || success.hasKey() })
 	report.Digests = reported.encode()
 }
@@ -274,14 +294,14 @@ func (o *ownedShard) passAcknowledgedEntries(s *strand) {
 		topic, _ := s.queue.getHeadData()
 		digest := wire.ComputeMessageDigest(topic, head.position)
 		if !o.late.canPass(s.key, digest) || s.inFlightCount > 0 {
-			o.prepareDelivery(s, &head)
+			o.prepareDelivery(s, &head, topic)
 			break
 		}
 		if !o.canSend(s, head.end) {
 			break
 		}
 		o.recordPass(s.key, digest)
-		if delete(o.late.unread, digest); len(o.late.unread) == 0 {
+		if o.late.removeDigest(digest); len(o.late.unread) == 0 {
 			o.late = nil
 		}
 		s.popEntry()
@@ -301,7 +321,7 @@ func (o *ownedShard) recordPass(key wire.TopicKey, digest uint64) {
 
 // prepareDelivery overrides the topic's digests from earlier owners. Some may name removed messages before head, which
 // have needed no notice. So the progress passes those too, or the next owner would find a gap that nothing excuses.
-func (o *ownedShard) prepareDelivery(s *strand, head *entry) {
+func (o *ownedShard) prepareDelivery(s *strand, head *entry, topic []byte) {
 	if !o.canSend(s, head.end) || !o.late.raiseToken(s.key, o.token) {
 		return
 	}
@@ -310,6 +330,20 @@ func (o *ownedShard) prepareDelivery(s *strand, head *entry) {
 		o.settledEnd = selectLater(o.settledEnd, s.cursor)
 	}
 	o.markDigestsChanged()
+	// After a deploy, many topics have only digests of the messages directly before head. Those need no write.
+	l, previous := o.late, head.position
+	for previous.Sequence--; l.removeDigest(wire.ComputeMessageDigest(topic, previous)); {
+		previous.Sequence--
+	}
+	switch {
+	case len(l.unread) == 0:
+		o.late = nil
+	case l.digestCounts[s.key]+l.digestCounts[listedTopicKey] > 0:
+		o.storeBeforeDelivery(s)
+	case l.tracksAllTopics() && (l.unkeyedDropVersion == 0 || l.unkeyedDropVersion > o.storedVersion):
+		o.storeBeforeDelivery(s)
+		l.unkeyedDropVersion = cmp.Or(l.unkeyedDropVersion, o.version)
+	}
 }
 
 func (o *ownedShard) hasAcknowledgedEntries() bool { return o.late != nil }

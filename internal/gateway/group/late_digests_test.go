@@ -30,6 +30,8 @@ type modelTopic struct {
 	name string
 	// startedCount is the highest number in a call, and lastNumber that of the last call.
 	publishedCount, startedCount, lastNumber int
+	// noticeCount is the worker's at the last call.
+	noticeCount int
 	// running is nil between calls. isEarlierJoin means that its gateway has failed.
 	running       *receivedMessage
 	isEarlierJoin bool
@@ -58,7 +60,7 @@ func (w *reconnectingWorker) startCall(topic *modelTopic) {
 		w.sendAcknowledgment(message)
 		return
 	}
-	topic.running, topic.isEarlierJoin = &message, false
+	topic.running, topic.isEarlierJoin, topic.noticeCount = &message, false, w.noticeCount
 	topic.lastNumber, _ = strconv.Atoi(string(message.content.Payload))
 	if topic.lastNumber <= topic.startedCount {
 		w.repeatCount++
@@ -169,7 +171,7 @@ func runFailingGateways(t *testing.T, seed uint64, lossRatio float64, hasPurges 
 	return w
 }
 
-// expectNewestMessages handles deliveries until there is none.
+// expectNewestMessages handles deliveries until there is none. A notice may replace a topic's last repetitions.
 func (w *reconnectingWorker) expectNewestMessages() {
 	for isIdle := false; !isIdle; isIdle = len(w.received) == 0 {
 		for _, topic := range w.topics {
@@ -177,10 +179,11 @@ func (w *reconnectingWorker) expectNewestMessages() {
 			w.startCall(topic)
 			w.finishCall(topic)
 		}
-		w.runFor(settleDuration)
+		// A notice waits for the gaps of other shards.
+		w.world.RunUntil(time.Second, func() bool { return len(w.received) > 0 })
 	}
 	for _, topic := range w.topics {
-		if topic.lastNumber != topic.publishedCount {
+		if topic.lastNumber != topic.publishedCount && topic.noticeCount == w.noticeCount {
 			w.Fatalf("topic %s ends with number %d, expected %d", topic.name, topic.lastNumber, topic.publishedCount)
 		}
 	}
@@ -201,7 +204,12 @@ func TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures(
 
 func TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports(t *testing.T) {
 	for seed := range uint64(failingGatewaySeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runFailingGateways(t, seed, 0.3, false) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			hasPurges := seed%2 == 1
+			if w := runFailingGateways(t, seed, 0.3, hasPurges); !hasPurges && w.noticeCount > 0 {
+				t.Errorf("noticeCount=%d without a purge, expected 0", w.noticeCount)
+			}
+		})
 	}
 }
 
@@ -246,6 +254,31 @@ func TestUnkeyedReportPassesNoMessageAfterARepeatedOne(t *testing.T) {
 			h.runOnGateway(func() { w.member.EndCalls([]wire.GroupCall{call}) })
 			h.runFor(time.Second)
 			w.expectBatch("b#1")
+		})
+	}
+}
+
+// The first report lacks "a". Its repetition is neither stored nor reported, and "b" is purged before it can follow.
+func TestRemovedMessageAfterARepeatedOneGivesANotice(t *testing.T) {
+	for _, hasKeys := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasKeys=", hasKeys), func(t *testing.T) {
+			h := newHarness(t, 0, wire.Version6)
+			batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
+			call, second := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}, h.addGateway()
+			w := second.joinTopicWorker(1, call)
+			if hasKeys {
+				w.reportLateBatch(batch[1:])
+			} else {
+				w.worker.reportLateBatch(batch[1:])
+			}
+			second.process.Call(func() { w.member.EndCalls([]wire.GroupCall{call}) })
+			h.world.RunUntil(time.Second, func() bool { return len(w.received) > 0 })
+			w.expectBatch("a#1 b#1")
+			second.process.Kill()
+			h.purgeTopic(findTopic(0))
+			w = h.joinTopicWorker(1)
+			h.runFor(time.Second)
+			w.expectBatch("purged[0]")
 		})
 	}
 }

@@ -28,13 +28,14 @@ type topicState struct {
 	// gapEnd is zero unless a reread has found a gap up to there, whose notice is not acknowledged. That notice ends at
 	// noticeEnd, and all the strand's entries wait for it.
 	gapEnd, noticeEnd wire.ShardCursor
+	// requiredVersion is the ownedShard.version that must be stored before the strand's next delivery.
+	requiredVersion uint64
 	// index is that in ownedShard.strands.
 	index int32
 	// These are the strand's parts of the sums in shardStream.
 	countedEntries, countedBytes int32
 	isCountedFailing             bool
-	// isHeld means that the strand's delay has passed, and that it waits for a call of another attachment or for
-	// ownedShard.activationVersion.
+	// isHeld means that the strand's delay has passed, and that it waits for a call of another attachment.
 	isHeld, isHandedOver bool
 	// followsMessage is set in the strand of notices if another strand has got a message since its last gap.
 	followsMessage bool
@@ -65,8 +66,8 @@ type ownedShard struct {
 	shardWorkerState
 
 	// version rises with each change. attachment.changedShards lists the shard while storedVersion is behind.
-	// digestsVersion is the version at the last change of late. No strand activates until activationVersion is stored.
-	version, storedVersion, digestsVersion, activationVersion uint64
+	// digestsVersion is the version at the last change of late. requiredVersion is the highest of a strand.
+	version, storedVersion, digestsVersion, requiredVersion uint64
 	// finalReport is set from the release until its confirmation.
 	finalReport *wire.ShardReport
 	// isReleaseDue is set while a release waits for the result of the notice.
@@ -105,7 +106,11 @@ func (o *ownedShard) applyGrant(grant *wire.ShardGrant) {
 	}
 	slices.Sort(grant.HeldKeys)
 	o.heldKeys = grant.HeldKeys
-	o.restartHeldStrands()
+	for _, s := range o.strands {
+		if s.isHeld && !o.isKeyHeld(s.key) {
+			s.startAfterDelay()
+		}
+	}
 	if o.notice != nil {
 		o.notice.listHead()
 	}
@@ -116,20 +121,25 @@ func (o *ownedShard) applyGrant(grant *wire.ShardGrant) {
 	}
 }
 
-func (o *ownedShard) restartHeldStrands() {
-	for _, s := range o.strands {
-		if s.isHeld && !o.isKeyHeld(s.key) {
-			s.startAfterDelay()
-		}
-	}
-}
-
 // confirmVersion follows the storage of a report.
 func (o *ownedShard) confirmVersion(version uint64) {
-	wasHolding := o.storedVersion < o.activationVersion
-	if o.storedVersion = max(o.storedVersion, version); wasHolding && o.storedVersion >= o.activationVersion {
-		o.restartHeldStrands()
+	previous := o.storedVersion
+	if o.storedVersion = max(previous, version); previous >= o.requiredVersion {
+		return
 	}
+	for _, s := range slices.Clone(o.strands) {
+		if s.requiredVersion > previous {
+			s.listHead()
+		}
+	}
+	o.attachment.member.scheduleResume()
+}
+
+// storeBeforeDelivery follows a change of the progress that every later owner must see if s has a delivery.
+func (o *ownedShard) storeBeforeDelivery(s *strand) {
+	o.markChanged()
+	s.requiredVersion, o.requiredVersion = o.version, o.version
+	o.attachment.requestHeartbeat()
 }
 
 func (o *ownedShard) isKeyHeld(key wire.TopicKey) bool {
@@ -352,12 +362,9 @@ func (o *ownedShard) prepareActivation(s *strand) (mayActivate bool) {
 	}
 	if !s.getInterruptedToken().IsZero() {
 		s.failure.interrupted = interruptedCall{}
-		o.markChanged()
-		o.activationVersion = o.version
-		o.attachment.requestHeartbeat()
+		o.storeBeforeDelivery(s)
 	}
-	s.isHeld = o.storedVersion < o.activationVersion
-	return !s.isHeld
+	return true
 }
 
 func (o *ownedShard) canSend(s *strand, end wire.ShardCursor) bool {
@@ -365,7 +372,7 @@ func (o *ownedShard) canSend(s *strand, end wire.ShardCursor) bool {
 		return !o.isReleaseDue && !o.isKeyHeld(wire.WholeShardKey) && !slices.ContainsFunc(o.strands, o.precedesGap)
 	}
 	followsGap := o.notice != nil && (s.hasPendingGap() || end.Compare(o.getGapStart()) > 0)
-	return !followsGap && o.canShardWorkerTake(s)
+	return !followsGap && s.requiredVersion <= o.storedVersion && o.canShardWorkerTake(s)
 }
 
 // getGapStart returns the cursor before the first gap that is not acknowledged.
