@@ -295,6 +295,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | fixed | Acknowledgments take over 2 s after a cut from a commit point to a gateway | `TestAcknowledgmentsAfterACutFromTheCommitPoint` |
 | [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | open | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
 | [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md) | fixed | MQTT and HTTP clients waited on an isolated gateway for up to 3 s | `TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit`, `TestIsolatedGatewayClosesANewConnectionAtOnce`, `TestIsolatedGatewayRefusesRequestsWithoutWaiting` |
+| [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | open | A member that leaves through a silent gateway pauses its topics for 2.5 s | `TestMemberLeavesWhileItsGatewayIsSilent` |
 | [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
 | [PER-2](bugs/bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bugs/bug-PER-2b-ping-behind-a-large-backlog.md) | documented | A PINGREQ behind a large backlog is not answered in time | `TestPingBeyondTheReadAheadWaits` |

@@ -64,3 +64,37 @@ func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
 		t.Errorf("a message took %s, expected at most %s", longest, failover.MaxPause)
 	}
 }
+
+func TestMemberLeavesWhileItsGatewayIsSilent(t *testing.T) {
+	t.Parallel()
+	measureDelay := func(isLeaving bool) (delay time.Duration) {
+		configure := func(config *Config) { config.ShardCount, config.GatewayCount = 16, 3 }
+		measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
+			g := newGroupService(s)
+			worker := g.startConfirmedWorker(s.getGateway(0), s.getGateway(1))
+			silent := s.getGateway(0)
+			if silent.engine.Gateway.Groups.GetStatistics().MemberCount == 0 {
+				silent = s.getGateway(1)
+			}
+			g.startConfirmedWorker(s.getGateway(2))
+			g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+			s.runFor(time.Second)
+			silent.process.Pause()
+			if s.runFor(500 * time.Millisecond); isLeaving {
+				worker.stop()
+			}
+			s.runFor(2 * failover.MaxPause)
+			silent.process.Resume()
+			delay = g.finish()
+		})
+		return delay
+	}
+	if delay := measureDelay(false); delay > failover.MaxPause {
+		t.Errorf("without a leave, a message took %s, expected at most %s", delay, failover.MaxPause)
+	}
+	delay := measureDelay(true)
+	if bound := failover.MaxPause + 750*time.Millisecond; delay > bound {
+		t.Errorf("a message took %s, expected at most %s", delay, bound)
+	}
+	expectKnownPause(t, "PAU-14", delay)
+}
