@@ -76,3 +76,22 @@ first and the third invariant. The first also needed [RTY-3d](bug-RTY-3d-late-ca
 | 30% of the successes are not reported, half of the seeds with purges | 29 with an older last message | 0 |
 
 Its first version waited only 20 ms for a notice, which takes 50 ms, and so counted more failures.
+
+Real processes ran the workload above for 60 s, with 34 to 38 pairs of kills. Three runs before the fix repeated 593, 488
+and 1,755 messages, and four after it none; two of those had the final code. Three runs with two workers, pauses,
+purges and deploys, one of them with the released SDK, had no loss, no missing notice and no older last message.
+
+The heartbeats were counted in a build that logs their sizes, on three hosts with 1,024 shards, on a busy machine. One
+member handles 100,000 topics, and the figures are from its gateway's end to the last message. Each heartbeat is one log entry.
+
+| Case | Before | After |
+|---|---|---|
+| A backlog of 4 million messages and a kill, three runs: heartbeats/s | 4.6, 4.6, 4.5 | 5.0, 5.2, 4.5 |
+| Their KB/s | 98, 94, 89 | 139, 152, 99 |
+| The largest, in KB | 163, 142, 159 | 200, 201, 128 |
+| Repeated messages; at this rate the SDK can have over 16,384 unconfirmed successes | 46,858, 0, 24,503 | 18,452, 20,545, 0 |
+| 20,000 messages/s and a kill, one run: heartbeats/s and KB/s | 4.3 and 208 | 4.9 and 226 |
+| The same with a graceful stop | 4.5 and 216 | 4.7 and 217 |
+
+Without a fault, a shard's report grows by one byte. The `backlog` case of `experiments/groups` ran five times each,
+alternately, on a quiet machine: 427,000 to 483,000 messages/s before, and 413,000 to 497,000 after. The medians are 463,000 and 447,000.
