@@ -294,6 +294,23 @@ func TestBacklogOfJobsKeepsItsShareOfALongIteration(t *testing.T) {
 	}
 }
 
+// The work that a step causes outside its turn must not lengthen the next turn, or iterations grow until healthy
+// peers look slow.
+func TestWorkCausedByHandshakesDoesNotLengthenTheirTurn(t *testing.T) {
+	const causedWorkFactor = 2 * backlogShareDivisor
+	f := newFixture()
+	f.startEndlessJob(stream.Handshake, func() { f.now += writeCost })
+	for round := range 20 {
+		startedAt := f.now
+		f.runRound(Load{})
+		turn := f.now - startedAt
+		if turn != minQuantum/2 {
+			t.Fatalf("turn %d takes %s, expected %s", round, turn, minQuantum/2)
+		}
+		f.now += causedWorkFactor * turn
+	}
+}
+
 func TestDeferredBytesOfAPeerWaitWithoutDeliveries(t *testing.T) {
 	f := newFixture()
 	f.commit("peer", stream.Deferred)
