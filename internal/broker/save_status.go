@@ -52,6 +52,8 @@ func (b *Broker) listSaveProblems() (problems []problem.Problem) {
 		cause := "the disk is too slow"
 		if err := store.GetError(); err != nil {
 			cause = err.Error()
+		} else if err := store.GetErrorSince(b.findOldestSave()); err != nil {
+			cause = "it is catching up after an error: " + err.Error()
 		}
 		// The catalog stores each change of a problem's text.
 		age := statistics.Age.Truncate(10 * time.Second)

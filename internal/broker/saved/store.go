@@ -63,8 +63,10 @@ type Store struct {
 	isWriting        bool
 	// lastWriteAt is the start of the running write, or the end of the last.
 	lastWriteAt time.Duration
-	// writeError is that of the last write, at failedAt. needsSpace is set until files are removed for it.
+	// writeError is that of the last write. latestError is the last one that was not nil, at failedAt. needsSpace is set
+	// until files are removed for it.
 	writeError   error
+	latestError  error
 	failedAt     time.Duration
 	needsSpace   bool
 	writtenBytes uint64
@@ -157,6 +159,14 @@ func (s *Store) GetError() error {
 	return s.writeError
 }
 
+// GetErrorSince returns the error of the last write that has failed after start, even if later ones succeeded, or nil.
+func (s *Store) GetErrorSince(start time.Duration) error {
+	if s.failedAt < start {
+		return nil
+	}
+	return s.latestError
+}
+
 // CountWrittenBytes returns the size of all files that the store has written.
 func (s *Store) CountWrittenBytes() uint64 { return s.writtenBytes }
 
@@ -228,7 +238,10 @@ func (s *Store) startWrite(removed []*file) {
 		s.forgetMissingFiles(listing)
 		// A removal alone does not prove that the disk has room again.
 		if err := cmp.Or(stateError, messageError, removalError); err != nil || states.byteCount+messages.byteCount > 0 {
-			s.writeError, s.failedAt, s.needsSpace = err, s.lastWriteAt, errors.Is(err, ErrNoSpace)
+			s.writeError, s.needsSpace = err, errors.Is(err, ErrNoSpace)
+			if err != nil {
+				s.latestError, s.failedAt = err, s.lastWriteAt
+			}
 		} else if len(removed) > 0 && !errors.Is(s.writeError, ErrNoSpace) {
 			s.writeError = nil
 		}

@@ -101,6 +101,29 @@ func (s *Simulation) hasSaveProblem(n *node) bool {
 	return slices.ContainsFunc(n.engine.Broker.ListProblems(), isSaveProblem)
 }
 
+// The writes can fail for a reason other than the disk, such as a shortage of file descriptors.
+func TestLateSaveAfterFailedWritesNamesTheirError(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		n := s.listMembers()[0]
+		n.disk.isFailing = true
+		s.setRetained("config", "unsaved")
+		s.runFor(3 * broker.DefaultSaveInterval)
+		n.disk.isFailing = false
+		s.setRetained("config", "saved")
+		hasCaughtUp := s.runUntil(2*broker.DefaultSaveInterval, func() bool {
+			for _, p := range n.engine.Broker.ListProblems() {
+				if p.Reason == problem.SaveFailed && !strings.Contains(p.Text, errDiskFailed.Error()) {
+					s.abortf("the problem is %q, expected it to name %q", p.Text, errDiskFailed)
+				}
+			}
+			return !s.hasSaveProblem(n)
+		})
+		if !hasCaughtUp {
+			s.abortf("the save is still late after %s", 2*broker.DefaultSaveInterval)
+		}
+	})
+}
+
 func TestPowerCutKeepsTheSavedStateUnderANewGeneration(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		s.runFor(s.world.DrawDuration(broker.DefaultSaveInterval))
