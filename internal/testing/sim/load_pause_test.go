@@ -187,16 +187,23 @@ func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
 // Every host's round trip varies, as on virtual machines. One host is slow when the load starts, and another follows.
 // They are in one zone, so each shard keeps a fast majority.
 func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
+	t.Parallel()
 	testTwoSlowHosts(t, max(*replaySeed, 1), func(g *loadGenerator, duration time.Duration) {
 		t.Logf("the longest delivery took %s", g.measureLongestDelivery(duration, failover.MaxPause))
 	})
 }
 
+// A quarter of the seeds show the bug, and any change of the timing selects others. So the test searches for one.
 func TestTwoSlowHostsOnANoisyNetworkAtASlowSeed(t *testing.T) {
-	const maxKnownPause = 4 * time.Second
-	testTwoSlowHosts(t, 2, func(g *loadGenerator, duration time.Duration) {
-		expectKnownPauseAtTimes(t, "PAU-12", g.measureLongestDelivery(duration, maxKnownPause))
-	})
+	t.Parallel()
+	const maxKnownPause, maxSeed = 4 * time.Second, 32
+	var longest time.Duration
+	for seed := uint64(2); seed <= maxSeed && longest <= failover.MaxPause; seed++ {
+		testTwoSlowHosts(t, seed, func(g *loadGenerator, duration time.Duration) {
+			longest = max(longest, g.measureLongestDelivery(duration, maxKnownPause))
+		})
+	}
+	expectKnownPause(t, "PAU-12", longest)
 }
 
 func testTwoSlowHosts(t *testing.T, seed uint64, measure func(g *loadGenerator, duration time.Duration)) {
@@ -206,7 +213,7 @@ func testTwoSlowHosts(t *testing.T, seed uint64, measure func(g *loadGenerator, 
 		config.HostCount, config.ZoneCount, config.ShardCount = brokerCount+gatewayCount, zoneCount, 4*brokerCount
 		config.BrokerCount, config.CombinedCount, config.GatewayCount = brokerCount, 0, gatewayCount
 	}
-	testLoad(t, configure, loadProfile{clientCount: 8, topicsPerClient: 100, payloadBytes: 200}, func(g *loadGenerator) {
+	runLoad(t, configure, loadProfile{clientCount: 8, topicsPerClient: 100, payloadBytes: 200}, func(g *loadGenerator) {
 		s, budget := g.sim, simnet.Budget{KibibyteCost: time.Millisecond, MaxReadBytes: hostBudget.MaxReadBytes}
 		for _, n := range s.nodes[:brokerCount] {
 			s.world.SetBudget(n.info.Machine, budget)

@@ -41,10 +41,14 @@ func (s *Simulation) setHostBudgets(budget simnet.Budget) {
 
 // testLoad runs scenario for the seed of -seed, or else for seed 1: a run costs as much as a hundred other scenarios.
 func testLoad(t *testing.T, configure func(config *Config), profile loadProfile, scenario func(g *loadGenerator)) {
+	t.Parallel()
+	runLoad(t, configure, profile, scenario)
+}
+
+func runLoad(t *testing.T, configure func(config *Config), profile loadProfile, scenario func(g *loadGenerator)) {
 	if isRaceEnabled {
 		t.Skip("the load takes minutes under the race detector, and the package also runs without it")
 	}
-	t.Parallel()
 	config := NewDefaultConfig(max(*replaySeed, 1))
 	config.ClientCount = 0
 	configure(&config)
