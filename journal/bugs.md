@@ -383,7 +383,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RST-5](bugs/bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
 | [RST-6](bugs/bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
 | [SAT-1](bugs/bug-SAT-1-shared-cpus-stay-saturated.md) | open | A thousand nodes with clients on shared CPUs do not recover from one kill | `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` |
-| [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md) | open | Link handshakes have no admission, and a large fleet's recovery is unverified | `TestCatalogRequestPassesABurstOfLinkHandshakes` |
+| [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md) | fixed | Handshakes kept a large fleet from recovering from a zone's loss | `TestCatalogRequestPassesABurstOfLinkHandshakes` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |

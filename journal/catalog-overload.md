@@ -1,6 +1,6 @@
 # Retries that kept a large cluster from recovering
 
-[The run at full size](where-the-time-goes.md#real-phones-at-full-size) had 720 TLS nodes. Its logs show two separate loops. Both are fixed locally, and neither fix has run on a fleet ([SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md)).
+[The run at full size](where-the-time-goes.md#real-phones-at-full-size) had 720 TLS nodes. Its logs show two separate loops. Their fixes were not enough: [later runs](#the-runs-on-a-fleet) found five more causes of [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md).
 
 ## The catalog answered only callers that had left
 
@@ -27,7 +27,7 @@ The first four cases below use real agents and TLS peer ports in one process, wi
 | 409 processes, and founders with about 4% of a core each: nodes that have joined after 70 s; ready ones | 0, 3, 3; none | 186, 280, 304; 0, 271, 301 |
 
 The last row's builds did not alternate. Three earlier pairs did, before the slots ignored slow callers: no node joined with the old build, and 159, 252 and 283 with the new one.
-No run had all nodes ready within 70 s. A founder of the new build had up to 3,500 descriptors, most likely of links, which have no admission.
+No run had all nodes ready within 70 s. A founder of the new build had up to 3,500 descriptors, most likely of links, which had no admission yet.
 With 606 processes and faster founders, neither build had a node ready, in one run each; the old one created the cluster after 3 s, and the new one after 8 s.
 
 **What failed.**
@@ -67,3 +67,49 @@ Every host should be ready within 90 s of each step, and no node should have mor
 
 Does a cluster of 720 TLS nodes form when all start at once, and recover from a zone's loss while its directory is old?
 One machine cannot answer that: 606 TLS processes saturated its cores with either build.
+It did not recover, so each later run asks the same of a changed build.
+
+## The runs on a fleet
+
+Each run had the 84 broker hosts of 3 nodes and the 234 gateway hosts of 2 nodes, with TLS, 2,048 shards and `--spin off`. Four broker hosts shared a VM of 4 cores, and nine gateway hosts one of 3 cores.
+So a node had a sixth to a third of a core, less the network's tunnel. Each gateway host had three idle clients, each host got a readiness probe every 2 s, and `hivelane verify` published 500 messages per second.
+A killed zone started again after 15 s. In runs 1 to 4, the first founder's host had half of a core for the first 50 s. Each run had other VMs, except 5 and 6, and none was repeated. They used 72 core-hours.
+
+| Run | Build | Steal time of the brokers' VMs | Start until all hosts are ready | A zone's restart until then | Most trunks of a node at the end |
+|---|---|---|---|---|---|
+| 1 | 41f1ee7c | 5 to 17% | 152 s, with a zone's loss at 70 s | 67 s without the idle clients. With them, **no broker host within 65 s** | 2,292 |
+| 2 | Changes 1 and 2 | 7 to 17% | 67 s | 62 s, of which the voters were paused for 30 | 187 |
+| 3 | Also 3 and 4, and half of 5 | 10 to 27% | **No broker host within 90 s** | **No broker host within 80 s, or within 45 s the second time** | 310 |
+| 4 | All | 1 to 7% | 60 s | 59 s with that pause; 31 s without | 135 |
+| 5 | All | 11 to 16% | 35 s | All brokers after 42 s. **Six gateway hosts on two VMs were not ready then**, 5 s before the end | 234 |
+| 6 | 41f1ee7c, on the VMs of run 5 | 7 to 17% | 26 s | **No restarted broker host within 55 s** | 1,491 |
+
+| Run | Longest pause from a zone's loss through its restart | Ended sessions; lost trunks; nodes killed as hung |
+|---|---|---|
+| 1 | Over 40 s, with the idle clients | 996,000; 199,000; 204 |
+| 4 | 1.1 s, without the voters' pause | Not comparable: two zones' losses |
+| 5 | 1.4 s | 235,000; 41,000; 36 |
+| 6 | 21 s | 615,000; 115,000; 158 |
+
+No check of `verify` that finished found a violation. One in run 1 and one in run 3 had not finished at the end.
+With the voters paused beside a dead zone, some shards had no majority, and paused for those 30 s. Runs 2 to 4 also counted their dials by cause, which found changes 3 to 6.
+
+| | Change | What the runs showed |
+|---|---|---|
+| 1 | A link needs a slot of its own limiter, and a node refuses links until it serves them. The dialer of a trunk backs off after a refusal | Run 1 accepted up to 17,000 connections per second after the restart, where about 13,000 in all were needed. A restarted broker spent 90% of its CPU time on handshakes, which it then closed |
+| 2 | All handshakes of peers wait in the catalog's queue for the time slice. Only the dialer's delay frees a slot early | Handshakes stalled event loops, so siblings took trunks over: 373,000 attempts. The leader had 370 goroutines in that queue despite 32 slots, whose timer also counted its own delay |
+| 3 | A refused TCP connection counts as a refusal too. The backoff grows with the fleet, to 20 s for one broker at most | Run 2 dialed dead hosts 16,000 times per second. Run 4 still did so 8,700 times, in the first 15 s |
+| 4 | A node rebalances two trunks per plan, and none before the directory lists it | Restarted siblings may lack a ring with each other, so they ranked each other differently, and traded trunks 800 times per second. Run 4 had 1 to 80 per second in that phase |
+| 5 | A broker that is not on record calls neither unlinked brokers nor seeds. A restarted one is no observer of a large cluster | Those calls need no slot, and 400 per second took the starved leader's whole CPU time. In run 3, it had five brokers when its wait for the first placement ended. One scrape of restarted brokers caused 19,000 calls |
+| 6 | The leader's views for readiness and status are 2 ms per broker apart, up to 1 s | In run 3, readiness probes took 44% of the leader's CPU time. The placement that would have made the brokers ready yields every 0.3 ms, and blocks registrations. No rebalance started for over two minutes |
+
+Changes 1 and 2 were measured only together, and so were 3 to 6. Run 4 had the quietest VMs, so only runs 5 and 6 compare two builds fairly.
+
+**Wrong guesses.** I first exempted unregistered brokers only from the calls of unlinked ones, although they mostly called the seeds; run 3 shows the result.
+I took the takeovers of run 2 for reactions to stalls, but most were rebalances. A local copy with 270 nodes on about four effective cores formed with neither build, and decided nothing.
+
+**Costs.** A start with no starved founder took 35 s instead of 26 s in the one pair. A status of a large cluster can wait up to 1 s for its poll.
+A host with 100 misplaced trunks for one node needs 25 s to move them. After a firewall has rejected its connections for long, a node of a large fleet can take 20 s to dial a broker again.
+
+**What remains.** Restarted brokers register one per commit, about 8 per second here. Gateways of the previous release neither name their links nor back off.
+A refusal still costs the dialer a key share. The suspects above that need real load are not cleared.

@@ -63,13 +63,13 @@ func (a *Agent) CountBrokers() int {
 // IsObserver reports whether this broker keeps the history and exports the metrics of the whole cluster. In a
 // large cluster only the catalog's voters do, because the size of both grows with the cluster.
 func (a *Agent) IsObserver() bool {
-	state := a.getState()
-	return state == nil || isObserver(state, a.getRaftNode(), a.getIdentity().DirectoryID)
+	// A restarted broker has only its directory. If it counted as an observer, a scrape would make it call all brokers.
+	return isObserver(a.CountBrokers(), a.getRaftNode(), a.getIdentity().DirectoryID)
 }
 
 // isObserver accepts a nil node.
-func isObserver(state *control.State, node *raftNode, directoryID uint64) bool {
-	return len(state.Brokers) <= maxObserverCount || node != nil && slices.Contains(node.listVoters(), directoryID)
+func isObserver(brokerCount int, node *raftNode, directoryID uint64) bool {
+	return brokerCount <= maxObserverCount || node != nil && slices.Contains(node.listVoters(), directoryID)
 }
 
 // copyHistory returns the latest history that a leader has sent, which is empty on a broker that is no observer.
@@ -218,7 +218,7 @@ func (l *leader) selectHistory(current *leaderSession) *control.History {
 		return nil
 	}
 	state := l.node.fsm.getState()
-	if broker, _ := state.FindBroker(current.info.Name); !isObserver(state, l.node, broker.DirectoryID) {
+	if broker, _ := state.FindBroker(current.info.Name); !isObserver(len(state.Brokers), l.node, broker.DirectoryID) {
 		return nil
 	}
 	current.sentHistory = shared

@@ -18,7 +18,6 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
 	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -173,11 +172,13 @@ func TestFullPeerPortRefusesCatalogRequestsAndAdmitsRaft(t *testing.T) {
 	}
 }
 
-// A broker that has just started is dialed by every gateway. The peer port treats links and telemetry alike.
+// A broker that has just started is dialed by every gateway.
 func TestCatalogRequestPassesABurstOfLinkHandshakes(t *testing.T) {
 	t.Parallel()
 	const dialerCount, handshakeCost = 160, 25 * time.Millisecond
 	c := newSlowCluster(t, 1, handshakeCost)
+	links := c.ports[0].GetListener(eventloop.ServiceLink)
+	defer links.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	var dials sync.WaitGroup
 	defer dials.Wait()
@@ -185,7 +186,7 @@ func TestCatalogRequestPassesABurstOfLinkHandshakes(t *testing.T) {
 	results := make(chan struct{}, dialerCount)
 	for range dialerCount {
 		dials.Go(func() {
-			if conn, err := c.dialer.DialService(ctx, c.founders[0], eventloop.ServiceTelemetry); err == nil {
+			if conn, err := c.dialer.DialService(ctx, c.founders[0], eventloop.ServiceLink); err == nil {
 				conn.Close()
 			}
 			results <- struct{}{}
@@ -197,10 +198,10 @@ func TestCatalogRequestPassesABurstOfLinkHandshakes(t *testing.T) {
 	requestContext, cancelRequest := context.WithTimeout(ctx, requestTimeout)
 	defer cancelRequest()
 	conn, err := c.dialer.DialService(requestContext, c.founders[0], eventloop.ServiceCatalogRaft)
-	if err == nil {
-		conn.Close()
+	if err != nil {
+		t.Fatalf("a voter's dial behind %d links = %v, expected no error", dialerCount, err)
 	}
-	knownbug.ExpectAtTimes(t, "SAT-2", errors.Is(err, context.DeadlineExceeded), "a voter's dial returned %v", err)
+	conn.Close()
 }
 
 // The limit is the process's, so this test is not parallel.
@@ -222,5 +223,16 @@ func TestExhaustedFileDescriptorsAreNoDiskFailure(t *testing.T) {
 	}
 	if err := errors.Join(founder.GetDiskError(), commitError); err != nil {
 		t.Errorf("without file descriptors, the disk and a commit gave %v, expected no error", err)
+	}
+}
+
+func TestRestartedBrokerIsAnObserverOnlyInASmallCluster(t *testing.T) {
+	t.Parallel()
+	for brokerCount, expected := range map[int]bool{maxObserverCount: true, maxObserverCount + 1: false} {
+		agent := newAgent(Config{})
+		agent.directory.Brokers = make([]wire.NodeInfo, brokerCount)
+		if actual := agent.IsObserver(); actual != expected {
+			t.Errorf("IsObserver() = %t with %d brokers and no state, expected %t", actual, brokerCount, expected)
+		}
 	}
 }

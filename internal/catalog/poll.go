@@ -13,6 +13,10 @@ const (
 	pollTimeout = time.Second
 	// pollInterval spaces the polls. All the queries that arrive in between share the next one.
 	pollInterval = 50 * time.Millisecond
+	// A view costs a report of each broker and a pass over all shards, and every broker that is not ready asks for one
+	// at each probe. So in a large cluster, views are viewIntervalPerBroker times its size apart. Otherwise they would
+	// take the processor from the planning and the registrations for which those brokers wait.
+	viewIntervalPerBroker = 2 * time.Millisecond
 	// maxPollCount bounds the polls behind one view.
 	maxPollCount = 3
 )
@@ -29,11 +33,15 @@ func (l *leader) buildView(unresponsive []wire.NodeID) *control.View {
 	return l.controller.NewView(l.agent.getNow(), l.node.fsm.getState(), unresponsive...)
 }
 
-// getRecentView returns a view of the periodic reports, which callers share for pollInterval.
+func (l *leader) computeViewInterval() time.Duration {
+	return min(max(time.Duration(len(l.node.fsm.getState().Brokers))*viewIntervalPerBroker, pollInterval), pollTimeout)
+}
+
+// getRecentView returns a view of the periodic reports, which callers share for computeViewInterval.
 func (l *leader) getRecentView() *control.View {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.recentViewAt) > pollInterval {
+	if time.Since(l.recentViewAt) > l.computeViewInterval() {
 		l.recentView, l.recentViewAt = l.controller.NewView(l.agent.getNow(), l.node.fsm.getState()), time.Now()
 	}
 	return l.recentView
@@ -73,7 +81,7 @@ func (l *leader) runPolls() {
 		for _, results := range requests {
 			results <- result
 		}
-		wakeup.Wait(l.ctx, pollInterval, nil)
+		wakeup.Wait(l.ctx, l.computeViewInterval(), nil)
 	}
 }
 

@@ -352,7 +352,7 @@ func newMessageStream(conn net.Conn, isBroker bool) *messageStream {
 
 // send has no timeout of its own: when receive times out, its caller closes the connection.
 func (s *messageStream) send(message any) error {
-	waitForTimeSlice()
+	admission.WaitForTimeSlice()
 	if err := s.encoder.Encode(message); err != nil {
 		return err
 	}
@@ -370,5 +370,5 @@ func (s *messageStream) Read(buffer []byte) (int, error) {
 	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
 		return 0, err
 	}
-	return timeSlicedReader{s.conn}.Read(buffer)
+	return admission.TimeSlicedReader{Reader: s.conn}.Read(buffer)
 }

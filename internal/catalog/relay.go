@@ -27,7 +27,7 @@ type relayTarget struct {
 
 // dialRoute returns a connection to target on which nothing has been sent yet. dial serves the direct route.
 func (a *Agent) dialRoute(ctx context.Context, dial DialFunc, relay string, target relayTarget) (net.Conn, error) {
-	waitForTimeSlice()
+	admission.WaitForTimeSlice()
 	if relay == directRoute {
 		return dial(ctx, target.Address)
 	}

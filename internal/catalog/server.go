@@ -34,7 +34,8 @@ func (a *Agent) acceptConnections(listener net.Listener, serve func(net.Conn, *r
 			defer conn.Close()
 			defer context.AfterFunc(a.ctx, func() { conn.Close() })()
 			var message request
-			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(timeSlicedReader{conn}, maxRequestBytes, &message) != nil {
+			reader := admission.TimeSlicedReader{Reader: conn}
+			if conn.SetDeadline(time.Now().Add(frameTimeout)) != nil || readFrame(reader, maxRequestBytes, &message) != nil {
 				return
 			}
 			// Reading waits in the same queue for the time slice as responding, so the slots bound both. They must
@@ -68,7 +69,7 @@ func (a *Agent) checkRequest(message *request) error {
 
 // respond writes the response and clears the deadlines. It returns whether the request has succeeded.
 func (a *Agent) respond(conn net.Conn, body any, err error) bool {
-	waitForTimeSlice()
+	admission.WaitForTimeSlice()
 	answer := response{Sender: a.buildHeader()}
 	if err == nil {
 		answer.Body, err = json.Marshal(body)

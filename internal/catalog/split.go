@@ -55,11 +55,17 @@ func (a *Agent) runCalls() {
 	// seedNodes has the process that last answered at each seed, which can be another name of its address.
 	seedNodes := make([]wire.NodeID, len(a.seeds))
 	for startedAt := time.Now(); a.ctx.Err() == nil; startedAt = time.Now() {
-		var calls sync.WaitGroup
-		unlinked := a.listBrokersToCall()
 		a.mutex.Lock()
 		brokers := a.directory.Brokers
 		a.mutex.Unlock()
+		// A broker that has yet to register has no data to protect. In a cold start, hundreds of them would call the
+		// founders. These calls need no slot, so they would keep the leader from registering anyone.
+		if !slices.ContainsFunc(brokers, func(broker wire.NodeInfo) bool { return broker.Name == a.config.Self.Name }) {
+			wakeup.Wait(a.ctx, callInterval, nil)
+			continue
+		}
+		var calls sync.WaitGroup
+		unlinked := a.listBrokersToCall()
 		for _, members := range sampleValues(selectMachinesToCall(a.config.Self, brokers, unlinked), callCount) {
 			calls.Go(func() { a.callMachine(members) })
 		}
@@ -85,9 +91,9 @@ func (a *Agent) listBrokersToCall() []wire.NodeInfo {
 }
 
 // listVacantSeeds returns the indexes of the seeds that belong to no broker on record, as after the founders' removal.
-// They can stay so indefinitely, so only observers call them.
+// They can stay so indefinitely, so only observers call them, and brokers that have restarted without a leader.
 func (a *Agent) listVacantSeeds(seedNodes []wire.NodeID, unlinked []wire.NodeInfo) (indexes []int) {
-	if !a.hasEnteredCluster.Load() || !a.IsObserver() {
+	if !a.hasEnteredCluster.Load() || (a.getState() != nil && !a.IsObserver()) {
 		return nil
 	}
 	a.mutex.Lock()

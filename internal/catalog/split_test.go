@@ -3,9 +3,11 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -106,4 +108,32 @@ func TestSecondClusterIsReportedOnBothSides(t *testing.T) {
 		}
 		return gateway.queryLeader(t.Context(), query{Operation: operationListBans}, nil)
 	})
+}
+
+func TestBrokerCallsNoOtherUntilItIsOnRecord(t *testing.T) {
+	t.Parallel()
+	for _, isOnRecord := range []bool{false, true} {
+		t.Run(fmt.Sprint("isOnRecord=", isOnRecord), func(t *testing.T) {
+			var callCount atomic.Int32
+			self := wire.NodeInfo{ID: 1, Name: "joiner", Machine: "joiner", Address: "joiner:1", Roles: wire.RoleBroker}
+			dial := func(context.Context, string) (net.Conn, error) {
+				callCount.Add(1)
+				return nil, errors.New("blocked by the test")
+			}
+			agent := newAgent(Config{Self: self, Join: []string{"founder:1"}, DialRPC: dial})
+			agent.hasEnteredCluster.Store(true)
+			if isOnRecord {
+				agent.directory.Brokers = []wire.NodeInfo{self}
+			}
+			agent.goroutines.Go(agent.runCalls)
+			defer agent.Close()
+			time.Sleep(2 * callInterval)
+			waitUntil(t, func() error {
+				if hasCalled := callCount.Load() > 0; hasCalled != isOnRecord {
+					return fmt.Errorf("hasCalled = %t, expected %t", hasCalled, isOnRecord)
+				}
+				return nil
+			})
+		})
+	}
 }

@@ -14,3 +14,4 @@ Gateways without clients no longer contribute ([idle-sessions.md](../idle-sessio
 **Next.** Starved brokers sent each gateway 160 routes per second after the kill, and others 17. Find out what changes those routes.
 
 **On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too. That is [SAT-2](bug-SAT-2-link-handshakes-have-no-admission.md).
+In [the last check of its fix](../catalog-overload.md#the-runs-on-a-fleet), two VMs with 18 gateway nodes on 3 cores still had six hosts that were not ready 43 s after a zone's restart, and their supervisors had killed nodes as hung. That was not traced.

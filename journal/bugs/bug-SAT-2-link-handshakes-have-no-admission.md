@@ -1,16 +1,16 @@
-# SAT-2: link handshakes have no admission, and a large fleet's recovery is unverified
+# SAT-2: handshakes kept a large fleet from recovering from a zone's loss
 
-- **State:** open
-- **Test:** `TestCatalogRequestPassesABurstOfLinkHandshakes` in `internal/catalog`
-- **Known issue:** A [fleet of 318 hosts](../../docs/capacity.md#faults) with little free CPU time did not recover from the loss of a zone, and formed a cluster only when its hosts started gradually. Two causes are fixed, but that run was not repeated. The TLS handshakes of links still have no admission, so hundreds of them at a slow broker make its catalog's connections time out. Start a large cluster's hosts gradually, and leave them free CPU time.
+- **State:** fixed
+- **Test:** `TestCatalogRequestPassesABurstOfLinkHandshakes` in `internal/catalog`, and `TestDialsOfADeadHostBackOffInALargeFleet` and `TestRestartedSiblingsDoNotTradeTrunksUntilTheyHaveRegistered` in `internal/peer/trunk`
+- **Change:** A link needs a slot before its TLS handshake, handshakes alternate with the event loop, and dialers back off after a refusal.
 
-[catalog-overload.md](../catalog-overload.md) has the two fixed causes, the remaining suspects and the run that would verify the fixes.
+A fleet of 720 TLS nodes with 3.4 million phones did not recover from the loss of a zone. The same nodes with only idle clients did not either.
 
-**Cause.** Only the catalog's requests need a slot of the peer port. When a broker starts, every node dials it, and all those handshakes share its processor with those of Raft, whose dials time out after 1 s.
-With 409 processes and founders that had 4% of a core, the cluster was created, and then the founders lost their links and their catalog sessions.
+**Cause.** Every node dialed the restarted hosts, whose handshakes had no bound and stalled their event loops. A sibling then took the stalled node's trunks over, with a hundred more handshakes, which stalled further nodes.
 
-**The test** queues 160 handshakes of 25 ms at a real peer port, and dials as a voter behind them. It covers that mechanism, and says nothing about the fleet.
+[catalog-overload.md](../catalog-overload.md#the-runs-on-a-fleet) has the runs, the other causes and the fixes.
 
-**Also open.** A broker that has no file descriptor when it writes a Raft snapshot, its identity or a whole new log still reports a failed disk, until it has one again.
+**Not verified.** The run with the phones was not repeated. The fix ran with idle clients and 500 publishes per second.
+Gateways on saturated CPUs can still fail to recover ([SAT-1](bug-SAT-1-shared-cpus-stay-saturated.md)).
 
-**Next.** Give links and trunks slots of their own, with a refusal that their dialers take for neither a crash nor a timeout.
+**Unchanged.** A broker that has no file descriptor when it writes a Raft snapshot, its identity or a whole new log cannot vote until it has one again. It reports that as a failed disk, with the error "too many open files".

@@ -18,7 +18,7 @@ import (
 const Refusal = "BUSY\n"
 
 // ErrBusy is a caller's error for a Refusal.
-var ErrBusy = errors.New("the broker is busy with other catalog requests")
+var ErrBusy = errors.New("the node is starting, or busy with other connections")
 
 // ErrNoAnswer marks the timeout of a request whose TCP connection was established. The server's host is reachable, and
 // its process is paused, or too slow even to refuse.

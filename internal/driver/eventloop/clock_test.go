@@ -24,7 +24,7 @@ func TestClockIsNotBehindTheSendingOfLinkBytes(t *testing.T) {
 		}}
 	})
 	client := dialTCP(t, port.GetAddress())
-	sendBytes(t, client, string([]byte{byte(serviceLink)}))
+	sendBytes(t, client, string([]byte{byte(ServiceLink)}))
 	for range stampCount {
 		sendBytes(t, client, string(binary.BigEndian.AppendUint64(nil, uint64(loop.readTime()))))
 	}

@@ -20,7 +20,7 @@ func TestLinkReportsItsByteCountsWhileOpenAndAtItsEnd(t *testing.T) {
 		}}
 	})
 	client := dialTCP(t, port.GetAddress())
-	sendBytes(t, client, string([]byte{byte(serviceLink)})+"hello")
+	sendBytes(t, client, string([]byte{byte(ServiceLink)})+"hello")
 	const expectedWhileOpen = "committed_bytes=3 written_bytes=0 read_bytes=6 inq=0 outq=0"
 	if description := receiveValue(t, descriptions); !strings.Contains(description, expectedWhileOpen) {
 		t.Errorf("DescribeSocket() = %q, expected it to contain %q", description, expectedWhileOpen)

@@ -24,7 +24,7 @@ func TestSilentConnectionsDoNotFillThePeerPort(t *testing.T) {
 	port := startPeerPort(t, nil)
 	port.ServeLinks(startLoop(t, Config{}), acceptEcho)
 	expectOldestIsReplaced(t, port.GetAddress())
-	client, err := PeerDialer{}.DialService(t.Context(), port.GetAddress(), serviceLink)
+	client, err := PeerDialer{}.DialService(t.Context(), port.GetAddress(), ServiceLink)
 	requireNoError(t, err)
 	defer client.Close()
 	sendBytes(t, client, "hello")

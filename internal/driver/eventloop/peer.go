@@ -3,8 +3,11 @@ package eventloop
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/admission"
@@ -19,7 +22,7 @@ type Service byte
 
 // The services of a peer port. No text protocol and no TLS record starts with one of these bytes.
 const (
-	serviceLink Service = 0xa1 + iota
+	ServiceLink Service = 0xa1 + iota
 	ServiceCatalogRPC
 	ServiceCatalogRaft
 	ServiceTelemetry
@@ -63,14 +66,38 @@ func (p *peerConn) ReleaseSlot() {
 	}
 }
 
+// slicedHandshake is the socket during a TLS handshake. It waits for the time slice before the cryptography of each
+// flight, which is what the other end sends between two writes of this one.
+type slicedHandshake struct {
+	ctx        context.Context
+	socket     io.ReadWriter
+	hasWritten bool
+}
+
+func (h *slicedHandshake) Read(buffer []byte) (int, error) {
+	byteCount, err := h.socket.Read(buffer)
+	if err == nil && h.hasWritten {
+		h.hasWritten = false
+		admission.WaitForTimeSlice()
+		err = h.ctx.Err()
+	}
+	return byteCount, err
+}
+
+func (h *slicedHandshake) Write(data []byte) (int, error) {
+	h.hasWritten = true
+	return h.socket.Write(data)
+}
+
 // negotiatePeer secures socket with newTLSConn (tls.Client or tls.Server) and then runs
-// exchangePreamble. It closes socket if either fails or ctx ends first.
-func negotiatePeer(ctx context.Context, socket *net.TCPConn, peerTLS PeerTLS,
+// exchangePreamble. Their records pass through transport. It closes socket if either fails or ctx ends first.
+func negotiatePeer(ctx context.Context, socket *net.TCPConn, transport io.ReadWriter, peerTLS PeerTLS,
 	newTLSConn func(net.Conn, *tls.Config) *tls.Conn, exchangePreamble func(net.Conn) error,
 ) (*peerConn, error) {
 	p := &peerConn{Conn: socket, socket: socket}
 	if peerTLS != nil {
-		p.codec = newCodec(socket)
+		p.codec = newCodec(&slicedHandshake{ctx: ctx, socket: transport})
+		defer func() { p.codec.records.handshake = socket }()
 		p.codec.tls = newTLSConn(&p.codec.records, peerTLS())
 		p.Conn = p.codec.tls // Its first read or write performs the handshake.
 	}
@@ -123,11 +150,7 @@ func (d PeerDialer) dialRecord(ctx context.Context, address string, service Serv
 	if err != nil {
 		return nil, err
 	}
-	newTLSClient := tls.Client
-	if service == ServiceCatalogRPC {
-		newTLSClient = newCatalogRPCClient
-	}
-	p, err := negotiatePeer(ctx, socket.(*net.TCPConn), d.TLS, newTLSClient, func(conn net.Conn) error {
+	p, err := negotiatePeer(ctx, socket.(*net.TCPConn), socket, d.TLS, service.newTLSClient, func(conn net.Conn) error {
 		_, err := conn.Write([]byte{byte(service)})
 		if isRefusal(err) {
 			return admission.ErrBusy
@@ -146,7 +169,10 @@ func (l *Loop) DialPeer(address string, accept stream.Acceptor, fail func(err er
 		if l.dialRing(address, accept, fail) {
 			return
 		}
-		p, err := l.config.PeerDialer.dial(l.lifetime, address, serviceLink)
+		p, err := l.config.PeerDialer.dial(l.lifetime, address, ServiceLink)
+		if errors.Is(err, admission.ErrBusy) || errors.Is(err, syscall.ECONNREFUSED) {
+			err = fmt.Errorf("%w: %w", stream.ErrRefused, err)
+		}
 		if err != nil {
 			l.Post(func() { fail(err) })
 			return

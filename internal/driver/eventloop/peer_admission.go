@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -15,48 +16,73 @@ import (
 	"github.com/hivelane/hivelane/internal/driver/admission"
 )
 
-// Every node can call one broker's ServiceCatalogRPC at once, so each such connection needs a slot of the port's
-// admission.Limiter. The other services have a few lasting connections for each peer, and never wait behind these.
+// Every node can dial one broker at once, for the catalog or for a link. So each connection of those two services needs
+// a slot of the service's admission.Limiter. The other services have few connections, and never wait for a slot.
 //
-// The preamble follows the TLS handshake, which is most of a request's cost. So the dialer also names the service in
-// its ClientHello, and is admitted before any cryptography. A dialer without TLS, or of a release that omits the name,
-// is admitted after its preamble.
+// The preamble follows the TLS handshake, which is most of a connection's cost. So the dialer also names the service in
+// its ClientHello, and is admitted before any cryptography. A request without TLS, or of a release that omits the name,
+// is admitted after its preamble. Such a link needs no slot, since its dialer would not recognize a refusal.
 
-const (
-	// catalogRPCProtocol is an ALPN name. No server selects it, so one that does not know it ignores it.
-	catalogRPCProtocol = "hivelane-catalog-rpc"
-	// maxHandshakeSlotDuration limits how long a dialer that stalls in the handshake holds a slot.
-	maxHandshakeSlotDuration = 500 * time.Millisecond
-)
+// protocolNames has the ALPN names. No server selects one, so one that does not know it ignores it.
+var protocolNames = map[Service]string{ServiceCatalogRPC: "hivelane-catalog-rpc", ServiceLink: "hivelane-link"}
 
-// slotRequest is the admission of one accepted connection.
+// maxCallerDelay limits how long a dialer that stalls in the handshake holds a slot.
+const maxCallerDelay = 500 * time.Millisecond
+
+// errLinksNotServed wraps io.EOF, so that a start logs no warning.
+var errLinksNotServed = fmt.Errorf("the node accepts no link yet: %w", io.EOF)
+
+// slotRequest is the admission of one accepted connection, and its socket during the TLS handshake.
 type slotRequest struct {
-	limiter *admission.Limiter
-	socket  *net.TCPConn
-	// release is nil until the connection has been admitted.
+	port   *PeerPort
+	socket *net.TCPConn
+	// release is nil until the connection has been admitted for service.
 	release func()
-	// handshakeTimer calls release. It is nil unless the ClientHello was admitted.
-	handshakeTimer *time.Timer
-	// readDuration sums the reads of socket since the admission of the ClientHello, in nanoseconds.
-	readDuration atomic.Int64
+	service Service
+	// callerDelay sums the reads of socket since the admission of the ClientHello, in nanoseconds.
+	callerDelay atomic.Int64
 }
 
+// Read frees the slot only for the dialer's delay. If this node's queue did so too, an overload would lift the bound.
 func (r *slotRequest) Read(buffer []byte) (int, error) {
-	startedAt := time.Now()
-	defer func() { r.readDuration.Add(int64(time.Since(startedAt))) }()
+	if r.release != nil {
+		defer time.AfterFunc(maxCallerDelay-r.getCallerDelay(), r.release).Stop()
+		startedAt := time.Now()
+		defer func() { r.callerDelay.Add(int64(time.Since(startedAt))) }()
+	}
 	return r.socket.Read(buffer)
 }
 
 func (r *slotRequest) Write(data []byte) (int, error) { return r.socket.Write(data) }
 
-func (r *slotRequest) getReadDuration() time.Duration { return time.Duration(r.readDuration.Load()) }
+func (r *slotRequest) getCallerDelay() time.Duration { return time.Duration(r.callerDelay.Load()) }
 
-// acquireSlot writes any refusal to writer. It returns io.EOF if the dialer has left in the meantime.
-func (r *slotRequest) acquireSlot(ctx context.Context, writer io.Writer) (err error) {
-	if r.release, err = r.limiter.AcquireSlot(ctx, r.getReadDuration); err != nil {
+// acquireSlot writes any refusal to writer.
+func (r *slotRequest) acquireSlot(ctx context.Context, service Service, writer io.Writer) (err error) {
+	if service == ServiceLink && r.port.getHandler(service) == nil {
+		// A restarted broker gets these from all nodes while it needs its processor to join the cluster.
+		err = errLinksNotServed
+	} else {
+		r.service = service
+		r.release, err = r.port.limiters[service].AcquireSlot(ctx, r.getCallerDelay)
+	}
+	if err != nil {
 		_, _ = io.WriteString(writer, admission.Refusal) // The dialer takes a lost refusal for a network failure.
 		return errors.Join(err, r.socket.Close())
 	}
+	return nil
+}
+
+// admitClientHello returns when the handshake may use the processor, or io.EOF if the dialer has left by then.
+func (r *slotRequest) admitClientHello(ctx context.Context, hello *tls.ClientHelloInfo) error {
+	for service, name := range protocolNames {
+		if slices.Equal(hello.SupportedProtos, []string{name}) && r.release == nil {
+			if err := r.acquireSlot(ctx, service, r.socket); err != nil {
+				return err
+			}
+		}
+	}
+	admission.WaitForTimeSlice()
 	if hasPeerClosed(r.socket) {
 		return io.EOF
 	}
@@ -66,27 +92,21 @@ func (r *slotRequest) acquireSlot(ctx context.Context, writer io.Writer) (err er
 // newTLSServer is tls.Server with the admission of the ClientHello.
 func (r *slotRequest) newTLSServer(ctx context.Context, conn net.Conn, config *tls.Config) *tls.Conn {
 	config = config.Clone()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-		if slices.Contains(hello.SupportedProtos, catalogRPCProtocol) {
-			if err = r.acquireSlot(ctx, r.socket); err == nil {
-				conn.(*recordConn).handshake = r
-				r.handshakeTimer = time.AfterFunc(maxHandshakeSlotDuration, r.release)
-			}
-		}
-		return nil, err
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, r.admitClientHello(ctx, hello)
 	}
 	return tls.Server(conn, config)
 }
 
-// admitService follows the preamble. On success, conn owns the slot.
+// admitService follows the preamble. A request keeps its slot, which conn then owns.
 func (r *slotRequest) admitService(ctx context.Context, conn *peerConn, service Service) (err error) {
-	switch {
-	case service != ServiceCatalogRPC:
+	if r.service != ServiceCatalogRPC || service != ServiceCatalogRPC {
 		r.releaseSlot()
-	case r.release == nil:
-		err = r.acquireSlot(ctx, conn)
-	default:
-		r.handshakeTimer.Stop()
+		if service == ServiceCatalogRPC {
+			if err = r.acquireSlot(ctx, service, conn); err == nil && hasPeerClosed(r.socket) {
+				err = io.EOF
+			}
+		}
 	}
 	conn.releaseSlot = r.release
 	return err
@@ -110,10 +130,13 @@ func hasPeerClosed(socket *net.TCPConn) (isClosed bool) {
 	return isClosed || err != nil
 }
 
-// newCatalogRPCClient is tls.Client for ServiceCatalogRPC.
-func newCatalogRPCClient(conn net.Conn, config *tls.Config) *tls.Conn {
-	config = config.Clone()
-	config.NextProtos = []string{catalogRPCProtocol}
+// newTLSClient is tls.Client with the name of the service. It returns when the handshake may use the processor.
+func (s Service) newTLSClient(conn net.Conn, config *tls.Config) *tls.Conn {
+	if name, needsSlot := protocolNames[s]; needsSlot {
+		config = config.Clone()
+		config.NextProtos = []string{name}
+	}
+	admission.WaitForTimeSlice()
 	return tls.Client(conn, config)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 )
 
@@ -63,7 +64,7 @@ func TestLinkKeepsBytesBehindPreamble(t *testing.T) {
 		if peerTLS != nil {
 			client = tls.Client(client, peerTLS())
 		}
-		sendBytes(t, client, string([]byte{byte(serviceLink)})+"hello")
+		sendBytes(t, client, string([]byte{byte(ServiceLink)})+"hello")
 		expectBytes(t, client, "hello")
 	})
 }
@@ -119,7 +120,7 @@ func TestPeerPortRefusesForeignDialers(t *testing.T) {
 		"foreign CA":         presentCertificates(foreign.PeerTLS().Certificates...),
 		"server certificate": presentCertificates(*serverCertificate),
 	} {
-		client, err := PeerDialer{TLS: peerTLS}.DialService(t.Context(), port.GetAddress(), serviceLink)
+		client, err := PeerDialer{TLS: peerTLS}.DialService(t.Context(), port.GetAddress(), ServiceLink)
 		requireNoError(t, err) // In TLS 1.3 the client finishes first.
 		_, _ = io.WriteString(client, "hello")
 		if received := expectClose(t, client); received == "hello" {
@@ -127,7 +128,7 @@ func TestPeerPortRefusesForeignDialers(t *testing.T) {
 		}
 		requireNoError(t, client.Close())
 	}
-	if _, err := (PeerDialer{TLS: foreign.PeerTLS}).DialService(t.Context(), port.GetAddress(), serviceLink); err == nil {
+	if _, err := (PeerDialer{TLS: foreign.PeerTLS}).DialService(t.Context(), port.GetAddress(), ServiceLink); err == nil {
 		t.Error("a dialer accepted a node of another CA")
 	}
 }
@@ -139,4 +140,30 @@ func TestDialPeerReportsFailure(t *testing.T) {
 	if receiveValue(t, failed) == nil {
 		t.Error("fail(nil), expected an error")
 	}
+}
+
+func TestDialPeerIsRefusedUntilANodeServesLinks(t *testing.T) {
+	credentials, _ := generateCredentials(t)
+	loop := startLoop(t, Config{PeerDialer: PeerDialer{TLS: credentials.PeerTLS}})
+	port := startPeerPort(t, credentials.PeerTLS)
+	expectDial := func(state string, expected error) {
+		t.Helper()
+		results := make(chan error, 1)
+		accept := func(conn stream.Conn) stream.Handler {
+			results <- nil
+			return acceptEcho(conn)
+		}
+		callOnLoop(t, loop, func() { loop.DialPeer(port.GetAddress(), accept, func(err error) { results <- err }) })
+		if err := receiveValue(t, results); !errors.Is(err, expected) {
+			t.Fatalf("DialPeer() to a port that is %s = %v, expected %v", state, err, expected)
+		}
+	}
+	expectDial("starting", stream.ErrRefused)
+	port.ServeLinks(startLoop(t, Config{}), acceptEcho)
+	// A link keeps no slot after its handshake.
+	for range 2 * admission.MaxSlotCount {
+		expectDial("serving", nil)
+	}
+	requireNoError(t, port.Close())
+	expectDial("closed", stream.ErrRefused)
 }

@@ -37,8 +37,8 @@ type PeerPort struct {
 	ringListener net.Listener
 	// unidentified has the connections that have not sent their preamble.
 	unidentified IdleSet
-	// requestLimiter admits the connections of ServiceCatalogRPC.
-	requestLimiter *admission.Limiter
+	// limiters is immutable, and has the services of protocolNames.
+	limiters map[Service]*admission.Limiter
 
 	mutex    sync.Mutex // Guards handlers.
 	handlers map[Service]func(*peerConn)
@@ -57,7 +57,9 @@ func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPor
 		logSampler: rate.Sometimes{Interval: refusalLogInterval},
 		handlers:   make(map[Service]func(*peerConn)),
 
-		requestLimiter: admission.NewLimiter(),
+		limiters: map[Service]*admission.Limiter{
+			ServiceCatalogRPC: admission.NewLimiter(), ServiceLink: admission.NewLimiter(),
+		},
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(func() { p.acceptConnections(listener, p.routeConnection) })
@@ -69,7 +71,7 @@ func (p *PeerPort) GetAddress() string { return p.listener.Addr().String() }
 
 // ServeLinks hands link connections to loop, on which accept runs.
 func (p *PeerPort) ServeLinks(loop *Loop, accept stream.Acceptor) {
-	p.setHandler(serviceLink, func(conn *peerConn) {
+	p.setHandler(ServiceLink, func(conn *peerConn) {
 		loop.adoptPeer(conn, accept, func(err error) { p.logFailure(conn.RemoteAddr(), err) })
 	})
 	if p.ringListener != nil {
@@ -97,6 +99,12 @@ func (p *PeerPort) Close() error {
 	}
 	p.goroutines.Wait()
 	return err
+}
+
+func (p *PeerPort) getHandler(service Service) func(*peerConn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.handlers[service]
 }
 
 func (p *PeerPort) setHandler(service Service, handler func(*peerConn)) {
@@ -131,13 +139,13 @@ func (p *PeerPort) acceptConnections(listener net.Listener, negotiate func(conte
 
 func (p *PeerPort) routeConnection(ctx context.Context, socket net.Conn) error {
 	var preamble [1]byte
-	slot := &slotRequest{limiter: p.requestLimiter, socket: socket.(*net.TCPConn)}
+	slot := &slotRequest{port: p, socket: socket.(*net.TCPConn)}
 	newTLSServer := func(conn net.Conn, config *tls.Config) *tls.Conn { return slot.newTLSServer(ctx, conn, config) }
-	conn, err := negotiatePeer(ctx, slot.socket, p.peerTLS, newTLSServer, func(conn net.Conn) error {
+	conn, err := negotiatePeer(ctx, slot.socket, slot, p.peerTLS, newTLSServer, func(conn net.Conn) error {
 		if _, err := io.ReadFull(conn, preamble[:]); err != nil {
 			return err
 		}
-		if service := Service(preamble[0]); service < serviceLink || service >= serviceEnd {
+		if service := Service(preamble[0]); service < ServiceLink || service >= serviceEnd {
 			return fmt.Errorf("preamble %#02x names no service: the dialer is not a node, or only it has credentials", preamble[0])
 		}
 		return nil
@@ -151,9 +159,7 @@ func (p *PeerPort) routeConnection(ctx context.Context, socket net.Conn) error {
 		_ = conn.Close()
 		return err
 	}
-	p.mutex.Lock()
-	handler := p.handlers[Service(preamble[0])]
-	p.mutex.Unlock()
+	handler := p.getHandler(Service(preamble[0]))
 	if handler == nil {
 		return conn.Close()
 	}

@@ -6,6 +6,7 @@
 package stream
 
 import (
+	"errors"
 	"math"
 	"time"
 )
@@ -93,6 +94,10 @@ type Pacing struct {
 	// IterationInterval spaces the iterations of an event loop.
 	IterationInterval time.Duration
 }
+
+// ErrRefused marks a failure of Network.DialPeer at a reachable machine: no process listens at the address, or it is
+// starting or has too many handshakes.
+var ErrRefused = errors.New("connection refused")
 
 // Network is what a tier can ask of its driver.
 type Network interface {

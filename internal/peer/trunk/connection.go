@@ -86,9 +86,10 @@ func (c *connection) setState(next connectionState) {
 	c.state = next
 }
 
-// dialTrunk does nothing while an earlier dial of that address waits for its answer.
+// dialTrunk does nothing while an earlier dial of that address waits for its answer, or during the backoff after
+// a refusal.
 func (t *Trunks) dialTrunk(node wire.NodeInfo, slot uint16, generation uint32) {
-	if t.planner.isDialing[node.Address] {
+	if t.planner.isDialing[node.Address] || t.clock.Now < t.planner.refusals[node.ID].nextDialAt {
 		return
 	}
 	t.planner.isDialing[node.Address] = true
@@ -101,6 +102,9 @@ func (t *Trunks) dialTrunk(node wire.NodeInfo, slot uint16, generation uint32) {
 	t.config.Network.DialPeer(node.Address, accept, func(err error) {
 		t.config.Logger.Debug("dial failed", "address", node.Address, "error", err)
 		delete(t.planner.isDialing, node.Address)
+		if errors.Is(err, stream.ErrRefused) {
+			t.recordRefusal(node)
+		}
 	})
 }
 

@@ -42,6 +42,8 @@ type fleet struct {
 	// brokerMachines is sorted.
 	brokerMachines []string
 	nodeCount      int
+	// listsSelf is set if this node is a broker of the directory.
+	listsSelf bool
 }
 
 func isBroker(node *wire.NodeInfo) bool { return node.Roles.Has(wire.RoleBroker) }
@@ -76,7 +78,7 @@ func (t *Trunks) updateFleet() {
 		f.addNode(&directory.Brokers[index])
 	}
 	f.brokerMachines = slices.Sorted(maps.Keys(f.machines))
-	if f.brokers[t.self.ID] == nil {
+	if f.listsSelf = f.brokers[t.self.ID] != nil; !f.listsSelf {
 		f.addNode(&t.self)
 	}
 	for peer := range t.links.ListPeers() {

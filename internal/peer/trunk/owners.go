@@ -16,8 +16,13 @@ import (
 // and the node of rank n owns slot n. A node takes a trunk over by dialing one of the next generation. While two nodes
 // disagree, their hosts merely have another connection.
 
-// rebalanceDelay is how long a node must have run without a pause before it takes a trunk from a healthy sibling.
-const rebalanceDelay = 3 * time.Second
+const (
+	// rebalanceDelay is how long a node must have run without a pause before it takes a trunk from a healthy sibling.
+	rebalanceDelay = 3 * time.Second
+	// maxRebalancesPerPlan spreads those dials, for which no session waits. A change of the directory can move most
+	// trunks of every host, and a burst of handshakes stalls further owners.
+	maxRebalancesPerPlan = 2
+)
 
 // sortOwners puts the brokers of one host first, since every sibling has a ring with them.
 func sortOwners(nodes []*wire.NodeInfo) {
@@ -127,11 +132,15 @@ func (t *Trunks) replaceLostOwner(owner *link.Peer, hasFailed bool) {
 // rebalanceOwner returns a trunk to its preferred owner, so that takeovers do not pile them on a few nodes.
 func (t *Trunks) rebalanceOwner(ranking ownerRanking, r *route) {
 	r.misplacedCount++
-	if t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
+	// Brokers that the directory lacks may have no ring with each other. Their ranks then differ, and they would take
+	// each trunk from each other until they have registered.
+	isUnlisted := isBroker(&t.self) && !t.getFleet().listsSelf
+	if isUnlisted || t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
 		r.misplacedCount = 0
 	}
 	// One plan may see a sibling's short stall, which shifts the ranks.
-	if r.misplacedCount > 1 {
+	if r.misplacedCount > 1 && t.planner.rebalanceCount < maxRebalancesPerPlan {
+		t.planner.rebalanceCount++
 		t.takeOver(r)
 	}
 }

@@ -25,6 +25,10 @@ const (
 	// process. Each of them opens a trunk, so at dialInterval they would overload the host before it has registered.
 	// They do not stop, because the answer could also have come from an older process at an outdated IP address.
 	supersededDialInterval = time.Minute
+	// The more nodes dial one machine, the rarer each must. So the backoff after refusals grows until a node dials the
+	// machine once in refusalDelayPerBroker times the cluster's brokers, and each broker once in maxRefusalDelay at least.
+	refusalDelayPerBroker = 25 * time.Millisecond
+	maxRefusalDelay       = 20 * time.Second
 	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
 	ringWait = 300 * time.Millisecond
 )
@@ -40,6 +44,13 @@ type machineDials struct {
 	hasDialed              bool
 }
 
+// refusalBackoff follows the consecutive refused dials of one process. It has died, is starting or has too many
+// handshakes. A restarted broker has a new ID, so it is dialed at once when the directory lists it.
+type refusalBackoff struct {
+	refusalCount int
+	nextDialAt   time.Duration
+}
+
 type planner struct {
 	fleet                 *fleet
 	startedAt, nextPlanAt time.Duration
@@ -48,6 +59,8 @@ type planner struct {
 	hasNewGateways, isAdviceStale bool
 	// unplannedRoutes is what the current plan has yet to visit.
 	unplannedRoutes []*route
+	// rebalanceCount is the number of dials that rebalanceOwner has started in the current plan.
+	rebalanceCount int
 	// dialedSockets has the sessions for which this node has dialed a TCP connection.
 	dialedSockets []*link.Peer
 
@@ -60,6 +73,7 @@ type planner struct {
 	needsSocket map[wire.NodeID]bool
 	// supersededUntil has the brokers for which another process of the same name has answered.
 	supersededUntil map[wire.NodeID]time.Duration
+	refusals        map[wire.NodeID]refusalBackoff
 
 	// advised has the last TrunkAdvice.TrunkCount sent on each session, and advisedTrunkCount the last one received.
 	advised           map[*link.Peer]int
@@ -70,6 +84,7 @@ func newPlanner(now time.Duration) planner {
 	return planner{
 		startedAt: now, dials: map[string]*machineDials{}, isDialing: map[string]bool{},
 		needsSocket: map[wire.NodeID]bool{}, supersededUntil: map[wire.NodeID]time.Duration{},
+		refusals: map[wire.NodeID]refusalBackoff{},
 	}
 }
 
@@ -159,6 +174,17 @@ func (t *Trunks) dialMachine(ranking ownerRanking, dials *machineDials) bool {
 	return true
 }
 
+func (t *Trunks) recordRefusal(node wire.NodeInfo) {
+	f, id := t.getFleet(), node.ID
+	refusalCount, limit := t.planner.refusals[id].refusalCount+1, time.Duration(len(f.brokers))*refusalDelayPerBroker
+	if m := f.machines[node.Machine]; m != nil {
+		limit *= time.Duration(m.countOwners())
+	}
+	limit = min(limit, maxRefusalDelay)
+	delay := timer.ComputeBackoff(dialInterval, limit, refusalCount, uint64(t.self.ID^id)+uint64(t.clock.Now))
+	t.planner.refusals[id] = refusalBackoff{refusalCount: refusalCount, nextDialAt: t.clock.Now + delay}
+}
+
 // isOpeningTrunk reports whether machine has accepted a connection that is not open yet. Another would only add packets.
 func (t *Trunks) isOpeningTrunk(machine string) bool {
 	return slices.ContainsFunc(t.owner.connections, func(c *connection) bool {
@@ -209,6 +235,9 @@ func (t *Trunks) startPlan() {
 	}
 	maps.DeleteFunc(p.needsSocket, func(id wire.NodeID, _ bool) bool { return p.fleet.brokers[id] == nil || t.isReachable(id) })
 	maps.DeleteFunc(p.supersededUntil, func(_ wire.NodeID, until time.Duration) bool { return t.clock.Now > until })
+	maps.DeleteFunc(p.refusals, func(_ wire.NodeID, backoff refusalBackoff) bool {
+		return t.clock.Now > backoff.nextDialAt+2*maxDialRank*dialInterval
+	})
 	maps.DeleteFunc(p.dials, func(_ string, dials *machineDials) bool {
 		return t.clock.GetRunningTime()-dials.requestedAt > 2*planInterval
 	})
@@ -217,7 +246,7 @@ func (t *Trunks) startPlan() {
 	} else {
 		t.keepSiblingRings()
 	}
-	p.unplannedRoutes = slices.Clone(t.table.routes)
+	p.unplannedRoutes, p.rebalanceCount = slices.Clone(t.table.routes), 0
 	t.continuePlan()
 	t.moveSessionsIntoTrunks()
 }

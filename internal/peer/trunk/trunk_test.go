@@ -198,6 +198,59 @@ func TestRestartedHostGetsFewDialsUntilItHasRegistered(t *testing.T) {
 	t.Logf("%d dials", f.dialCount)
 }
 
+// Restarted nodes that no directory lists can lack rings with each other, and so rank each other differently.
+func TestRestartedSiblingsDoNotTradeTrunksUntilTheyHaveRegistered(t *testing.T) {
+	const nodesPerHost = 3
+	for seed := range uint64(8) {
+		f := startFleet(t, seed, 5, nodesPerHost, 1)
+		for _, n := range f.Nodes[:nodesPerHost] {
+			n.Kill()
+			f.RestartNode(n)
+		}
+		f.Run(10 * time.Second)
+		f.dialCount = 0
+		f.Run(10 * time.Second)
+		if f.dialCount > 0 {
+			t.Errorf("seed=%d: %d dials in 10 s, expected none", seed, f.dialCount)
+		}
+	}
+}
+
+func TestDialsOfADeadHostBackOffInALargeFleet(t *testing.T) {
+	const brokerHostCount, nodesPerHost, duration = 16, 3, 5 * time.Second
+	f := startFleet(t, 1, brokerHostCount, nodesPerHost, 1)
+	for _, n := range f.Nodes[:nodesPerHost] {
+		n.Kill()
+	}
+	f.Run(3 * time.Second)
+	f.dialCount = 0
+	f.Run(duration)
+	// Without a backoff, the preferred owner of each host alone would dial that often.
+	if limit := brokerHostCount * int(duration/dialInterval); f.dialCount >= limit {
+		t.Errorf("%d dials in %s, expected fewer than %d", f.dialCount, duration, limit)
+	}
+}
+
+func TestLargeHostsRebalanceTheirTrunksGradually(t *testing.T) {
+	f := startFleet(t, 1, 10, 2, 1)
+	owner := f.Nodes[0]
+	f.Run(3 * time.Second)
+	ownedCount := owner.Transport.statistics.OwnedCount
+	owner.Pause()
+	f.Run(2 * time.Second)
+	owner.Resume()
+	for elapsed := time.Duration(0); elapsed < 3*rebalanceDelay; elapsed += planInterval {
+		f.dialCount = 0
+		f.Run(planInterval)
+		if elapsed > time.Second && f.dialCount > maxRebalancesPerPlan {
+			t.Errorf("%d dials in one plan after %s, expected at most %d", f.dialCount, elapsed, maxRebalancesPerPlan)
+		}
+	}
+	if actual := owner.Transport.statistics.OwnedCount; actual != ownedCount {
+		t.Errorf("the recovered node owns %d trunks, expected its %d", actual, ownedCount)
+	}
+}
+
 func TestAutomaticTrunkCount(t *testing.T) {
 	for _, test := range []struct{ hostCount, nodesPerHost, expected int }{
 		{3, 6, 0}, {6, 3, 0}, {3, 16, 0}, {6, 4, 1}, {6, 8, 2}, {37, 16, 1}, {100, 1, 0},

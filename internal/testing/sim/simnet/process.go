@@ -21,7 +21,6 @@ const (
 )
 
 var (
-	errRefused     = errors.New("connection refused")
 	errDialTimeout = errors.New("dial timed out")
 )
 
@@ -185,7 +184,7 @@ func (p *Process) dial(address string, target port, accept stream.Acceptor, fail
 		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
 			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
 		case server == nil || server.getAcceptor(target) == nil:
-			p.Call(func() { fail(errRefused) })
+			p.Call(func() { fail(stream.ErrRefused) })
 		default:
 			local := &conn{process: p}
 			remote := &conn{isFromClient: target != peerPort, process: server, dialedAt: w.now - roundTrip}

@@ -1,4 +1,4 @@
-package catalog
+package admission
 
 import (
 	"runtime"
@@ -13,7 +13,7 @@ func TestGoroutinesThatWakeTogetherAlternateWithTheEventLoop(t *testing.T) {
 	var finishedCount atomic.Int32
 	for range goroutineCount {
 		go func() {
-			waitForTimeSlice()
+			WaitForTimeSlice()
 			for startedAt := time.Now(); time.Since(startedAt) < timeSliceDuration/4; {
 			}
 			finishedCount.Add(1)
