@@ -8,6 +8,7 @@ One machine runs out of cores and sockets near 250,000 phones, and its network i
 2. Does `backend.toml` hold 1.5 million publishes/s on 400,000 topics with today's admission, and what breaks first above that?
 3. Do a million real phones and 120 groups stay correct, and recover, when a broker's host, a gateway's host and a zone fail at peak traffic?
 4. If so, does `real-phones.toml` run at scale 1, and does a machine then cost more than on the small fleet?
+5. Does the answer to question 3 hold for the release? The quarantine of starved hosts, the catalog's admission, the trunks' redials and the admission of handshakes have changed since, and none has run with phones on a fleet. The smallest comparable fleet is that of question 3, after a rehearsal on ten machines.
 
 ## Method
 
