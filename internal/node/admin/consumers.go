@@ -107,8 +107,9 @@ type ConsumerList struct {
 // CheckComplete fails if the list lacks a shard.
 func (l *ConsumerList) CheckComplete() error {
 	if l.MissingShardCount > 0 {
-		return fmt.Errorf("the leaders of %d shards did not answer or run the previous release, or their surviving messages "+
-			"are on a broker without a replica, so the list is incomplete", l.MissingShardCount)
+		return fmt.Errorf("the leaders of %d shards did not answer, are changing or run the previous release, "+
+			"or their surviving messages are on a broker without a replica, so the list is incomplete",
+			l.MissingShardCount)
 	}
 	return nil
 }
@@ -219,6 +220,10 @@ func (c *Consumers) askBrokers(ctx context.Context, path string, request any) (*
 		merged.AnsweredShardCount += answer.AnsweredShardCount
 	}
 	merged.MissingShardCount = max(shardCount-merged.AnsweredShardCount, 0)
+	if path == backlogsPath && merged.AnsweredShardCount > shardCount {
+		// A former leader has answered beside its successor. Unlike a name, a backlog would then count twice.
+		merged.MissingShardCount = merged.AnsweredShardCount - shardCount
+	}
 	return merged, nil
 }
 
