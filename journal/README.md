@@ -118,6 +118,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [independent-mqtt-and-group-test](independent-mqtt-and-group-test.md) | Omitted gap notices, latest-only wildcards and unread DISCONNECTs under faults | |
 | [independent-phone-test](independent-phone-test.md) | Held counters, postponed reads, the collector's headroom and the balancer's checker under faults | |
 | [independent-core-test](independent-core-test.md) | Upgrades, late reports of groups, retained reads, idle sessions and huge pages under faults | |
+| [upgrade-check](upgrade-check.md) | Every kind of state through an upgrade, a rollback and a shutdown; the release's programs and directories | |
 | [mqtt-speed](mqtt-speed.md) | MQTT against the native protocol | |
 | [idle-cost](idle-cost.md) | Short iterations, two heartbeat rates and a linear `Plan` with thousands of nodes | |
 | [idle-sessions](idle-sessions.md) | Rare heartbeats and deferred routes where no client waits | |
