@@ -113,3 +113,6 @@ A host with 100 misplaced trunks for one node needs 25 s to move them. After a f
 
 **What remains.** Restarted brokers register one per commit, about 8 per second here. Gateways of the previous release neither name their links nor back off.
 A refusal still costs the dialer a key share. The suspects above that need real load are not cleared.
+
+**Other checks of the final build.** The simulator's 36 tests of hosts, zones and large clusters passed, with seeds 4 to 28 for each scenario. `idle_host_storm.py` passed once with short pauses, and six times with the long one.
+One local TLS cluster of 12 hosts with trunks, half of them on the previous release, lost and regained two zones with a longest pause of 0.45 s. `congestion_collapse.py` did not run.
