@@ -224,19 +224,26 @@ func (c *Client) requestMove() {
 	if !c.isActive {
 		c.rejectConnection()
 	}
-	if c.isClosed || c.isMoving {
+	timeout := goAwayTimeout
+	// MQTT and HTTP connections wait for the results of their requests, which an isolated gateway may never get.
+	if c.isService && !g.isDraining() || g.Health.GetStatus().State == health.Isolated {
+		timeout = failover.MoveTimeout
+	}
+	switch {
+	case c.isClosed:
+		return
+	case c.isMoving:
+		// A degraded gateway has become isolated. HandOverMembers sets its own deadline.
+		if c.closeAt != stream.Never && g.Clock.Now+timeout < c.closeAt {
+			c.closeAt = g.Clock.Now + timeout
+			c.scheduleCheck()
+		}
 		return
 	}
 	g.statistics.MovedCount++
-	c.isMoving, c.closeAt = true, g.Clock.Now+goAwayTimeout
-	if !g.isDraining() {
-		// An MQTT connection waits for the results of its publishes, which an isolated gateway may never get.
-		if c.isService || g.Health.GetStatus().State == health.Isolated {
-			c.closeAt = g.Clock.Now + failover.MoveTimeout
-		}
-		if c.isService || c.Conn.CountUnacknowledgedBytes() > 0 {
-			stream.ResetOnClose(c.Conn)
-		}
+	c.isMoving, c.closeAt = true, g.Clock.Now+timeout
+	if !g.isDraining() && (c.isService || c.Conn.CountUnacknowledgedBytes() > 0) {
+		stream.ResetOnClose(c.Conn)
 	}
 	c.scheduleCheck()
 	c.protocol.SendGoAway()

@@ -12,6 +12,7 @@ Found by an independent model tester, whose [record](../release-record.md) had M
 - A new CONNECT or HTTP request waited until its shard had been without a leader for 3 s. Only SDK clients and event streams were sent on at once.
 
 **Fix.** An isolated gateway waits 0.1 s for any client, as it already did for a service. It refuses a CONNECT or an HTTP request whose shard it cannot reach.
+The first version missed a gateway whose output alone is cut. That one is degraded 0.15 s before it is isolated, so its clients were already moving and kept their 2 s, as a second record showed. The isolation now shortens that wait.
 
 | Three real hosts, one of them cut off from the others; three runs each | At 41f1ee7c, s | Fixed, s |
 |---|---|---|

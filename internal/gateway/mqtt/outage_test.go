@@ -167,20 +167,25 @@ func (v *narrowingVerifier) VerifyToken(token string) (*auth.Identity, error) {
 	return auth.NewIdentity("ann", v.getTime().Add(time.Hour), auth.Permissions{Publish: []string{"ann/trip"}})
 }
 
-// An unanswered publish delays a move, but an isolated gateway may never get its answer.
+// An unanswered publish delays a move, but an isolated gateway may never get its answer. One that still hears the
+// brokers is degraded first, so its clients are moving already.
 func TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit(t *testing.T) {
-	for qos := byte(1); qos <= 2; qos++ {
+	for _, test := range []struct {
+		qos      byte
+		isOneWay bool
+	}{{1, false}, {2, false}, {1, true}, {2, true}} {
 		c := newCluster(t, 1, gateway.Config{})
 		rider, driver := c.connect(1, "rider"), c.connect(0, "driver", withSession(600))
 		rider.subscribe("trip")
 		for _, host := range c.brokers {
-			c.world.Block(c.gateways[0].Address, host.Address)
-			c.world.Block(host.Address, c.gateways[0].Address)
+			if c.world.Block(c.gateways[0].Address, host.Address); !test.isOneWay {
+				c.world.Block(host.Address, c.gateways[0].Address)
+			}
 		}
-		publish := packets.Publish{Topic: "trip", Payload: []byte("arrived"), QoS: qos, PacketID: 1}
+		publish := packets.Publish{Topic: "trip", Payload: []byte("arrived"), QoS: test.qos, PacketID: 1}
 		driver.send(&publish)
 		if !c.world.RunUntil(failover.MaxPause*3/4, func() bool { return driver.isClosed }) {
-			t.Fatalf("QoS %d: the connection is still open after %s", qos, failover.MaxPause*3/4)
+			t.Fatalf("%+v: the connection is still open after %s", test, failover.MaxPause*3/4)
 		}
 		driver.expectPlainClose()
 		publish.Duplicate = true
