@@ -15,6 +15,8 @@ const (
 	maxReservedDescriptors = 1200
 	// maxPreallocatedDescriptors take 2 MiB of kernel memory.
 	maxPreallocatedDescriptors = 1 << 18
+	// maxHighDescriptorEnd limits Loop.watchers, which is indexed by descriptor, to 1 MiB on a node with few clients.
+	maxHighDescriptorEnd = 1 << 16
 )
 
 // openSpareDescriptor returns -1, which is harmless to close, if the process is at its file limit.
@@ -57,4 +59,42 @@ func growDescriptorTable(anyDescriptor, descriptorCount int) {
 	if last, err := unix.FcntlInt(uintptr(anyDescriptor), unix.F_DUPFD_CLOEXEC, min(descriptorCount, maxPreallocatedDescriptors)-1); err == nil {
 		closeSocket(last)
 	}
+}
+
+// duplicateDescriptor returns the lowest free descriptor as a duplicate of descriptor.
+func duplicateDescriptor(descriptor int) (int, error) {
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	return duplicate, os.NewSyscallError("fcntl", err)
+}
+
+// getHighDescriptorRange returns the descriptors that phones take last. It is empty if the file limit is unknown.
+func getHighDescriptorRange() (first, end int) {
+	connectionLimit, reserved, _ := divideFileLimit(0)
+	end = min(connectionLimit+reserved, maxHighDescriptorEnd)
+	return end - reserved, end
+}
+
+// duplicateToHighRange returns a duplicate of descriptor, which is in getHighDescriptorRange unless that is full.
+//
+// Linux closes a dead process's sockets from the highest descriptor down, and takes 25 µs for each. Peers and services
+// would otherwise learn of a crash only after all phones, which usually connected later (journal/handshakes.md).
+func duplicateToHighRange(descriptor int) (int, error) {
+	first, end := getHighDescriptorRange()
+	if duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, first); err == nil {
+		if duplicate < end {
+			return duplicate, nil
+		}
+		closeSocket(duplicate)
+	}
+	return duplicateDescriptor(descriptor)
+}
+
+// moveToHighRange replaces descriptor by the result of duplicateToHighRange, unless the process is at its file limit.
+func moveToHighRange(descriptor int) int {
+	duplicate, err := duplicateToHighRange(descriptor)
+	if err != nil {
+		return descriptor
+	}
+	closeSocket(descriptor)
+	return duplicate
 }

@@ -42,6 +42,7 @@ type ListenerConfig struct {
 	// alert instead, and a WebSocket listener status 503.
 	Refusal []byte
 	// IsForServices puts the handshakes and opening requests of these clients ahead of those of the other listeners.
+	// If the process dies, their connections also end first.
 	IsForServices bool
 }
 
@@ -176,6 +177,9 @@ func (s *Listener) acceptConnection() bool {
 var errConnectionLimit = errors.New("connection limit reached")
 
 func (s *Listener) admit(descriptor int, remote netip.AddrPort) error {
+	if s.config.IsForServices {
+		descriptor = moveToHighRange(descriptor)
+	}
 	if s.config.TLS != nil || s.config.WebSocket != nil || s.config.ProxyProtocol {
 		return s.loop.beginHandshake(s, descriptor, remote)
 	}

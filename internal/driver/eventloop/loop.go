@@ -157,7 +157,8 @@ func NewLoop(config Config) (*Loop, error) {
 		l.siblings.siblings = append(l.siblings.siblings, sibling{state: state})
 	}
 	l.spareDescriptor = openSpareDescriptor()
-	growDescriptorTable(l.spareDescriptor, connectionLimit+reservedDescriptors)
+	_, highDescriptorEnd := getHighDescriptorRange()
+	growDescriptorTable(l.spareDescriptor, max(connectionLimit+reservedDescriptors, highDescriptorEnd))
 	l.lifetime, l.endLifetime = context.WithCancel(context.Background())
 	l.updateClock()
 	return l, nil

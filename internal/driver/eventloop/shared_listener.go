@@ -24,7 +24,7 @@ func bindListener(ctx context.Context, address string, reusePort bool) (descript
 		return -1, "", err
 	}
 	boundAddress = socket.Addr().String()
-	if descriptor, err = detachDescriptor(socket); err != nil {
+	if descriptor, err = detachSocket(socket, duplicateDescriptor); err != nil {
 		return -1, "", fmt.Errorf("listen on %s: %w", boundAddress, err)
 	}
 	tcpack.DelayAcknowledgments(descriptor)

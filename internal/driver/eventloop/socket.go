@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"os"
 	"strings"
 	"syscall"
 
@@ -43,23 +42,30 @@ func useDescriptor(raw syscall.RawConn, use func(descriptor int) error) error {
 	return errors.Join(err, useErr)
 }
 
-// detachDescriptor takes a non-blocking socket from the runtime's network poller. It closes socket
-// and returns a duplicate of its descriptor.
-func detachDescriptor(socket interface {
+// runtimeSocket is a socket of the runtime's network poller.
+type runtimeSocket interface {
 	syscall.Conn
 	Close() error
-},
-) (duplicate int, err error) {
+}
+
+// detachDescriptor is detachSocket for a link with a peer.
+func detachDescriptor(socket runtimeSocket) (int, error) {
+	return detachSocket(socket, duplicateToHighRange)
+}
+
+// detachSocket takes a non-blocking socket from the runtime's network poller. It closes socket
+// and returns the result of duplicate for its descriptor.
+func detachSocket(socket runtimeSocket, duplicate func(descriptor int) (int, error)) (detached int, err error) {
 	defer func() { _ = socket.Close() }()
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return -1, err
 	}
 	err = useDescriptor(raw, func(descriptor int) (err error) {
-		duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return os.NewSyscallError("fcntl", err)
+		detached, err = duplicate(descriptor)
+		return err
 	})
-	return duplicate, err
+	return detached, err
 }
 
 // isRetryable reports whether a non-blocking call failed only because the socket was not ready.
