@@ -150,6 +150,24 @@ narrowly. The release d4d5e483 is as fast in this test, so an earlier figure of 
 | Reusing the goroutines, whose stacks grow in each handshake | Built, and not committed. Growing and shrinking took 3.6 and 1.5% instead of 2.3 and 3.4% |
 | No post-quantum key exchange | Rejected: it gains at most 12%, and weakens the default |
 
+### The roofline
+
+`go run ./journal/experiments/connect_cryptography` times the public-key operations by themselves. The shares are those of a profile of the takeovers below, at 41f1ee7c, where a connect took 0.83 ms. Both ran once on a quiet VM.
+
+| Part | By itself | Share in the storm |
+|---|---|---|
+| X25519: a new key and the shared secret | 108 µs | 16% |
+| ML-KEM-768: the client's key and an encapsulation | 81 µs | 9% |
+| The token's P-256 signature | 84 µs | 7% |
+| The certificate's signature, which a resumption omits | 36 µs | |
+| The rest of `crypto/tls`: key schedule, tickets, buffers and its system calls | | 15% |
+| The token's JSON and claims | | 4% |
+| The event loop: takeover, resume, deliveries, and the other clients | | 33% |
+| The collector and the scheduler | | 16% |
+
+The cryptography alone allows 3,700 resumed connects per second, or 3,200 full ones. With the rest of `crypto/tls` and of the token, 0.42 ms are not ours, which allows 2,400. The aim of 2,000 would leave 0.08 ms for everything else, which takes 0.41.
+The takeover's largest step is 3% of a connect, so no small change was made. Go's X25519 makes its key with the general ladder. A table for the base point would save about 4%, but `crypto/tls` accepts no other implementation.
+
 ## A storm on a busy core
 
 One of three gateways is killed at `real-phones-failover.toml`'s scale 0.008, and each of the others gets 4,480 phones beside its own 9,000. A quiet 32-core VM; the pause includes the phones' own 1 s and the 0.25 s of `releaseTimeout`.

@@ -48,6 +48,8 @@ So the last row missed the aim of 3,000, until the pins were aligned as the save
 **Pins.** A pin is now renewed at the ends of its own shard's periods, and the pins of one instant share two entries: one for topics, in the batch of the saves, and one for filters.
 The last row then has **705** and 46,600. Letting renewals linger instead was not built: a gateway renews 11 pins per second over 1,024 shards, so even a minute would join fewer than two.
 
+After 41f1ee7c, a second gateway with 26 sessions of the last row on 4 shards added 21 entries in an idle hour, and 241 in 10 busy minutes. Scaled, that is 670 and 46,300.
+
 **Real processes,** `real-phones.toml` at scale 0.001 with 32 shards and one gateway, alternating: 3,742, 3,787 and 3,807 entries/s before, and 3,126, 3,124 and 3,126 after.
 That is 0.22 per phone. The rest are publishes and the heartbeats of groups. The CPU time did not change measurably at that size: 0.48 to 0.50 cores against 0.48 to 0.53.
 

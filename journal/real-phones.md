@@ -168,6 +168,27 @@ In the remaining time the kernel's writes alone need 38 of the 50 ms, and our co
 **Costs.** At 0.055, a gateway reached 540 to 660 MB in 20 s instead of 310, and 760 MB in 120 s. A broker reached 690 to 810 MB instead of 590 to 660. `--memory-limit` bounds both. While a heap grows, each new huge page can cost a hypervisor's page fault of 10 ms, so the benchmark's reserve now includes that growth.
 A collection is as slow as before, and only rarer. A client that has never published waits up to 100 ms longer for a SUBACK during a fan-out.
 
+### What the headroom costs
+
+The added headroom is the whole reason for a gateway's doubled memory. With 13,500 phones its live heap is about 200 MB, of which half belongs to `crypto/tls`, and it makes 3 MB of garbage per second. The handshakes of the start already
+fill whatever the collector allows, and the runtime keeps those pages. To test the bound, one gateway had `--memory-limit 1GiB`, 13,500 connections and about 200 reconnects per second for 40 s. The three runs were side by side, once each.
+
+| The collector's percentage | Peak resident memory | Small topics, p99 |
+|---|---|---|
+| `GOGC=100`, as before | 484 MiB | 7.6 ms |
+| By the marking time | 926 MiB | 2.5 ms |
+| `GOGC=600`, the most that the marking time can set | 983 MiB | 2.5 ms |
+
+So the limit holds, and without the headroom this load misses 5 ms. It stays. An operator who prefers the memory sets a lower limit or `GOGC=100`.
+Three nodes with all roles and a limit of 700 MiB, which was too small for their phones and messages, reached 730 to 756 MiB. That is within the documented 10% plus 64 MiB. They refused subscriptions, and 1,694 subscribers stayed offline, so that run was not correct.
+
+### A second profile
+
+At 41f1ee7c, with 13,500 connections per gateway, the spinning took 42% of a gateway's samples. Of the rest, the kernel's writes and reads were 41%, and `SO_LINGER` was 4%. No other function of ours took 2% by itself.
+`SO_LINGER` stays, since it keeps [two stock clients](bugs/bug-K33-tls-clients-stop.md) alive after a crash. Setting it only after a fan-out would reset Paho's connections in a crash during one. So no small change is left that would move the scale.
+
+I expected all roles on each of the 20 nodes to shorten the surge, since 20 cores then share its writes. At 0.0625 it had 86 ms and small topics 18, against 56 and 9.0 for 6 brokers and 14 gateways (one run each, on a VM with pauses).
+
 ## The pause of phones after a kill
 
 In the timeline of the run at 0.001, the long pauses follow the two faults that kill a gateway. So I ran only those, 12 s apart and for 5 s each, at 0.02: 5 brokers and 15 gateways on 20 cores of a quiet 32-core VM.
