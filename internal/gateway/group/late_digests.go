@@ -301,7 +301,11 @@ func (o *ownedShard) passAcknowledgedEntries(s *strand) {
 			break
 		}
 		o.recordPass(s.key, digest)
-		if o.late.removeDigest(digest); len(o.late.unread) == 0 {
+		// prepareDelivery reaches the digests of earlier messages only through consecutive positions.
+		if _, hasPrevious := o.late.unread[computeEarlierDigest(topic, head.position, 1)]; !hasPrevious {
+			o.late.removeDigest(digest)
+		}
+		if len(o.late.unread) == 0 {
 			o.late = nil
 		}
 		s.popEntry()
@@ -311,6 +315,11 @@ func (o *ownedShard) passAcknowledgedEntries(s *strand) {
 	if hasPassed {
 		s.continueIfIdle()
 	}
+}
+
+func computeEarlierDigest(topic []byte, position wire.Position, distance uint64) uint64 {
+	position.Sequence -= distance
+	return wire.ComputeMessageDigest(topic, position)
 }
 
 // recordPass takes a message for which canPass holds.
@@ -330,10 +339,11 @@ func (o *ownedShard) prepareDelivery(s *strand, head *entry, topic []byte) {
 		o.settledEnd = selectLater(o.settledEnd, s.cursor)
 	}
 	o.markDigestsChanged()
-	// After a deploy, many topics have only digests of the messages directly before head. Those need no write.
-	l, previous := o.late, head.position
-	for previous.Sequence--; l.removeDigest(wire.ComputeMessageDigest(topic, previous)); {
-		previous.Sequence--
+	// After a deploy, many topics have only digests of the messages directly before head. Those need no write, which
+	// would stop the topic while the home has no leader.
+	l := o.late
+	for distance := uint64(1); l.removeDigest(computeEarlierDigest(topic, head.position, distance)); {
+		distance++
 	}
 	switch {
 	case len(l.unread) == 0:

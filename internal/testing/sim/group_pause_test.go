@@ -30,8 +30,30 @@ func TestGroupMovesTheTopicsOfADeadGateway(t *testing.T) {
 	}
 }
 
-// Each run stops one shard, so one of them stops that of the group's heartbeats. Only shards with a majority get messages.
 func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
+	testGroupWithoutItsHome(t, func(*Simulation, *groupService) {})
+}
+
+// Each topic has a stored success that the worker reports again, and then a call that outlasts its join.
+func TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments(t *testing.T) {
+	testGroupWithoutItsHome(t, func(s *Simulation, g *groupService) {
+		g.workers[0].stop()
+		w := g.startWorkerWithHandler(groupHandler{concurrency: groupTopicCount, minHandlingTime: 50 * time.Millisecond})
+		s.runFor(time.Second)
+		for index := range 2 * groupTopicCount {
+			g.publish(fmt.Sprint("job/", index%groupTopicCount))
+		}
+		s.runUntil(livenessTimeout, func() bool { return len(g.startedAt) == 2*groupTopicCount })
+		gateway := s.findMembersGateway(nil)
+		gateway.process.Call(gateway.engine.Groups.InterruptMembers)
+		g.expect(time.Second, 0)
+		w.minHandlingTime = 0
+	})
+}
+
+// testGroupWithoutItsHome stops one shard in each run, so one of them stops the home. Only shards with a majority get
+// messages.
+func testGroupWithoutItsHome(t *testing.T, prepare func(s *Simulation, g *groupService)) {
 	t.Parallel()
 	const outage = 8 * time.Second
 	var longest time.Duration
@@ -41,6 +63,7 @@ func TestGroupContinuesWithoutTheShardOfItsHeartbeats(t *testing.T) {
 			g := newGroupService(s)
 			g.timeout = wire.DefaultGroupTimeout
 			g.startConfirmedWorker()
+			prepare(s, g)
 			s.runFor(time.Second)
 			paused := s.catalog.state.Shards[stopped].Members[:2]
 			for _, member := range paused {
