@@ -35,6 +35,7 @@ func WithRetained() SubscribeOption {
 // waits for an unavailable shard until ctx ends, and never returns a part.
 //
 // If a message has IsPossiblyStale, it returns all messages together with a *GapError with the reason GapLost.
+// A loss or a purge during the read can make it fail with another error.
 func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, error) {
 	collector := retainedCollector{byTopic: make(map[string]Message), result: make(chan error, 1)}
 	readOnce := func(s *subscribeSettings) { s.reportsClose, s.requestsSuccessors = true, false }
@@ -46,6 +47,10 @@ func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, erro
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
+	}
+	if gap, isGap := errors.AsType[*GapError](err); isGap {
+		// A *GapError would say that the result is complete.
+		err = fmt.Errorf("a gap with the reason %s has interrupted the read, so repeat it", gap.Reason)
 	}
 	if !errors.Is(err, ErrEndOfRetained) {
 		return nil, fmt.Errorf("read the retained messages of %.200q: %w", filter, err)

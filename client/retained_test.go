@@ -11,6 +11,7 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestRetainedStateContinuesLive(t *testing.T) {
@@ -73,5 +74,15 @@ func TestRetainedStateContinuesLive(t *testing.T) {
 		if value, _ := strconv.Atoi(string(message.Payload)); value != published[message.Topic] || index > 0 && message.Topic <= messages[index-1].Topic {
 			t.Fatalf("message %d is of %s with value %d, expected ascending topics and %d", index, message.Topic, value, published[message.Topic])
 		}
+	}
+}
+
+// A caller takes the messages that come with a *GapError for the whole state.
+func TestInterruptedReadOfRetainedMessagesIsNoGapError(t *testing.T) {
+	m := newMockCluster("a:1")
+	m.filterGap = wire.GapLost
+	messages, err := m.connect(t).ReadRetained(t.Context(), "driver/#")
+	if _, isGap := errors.AsType[*client.GapError](err); err == nil || isGap || len(messages) > 0 {
+		t.Errorf("ReadRetained returned %d messages and %v, expected only an error that is no *GapError", len(messages), err)
 	}
 }

@@ -27,6 +27,8 @@ type mockCluster struct {
 	subscribeCount, groupResultCount int
 	// saveCount counts the saves of checkpoints, none of which is answered.
 	saveCount int
+	// filterGap, unless 0, is the reason of a gap that follows the messages of each filter.
+	filterGap wire.GapReason
 }
 
 type mockServer struct {
@@ -219,6 +221,10 @@ func (m *mockCluster) handleSubscribeFilter(session *mockSession, body []byte) {
 			ID: subscribe.ID, Span: wire.Span{Generation: 1, StartOffset: offset, EndOffset: offset + 1},
 			Position: wire.Position{Epoch: mockEpoch, Sequence: offset + 1}, Topic: []byte("job"), Content: content,
 		})
+	}
+	if m.filterGap != 0 {
+		spans := wire.Spans(nil).Add(wire.Span{Generation: 2})
+		session.send(&wire.FilterProgress{ID: subscribe.ID, Kind: wire.ProgressGap, Gap: m.filterGap, Spans: spans})
 	}
 }
 

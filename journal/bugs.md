@@ -395,6 +395,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SDK-7](bugs/bug-SDK-7-failing-topic-fills-window.md) | fixed | A failing topic fills the shared attempt window | `TestUnansweredShardDoesNotHoldBackAnother` |
 | [SDK-8](bugs/bug-SDK-8-retained-successors.md) | fixed | `WithRetained` skips the stored messages that follow the retained one | `TestRetainedMessageIsFollowedByEveryLaterOne`, `TestExpiredSuccessorOfARetainedMessageIsAGap` |
 | [SDK-8b](bugs/bug-SDK-8b-successors-of-an-idle-topic.md) | fixed | `WithRetained` reports no expired successor of an idle topic | `TestExpiredSuccessorOfAnIdleTopicIsAGap`, `TestForgottenSuccessorIsAGapUntilTheReplacement` |
+| [SDK-9](bugs/bug-SDK-9-interrupted-read-looks-complete.md) | fixed | A `ReadRetained` that a loss interrupted returned no messages with the error of a complete result | `TestInterruptedReadOfRetainedMessagesIsNoGapError` |
 | [SDK-L1](bugs/bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
 | [SDK-L2](bugs/bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
 | [SDK-L3](bugs/bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
