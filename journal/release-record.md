@@ -1,5 +1,44 @@
 # The record before the sixth version
 
-A model that wrote none of the code listed the promises of the brief and the manual. It recorded what SDK, MQTT, HTTP and group clients sent and got back under faults, and checked that record against each promise.
+A model that wrote none of the code listed 23 groups of promises from the brief and the manual. It recorded what SDK, MQTT, HTTP and group clients sent and got back under faults, and checked that record against each.
+No acknowledged message was lost within f or by a shutdown, and every message that a kill of all hosts lost was reported. It found one wrong answer and three causes of pauses above 2 s.
 
-It found [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md), and a further case of [K44](bugs/bug-K44-pauses-add-up.md).
+| Find | State |
+|---|---|
+| [SDK-9](bugs/bug-SDK-9-interrupted-read-looks-complete.md): a `ReadRetained` that a loss beyond f interrupted looked like an empty state | Fixed |
+| [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md): MQTT and HTTP clients waited on an isolated gateway for up to 3.3 s | Fixed |
+| [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md): a member that leaves through a silent gateway pauses its topics for 2.3 to 2.4 s | Open |
+| [K44](bugs/bug-K44-pauses-add-up.md): two gateways that lose their peers in succession paused an SDK client for 2.04 s | Open |
+
+## Method
+
+Each run had 2f + 2 hosts with all roles and one with only gateways, on five CPUs of a busy virtual machine, with 1,024 shards, a shard key and no TLS. The load was about 400 publishes/s.
+The clients used filters, checkpoints, resumes around the window's end, sessions, wills, groups, dead letters, retained and conditional publishes, histories, latest-only delivery and event streams.
+
+A fault came about every 12 s: a kill, power loss, wipe, restart, pause or partition of a host or a node, at f = 2 also of two, or the loss of every majority.
+Each run also had two overloads, a `hivelane shutdown` and a SIGKILL of all hosts. All 98 violations that were planted in a record were detected, with at least one for each rule.
+
+| Commit | f | Minutes | Faults | Acknowledged | Deliveries | Longest pause: SDK | Groups | MQTT | HTTP |
+|---|---|---|---|---|---|---|---|---|---|
+| 41f1ee7c | 1 | 30 | 150 | 675,916 | 14.8 million | 1.1 s | 2.3 s | 3.0 s | 1.8 s |
+| 41f1ee7c | 2 | 30 | 137 | 672,773 | 14.7 million | 2.0 s | 2.6 s | 3.3 s | 2.1 s |
+| 89c65988, with PAU-13's first fix | 1 | 14 | 67 | 322,388 | 7.9 million | 1.7 s | 2.2 s | 3.3 s | 3.0 s |
+| The same | 2 | 14 | 61 | 312,678 | 7.6 million | 1.7 s | 2.4 s | 1.8 s | 2.0 s |
+| With its final fix; only hosts that lose their peers, in one or both directions | 2 | 4 | 24 | | | 1.1 s | 1.2 s | 1.5 s | 1.2 s |
+
+The pauses are those of the faults within f, outside the overloads. The recorder stalled for at most 30 ms in them. For MQTT and HTTP, they omit the wait for a host that was silent to its clients ([K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md)).
+In the overloads of the first two runs, SDK clients paused for up to 4.4 s, of which the recorder stalled for up to 2.8 s, and MQTT groups for up to 9.4 s.
+
+## What the checker got wrong
+
+- A timeout of 1 s in every MQTT and HTTP client hid most of PAU-13. Some clients have 5 s from the third run on, and only a host that is silent to clients excuses a wait.
+- It took the retained messages of a new session for duplicates, and expected a session with a gap to end before its remaining messages. The manual permits both.
+
+## Observations that are no bug, or were not traced
+
+- After a loss, a history's `WindowStart` moves later by the time for which its shard has had no leader since, once by about 10 s. It then claims less than the history has.
+- At 41f1ee7c, an SDK member repeated one message after its gateway hung. The hang came within milliseconds of a dead letter of that topic. It was not traced further.
+
+## Not checked
+
+Slow machines, clocks, disks, a loss beyond f with running survivors, purges, full memory, tokens, TLS, WebSocket, stock MQTT libraries, the load balancer, and the latency at the target load.
