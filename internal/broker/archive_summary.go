@@ -47,11 +47,25 @@ func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 	return nil
 }
 
+// listCountingSurvivors returns those among which one counts the generation. A restarted survivor adopts the current
+// record's list for all its archives, so the others follow it once it has sent a summary under its new node ID.
+func (a *archive) listCountingSurvivors() []wire.NodeID {
+	current := a.broker.memory.absent.records[a.id].Survivors
+	hasRestarted := func(node wire.NodeID) bool {
+		_, hasSummary := a.completeness[node]
+		return hasSummary && !slices.Contains(a.survivors, node)
+	}
+	if slices.Contains(current, a.broker.self) && slices.ContainsFunc(current, hasRestarted) {
+		return current
+	}
+	return a.survivors
+}
+
 // isCounted reports whether this is the first of the most complete archives of its generation that are reachable.
 func (a *archive) isCounted() bool {
-	b := a.broker
-	own, ownIndex := a.completeness[b.self], slices.Index(a.survivors, b.self)
-	for index, node := range a.survivors {
+	b, survivors := a.broker, a.listCountingSurvivors()
+	own, ownIndex := a.completeness[b.self], slices.Index(survivors, b.self)
+	for index, node := range survivors {
 		peer := b.links.GetPeer(node)
 		if node == b.self || peer == nil {
 			continue

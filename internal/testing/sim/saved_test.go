@@ -589,11 +589,17 @@ func TestTwoShutdownsWithAnAbsentBrokerLoseNothing(t *testing.T) {
 }
 
 // The operators' commands add up what the brokers count.
-func TestSavedMessagesAreCountedOnceAfterAFurtherRestart(t *testing.T) {
+func TestSavedMessagesAreCountedOnceAfterAFurtherRestart(t *testing.T) { testArchiveCount(t, 1) }
+
+func TestSavedMessagesOfTwoShutdownsAreCountedOnce(t *testing.T) { testArchiveCount(t, 2) }
+
+func testArchiveCount(t *testing.T, shutdownCount int) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
-		s.publishSeveral(5, 100)
-		s.shutDown()
-		s.startAndWait()
+		for range shutdownCount {
+			s.publishSeveral(5, 100)
+			s.shutDown()
+			s.startAndWait()
+		}
 		brokers := s.selectNodes(wire.RoleBroker)
 		for _, restarted := range brokers {
 			s.waitUntilRepaired()
@@ -604,8 +610,9 @@ func TestSavedMessagesAreCountedOnceAfterAFurtherRestart(t *testing.T) {
 			for _, n := range brokers {
 				archiveCount += len(n.engine.Broker.ListCountedArchives(0))
 			}
-			if archiveCount != 1 {
-				s.abortf("the brokers count %d archives after the restart of %s, expected 1", archiveCount, restarted.info.Name)
+			if archiveCount != shutdownCount {
+				s.abortf("the brokers count %d archives after the restart of %s, expected %d",
+					archiveCount, restarted.info.Name, shutdownCount)
 			}
 		}
 	})
