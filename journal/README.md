@@ -105,6 +105,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [catch-up](catch-up.md) | Filters that catch up under load, shared reads of a retained message, and what a larger scan window costs | |
 | [earlier-figures](earlier-figures.md) | Phones, hot topics, groups and clients, as last measured | |
 | [peer-hops](peer-hops.md) | The waits and the cost between ingress and egress, and what stands in the way | |
+| [per-shard-cost](per-shard-cost.md) | The profile with 1,024 and 48 shards, the limit of a fan-out, and each speed option's result | |
 | [short-overload-queues](short-overload-queues.md) | Goodput and light clients in an overload at high rates | |
 | [page-faults](page-faults.md) | Page faults and garbage collection in the tail latency | Its own "Huge pages after all" |
 | [stalls](stalls.md) | Attributing the event loop's stalls, and the pause after a kill | The process that holds a killed broker's memory was removed, and returned for MQTT clients |
