@@ -21,9 +21,8 @@ type archive struct {
 	expiresAt  time.Duration
 	// pausedTime is that of the clock at archivedAt.
 	pausedTime time.Duration
-	// survivors are the brokers that have archived this generation, according to the record of survivorGeneration.
-	survivors          []wire.NodeID
-	survivorGeneration wire.Generation
+	// survivors are the brokers that may have archived this generation, in the same order on each of them.
+	survivors []wire.NodeID
 	// completeness has the wire.ArchiveSummary.Completeness of this broker, and of the survivors that have sent theirs.
 	completeness map[wire.NodeID]uint64
 	// firstStoredSlot is the last result of topic.Shard.FindStoredTopic.
@@ -53,8 +52,7 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	s.state.MergePurges(s.purgeExchange.rules)
 	archived := s.buildArchive()
 	s.archive = archived
-	archived.expiresAt = b.clock.Now + b.cluster.Retention
-	archived.survivors, archived.survivorGeneration = next.Survivors, next.Generation
+	archived.expiresAt, archived.survivors = b.clock.Now+b.cluster.Retention, next.Survivors
 	if next.Inherits && !isMember {
 		archived.expiresAt = b.clock.Now + b.getMaxArchiveLifetime()
 	}
@@ -94,15 +92,6 @@ func (a *archive) expireMessages() {
 func (a *archive) hasStoredMessages() (found bool) {
 	a.firstStoredSlot, found = a.state.FindStoredTopic(a.firstStoredSlot)
 	return found
-}
-
-// updateSurvivors follows a survivor's restart, after which it has its archives under another node ID.
-func (b *Broker) updateSurvivors(id wire.ShardID, record *assignment.Shard) {
-	for _, archived := range b.archives[id] {
-		if archived.survivorGeneration == record.Generation {
-			archived.survivors = record.Survivors
-		}
-	}
 }
 
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.

@@ -3,18 +3,41 @@ package broker
 import (
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // The survivors of a generation can have applied different parts of its log. They exchange summaries, so that
-// the most complete one is counted.
+// the most complete one is counted. A record does not say which survivor has which generation, and a restarted one may
+// have lost its files. So from wire.Version6 on, an archive asks them all. One that lacks the generation reports
+// a completeness of 0.
+
+// updateSurvivors follows restarts, which change a survivor's node ID, and further re-creations. Before wire.Version6
+// no archive outlasts its process, and d4d5e483 relies on the order at the time of the archiving.
+func (b *Broker) updateSurvivors(id wire.ShardID, record *assignment.Shard) {
+	if b.links.GetFinalizedVersion() < wire.Version6 {
+		return
+	}
+	for _, archived := range b.archives[id] {
+		survivors := record.ListArchiveHolders()
+		// A catalog that was rebuilt or rolled back can omit a broker that still has its archive.
+		for _, node := range archived.survivors {
+			if !slices.Contains(survivors, node) {
+				survivors = append(survivors, node)
+			}
+		}
+		archived.survivors = survivors
+	}
+}
 
 // requestSummaries sends this archive's summary to the linked survivors whose own it lacks.
 func (a *archive) requestSummaries() {
 	for _, node := range a.survivors {
-		_, isKnown := a.completeness[node]
-		if peer := a.broker.links.GetPeer(node); !isKnown && peer != nil {
+		completeness, isKnown := a.completeness[node]
+		// A survivor that had no archive can get one later, and its request can be lost.
+		mayBeOutdated := completeness == 0 && a.completeness[a.broker.self] > 0
+		if peer := a.broker.links.GetPeer(node); (!isKnown || mayBeOutdated) && peer != nil {
 			a.sendSummary(peer, false)
 		}
 	}
@@ -27,12 +50,13 @@ func (a *archive) sendSummary(peer link.Session, isReply bool) {
 	})
 }
 
-// handleArchiveSummary ignores a generation that is not archived yet, since the archiving requests the summary again.
+// handleArchiveSummary stores nothing for a generation that is not archived yet. The archiving requests it again.
 func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 	var summary wire.ArchiveSummary
 	if err := summary.Decode(body); err != nil || int(summary.Shard) >= len(b.archives) {
 		return err
 	}
+	isArchived := false
 	for _, archived := range b.archives[summary.Shard] {
 		if archived.generation != summary.Generation {
 			continue
@@ -43,29 +67,20 @@ func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 		if !summary.IsReply {
 			archived.sendSummary(peer, true)
 		}
+		isArchived = true
+	}
+	// Before wire.Version6, the sender must go on asking, since a summary also carries purges.
+	if !isArchived && !summary.IsReply && b.recordsPurges() {
+		peer.Send(&wire.ArchiveSummary{Shard: summary.Shard, Generation: summary.Generation, IsReply: true})
 	}
 	return nil
 }
 
-// listCountingSurvivors returns those among which one counts the generation. A restarted survivor adopts the current
-// record's list for all its archives, so the others follow it once it has sent a summary under its new node ID.
-func (a *archive) listCountingSurvivors() []wire.NodeID {
-	current := a.broker.memory.absent.records[a.id].Survivors
-	hasRestarted := func(node wire.NodeID) bool {
-		_, hasSummary := a.completeness[node]
-		return hasSummary && !slices.Contains(a.survivors, node)
-	}
-	if slices.Contains(current, a.broker.self) && slices.ContainsFunc(current, hasRestarted) {
-		return current
-	}
-	return a.survivors
-}
-
 // isCounted reports whether this is the first of the most complete archives of its generation that are reachable.
 func (a *archive) isCounted() bool {
-	b, survivors := a.broker, a.listCountingSurvivors()
-	own, ownIndex := a.completeness[b.self], slices.Index(survivors, b.self)
-	for index, node := range survivors {
+	b := a.broker
+	own, ownIndex := a.completeness[b.self], slices.Index(a.survivors, b.self)
+	for index, node := range a.survivors {
 		peer := b.links.GetPeer(node)
 		if node == b.self || peer == nil {
 			continue
