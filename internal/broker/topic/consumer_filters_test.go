@@ -85,11 +85,11 @@ func TestDeepConsumerFilterHidesNoGapAfterARestart(t *testing.T) {
 
 // The filter has no expired match, so only a redelivery can cause a gap, and only for the group that it was for.
 func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
-	const pattern = "job/+"
+	// docs/group-operations.md states maxExactGroupCount. Beyond it, every group gets the notice.
+	const pattern, maxExactGroupCount = "job/+", 32
 	formatGroupID := func(index int) string { return fmt.Sprintf("%0*x", wire.GroupIDBytes, index) }
 	for _, version := range []int{wire.MinPeerProtocolVersion, wire.Version6} {
-		// 100 redeliveries exceed the number of groups that a shard tells apart.
-		for _, redeliveredCount := range []int{0, 2, 100} {
+		for _, redeliveredCount := range []int{0, 2, maxExactGroupCount, maxExactGroupCount + 1, 100} {
 			f := newFixtureOfVersion(t, topic.Config{}, version)
 			if version == wire.Version6 {
 				f.pinFilter(pattern, "service", 1)
@@ -117,15 +117,15 @@ func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
 			checkEqual(t, "Restore error", heir.Restore(heir.AppendSnapshot(nil)), nil)
 			for index := range absentIndex + 1 {
 				isMissed := index < redeliveredCount
-				if !isMissed && redeliveredCount == absentIndex {
-					continue
-				}
+				expectsGap := isMissed || redeliveredCount > maxExactGroupCount
+				// Until a restart, the leases of version 5 have an exact answer.
+				expectsGapBeforeRestart := isMissed || (expectsGap && version == wire.Version6)
 				name := fmt.Sprintf("gap of group %d at version %d with %d redeliveries", index, version, redeliveredCount)
 				selector := topic.Selector{Filter: []byte(pattern), GroupID: []byte(formatGroupID(index))}
 				reason, _ := f.FindExpiredMatch(selector, 0, wire.RemovalCheck{})
-				checkEqual(t, name, reason == wire.GapExpired, isMissed)
+				checkEqual(t, name, reason == wire.GapExpired, expectsGapBeforeRestart)
 				reason = heir.ExplainScanGap(selector, wire.ShardCursor{Generation: testGeneration})
-				checkEqual(t, name+" after a restart", reason == wire.GapExpired, isMissed)
+				checkEqual(t, name+" after a restart", reason == wire.GapExpired, expectsGap)
 			}
 		}
 	}
