@@ -457,6 +457,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UPG-2](bugs/bug-UPG-2-saved-messages-are-counted-twice.md) | fixed | Saved messages were counted twice after a survivor's restart | `TestSavedMessagesAreCountedOnceAfterAFurtherRestart` |
 | [UPG-3](bugs/bug-UPG-3-expired-redelivery-gives-other-groups-a-gap.md) | fixed | An absent group got a needless `expired` gap after `finalize` and a shutdown, or after another group's redelivery | `TestExpiredRedeliveryIsAGapOnlyForItsGroup` |
 | [UPG-4](bugs/bug-UPG-4-two-leaders-count-a-backlog-twice.md) | fixed | `groups` added up the answers of two leaders of a shard | `TestBacklogThatTwoLeadersReportIsIncomplete` |
+| [UPG-4b](bugs/bug-UPG-4b-released-brokers-report-only-a-count.md) | open | A duplicate and a missing shard cancel while brokers of d4d5e483 answer | `TestDuplicateAndMissingShardOfThePreviousReleaseAreReported` |
 | [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bugs/bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bugs/bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |

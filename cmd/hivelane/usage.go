@@ -46,7 +46,8 @@ The figures are estimates, from a sample of the messages per 8 KiB. RECORDS are 
 		}
 		usage.Prefixes, usage.Principals = usage.Prefixes[:min(len(usage.Prefixes), *rowCount)], usage.Principals[:min(len(usage.Principals), *rowCount)]
 		if usage.SampledShardCount < usage.ShardCount {
-			fmt.Fprintf(command.ErrOrStderr(), "only %d of %d shards are counted; see `hivelane status`\n", usage.SampledShardCount, usage.ShardCount)
+			fmt.Fprintf(command.ErrOrStderr(), "only %d of %d shards are counted once; see `hivelane status`\n",
+				usage.SampledShardCount, usage.ShardCount)
 		}
 		if *asJSON {
 			return printJSON(command.OutOrStdout(), usage)

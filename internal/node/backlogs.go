@@ -130,12 +130,14 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 		}
 		return true
 	}
-	shardCount, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, generation wire.Generation, isFirst bool) bool {
+	measureLedStep := func(id wire.ShardID, state *topic.Shard, generation wire.Generation, isFirst bool) bool {
 		return measureStep(id, state, state, generation, isFirst)
-	})
+	}
+	ledShards, err := n.readLedShards(ctx, measureLedStep)
 	if err == nil && len(measurements) > 0 {
 		err = n.readArchives(ctx, measureStep)
 	}
+	shardCount := len(ledShards)
 	if err == nil && n.config.isBroker() {
 		// The leaders have counted these shards as answered.
 		err = n.callEngine(ctx, func(e *engine.Engine) {
@@ -145,5 +147,5 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	if err != nil {
 		return nil, err
 	}
-	return &admin.ConsumerList{Consumers: request.Consumers, AnsweredShardCount: shardCount}, nil
+	return &admin.ConsumerList{Consumers: request.Consumers, AnsweredShardCount: shardCount, LedShards: ledShards}, nil
 }

@@ -38,10 +38,10 @@ func (n *node) newConsumers(topology *admin.Topology) *admin.Consumers {
 // Messages pass between the calls. isFirst is set in the first call for a shard.
 func (n *node) readLedShards(
 	ctx context.Context, readStep func(id wire.ShardID, state *topic.Shard, generation wire.Generation, isFirst bool) (isDone bool),
-) (readCount int, err error) {
+) (readShards []wire.ShardID, err error) {
 	ids, _, err := n.listLedShards(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for _, id := range ids {
 		for isFirst, isDone := true, false; !isDone; isFirst = false {
@@ -49,15 +49,15 @@ func (n *node) readLedShards(
 				state, generation := e.Broker.FindLedState(id)
 				isDone = state == nil || readStep(id, state, generation, isFirst)
 				if isDone && state != nil {
-					readCount++
+					readShards = append(readShards, id)
 				}
 			})
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
 		}
 	}
-	return readCount, nil
+	return readShards, nil
 }
 
 // readArchives is readLedShards for the archives that this node counts. current is its replica of the same shard.
@@ -95,7 +95,7 @@ func (n *node) readArchives(
 // listStoredConsumers lists every consumer, since another broker may have the name that the request selects.
 func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
 	byKey := make(map[string]admin.Consumer)
-	shardCount, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
+	ledShards, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
 		shard := admin.ShardProgression{HasMember: true, Member: id}
 		for record := range state.ListRecords("") {
 			addConsumerRecord(byKey, record, shard)
@@ -119,7 +119,9 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 	if err != nil {
 		return nil, err
 	}
-	return &admin.ConsumerList{Consumers: slices.Collect(maps.Values(byKey)), AnsweredShardCount: shardCount}, nil
+	return &admin.ConsumerList{
+		Consumers: slices.Collect(maps.Values(byKey)), AnsweredShardCount: len(ledShards), LedShards: ledShards,
+	}, nil
 }
 
 // addConsumerRecord adds what record says of a consumer, if anything. byKey is indexed by the keys without their prefixes.

@@ -85,6 +85,7 @@ func (n *node) readUsage(ctx context.Context, request admin.UsageRequest) (*admi
 		}
 		if isHeld {
 			usage.SampledShardCount++
+			usage.LedShards = append(usage.LedShards, id)
 		}
 		for _, sample := range samples {
 			if request.Filter != "" && (sample.Topic == nil || !filter.Match([]byte(request.Filter), sample.Topic)) {

@@ -8,4 +8,4 @@ The [check of the upgrade](../upgrade-check.md) saw it once in 24 runs. d4d5e483
 
 **Cause.** It was inferred from the time and the code, and the test repeats it with mock brokers. Each broker measures the shards that it leads, and a former leader can answer beside its successor. Only a shortfall of answered shards made the list incomplete.
 
-**Fix.** A surplus does so too, and the command exits with 1. Brokers report a count and not their shards, as those of d4d5e483 do. So a surplus and an equal shortfall in the same round would still cancel, which was not seen.
+**Fix.** A surplus does so too, and the command exits with 1. A surplus and an equal shortfall would cancel, so brokers also report which shards they have read. `usage` had the same fault, and now warns. Brokers of d4d5e483 report only a count: [UPG-4b](bug-UPG-4b-released-brokers-report-only-a-count.md).

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
@@ -102,6 +103,8 @@ type ConsumerList struct {
 	// The answer covers AnsweredShardCount shards. A cluster's answer lacks MissingShardCount.
 	AnsweredShardCount int `json:"answered_shard_count"`
 	MissingShardCount  int `json:"missing_shard_count"`
+	// LedShards has the shards that one broker has read as their leader. d4d5e483 and a cluster's answer omit it.
+	LedShards []wire.ShardID `json:"led_shards,omitempty"`
 }
 
 // CheckComplete fails if the list lacks a shard.
@@ -215,14 +218,16 @@ func (c *Consumers) askBrokers(ctx context.Context, path string, request any) (*
 		return nil, err
 	}
 	merged := new(ConsumerList)
+	var coverage shardCoverage
 	for _, answer := range answers {
 		merged.Consumers = append(merged.Consumers, answer.Consumers...)
-		merged.AnsweredShardCount += answer.AnsweredShardCount
+		coverage.addAnswer(answer.AnsweredShardCount, answer.LedShards)
 	}
-	merged.MissingShardCount = max(shardCount-merged.AnsweredShardCount, 0)
-	if path == backlogsPath && merged.AnsweredShardCount > shardCount {
-		// A former leader has answered beside its successor. Unlike a name, a backlog would then count twice.
-		merged.MissingShardCount = merged.AnsweredShardCount - shardCount
+	coveredCount, singleCount := coverage.countShards(shardCount)
+	merged.AnsweredShardCount, merged.MissingShardCount = coveredCount, shardCount-coveredCount
+	if path == backlogsPath {
+		// Unlike a name, a backlog counts twice if two leaders report it.
+		merged.MissingShardCount = shardCount - singleCount
 	}
 	return merged, nil
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
@@ -63,12 +64,14 @@ func (r *UsageRow) Add(other UsageRow) {
 
 // Usage is an estimate from samples. Its lists are in order of descending size.
 type Usage struct {
-	// SampledShardCount is below ShardCount if a shard had no leader that answered.
+	// SampledShardCount is below ShardCount if a shard had no leader that answered, or two.
 	ShardCount        int        `json:"shard_count"`
 	SampledShardCount int        `json:"sampled_shard_count"`
 	Total             UsageRow   `json:"total"`
 	Prefixes          []UsageRow `json:"prefixes"`
 	Principals        []UsageRow `json:"principals"`
+	// LedShards has the shards that one broker has sampled as their leader. d4d5e483 and a cluster's answer omit it.
+	LedShards []wire.ShardID `json:"led_shards,omitempty"`
 }
 
 // UsageTable sums rows by key in bounded memory.
@@ -100,8 +103,9 @@ func (s *Storage) readClusterUsage(ctx context.Context, request UsageRequest) (*
 		return nil, err
 	}
 	usage, prefixes, principals := &Usage{ShardCount: shardCount}, UsageTable[string]{}, UsageTable[uint32]{}
+	var coverage shardCoverage
 	for _, report := range reports {
-		usage.SampledShardCount += report.SampledShardCount
+		coverage.addAnswer(report.SampledShardCount, report.LedShards)
 		usage.Total.Add(report.Total)
 		for _, row := range report.Prefixes {
 			prefixes.Add(row.Name, row)
@@ -110,6 +114,7 @@ func (s *Storage) readClusterUsage(ctx context.Context, request UsageRequest) (*
 			principals.Add(row.Key, row)
 		}
 	}
+	_, usage.SampledShardCount = coverage.countShards(shardCount)
 	usage.Prefixes, usage.Principals = prefixes.ListLargest(), principals.ListLargest()
 	for index := range usage.Principals {
 		row := &usage.Principals[index]
