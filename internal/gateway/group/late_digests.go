@@ -14,6 +14,8 @@ const (
 	// they are dropped, so their messages are repeated.
 	maxDigestCount = 8192
 	maxDigestBytes = maxDigestCount * wire.MessageDigestBytes
+	// maxEvictionCount limits the scans of makeRoom between two checks, since a worker chooses the tokens of its reports.
+	maxEvictionCount = 16
 	// digestCheckInterval exceeds any lag of an open feed, so an idle shard has then read all acknowledged messages.
 	digestCheckInterval = 15 * time.Second
 )
@@ -38,6 +40,8 @@ type lateDigests struct {
 	// unkeyedDropVersion is the first ownedShard.version without the digests with anyTopicKey, or 0.
 	unkeyedDropVersion uint64
 	reportCount        uint32
+	// evictionCount counts the scans of makeRoom since the last check.
+	evictionCount int
 }
 
 type lateSuccess struct {
@@ -101,6 +105,10 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 	if !previous.token.Before(token) || (!isReported && len(l.unread) >= maxDigestCount) {
 		return
 	}
+	// A message has one topic. Other keys for its digest would fill topicTokens.
+	if previous.hasKey() {
+		key = previous.key
+	}
 	added := lateSuccess{key, token, l.reportCount}
 	l.removeDigest(digest)
 	l.unread[digest] = added
@@ -113,7 +121,7 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 // filterDigests returns a copy with the digests for which isKept holds, and the entries of topicTokens that they need.
 func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
 	kept, needsAllEntries := *newLateDigests(), false
-	kept.reportCount, kept.unkeyedDropVersion = l.reportCount, l.unkeyedDropVersion
+	kept.reportCount, kept.unkeyedDropVersion, kept.evictionCount = l.reportCount, l.unkeyedDropVersion, l.evictionCount
 	for digest, success := range l.unread {
 		if !isKept(success) {
 			continue
@@ -135,7 +143,8 @@ func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
 // makeRoom drops the digests of the oldest tokens before token, until addedCount more fit. Those are the most likely to
 // name messages that the cursor has passed.
 func (l *lateDigests) makeRoom(addedCount int, token wire.Position) {
-	for len(l.unread)+addedCount > maxDigestCount {
+	for len(l.unread)+addedCount > maxDigestCount && l.evictionCount < maxEvictionCount {
+		l.evictionCount++
 		oldest := token
 		for _, success := range l.unread {
 			if success.token.Before(oldest) {
@@ -272,6 +281,7 @@ func (o *ownedShard) scheduleDigestCheck(late *lateDigests) {
 		if o.late != late || m.state >= memberClosed {
 			return
 		}
+		late.evictionCount = 0
 		hasPassed := head.Generation != 0 && o.findOldestCursor().Compare(head) >= 0
 		if hasPassed || len(late.topicTokens) > maxDigestCount {
 			*late = late.filterDigests(func(success lateSuccess) bool {
