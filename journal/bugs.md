@@ -372,6 +372,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [REC-9](bugs/bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
 | [REC-10](bugs/bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
 | [REC-11](bugs/bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
+| [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md) | fixed | A kill among 9,000 wide filters stopped unrelated topics again | `TestWorkCausedByHandshakesDoesNotLengthenTheirTurn` |
 | [RES-1](bugs/bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RSM-1](bugs/bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
 | [RSM-2](bugs/bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |

@@ -40,6 +40,7 @@ Six runs each on a quiet machine, ten clusters at a time. Each cell is the range
 
 The lists and the lag scan were about 15% of the profile after the kill, but their gain in the pause is within the noise.
 The share lengthens an iteration by up to a quarter for each of the two classes, and only while that has a backlog. Its cost for live clients in a storm of handshakes was not measured.
+That cost was a collapse among wide filters, so [only catch-ups have kept the share](bugs/bug-REG-1-handshake-share-feeds-itself.md).
 
 | Rejected | Reason |
 |---|---|

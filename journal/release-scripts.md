@@ -1,0 +1,43 @@
+# The reproduction scripts before the sixth version
+
+The testers' reports on 8b2de0e and d4d5e483 have a script for each find. A model that wrote none of the code ran all of them at 41f1ee7c, and again at fd89fed7, on six CPUs of a busy machine.
+Each script has its report's commit and directory. The load tests of d4d5e483 had the CPUs alone, and the others ran up to twelve at a time.
+
+| | Cases | Pass at 41f1ee7c | Pass at fd89fed7 |
+|---|---|---|---|
+| Scripts of 8b2de0e | 87 | 84 | 84 |
+| Scripts of d4d5e483 | 28 | 21 | 23 |
+| Further cases that their variables select | 11 | 9 | 9 |
+| Adapted copies | 8 | 8 | 7 |
+
+They found one regression, [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md), and no new loss or wrong answer. The soak had 2 minutes of load instead of 30, and the upgrades started from d4d5e483. Only one control was run.
+
+## Those that do not pass
+
+The release d4d5e483 fails each of these scripts too. For the first, that is the result of its report.
+
+| Script | Result | Reason |
+|---|---|---|
+| d4d5e483 `stress/wildcard_sessions_collapse_the_cluster.sh` | A pause of 19.8 s at 41f1ee7c | REG-1. It passes since fd89fed7. |
+| 8b2de0e `mqtt/client_library_faults.py`, all three cases | Two repeats and a loss at QoS 2 | Faults of libmosquitto and Paho, which [K12](bugs/bug-K12-repeats-by-client-libraries.md) and [the manual](../docs/mqtt.md#qos-2-deliveries) describe. |
+| 8b2de0e `restore/renewal_after_peer_ca_rotation.py` | The renewal is refused | It omits the step that [RST-6](bugs/bug-RST-6-renewal-after-new-peer-ca.md) added to the manual. A copy with that step passes. |
+| 8b2de0e `stress/overlapping_filters_stall_brokers.py` | Incomplete | The limit of [STR-9](bugs/bug-STR-9-overlapping-filters.md) refuses its filters. A copy that accepts refusals passes, with a pause of 58 ms. |
+| d4d5e483 `adoption/planned_stop_loses_state.py` | The last second's state is lost, or the retained message is marked | Two SIGTERMs count as a power cut. A copy with `hivelane shutdown` loses nothing. Another one signals 15 s after the publish: the retained message survives, and the session that lacks a message ends. |
+| d4d5e483 `adoption/location_rule_ends_session.py` | The session ends | Its rule lacks `--mqtt-delivery latest`. With that, the event arrives and the connection stays open. |
+| d4d5e483 `adoption/mqtt_member_concurrency.py` | 26 of 100 requests in 19 s | Its member does not set `group_concurrency`. With that, all arrive before the first call ends. |
+| d4d5e483 `stress/second_crash_needs_an_operator.sh` | About 8,000 refusals | Two crashes before the repair are a [loss beyond f](../docs/cluster.md#losing-a-shards-majority). With 8 s between them it passes. |
+| d4d5e483 `stress/reconnect_storm_publishes_wills.sh` | The last of 12,000 phones returns after 9.6, 7.9 and 7.4 s, against a limit of 3 s | A [missed aim](handshakes.md#the-cost-of-a-connect): one core cannot make that many TLS handshakes in 2 s. No will is published. d4d5e483 took 7.4 s, and published 4,523. |
+| d4d5e483 `stress/services_wait_behind_phone_handshakes.sh` | Services pause for 3.9, 2.1, 2.7 and 1.3 s; d4d5e483 for 5.7 s | They share a process with 9,000 dialing phones, in which a TCP dial took up to 2.7 s. So it passed in one of four runs. |
+| A copy of that script, whose services have their own process | 0.20, 0.96 and 0.44 s at 41f1ee7c; 0.28, 1.14, 0.22 and 0.28 s with REG-1's fix | All keep the original's 2 s, but so does d4d5e483, with 1.7 s. So the copy's limit is 1 s, which one run missed. The spread was not traced. |
+
+Where a script has several figures, the first is of 41f1ee7c, and the others have REG-1's fix.
+
+`adoption/http_precondition_ignored.py` of d4d5e483 passes because both requests are refused. A copy with `?retain=true` requires the statuses 200 and 412, and passes too.
+
+## Files that are no checks
+
+| Kind | Files |
+|---|---|
+| Libraries and helper programs | Each `common.py` and `harness.py`; `corecheck`, `hostcheck`, `sdkcheck`, `stresscheck` and their runners; the small clients and providers; `adoption/ridehail` |
+| Measurements and patches, which assert nothing | d4d5e483 `limits/`, `design-review/`, `stress/handshake_queue.patch`, and `performance/` except `wildcard_resume.sh` |
+| Replaced | 8b2de0e `design/differential_test.go` no longer compiles beside its successor, `TestRestoredReplicasApplyIdentically`, which passes. |
