@@ -37,6 +37,7 @@ In the overloads of the first two runs, SDK clients paused for up to 4.4 s, of w
 ## Observations that are no bug, or were not traced
 
 - After a loss, a history's `WindowStart` moves later by the time for which its shard has had no leader since, once by about 10 s. It then claims less than the history has.
+- A history that was read 20 s after a kill of all hosts took 4.4 s, while a further host was down. It probably waited for that survivor, as the [manual](../docs/cluster.md#losing-a-shards-majority) says.
 - At 41f1ee7c, an SDK member repeated one message after its gateway hung. The hang came within milliseconds of a dead letter of that topic. It was not traced further.
 
 ## Not checked
