@@ -204,12 +204,13 @@ func TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures(
 
 func TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports(t *testing.T) {
 	for seed := range uint64(failingGatewaySeedCount) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			hasPurges := seed%2 == 1
-			if w := runFailingGateways(t, seed, 0.3, hasPurges); !hasPurges && w.noticeCount > 0 {
-				t.Errorf("noticeCount=%d without a purge, expected 0", w.noticeCount)
-			}
-		})
+		for _, hasPurges := range []bool{false, true} {
+			t.Run(fmt.Sprintf("seed=%d,hasPurges=%t", seed, hasPurges), func(t *testing.T) {
+				if w := runFailingGateways(t, seed, 0.3, hasPurges); !hasPurges && w.noticeCount > 0 {
+					t.Errorf("noticeCount=%d without a purge, expected 0", w.noticeCount)
+				}
+			})
+		}
 	}
 }
 

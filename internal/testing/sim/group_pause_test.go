@@ -51,12 +51,38 @@ func TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments(t *testing.T) {
 	})
 }
 
-// testGroupWithoutItsHome stops one shard in each run, so one of them stops the home. Only shards with a majority get
-// messages.
+// The worker reports each topic's first message after another member has handled that and the next one.
+func TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
+	t.Parallel()
+	delay := measureDelayWithoutHome(t, func(s *Simulation, g *groupService) {
+		g.permitsOverlaps = true
+		paused := g.workers[0]
+		for index := range 2 * groupTopicCount {
+			g.publish(fmt.Sprint("job/", index%groupTopicCount))
+		}
+		s.runUntil(livenessTimeout, func() bool { return len(g.finishedAt) == 2*groupTopicCount })
+		s.findMembersGateway(nil).crash(false)
+		paused.process.Pause()
+		g.startConfirmedWorker()
+		s.runFor(2 * wire.GroupWorkerLiveness)
+		paused.process.Resume()
+		s.runFor(2 * time.Second)
+		g.expect(time.Second, 2*groupTopicCount)
+	})
+	expectKnownPause(t, "PAU-15b", delay)
+}
+
 func testGroupWithoutItsHome(t *testing.T, prepare func(s *Simulation, g *groupService)) {
 	t.Parallel()
+	if delay := measureDelayWithoutHome(t, prepare); delay > failover.MaxPause {
+		t.Errorf("a message took %s, expected at most %s", delay, failover.MaxPause)
+	}
+}
+
+// measureDelayWithoutHome stops one shard in each run, so one of them stops the home. Only shards with a majority get
+// messages.
+func measureDelayWithoutHome(t *testing.T, prepare func(s *Simulation, g *groupService)) (longest time.Duration) {
 	const outage = 8 * time.Second
-	var longest time.Duration
 	configure := func(config *Config) { config.BrokerCount, config.ShardCount = 7, 4 }
 	for stopped := range wire.ShardID(4) {
 		measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
@@ -83,9 +109,7 @@ func testGroupWithoutItsHome(t *testing.T, prepare func(s *Simulation, g *groupS
 			longest = max(longest, g.finish())
 		})
 	}
-	if longest > failover.MaxPause {
-		t.Errorf("a message took %s, expected at most %s", longest, failover.MaxPause)
-	}
+	return longest
 }
 
 func TestMemberLeavesWhileItsGatewayIsSilent(t *testing.T) {
