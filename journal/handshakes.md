@@ -163,10 +163,10 @@ narrowly. The release d4d5e483 is as fast in this test, so an earlier figure of 
 | The rest of `crypto/tls`: key schedule, tickets, buffers and its system calls | | 15% |
 | The token's JSON and claims | | 4% |
 | The event loop: takeover, resume, deliveries, and the other clients | | 33% |
-| The collector and the scheduler | | 16% |
+| The rest, such as the collector and the scheduler | | 16% |
 
 The cryptography alone allows 3,700 resumed connects per second, or 3,200 full ones. With the rest of `crypto/tls` and of the token, 0.42 ms are not ours, which allows 2,400. The aim of 2,000 would leave 0.08 ms for everything else, which takes 0.41.
-The takeover's largest step is 3% of a connect, so no small change was made. Go's X25519 makes its key with the general ladder. A table for the base point would save about 4%, but `crypto/tls` accepts no other implementation.
+The takeover is 8% of a connect, in a dozen steps, and no function of ours takes 1% by itself, so no small change was made. Go's X25519 makes its key with the general ladder. A table for the base point could save a part of that 9%, but `crypto/tls` accepts no other implementation.
 
 ## A storm on a busy core
 
@@ -197,3 +197,28 @@ The benchmark's services have their own processes. With `reconnect_delay_s = 0`,
 That supports the explanation above, and meets the aim.
 
 Side by side on a VM with steal time, 098370e4 and the build with more [headroom](real-phones.md#where-the-time-goes) had the last phone back after 9.7 and 9.1 s. So the storm itself has not become shorter.
+
+## The order in which a dead node's connections end
+
+The services' pause was still unexplained, so a copy of the stress test ran its services in a second process. Their logs showed 0.18 to 0.85 s between the kill and the reset of their connections, and mostly under 0.05 s from there to the next connection.
+Linux closes a dead process's sockets from the highest descriptor down. With 8,000 sockets, the newest ended after 7 ms and the oldest after 205. Services and peers connect before the phones, so they were the last to learn of a crash.
+
+They now get descriptors from the top 1,200 of the file limit, or of 65,536 if that is less. Old and new alternated on a quiet 32-core VM. Each cell is the services' longest delay in ms.
+
+| Case | Before | After |
+|---|---|---|
+| A gateway with 9,000 phones is killed. The copy of the stress test, with a CPU for each host | 140, 113, 121 | 16, 15, 17 |
+| The benchmark, in the second of that kill | 145, 114, 109 | 6, 27, 27 |
+| The same for one of six nodes with all roles, which has 6,700 phones | 95, 50, 25 | 6, 4, 8 |
+| The first benchmark in the next second, when the phones dial | 306, 304, 271 | 232, 266, 245 |
+| The generator's own longest delay of a send in that run | 226, 261, 232 | 202, 223, 239 |
+| The copy, with all processes on 6 CPUs | 198, 288, 182 | 208, 634, 114 |
+| The unchanged stress test on 6 CPUs | 2,574, 2,567, 1,984 | 3,302, 591, 2,587 |
+
+The cost is three system calls per connection of a service, and up to 1 MiB for the loop's table of descriptors. Phones with the SDK can fill the range, and a node with over 65,000 phones closes some of them first.
+
+**The first series showed no gain,** since I compared the longest pause of the whole run. In the benchmark that is mostly the generator's own delay, while 9,000 phones make their handshakes on its four cores.
+**The unchanged stress test misses 0.5 s, and on 6 CPUs often its own limit of 2 s.** Its services wait in one Go runtime with those handshakes, as the last two rows show. With shared CPUs, single runs of the copy also had 0.6 to 1.1 s.
+The one that I read had it 4 s after the kill, on a gateway that other processes had preempted for a quarter of its run. The others were not traced.
+
+Not built: a close of the services' sockets by the supervisor, which learns of the death only after the last socket has ended.

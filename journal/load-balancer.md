@@ -91,10 +91,31 @@ The same 27,000 connections through four balancers with a quarter of a CPU each,
 With the 150 phones from above, the longest pause was 1.61 and 1.68 s for a silent host, 1.59 s for a stopped one, 1.67 s for a stopped node and 1.05 s for a drain.
 With the 27,000 and half a CPU per balancer, a silent host was detected once and nothing else was. Its 8,934 phones paused for up to 7.3 s, which is their handshakes on four nodes of a busy VM (one run).
 
+## At the hosts' full load
+
+`real-phones.toml` through 12 balancers on 8 CPUs and one checker, to three hosts of 2 cores, on a quiet 32-core VM. On 6 cores, scale 0.0165 corresponds to the capacity, so each run with a p99 above 5 ms is beyond it.
+A probe asked each host for `/acceptz` every 50 ms, on a kept connection.
+
+| Scale; connections | Fault | Small topics, p99 | False detections | The probe's slowest answer |
+|---|---|---|---|---|
+| 0.018; 61,000 | None | 55 ms | 0 | 16 ms, directly |
+| 0.022; 74,000 | None | 173 ms | 0 | 14 ms, directly |
+| 0.022; 74,000 | None | 58 ms | 0 | 251 ms, through the checker |
+| 0.018; 61,000 | One host is silent, and 20,000 phones move to the others | No report | 0, and all 12 balancers detected that host | 316 ms, through the checker |
+SILENTROW
+
+**A full host answers in time.** The admin process mostly sleeps, so the kernel runs it at once. Through the checker, up to two answers per host and run took 50 to 410 ms. That probe shared its CPUs with the generator, and the checker with two balancers, so the delay
+is probably theirs. A paused checker [closes nothing](independent-phone-test.md#what-held).
+
+| What went wrong | Cause |
+|---|---|
+| One of 12 balancers seemed to detect a silent host, and in another run none | They shared a log, and HAProxy clears `O_APPEND` on its standard output, so they overwrote each other's lines. The counts of false detections above this section can be too low for the same reason; the runs with none also had no broken connection |
+| With 30,000 phones per surviving host, some never returned, and those runs were not correct. 135,000 phones did not finish their setup in time | In the run whose log I read, HAProxy had "no free ports". The generator shares the balancers' network namespace, and with it probably their ports |
+
 ## What is not known
 
-- **False detections at the hosts' full load.** The balancers were saturated, but no run had more than 27,000 phones. A host's admin process shares its CPUs with the nodes, and must answer within 450 ms.
-- **The checker's systemd unit** was not run, since the test machine has no systemd.
+- **The checker's unit under systemd.** `systemd-analyze verify` of systemd 252 accepts it. The runs above used its `ExecStart` with an unprivileged user ID, its priority and systemd's soft limit of 1,024 files, but without the read-only mounts of `DynamicUser`.
+  systemd itself was not started, since it would have changed the test machine's control groups.
 - **Large hosts.** 50 phones reconnect at once here. The pause of thousands is bound by [handshakes](handshakes.md), which the balancer does not shorten.
 - **A delayed host** ([K43](bugs/bug-K43-phone-on-a-delayed-gateway.md)). The kernel had no netem.
 - **Repeated crashes of the admin process.** The checks wait in its port's backlog, and one SIGKILL closed no connection in three runs. A second restart waits 1 s, which should close them all.
