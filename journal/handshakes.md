@@ -221,4 +221,6 @@ The cost is three system calls per connection of a service, and up to 1 MiB for 
 **The unchanged stress test misses 0.5 s, and on 6 CPUs often its own limit of 2 s.** Its services wait in one Go runtime with those handshakes, as the last two rows show. With shared CPUs, single runs of the copy also had 0.6 to 1.1 s.
 The one that I read had it 4 s after the kill, on a gateway that other processes had preempted for a quarter of its run. The others were not traced.
 
+With the workload's traffic, the benchmark's last phone was back after 8.4 and 8.0 s at fe42c625, on a VM that also ran three stress tests. Services paused for 0.36 and 0.34 s, beside a delay of 0.3 s in the generator.
+
 Not built: a close of the services' sockets by the supervisor, which learns of the death only after the last socket has ended.

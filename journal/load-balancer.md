@@ -93,7 +93,7 @@ With the 27,000 and half a CPU per balancer, a silent host was detected once and
 
 ## At the hosts' full load
 
-`real-phones.toml` through 12 balancers on 8 CPUs and one checker, to three hosts of 2 cores, on a quiet 32-core VM. On 6 cores, scale 0.0165 corresponds to the capacity, so each run with a p99 above 5 ms is beyond it.
+`real-phones.toml` through 12 balancers on 8 CPUs and one checker, to three hosts of 2 cores, on a quiet 32-core VM. On 6 cores, scale 0.0165 corresponds to the capacity, so all of these runs are beyond it, the last one after its fault.
 A probe asked each host for `/acceptz` every 50 ms, on a kept connection.
 
 | Scale; connections | Fault | Small topics, p99 | False detections | The probe's slowest answer |
@@ -102,7 +102,9 @@ A probe asked each host for `/acceptz` every 50 ms, on a kept connection.
 | 0.022; 74,000 | None | 173 ms | 0 | 14 ms, directly |
 | 0.022; 74,000 | None | 58 ms | 0 | 251 ms, through the checker |
 | 0.018; 61,000 | One host is silent, and 20,000 phones move to the others | No report | 0, and all 12 balancers detected that host | 316 ms, through the checker |
-SILENTROW
+| 0.012; 40,000 | One host is silent, and 13,400 phones move | 9.3 s | The same | 11 ms, directly |
+
+The last run was correct. Its phones paused for up to 13 s, which **misses** 2 s: each of the four remaining cores took 3,350 of them beside a load of 0.018 per six cores. Three phones got a will although they had not chosen to stay away. I did not trace why their wills were not postponed for long enough.
 
 **A full host answers in time.** The admin process mostly sleeps, so the kernel runs it at once. Through the checker, up to two answers per host and run took 50 to 410 ms. That probe shared its CPUs with the generator, and the checker with two balancers, so the delay
 is probably theirs. A paused checker [closes nothing](independent-phone-test.md#what-held).

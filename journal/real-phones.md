@@ -189,6 +189,8 @@ At 41f1ee7c, with 13,500 connections per gateway, the spinning took 42% of a gat
 
 I expected all roles on each of the 20 nodes to shorten the surge, since 20 cores then share its writes. At 0.0625 it had 86 ms and small topics 18, against 56 and 9.0 for 6 brokers and 14 gateways (one run each, on a VM with pauses).
 
+Three runs of fe42c625 at 0.055 had 7.4, 5.0 and 4.3 ms, and a surge of 49, 47 and 43. Only the last passed. The worst small topic was always the inboxes, and trips had 4.8, 2.7 and 2.1 ms. The slowest run's virtual CPUs waited 37 s for the hypervisor, and the fastest one's 2 s.
+
 ## The pause of phones after a kill
 
 In the timeline of the run at 0.001, the long pauses follow the two faults that kill a gateway. So I ran only those, 12 s apart and for 5 s each, at 0.02: 5 brokers and 15 gateways on 20 cores of a quiet 32-core VM.
