@@ -145,3 +145,22 @@ func TestMemberLeavesWhileItsGatewayIsSilent(t *testing.T) {
 	}
 	expectKnownPause(t, "PAU-14", delay)
 }
+
+// docs/groups.md gives an MQTT member 3 s to reconnect. If it does not, its topics wait that long and no longer.
+func TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout(t *testing.T) {
+	const reconnectTimeout, tolerance = 3 * time.Second, 500 * time.Millisecond
+	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+		g := newGroupService(s)
+		g.startConfirmedWorker(s.getGateway(1))
+		g.handler.usesMQTT = true
+		worker := g.startConfirmedWorker(s.getGateway(0))
+		g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+		s.runFor(time.Second)
+		s.getGateway(0).crash(false)
+		worker.kill()
+		s.runFor(2 * reconnectTimeout)
+		if delay := g.finish(); (delay - reconnectTimeout).Abs() > tolerance {
+			s.abortf("the longest delay of a message is %s, expected %s within %s", delay, reconnectTimeout, tolerance)
+		}
+	})
+}
