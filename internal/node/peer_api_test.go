@@ -1,0 +1,53 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// postToPeer calls path on the peer port of node, as another node does.
+func postToPeer(t *testing.T, node *devcluster.Node, path string, body, result any) {
+	dialPeer := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return eventloop.PeerDialer{}.DialService(ctx, address, eventloop.ServiceTelemetry)
+	}
+	peerClient := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dialPeer}}
+	encoded, err := json.Marshal(body)
+	requireSuccess(t, err)
+	url := "http://" + node.PeerAddress + path
+	request, err := http.NewRequestWithContext(newTestContext(t), http.MethodPost, url, bytes.NewReader(encoded))
+	requireSuccess(t, err)
+	response, err := peerClient.Do(request)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	requireSuccess(t, json.NewDecoder(response.Body).Decode(result))
+}
+
+// Without LedShards, a shard with two leaders would hide one that has none.
+func TestBrokerNamesTheShardsThatItHasRead(t *testing.T) {
+	t.Parallel()
+	broker := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 3}).Nodes[0]
+	for path, request := range map[string]any{
+		admin.ConsumersPath:     admin.ConsumersRequest{},
+		"/v1/consumer-backlogs": admin.BacklogRequest{},
+		admin.UsagePath:         admin.UsageRequest{Depth: 1},
+	} {
+		waitUntil(t, path+" names the shards 0 to 2", func() bool {
+			var answer struct {
+				LedShards []wire.ShardID `json:"led_shards"`
+			}
+			postToPeer(t, broker, path, request, &answer)
+			return slices.Equal(answer.LedShards, []wire.ShardID{0, 1, 2})
+		})
+	}
+}
