@@ -34,5 +34,30 @@ checker's rules failed. Those for repeats at QoS 2, fencing tokens, positions, h
 - It took its estimate of a new subscription's start for received messages, and so reported three repeats at QoS 2.
 - This checker judges no pause. An earlier one ran three times through the same upgrade, and no SDK subscriber paused for
   2 s. Groups with changing members paused for about 3 s at kills, once also after `finalize`, with the
-  released SDK and MQTT members. That was not traced.
+  released SDK and MQTT members. The next section has the cause.
 - Not checked: faults beyond f while mixed, full memory, large data, WebSocket, `--save all` and `--save off`.
+
+## The pauses of groups with changing members
+
+They are the remaining case of [K51](bugs/bug-K51-dead-gateway-holds-leases.md): an MQTT member has
+[3 s to reconnect](../docs/groups.md) after its gateway's failure, and the checker's member never does. It joins under a
+new client ID. Its topics move after those 3 s. `TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout` asserts that.
+
+The three runs had kept no record of events. So a second model ran the same checker twice with the released SDK, on a
+cluster of this release alone, and killed 21 hosts in each run:
+
+| On the killed host | Kills | Pauses over 2 s |
+|---|---|---|
+| An MQTT member that was receiving | 7 | 7, of 2.9 to 3.1 s |
+| An MQTT member whose deliveries had ended, presumably by its UNSUBSCRIBE | 2 | 0 |
+| No MQTT member | 33 | 0 |
+
+Of the 368 paused topics, 325 had last gone to that MQTT member. The others had gone to an SDK member that left within
+0.5 s of the kill, so they had presumably passed to it. The group of only SDK members paused for at most 0.34 s.
+
+Before `finalize`, any member of a failed gateway can take 3 s, so the pauses in the mixed cluster need no MQTT member.
+Those were not repeated.
+
+The first of the two runs also reported a missing will. Its gateway was killed 14 s before the last delivery. A change of
+the shard's leader restarts a will's 10 s, and with a kill every 5 s the other 25 such wills took 10 to 21 s. The second
+run waited 25 s longer at its end, and missed none. That the one will would have followed is inferred.

@@ -1,7 +1,7 @@
 # K51: a dead gateway's group members hold their topics for up to 3.5 s
 
 - **State:** fixed
-- **Test:** `TestGroupMovesTheTopicsOfADeadGateway` in `internal/testing/sim`
+- **Test:** `TestGroupMovesTheTopicsOfADeadGateway`, `TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout` in `internal/testing/sim`
 - **Change:** An SDK member that dies with its gateway is replaced after 1.5 s. An MQTT member or an earlier SDK still takes 3 s.
 
 After a gateway's death, the topics of its consumer group members paused for up to 3.5 s.
