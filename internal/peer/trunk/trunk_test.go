@@ -6,6 +6,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/testing/linktest"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -15,16 +16,22 @@ type testFleet struct {
 	*linktest.Fleet[*Trunks]
 	// dialCount counts the dials of trunks.
 	dialCount int
+	// rejectsBlockedDials makes the dial of a blocked address fail at once with stream.ErrRefused.
+	rejectsBlockedDials bool
 }
 
 type countingNetwork struct {
-	stream.Network
+	*simnet.Process
 	fleet *testFleet
 }
 
 func (n countingNetwork) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
 	n.fleet.dialCount++
-	n.Network.DialPeer(address, accept, fail)
+	if n.fleet.rejectsBlockedDials && n.fleet.IsBlocked(n.Address, address) {
+		n.fleet.Schedule(0, func() { n.Call(func() { fail(stream.ErrRefused) }) })
+		return
+	}
+	n.Process.DialPeer(address, accept, fail)
 }
 
 func startFleet(t testing.TB, seed uint64, brokerHostCount, nodesPerHost, trunkCount int) *testFleet {
