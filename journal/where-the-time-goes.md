@@ -26,6 +26,83 @@ One machine runs out of cores and sockets near 250,000 phones, and its network i
 | Packets sent | `floor` with 10,000 sockets | 40,000/s at a p99 of 22 ms and 9 µs per write; saturated at 76,000/s |
 | Cryptography of a connect | `openssl speed` | 170 µs: two X25519 operations, a P-256 signature, and the token's verification. 145 µs with a resumed session. ML-KEM is not counted |
 
+## A million real phones on the release
+
+`real-phones.toml` at 0.3 on 00c565d1, in the layout of [the earlier run](#a-million-real-phones): 36 broker hosts, 90 gateway hosts and 75 workers. The fixed loop took 27 to 88 ms, with a median of 36.
+Of 101 million publishes, 96.5 million were acknowledged. None of 211 million deliveries was lost or reordered, and no session ended. Of 91,644 wills none was false, and none of the 11,936 required ones was missing.
+
+The VMs were others, and the run lasted 200 s instead of about 140, so that the faults do not overlap: they came at 30, 60, 85 and 130 s. The earlier run's scripts were gone, so its 1,024 shards and its `--worker-cores 2 --generator-processes 75` are inferred.
+Three hosts were profiled for 8 s at 112 and 133 s, and `status` ran four times.
+
+| Phase | Limit, and how it is counted | 50% | 90% | Last | Gateways: computing, kernel, tunnel, stolen, waiting | Brokers: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start until ready | 0.1 s: about 30 round trips | 4.3 s | 5.6 s | 6.2 s | 2, 2, 3, 4, 90% | 4, 4, 9, 8, 75% | A gateway with 32% of steal time |
+| Connect | 1 s: 11,250 phones × 170 µs on 2 cores | 22.8 s | 24.0 s | 28.2 s | 16, 9, 22, 11, 42% | 12, 8, 33, 14, 33% | A worker with 44% of steal time |
+| Subscribe, which overlaps | The same second | 22.9 s | 24.1 s | 28.2 s | The same | The same | The same worker |
+| Steady, p99 | 8 ms: five hops | 0.33 s | 4.2 s | 12.4 s | 11, 7, 40, 8, 34% | 16, 9, 34, 10, 32% | [Two starved brokers](#why-the-releases-run-paused), and a worker with 54% of steal time |
+| A broker's host is killed | 0.02 s: a reset and an election | 2.4 s | 2.5 s | 2.8 s | 11, 7, 40, 8, 34% | 15, 8, 33, 10, 33% | Probably the shards that it shared with a starved host |
+| A broker's host is paused | The detection timeout | 10.9 s | 11.1 s | 11.3 s | 11, 7, 41, 6, 35% | 16, 9, 34, 11, 31% | Three shards had no leader until it continued |
+| A gateway's host is killed | 1 s: the phones' own wait | 3.2 s | 3.9 s | 5.7 s | 12, 7, 41, 7, 34% | 16, 8, 35, 9, 32% | A worker with 45% of steal time. No reset was dropped |
+| A zone is killed | 1.4 s: that wait, and 5,600 phones × 145 µs on 2 cores | 34.9 s | 36.5 s | 37.8 s | 14, 7, 31, 9, 40%, with the dead third | 20, 10, 24, 8, 38% | Handshakes for 22 s, and an overload until 13 s after the zone's replicas were placed back |
+| That zone starts, until ready | Not computed | 5.9 s | 40.7 s | 41.0 s | 12, 7, 33, 9, 40% | 20, 9, 29, 10, 32% | All 12 broker hosts, which wait for the rebalance |
+| Drain | 0.01 s: five hops | 1.6 s | 1.7 s | 1.8 s | 7, 4, 17, 9, 63% | 13, 6, 22, 12, 47% | No tail |
+
+| Before any fault | p50 | p99 |
+|---|---|---|
+| Delivery to a rider | 52 ms | 1.3 s; 0.16 to 0.42 s in the seconds from 99 to 128 |
+| Delivery to a group | 58 ms | 2.5 s |
+
+| Longest delay | e5258069 | 00c565d1 |
+|---|---|---|
+| Starved brokers without a fault, and the publishes that failed | A pause of 16 s; 790,000 | 18 s; 64,000 |
+| A broker's host is killed; is paused | 10; 2.3 s | 2.8; **11 s** |
+| A gateway's host is killed: services; phones | 10; 38 s | 4.3; 5.7 s |
+| A zone is killed: services; phones | 8; 32 s | **35**; 38 s |
+
+These are single runs on different VMs, whose starved hosts decide most cells. So they show neither a gain nor a regression. On 6 + 6 hosts, a zone's loss delayed services by 1.7 s, against 1.4 s earlier.
+
+### Why the release's run paused
+
+**Two slow replicas of one shard.** The hypervisor took 57 to 70% of one broker host until t = 110 s, and about half of a second host from 2 to 25 s and of a third from 30 s on. Nodes quarantined them, and declared an overload only 11 times between -6 s and the zone's loss. So [the earlier cause](#slow-hosts-passed-for-an-overload) did not recur.
+But two hosts in different zones share about seven shards, and such a shard needs one of them for its majority. `status` showed two or three shards without a leader during the delays of 18 and 11 s. That they were those shards is an inference.
+A quarantine also ends when another host becomes slow, so it moved between the hosts: the 252 nodes logged 10,572 quarantines.
+
+**Bursts from the leader of shard 0.** Three hosts with little steal time were quarantined too. My first guess was that all 120 groups shared one home. The cause is the measurement of the groups' backlogs, [LAG-1](bugs/bug-LAG-1-backlog-measurement-bursts.md).
+One such burst displaced the starved host from the quarantine about a second before the delay of 18 s began. The second host's steal time rose in the same seconds, so the burst's share is unknown.
+
+**The zone's return cost more than its loss.** Every shard then needs both remaining replicas, and four of their hosts lost 27 to 39% of their CPU time.
+
+| t, s | What happened | Acknowledged per second | A remaining broker host: cores; MB/s sent |
+|---|---|---|---|
+| Before 130 | | 459,000 | 0.69; 18 |
+| 130 to 150 | The catalog placed 1,312 new replicas from 134 to 137 s. Up to 57 shards had no leader | 320,000 to 402,000 | Up to 1.30; 52 |
+| 150 to 165 | The zone had started at 145 s. The catalog placed 1,062 replicas from 150 to 155 s, and up to 223 nodes declared an overload | 243,000 to 273,000 | Up to 1.13; 71 |
+| 165 to 170 | The backlog ended | 615,000 | 0.9; 63 |
+
+Of the 4.4 million failed publishes, 3.2 million were due after the zone's start. The rebalance is not urgent, but it began during the overload. Holding it until the overload has ended was not tried.
+Two of the 30 killed gateway hosts dropped 490 and 1,104 packets, so some phones probably [missed their resets](#a-crash-can-look-silent) again.
+The cluster was healthy at 185 s. The last `status`, after the audit and without any load, had 25 under-replicated shards on two hosts that had just been quarantined.
+
+### The sizing procedure against this run
+
+| Term | Was | Measured | Is |
+|---|---|---|---|
+| Brokers' memory per message and replica | Payload + 20 B | Payload + 52 B on both fleets, from t = 25 to 125 s. The old formula was 10% low at 195 s | + 55 B |
+| Brokers' memory per session | 7 KB | About 4 KB, as the remainder | 7 KB |
+| CPU time per publish | 67 + 110 µs | 57 + 105 µs, or 62 + 111 µs with the faults | 62 + 111 µs |
+| Handshakes per node and second | 150 | 130, or 170 on the small fleet | 130 |
+| Gateways' packets per publish | 4.2 | 4.3; 1.4 times as many per host after the zone's loss | 4.3 |
+| Bytes per publish | 7 × payload + 1,000 | 2,920 at a payload of 200 | + 1,500 |
+| Gateways' memory | 1 GiB for 20,000 connections | 814 MiB of RSS for 17,300 | Unchanged |
+
+### A rehearsal that collapsed
+
+The rehearsal had 3 + 3 hosts and 3 workers at scale 0.01. After the kill of a gateway's host, the goodput fell to a third, and after the zone's loss to nearly nothing for over 3 minutes. I did not fetch the run's last output, so it has no audit.
+The servers were mostly idle by then, and `status` reported them healthy. The default layout had put all 11,200 phones of the trips into one generator process, whose worker spent 0.8 cores in the kernel.
+That worker had 16,384 ephemeral ports for three servers, and 31,500 sockets in TIME-WAIT, so `connect` most likely searched for ports. There is no profile, so a share of the servers is not excluded. With one such process per worker and six gateway hosts, the next run recovered.
+
+The rehearsal, the small fleet and the large one used 3.8, 4.6 and 85.4 core-hours.
+
 ## A million real phones
 
 `real-phones.toml` at 0.3 on e5258069: 1,012,000 connections, 459,000 publishes/s and 120 groups, on 36 broker hosts, 90 gateway hosts and 75 workers.
@@ -97,12 +174,12 @@ That founder may also have been too slow for any design. The retries themselves 
 
 ## The three largest costs
 
-1. Waiting for the slowest brokers.
+1. Waiting for the slowest brokers, also on the release, and for the copies after a zone's loss.
 2. Connects: 1.7 ms of a gateway and 0.5 ms of the brokers per phone, ten times the cryptography.
 3. Packets. A gateway sends 4.2 per publish, where QoS 1 needs 2.9 with TCP's acknowledgments, and the tunnel takes twice Hivelane's CPU time.
 
 No phase is within twice its limit. The full size adds a fourth that precedes all speed work: after a fault or a simultaneous start, retries can keep a saturated cluster from recovering.
-The runs used 608 core-hours, of which the full size took 450.
+The runs before the release's used 608 core-hours, of which the full size took 450.
 
 ## Slow hosts passed for an overload
 
@@ -148,3 +225,51 @@ A second reader ran seeds 1 to 8: all fail without the change to the usual rate,
 After the kill of a gateway's host, the median worker's last trip was back within 5 s, but a fifth of the workers had one that took 30 s. Those delays ended one keepalive after the phone's last packet.
 A socket with an unacknowledged delivery is reset when its process dies, and TCP does not repeat a reset. That host's interface dropped 2,416 packets, and five others 4 to 160.
 So the burst of resets most likely overflowed its queue, and those phones were in the case of [K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md). No packets were captured.
+
+## Figures before the release
+
+`docs/capacity.md` had these until [the release's run](#a-million-real-phones-on-the-release) replaced them.
+
+### Phones
+
+`real-phones.toml` gives each phone MQTT 5, TLS, a token, a persistent session, a will and a wildcard, and has 120
+consumer groups. The last column's brokers had 4 cores and 3 nodes.
+
+| | Scale 0.02 | Scale 0.3 | Scale 1 |
+|---|---|---|---|
+| Commit | 098370e4 | e5258069 | d85690fd |
+| Hosts with brokers + with gateways | 6 + 6 | 36 + 90 | 84 + 234 |
+| Connections; publishes/s | 67,000; 31,000 | 1,012,000; 459,000 | 3,374,000; 1,520,000 |
+| Until all hosts are ready | 4.5 s | 10 s | 42 s, with their starts spread over 40 s |
+| Until all phones have connected | 16 s | 28 s | 63 s |
+| Trips without a fault: p50; p99 | 12; 41 ms | 65 ms; **2.9 s** | No report; about 1 s of publishes was unanswered |
+| CPU time per publish: brokers + gateways | 138 + 132 µs | 52 + 109 µs | 67 + 110 µs |
+| CPU time per phone and second | 63 + 60 µs | 24 + 49 µs | 30 + 49 µs |
+| Packets sent per publish | 2.3 + 4.4 | 0.9 + 4.2 | 0.5 + 4.0 |
+| Log entries per phone and second, apart from publishes | 0.08 | 0.05 | No report |
+| Lost messages, lost sessions, false or missing wills | 0 | 0 | **Not checked** |
+
+A gateway thus costs no more per phone on a large fleet than on a small one. Brokers batch more under a higher load.
+
+The middle column's latency covers its whole run, apart from 3 s around each fault. Two starved brokers paused services
+for 16 s in it, and 790,000 publishes failed. That build did not quarantine them, which
+[has since changed](#slow-hosts-passed-for-an-overload).
+
+At scale 1, 7.8 million publishes failed in the first 40 s of the load, and 1.7% of them in the next 80 s. Those
+included the kill and the pause of a broker's host, and the kill of a gateway's host.
+
+### Faults
+
+A killed host started again after 15 s, and a paused one continued after 10 s. Phones waited 1 s before they
+reconnected, and had no load balancer. Cells have the longest delay of any message.
+
+| Fault | Scale 0.02 | Scale 0.3 |
+|---|---|---|
+| A broker's host is killed | 0.5 s | 10 s, during the backlog of the starved brokers |
+| A broker's host is paused | 0.8 s | 2.3 s |
+| A gateway's host is killed | 7.2 s | 38 s; 10 s for services, beside a starved broker |
+| A zone is killed | 18 s; 1.4 s for services and groups | 32 s; 8 s for services |
+
+Phones wait for their handshakes: a loaded gateway node accepted 150 to 175 per second. At scale 0.3, most of a zone's
+337,000 phones were back after 19 s. The last waited for their keepalive ([K42](../docs/known-issues.md)). 839 phones were away
+for long enough that their wills were published, which MQTT permits.
