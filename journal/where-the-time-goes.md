@@ -67,7 +67,7 @@ These are single runs on different VMs, whose starved hosts decide most cells. S
 But two hosts in different zones share about seven shards, and such a shard needs one of them for its majority. `status` showed two or three shards without a leader during the delays of 18 and 11 s. That they were those shards is an inference.
 A quarantine also ends when another host becomes slow, so it moved between the hosts: the 252 nodes logged 10,572 quarantines.
 
-**Bursts from the leader of shard 0.** Three hosts with little steal time were quarantined too. My first guess was that all 120 groups shared one home. The cause is the measurement of the groups' backlogs, [LAG-1](bugs/bug-LAG-1-backlog-measurement-bursts.md).
+**Bursts from the leader of shard 0.** Three hosts with little steal time were quarantined too. My first guess was that all 120 groups shared one home. The cause is the measurement of the groups' backlogs, [LAG-1](bugs/bug-LAG-1-backlog-measurement-bursts.md), which was fixed after this run.
 One such burst displaced the starved host from the quarantine about a second before the delay of 18 s began. The second host's steal time rose in the same seconds, so the burst's share is unknown.
 
 **The zone's return cost more than its loss.** Every shard then needs both remaining replicas, and four of their hosts lost 27 to 39% of their CPU time.

@@ -37,6 +37,16 @@ func (b *Broker) ListLedShards() (ids []wire.ShardID) {
 	return ids
 }
 
+// ListReplicaShards returns the shards of which this broker has a replica.
+func (b *Broker) ListReplicaShards() (ids []wire.ShardID) {
+	for _, s := range b.shards {
+		if s != nil {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
 // VisitUsage passes samples of what this broker's replica of a shard stores. It returns false if there is none.
 func (b *Broker) VisitUsage(id wire.ShardID, visit func(sample topic.UsageSample)) bool {
 	if b.shards[id] == nil {

@@ -24,7 +24,7 @@ type backlogMeasurement struct {
 	redeliveryKey   string
 	deadLetterTopic []byte
 	// progress replaces it for a group with a coordinator, and for the shards that it has of a checkpoint.
-	progress progressSummary
+	progress admin.ProgressSummary
 	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
 }
@@ -68,8 +68,8 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		for span := range wire.Spans(value).All() {
 			m.pending.Offset = convertToOffset(span.GetEnd())
 		}
-		if summary, found := m.progress.findShard(id); found {
-			m.pending.Offset = convertToOffset(summary.cursor)
+		if summary, found := m.progress.FindShard(id); found {
+			m.pending.Offset = convertToOffset(summary.Cursor)
 		}
 		return
 	}
@@ -80,12 +80,12 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
 		m.pending.Offset = convertToOffset(wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset})
 	}
-	if summary, _ := m.progress.findShard(id); m.progress != nil {
-		m.pending.Offset, m.pending.TopicOffsets = convertToOffset(summary.cursor), nil
-		if len(summary.topics) > 0 {
+	if summary, _ := m.progress.FindShard(id); m.progress != nil {
+		m.pending.Offset, m.pending.TopicOffsets = convertToOffset(summary.Cursor), nil
+		if len(summary.Topics) > 0 {
 			m.pending.TopicOffsets = make(map[wire.TopicKey]uint64)
 		}
-		for key, cursor := range summary.topics {
+		for key, cursor := range summary.Topics {
 			m.pending.TopicOffsets[key] = convertToOffset(cursor)
 		}
 	}
@@ -109,12 +109,18 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	var measurements []*backlogMeasurement
 	for index := range request.Consumers {
 		m := newBacklogMeasurement(&request.Consumers[index], &queries)
-		m.progress, m.consumer.Progress = decodeProgressSummary(m.consumer.Progress, n.cluster.ShardCount), ""
+		m.progress, m.consumer.Progress = admin.DecodeProgressSummary(m.consumer.Progress), ""
 		measurements = append(measurements, m)
 		runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
 	}
 	nextSlot := 0
+	// A replica that has arrived since the listing has no cursors in the request, so its shard counts as unanswered.
+	skippedShards := make(map[wire.ShardID]bool)
 	measureStep := func(id wire.ShardID, state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {
+		if !request.HasCursors(id) {
+			skippedShards[id] = true
+			return true
+		}
 		if isFirst {
 			nextSlot = 0
 			for _, m := range measurements {
@@ -137,7 +143,7 @@ func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest
 	if err == nil && len(measurements) > 0 {
 		err = n.readArchives(ctx, measureStep)
 	}
-	shardCount := len(ledShards)
+	shardCount := len(ledShards) - len(skippedShards)
 	if err == nil && n.config.isBroker() {
 		// The leaders have counted these shards as answered.
 		err = n.callEngine(ctx, func(e *engine.Engine) {

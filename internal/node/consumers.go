@@ -111,7 +111,7 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 			info := groups.DescribeGroup(index)
 			byKey[info.ID] = admin.Consumer{
 				Type: admin.ConsumerGroup, ID: info.ID, Name: info.Name, Filter: info.Filter,
-				Progress: encodeProgressSummary(groups.ListProgress(info.ID)),
+				Progress: admin.EncodeProgressSummary(groups.ListProgress(info.ID)),
 			}
 		}
 		return true
@@ -119,9 +119,19 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 	if err != nil {
 		return nil, err
 	}
-	return &admin.ConsumerList{
+	list := &admin.ConsumerList{
 		Consumers: slices.Collect(maps.Values(byKey)), AnsweredShardCount: len(ledShards), LedShards: ledShards,
-	}, nil
+		ReplicaShards: []wire.ShardID{},
+	}
+	err = n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker != nil {
+			list.ReplicaShards = append(list.ReplicaShards, e.Broker.ListReplicaShards()...)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
 }
 
 // addConsumerRecord adds what record says of a consumer, if anything. byKey is indexed by the keys without their prefixes.
@@ -159,7 +169,7 @@ func addCheckpointRecord(byKey map[string]admin.Consumer, key string, value []by
 	if record.Decode(value) != nil {
 		return
 	}
-	progress := encodeProgressSummary(func(yield func(wire.ShardID, wire.ShardProgress) bool) {
+	progress := admin.EncodeProgressSummary(func(yield func(wire.ShardID, wire.ShardProgress) bool) {
 		for _, cursor := range record.Cursors {
 			if !yield(cursor.Shard, wire.ShardProgress{Cursor: cursor.GetEnd()}) {
 				return

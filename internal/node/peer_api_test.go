@@ -51,3 +51,22 @@ func TestBrokerNamesTheShardsThatItHasRead(t *testing.T) {
 		})
 	}
 }
+
+// A shard without cursors in the request would count all of its messages as pending.
+func TestBacklogOfAShardWithoutCursorsIsUnanswered(t *testing.T) {
+	t.Parallel()
+	broker := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 3}).Nodes[0]
+	waitUntil(t, "the broker leads its replicas of the shards 0 to 2", func() bool {
+		var answer admin.ConsumerList
+		postToPeer(t, broker, admin.ConsumersPath, admin.ConsumersRequest{}, &answer)
+		return answer.AnsweredShardCount == 3 && slices.Equal(answer.ReplicaShards, []wire.ShardID{0, 1, 2})
+	})
+	for _, shards := range [][]wire.ShardID{{}, {0, 2}, {0, 1, 2}} {
+		var answer admin.ConsumerList
+		request := admin.BacklogRequest{Consumers: []admin.Consumer{{ID: "01", Name: "work", Filter: "#"}}, Shards: shards}
+		postToPeer(t, broker, "/v1/consumer-backlogs", request, &answer)
+		if answer.AnsweredShardCount != len(shards) {
+			t.Errorf("AnsweredShardCount = %d with cursors for the shards %v", answer.AnsweredShardCount, shards)
+		}
+	}
+}

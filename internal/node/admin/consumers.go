@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -22,6 +24,8 @@ const (
 	// jsonEscapeBytes is the most that JSON takes for one byte of a string, and consumerJSONBytes for the rest of a Consumer.
 	jsonEscapeBytes   = 6
 	consumerJSONBytes = 512
+	// shardListJSONBytes is the most that BacklogRequest.Shards takes.
+	shardListJSONBytes = control.MaxShardCount * len("16384,")
 )
 
 // ConsumerType tells consumer groups from checkpoints.
@@ -87,6 +91,14 @@ func (ConsumersRequest) Validate() error { return nil }
 // BacklogRequest names the consumers whose backlogs a broker is to measure.
 type BacklogRequest struct {
 	Consumers []Consumer `json:"consumers"`
+	// Shards, unless it is nil, is the sorted list of shards to which each Consumer.Progress is restricted.
+	Shards []wire.ShardID `json:"shards,omitzero"`
+}
+
+// HasCursors reports whether the consumers' progress covers a shard.
+func (r BacklogRequest) HasCursors(id wire.ShardID) bool {
+	_, found := slices.BinarySearch(r.Shards, id)
+	return found || r.Shards == nil
 }
 
 // Validate checks the filters.
@@ -105,6 +117,11 @@ type ConsumerList struct {
 	MissingShardCount  int `json:"missing_shard_count"`
 	// LedShards has the shards that one broker has read as their leader. d4d5e483 and a cluster's answer omit it.
 	LedShards []wire.ShardID `json:"led_shards,omitempty"`
+	// ReplicaShards has the shards of which one broker has a replica. Only its list of names has it, unless it runs
+	// d4d5e483.
+	ReplicaShards []wire.ShardID `json:"replica_shards,omitzero"`
+	// replicaShardsByAddress collects ReplicaShards in a cluster's answer.
+	replicaShardsByAddress map[string][]wire.ShardID
 }
 
 // CheckComplete fails if the list lacks a shard.
@@ -162,7 +179,7 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 		byID[list.Consumers[index].ID] = &list.Consumers[index]
 	}
 	for _, part := range splitBacklogRequest(measuredConsumers) {
-		measured, err := c.askBrokers(ctx, backlogsPath, part)
+		measured, err := c.askBrokers(ctx, backlogsPath, newRequestBuilder(part, list.replicaShardsByAddress))
 		if err != nil {
 			return nil, err
 		}
@@ -180,7 +197,7 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 }
 
 func (c *Consumers) listNames(ctx context.Context, request ConsumersRequest) (*ConsumerList, error) {
-	list, err := c.askBrokers(ctx, ConsumersPath, request)
+	list, err := c.askBrokers(ctx, ConsumersPath, func([]string) any { return request })
 	if err != nil {
 		return nil, err
 	}
@@ -211,15 +228,52 @@ func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 	})
 }
 
-// askBrokers concatenates the brokers' answers.
-func (c *Consumers) askBrokers(ctx context.Context, path string, request any) (*ConsumerList, error) {
-	answers, shardCount, err := callBrokers[ConsumerList](ctx, c.Topology, path, request)
+// newRequestBuilder gives each host only the cursors of its replicas, so that the bytes sent do not grow with the
+// hosts. Those of its led shards would not do, since a follower can be elected meanwhile, or count an archive.
+func newRequestBuilder(request BacklogRequest, shardsByAddress map[string][]wire.ShardID) func(addresses []string) any {
+	var summaries []ProgressSummary
+	for _, consumer := range request.Consumers {
+		summaries = append(summaries, DecodeProgressSummary(consumer.Progress))
+		runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
+	}
+	return func(addresses []string) any {
+		shards := []wire.ShardID{}
+		for _, address := range addresses {
+			if shardsByAddress[address] == nil {
+				return request
+			}
+			shards = append(shards, shardsByAddress[address]...)
+		}
+		slices.Sort(shards)
+		restricted := BacklogRequest{Consumers: slices.Clone(request.Consumers), Shards: slices.Compact(shards)}
+		for index, summary := range summaries {
+			restricted.Consumers[index].Progress = summary.encodeShards(restricted.Shards)
+			runtime.Gosched()
+		}
+		return restricted
+	}
+}
+
+// askBrokers concatenates the brokers' answers. buildRequest gets the addresses of one host's brokers.
+func (c *Consumers) askBrokers(
+	ctx context.Context, path string, buildRequest func(addresses []string) any,
+) (*ConsumerList, error) {
+	status, err := c.Topology.getStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	merged := new(ConsumerList)
+	shardCount, brokers := status.ShardCount, selectNodes(status, c.Topology.mayLead)
+	buildCall := func(addresses []string) nodeCall {
+		return newNodeCall(path, buildRequest(addresses), storageCallTimeout)
+	}
+	merged := &ConsumerList{replicaShardsByAddress: make(map[string][]wire.ShardID)}
 	var coverage shardCoverage
-	for _, answer := range answers {
+	for index, encoded := range c.Topology.callHosts(ctx, brokers, buildCall) {
+		var answer ConsumerList
+		if encoded.decode(&answer) != nil {
+			continue
+		}
+		merged.replicaShardsByAddress[brokers[index].Address] = answer.ReplicaShards
 		merged.Consumers = append(merged.Consumers, answer.Consumers...)
 		coverage.addAnswer(answer.AnsweredShardCount, answer.LedShards)
 	}
@@ -243,7 +297,7 @@ func splitBacklogRequest(consumers []Consumer) (requests []BacklogRequest) {
 		consumerBytes += len(consumer.Progress)
 		if consumerBytes > remainingBytes {
 			requests = append(requests, BacklogRequest{})
-			remainingBytes = maxRequestBytes
+			remainingBytes = maxRequestBytes - shardListJSONBytes
 		}
 		last := &requests[len(requests)-1]
 		last.Consumers = append(last.Consumers, consumer)

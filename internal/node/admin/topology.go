@@ -149,6 +149,13 @@ func (t *Topology) callAddresses(ctx context.Context, addresses []string, call n
 
 // callNodes returns the answers in the order of nodes. A node may get call twice.
 func (t *Topology) callNodes(ctx context.Context, nodes []control.NodeStatus, call nodeCall) []nodeAnswer {
+	return t.callHosts(ctx, nodes, func([]string) nodeCall { return call })
+}
+
+// callHosts is callNodes with one call per host, which buildCall returns for the addresses of its nodes.
+func (t *Topology) callHosts(
+	ctx context.Context, nodes []control.NodeStatus, buildCall func(addresses []string) nodeCall,
+) []nodeAnswer {
 	indexesByHost := map[string][]int{}
 	for index, node := range nodes {
 		key := node.Machine + " " + getHostPart(node.Address)
@@ -161,11 +168,12 @@ func (t *Topology) callNodes(ctx context.Context, nodes []control.NodeStatus, ca
 	answers := make([]nodeAnswer, len(nodes))
 	var calls sync.WaitGroup
 	for _, indexes := range indexesByHost {
+		var addresses []string
+		for _, index := range indexes {
+			addresses = append(addresses, nodes[index].Address)
+		}
+		call := buildCall(addresses)
 		calls.Go(func() {
-			var addresses []string
-			for _, index := range indexes {
-				addresses = append(addresses, nodes[index].Address)
-			}
 			for position, answer := range callHost(ctx, addresses, call) {
 				answers[indexes[position]] = answer
 				if answer.Error == "" {
@@ -247,11 +255,15 @@ func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 	}
 }
 
+func selectNodes(status *control.Status, isSelected func(control.NodeStatus) bool) []control.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !isSelected(node) })
+}
+
 // collectAnswers calls the selected nodes. It returns the responses, and the names of the nodes without one.
 func collectAnswers[Response any](
 	ctx context.Context, topology *Topology, status *control.Status, isSelected func(control.NodeStatus) bool, call nodeCall,
 ) (responses []Response, unansweredNames []string) {
-	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node control.NodeStatus) bool { return !isSelected(node) })
+	nodes := selectNodes(status, isSelected)
 	for index, answer := range topology.callNodes(ctx, nodes, call) {
 		var response Response
 		if answer.decode(&response) == nil {

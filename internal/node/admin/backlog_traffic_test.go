@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Each cursor goes only to the replicas of its shard, so the bytes sent do not grow with the hosts. A broker that does
+// not name its replicas, as in d4d5e483, gets all cursors.
+func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
+	const brokerCount, shardsPerBroker, replicaCount, releaseIndex, emptyIndex = 8, 16, 3, 5, 8
+	status := &control.Status{ShardCount: brokerCount * shardsPerBroker}
+	encoder := newSummaryEncoder()
+	for id := range wire.ShardID(status.ShardCount) {
+		cursor := wire.ShardCursor{Generation: wire.Generation(1 + id%5), Offset: 1000 + uint64(id)}
+		encoder.startShard(id, cursor, int(id%3))
+		for key := range wire.TopicKey(id % 3) {
+			encoder.appendTopic(key, wire.ShardCursor{Generation: 1, Offset: uint64(key)})
+		}
+	}
+	consumers := []Consumer{{ID: "01", Filter: "a/+", Progress: encoder.getText()}, {ID: "02", Filter: "b/+"}}
+	summary := DecodeProgressSummary(consumers[0].Progress)
+
+	requests := make([]chan BacklogRequest, brokerCount+1)
+	replicaShards := make([][]wire.ShardID, brokerCount+1)
+	for index := range requests {
+		requests[index], replicaShards[index] = make(chan BacklogRequest, 1), []wire.ShardID{}
+		var answer ConsumerList
+		if index != emptyIndex {
+			for offset := range replicaCount * shardsPerBroker {
+				id := wire.ShardID((index*shardsPerBroker + offset) % status.ShardCount)
+				replicaShards[index] = append(replicaShards[index], id)
+			}
+			answer = ConsumerList{AnsweredShardCount: shardsPerBroker, LedShards: replicaShards[index][:shardsPerBroker]}
+		}
+		stored := answer
+		if stored.Consumers = consumers; index != releaseIndex {
+			stored.ReplicaShards = replicaShards[index]
+		}
+		broker := &Consumers{
+			ListStored: func(context.Context, ConsumersRequest) (*ConsumerList, error) { return &stored, nil },
+			MeasureBacklogs: func(_ context.Context, request BacklogRequest) (*ConsumerList, error) {
+				requests[index] <- request
+				return &answer, nil
+			},
+		}
+		mux := http.NewServeMux()
+		broker.AddPeerRoutes(mux)
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		name := fmt.Sprint("broker-", index)
+		status.Nodes = append(status.Nodes, control.NewNodeStatus(wire.NodeInfo{
+			Name: name, Machine: name, Address: server.Listener.Addr().String(), Roles: wire.RoleBroker,
+		}))
+	}
+	topology := NewTopology(
+		func(context.Context) (*control.Status, error) { return status, nil },
+		func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	)
+	if list := mustListConsumers(t, topology); len(list.Consumers) != 2 || list.MissingShardCount != 0 {
+		t.Fatalf("List() = %+v, expected two consumers and no missing shard", list)
+	}
+
+	for index := range requests {
+		request := <-requests[index]
+		expected := slices.DeleteFunc(slices.Clone(summary), func(shard ShardSummary) bool {
+			isExpected := index == releaseIndex || slices.Contains(replicaShards[index], shard.id)
+			if request.HasCursors(shard.id) != isExpected {
+				t.Errorf("broker %d: HasCursors(%d) = %t", index, shard.id, !isExpected)
+			}
+			return !isExpected
+		})
+		if received := DecodeProgressSummary(request.Consumers[0].Progress); !reflect.DeepEqual(received, expected) {
+			t.Errorf("broker %d received the cursors %v, expected %v", index, received, expected)
+		}
+		if progress := request.Consumers[1].Progress; progress != "" {
+			t.Errorf("broker %d received progress=%q for a group without a coordinator", index, progress)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A group's progress is in its home shard, and its backlog on the others. So the listing passes a summary of the
+// progress from the home's leader to the brokers of those shards, as Consumer.Progress.
+
+// maxSummaryTopicCount keeps a summary within one request. A shard with further blocked topics counts from the oldest
+// of them, and so includes finished messages.
+const maxSummaryTopicCount = 8192
+
+// minShardBytes is the shortest encoding of a shard: its ID, topic count, generation and offset.
+const minShardBytes = 4
+
+// ShardSummary has the cursor of one shard, and those of its blocked topics.
+type ShardSummary struct {
+	id     wire.ShardID
+	Cursor wire.ShardCursor
+	Topics map[wire.TopicKey]wire.ShardCursor
+}
+
+// summaryEncoder builds the text that DecodeProgressSummary reads.
+type summaryEncoder struct {
+	encoded    []byte
+	generation wire.Generation
+}
+
+// newSummaryEncoder writes a first byte, which tells a group without shards from one that has no coordinator.
+func newSummaryEncoder() *summaryEncoder { return &summaryEncoder{encoded: []byte{0}} }
+
+// startShard must be followed by topicCount calls of appendTopic.
+func (e *summaryEncoder) startShard(id wire.ShardID, cursor wire.ShardCursor, topicCount int) {
+	e.encoded = binary.AppendUvarint(binary.AppendUvarint(e.encoded, uint64(id)), uint64(topicCount))
+	e.appendCursor(cursor)
+}
+
+func (e *summaryEncoder) appendTopic(key wire.TopicKey, cursor wire.ShardCursor) {
+	e.encoded = wire.AppendUint64(e.encoded, uint64(key))
+	e.appendCursor(cursor)
+}
+
+func (e *summaryEncoder) appendCursor(cursor wire.ShardCursor) {
+	// Most shards have the same generation.
+	e.encoded = binary.AppendUvarint(e.encoded, uint64(cursor.Generation^e.generation))
+	e.encoded, e.generation = binary.AppendUvarint(e.encoded, cursor.Offset), cursor.Generation
+}
+
+func (e *summaryEncoder) getText() string { return base64.StdEncoding.EncodeToString(e.encoded) }
+
+// EncodeProgressSummary returns a value for Consumer.Progress.
+func EncodeProgressSummary(shards iter.Seq2[wire.ShardID, wire.ShardProgress]) string {
+	encoder, topicCount := newSummaryEncoder(), 0
+	for id, progress := range shards {
+		var topics []wire.BlockedTopic
+		for topic := range progress.Topics.All {
+			if topicCount++; topicCount <= maxSummaryTopicCount {
+				topics = append(topics, topic)
+			} else if topic.Cursor.Compare(progress.Cursor) < 0 {
+				progress.Cursor = topic.Cursor
+			}
+		}
+		encoder.startShard(id, progress.Cursor, len(topics))
+		for _, topic := range topics {
+			encoder.appendTopic(topic.Key, topic.Cursor)
+		}
+	}
+	return encoder.getText()
+}
+
+// encodeShards returns a value for Consumer.Progress that has only the shards in ids.
+func (p ProgressSummary) encodeShards(ids []wire.ShardID) string {
+	if p == nil {
+		return ""
+	}
+	encoder := newSummaryEncoder()
+	for _, id := range ids {
+		if summary, found := p.FindShard(id); found {
+			encoder.startShard(id, summary.Cursor, len(summary.Topics))
+			for key, cursor := range summary.Topics {
+				encoder.appendTopic(key, cursor)
+			}
+		}
+	}
+	return encoder.getText()
+}
+
+// ProgressSummary is sorted by shard. Each broker decodes one for each group every few seconds, so it is no map.
+type ProgressSummary []ShardSummary
+
+// FindShard returns the zero value for a shard without a summary.
+func (p ProgressSummary) FindShard(id wire.ShardID) (summary ShardSummary, found bool) {
+	if int(id) < len(p) && p[id].id == id {
+		return p[id], true // Most summaries have every shard.
+	}
+	index, found := slices.BinarySearchFunc(p, ShardSummary{id: id}, compareShardSummaries)
+	if found {
+		summary = p[index]
+	}
+	return summary, found
+}
+
+func compareShardSummaries(a, b ShardSummary) int { return cmp.Compare(a.id, b.id) }
+
+// DecodeProgressSummary returns nil for an empty or malformed text.
+func DecodeProgressSummary(text string) ProgressSummary {
+	encoded, err := base64.StdEncoding.DecodeString(text)
+	if err != nil || len(encoded) == 0 {
+		return nil
+	}
+	r := wire.NewReader(encoded[1:])
+	shards := make(ProgressSummary, 0, min(len(encoded)/minShardBytes, control.MaxShardCount))
+	var generation wire.Generation
+	readCursor := func() wire.ShardCursor {
+		generation ^= wire.Generation(r.ReadUvarint())
+		return wire.ShardCursor{Generation: generation, Offset: r.ReadUvarint()}
+	}
+	for r.HasMore() {
+		id, topicCount := wire.ShardID(r.ReadUvarint()), r.ReadUvarint()
+		summary := ShardSummary{id: id, Cursor: readCursor()}
+		if topicCount > 0 {
+			summary.Topics = make(map[wire.TopicKey]wire.ShardCursor)
+		}
+		for ; topicCount > 0 && r.HasMore(); topicCount-- {
+			key := wire.TopicKey(r.ReadUint64())
+			summary.Topics[key] = readCursor()
+		}
+		shards = append(shards, summary)
+	}
+	slices.SortFunc(shards, compareShardSummaries)
+	return shards
+}
