@@ -252,11 +252,7 @@ func (g *Generator) GetWatermarks() *Watermarks {
 		}
 	}
 	watermarks.PendingWillCount = g.checkWills().MissingCount
-	for _, p := range g.phones {
-		if !p.isConnected {
-			watermarks.DisconnectedPhoneCount++
-		}
-	}
+	watermarks.DisconnectedPhoneCount = g.countDisconnectedPhones()
 	return watermarks
 }
 
@@ -283,6 +279,7 @@ func (g *Generator) Finish(partitionCount int) *Statistics {
 		}
 	}
 	g.statistics.Phones.Wills.Merge(g.checkWills())
+	g.statistics.Phones.DisconnectedCount = g.countDisconnectedPhones()
 	g.batches = make([]audit.Batch, partitionCount)
 	for _, p := range g.publishers {
 		batch := &g.batches[p.getTopic()%partitionCount]

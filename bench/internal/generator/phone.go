@@ -178,3 +178,13 @@ func (g *Generator) checkWills() (result audit.WillResult) {
 	}
 	return result
 }
+
+// countDisconnectedPhones requires the generator's mutex.
+func (g *Generator) countDisconnectedPhones() (phoneCount int64) {
+	for _, p := range g.phones {
+		if !p.isConnected {
+			phoneCount++
+		}
+	}
+	return phoneCount
+}

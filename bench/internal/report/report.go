@@ -71,6 +71,8 @@ type Phones struct {
 	BrokenConnectionCount int64 `json:"broken_connection_count"`
 	// WillReaderFailureCount counts the gaps and the ends of the subscriptions that receive the wills.
 	WillReaderFailureCount int64 `json:"will_reader_failure_count"`
+	// DisconnectedCount counts the phones without a connection at the end of the drain.
+	DisconnectedCount int64 `json:"disconnected_count"`
 }
 
 // Merge adds other to p.
@@ -80,6 +82,7 @@ func (p *Phones) Merge(other Phones) {
 	p.StrayMessageCount += other.StrayMessageCount
 	p.BrokenConnectionCount += other.BrokenConnectionCount
 	p.WillReaderFailureCount += other.WillReaderFailureCount
+	p.DisconnectedCount += other.DisconnectedCount
 }
 
 func (p *Phones) countViolations() int64 {
@@ -231,6 +234,9 @@ func (r *Report) SetVerdicts(invalidReasons []string) {
 		addFailure(phones.countViolations() > 0, "real phones: %s", phones.describeViolations())
 		involuntaryCount := phones.Wills.InvoluntaryCount
 		addFailure(involuntaryCount > 0, "real phones: %d wills of phones that did not stay away", involuntaryCount)
+		addFailure(phones.DisconnectedCount > 0,
+			"real phones: %d had no connection at the end, so their undelivered messages count as lost",
+			phones.DisconnectedCount)
 	}
 	r.Passed = len(r.Failures) == 0
 }

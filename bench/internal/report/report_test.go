@@ -48,6 +48,7 @@ func TestVerdictsOfRealPhones(t *testing.T) {
 		{BrokenConnectionCount: 1, Wills: audit.WillResult{ReceivedCount: 2, RequiredCount: 1}}: "passed",
 
 		{Wills: audit.WillResult{InvoluntaryCount: 1}}: "correct, but did not pass",
+		{DisconnectedCount: 1}:                         "correct, but did not pass",
 		{Wills: audit.WillResult{MissingCount: 1}}:     "INCORRECT",
 		{Wills: audit.WillResult{FalseCount: 1}}:       "INCORRECT",
 		{Wills: audit.WillResult{DuplicateCount: 1}}:   "INCORRECT",
