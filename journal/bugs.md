@@ -335,6 +335,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PHO-12](bugs/bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
 | [PHO-13](bugs/bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
+| [PHO-14](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) | open | A will is published while its phone waits for a CONNACK | `TestHandshakeBacklogOfAnotherGatewayPostponesAWill` |
 | [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | documented | A banned subject's will can precede its cancellation | `TestWillThatWasDueBeforeABanIsPublished` |
 | [QFX-2b](bugs/bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |

@@ -104,7 +104,7 @@ A probe asked each host for `/acceptz` every 50 ms, on a kept connection.
 | 0.018; 61,000 | One host is silent, and 20,000 phones move to the others | No report | 0, and all 12 balancers detected that host | 316 ms, through the checker |
 | 0.012; 40,000 | One host is silent, and 13,400 phones move | 9.3 s | The same | 11 ms, directly |
 
-The last run was correct. Its phones paused for up to 13 s, which **misses** 2 s: each of the four remaining cores took 3,350 of them beside a load of 0.018 per six cores. Three phones got a will although they had not chosen to stay away. I did not trace why their wills were not postponed for long enough.
+The last run was correct. Its phones paused for up to 13 s, which **misses** 2 s: each of the four remaining cores took 3,350 of them beside a load of 0.018 per six cores. Three phones got a will although they had not chosen to stay away.
 
 **A full host answers in time.** The admin process mostly sleeps, so the kernel runs it at once. Through the checker, up to two answers per host and run took 50 to 410 ms. That probe shared its CPUs with the generator, and the checker with two balancers, so the delay
 is probably theirs. A paused checker [closes nothing](independent-phone-test.md#what-held).
@@ -112,7 +112,31 @@ is probably theirs. A paused checker [closes nothing](independent-phone-test.md#
 | What went wrong | Cause |
 |---|---|
 | One of 12 balancers seemed to detect a silent host, and in another run none | They shared a log, and HAProxy clears `O_APPEND` on its standard output, so they overwrote each other's lines. The counts of false detections above this section can be too low for the same reason; the runs with none also had no broken connection |
-| With 30,000 phones per surviving host, some never returned, and those runs were not correct. 135,000 phones did not finish their setup in time | In the run whose log I read, HAProxy had "no free ports". The generator shares the balancers' network namespace, and with it probably their ports |
+| With 30,000 phones per surviving host, some never returned, and those runs were not correct. 135,000 phones did not finish their setup in time | In the run whose log I read, HAProxy had "no free ports". [Below](#two-results-traced) is what is known of the cause |
+
+## Two results traced
+
+Only summaries of those runs were kept, so the following comes from the audit's rules and from smaller runs on a busy VM.
+
+**The runs that were not correct.** Their failed check is unknown. The audit counts a message as lost if its phone has not received it when the drain stalls, even if the phone has no connection. The report now counts such phones.
+With 1,019 connections, one silent host and a range of 420 ports, HAProxy had "no free ports" too (one run each):
+
+| The range | Verdict | Phones without a connection at the end | Lost | Gaps, reordered, mismatches, lost sessions, false or missing wills |
+|---|---|---|---|---|
+| Stays | Incorrect | 183 | 460 | 0 |
+| Is widened 17 s after the fault | Correct | 0 | 0 | 0 |
+
+So a lack of ports suffices for that verdict, and the sessions keep the messages. That the large runs had no other violation is not shown.
+
+The guess that the generator took the ports is probably wrong: it has other source addresses, and binds with `IP_BIND_ADDRESS_NO_PORT`. But all 12 balancers had one address, with 58,036 ports per host, and Linux tries every even port before an odd one.
+A plain `connect` to one destination took 20 µs of CPU time up to 28,000 connections, and 5 to 6 ms from 30,000 on (Linux 7.3, one run). The step is at half of the range, 29,018, just below the 30,000 of those runs.
+That slow balancers then caused timeouts, whose `TIME_WAIT` sockets took the other half, is inferred.
+
+**The three wills.** That run was correct, so by the audit's rule none of these phones had a CONNACK within the delay, counted from the earliest time at which a server can have lost it. A will after a timely reconnect would have been a false one.
+The silent host's own phones had 50 s, and were back after 13. So the three had most likely gone offline for the workload's 2 s, and then waited in the storm for 8 s more. The postponement has [four holes](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) for such a phone, and which one they met is unknown.
+
+With a trace of each will, on one shared core per host, 3,900 moving phones paused for up to 4.9 s and got no needless will. With 6,700, the cores were so overloaded that healthy hosts were taken for silent, and phones paused for 39 s.
+That run had 655 needless wills, and was still correct.
 
 ## What is not known
 

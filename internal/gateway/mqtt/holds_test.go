@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -311,6 +312,34 @@ func TestHandshakeBacklogPostponesTheWillsThatBecomeDue(t *testing.T) {
 	c.tryConnect(1, "phone-0", withSession(600))
 	c.run(willPostponement)
 	checkEqual(t, "wills after the postponement", len(dispatch.received), 2)
+}
+
+// The phone has closed its connection to gateway 0, and its next handshake would wait in the backlog of gateway 1.
+func TestHandshakeBacklogOfAnotherGatewayPostponesAWill(t *testing.T) {
+	t.Parallel()
+	const willDelay, stepDuration = 5 * time.Second, 500 * time.Millisecond
+	for _, isKilled := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		dispatch, phone := c.subscribeToWills(), c.connectPhones(1, uint32(willDelay/time.Second))[0]
+		phone.process.Call(phone.conn.Close)
+		c.run(stepDuration)
+		if isKilled {
+			c.gateways[0].Kill()
+		}
+		runWithBacklog := func(duration time.Duration) {
+			for range duration / stepDuration {
+				c.gateways[1].Call(func() { c.gateways[1].Clock.HandshakeBacklogAt = c.gateways[1].Clock.Now })
+				c.run(stepDuration)
+			}
+		}
+		runWithBacklog(willDelay - 2*stepDuration)
+		checkEqual(t, "wills before the delay's end", len(dispatch.received), 0)
+		runWithBacklog(willDelay)
+		willCount := len(dispatch.received)
+		knownbug.Expect(t, "PHO-14", willCount > 0, "willCount=%d during the backlog, isKilled=%t", willCount, isKilled)
+		c.run(willPostponement)
+		checkEqual(t, "wills after the postponement", len(dispatch.received), 1)
+	}
 }
 
 func TestInheritedHoldsOfADeadGatewayEnd(t *testing.T) {
