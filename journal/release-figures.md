@@ -1,5 +1,150 @@
 # Measuring the release
 
+## The sixth version
+
+This is the release after d4d5e483. The tables have each target that was set for it.
+
+*Before* is the figure of d4d5e483 from which the target was set, often on another machine. **A commit in bold is a
+release candidate.** Every other commit is an earlier one, and mostly the one that recorded the figure. *Busy*
+means that the run shared its CPUs with other work. The link in a verdict leads to the method, and to the cause of a miss.
+
+### Speed
+
+[docs/performance.md](../docs/performance.md) has the method, and the other products' figures.
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| 650,000 publishes/s on 6 cores with a p99 under 5 ms, or 2.4 times core NATS | 390,000; 1.4 times | 390,000, where d4d5e483 had 323,000 to 354,000; 1.6 to 2.0 times | **00c565d1**; 3 | [**Missed**](per-shard-cost.md#what-stands-in-the-way) |
+| 1,300,000/s on a 32-core machine, of which the servers have 18 | 825,000 | 613,000 to 742,000, where d4d5e483 had 742,000 to 817,000 | **00c565d1**; 3 | [**Missed**](#the-machines) |
+| A goodput of 1,000,000/s on 6 cores in an overload | 680,000 | 775,000 to 900,000, where d4d5e483 had 635,000 to 826,000 | **00c565d1**; 3 | [**Missed**](short-overload-queues.md#what-remains) |
+| A light client in that overload waits for under 0.2 s, and no publish of it fails | Up to 2.8 s, with failures | 49, 72 and 413 ms; none failed | **00c565d1**; 3 | [**Missed** in one run](bugs/bug-K53-light-clients-share-the-queues.md) |
+| The worst second of 5 minutes at 80% of the capacity, with expiry, has a p99 under 10 ms | 20 to 80 ms | Not measured | | |
+| One topic reaches 200,000 subscribers in 125 ms | 200 ms | 198 and 228 ms; servers that only copy bytes 170 and 178 | About 41f1ee7c; 2 | [**Missed**](per-shard-cost.md#the-fan-out) |
+| All cities reach 4,500 phones per core in under 50 ms | 99 ms, on 10 cores | 64 to 71 ms on 3 cores, where d4d5e483 had 57 to 67 | **00c565d1**; 3 | [**Missed**](gateway-message-path.md#what-limits-a-fan-out) |
+| 50,000 HTTP publishes/s per core | 18,000 to 25,000 | 50,900 to 58,200, busy | 00be759b; 3 | [Met](http-publish.md#the-cost-of-a-request) |
+| 2,000 MQTT connects/s per core, with TLS and a token | 1,100 | 1,100 to 1,300 that take over a session; earlier 1,600 to 1,700 plain reconnects | About fe42c625; 3 | [**Missed**](handshakes.md#the-cost-of-a-connect) |
+| 150,000 QoS 2 publishes/s on one connection | 75,000 | 160,000 to 219,000; 137,000 to 188,000 before the last change | 9ef0cdba; 3 | [Met](socket-rounds.md#acknowledgments-of-a-client-with-a-window) |
+| The median at 1,500 publishes/s stays near 0.1 ms | 0.1 ms | 0.101, 0.103 and 0.127 ms; d4d5e483 0.091 to 0.105 | **00c565d1**; 3 | Met. The [p99](per-shard-cost.md#the-p99-at-low-load) was 0.03 to 0.04 ms higher in each round |
+| Small topics stay under 5 ms beside messages of 1 MiB at 10 Gbit/s | | Not measured with a link per host. 2.2 to 2.3 ms on loopback; 4.8 and 9.5 ms with one such link for all, busy | b4c93a93; 3 and 2 | [**Not shown**](bugs/bug-K54-large-payloads-delay-small-topics.md) |
+| The capacity with five replicas is published | | 241,000 to 292,000/s on 6 cores | **00c565d1**; 3 | Done |
+
+#### The machines
+
+48ff229d had been published with 472,000/s on 6 cores and 989,000 on 18, which is far above the table. So the two
+commits first alternated on one machine, with `backend.toml` on 6 cores for 6 s. They do not differ:
+
+| p99, ms | 450,000/s | 499,000/s |
+|---|---|---|
+| 00c565d1 | 5.3, 6.7, 6.2 | 6.3 |
+| 48ff229d | 5.9, 6.5, 5.0 | 6.6 |
+
+The machines do. Unchanged products lost as much between the two series, whose medians these are:
+
+| Thousand publishes/s | 6 cores, beside 48ff229d | Beside 00c565d1 | 18 cores, beside 48ff229d | Beside 00c565d1 |
+|---|---|---|---|---|
+| Hivelane | 472 | 390 | 989 | 742 |
+| d4d5e483 | 390 | 323 | 900 | 817 |
+| c4897ce | 293 | 241 | 676 | 508 |
+| Core NATS | 292 | 219 | 300 | 273 |
+
+On 18 cores, the hypervisor stopped a virtual CPU for 12 to 53 ms in every run of 00c565d1 that failed.
+
+### Wildcards
+
+All runs were busy, and had no shard key except in the last row.
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| A kill among 9,000 sessions pauses other topics for under 1 s, with no refusal | 11 to 39 s | 0.08 to 0.32 s | fd89fed7; 4 | [Met](bugs/bug-REG-1-handshake-share-feeds-itself.md), after a regression to 20 s was fixed |
+| A kill among 3,000 sessions pauses those for under 2 s | 10 to 21 s | 0.9 to 1.3 s | d8674b46; 3 | [Met](wildcards.md) |
+| 100 sessions resume after a million other messages in under 0.3 s | 10 s | 0.05 to 0.09 s | d8674b46; 3 | [Met](wildcards.md) |
+| The others' p99 stays under 5 ms meanwhile | 52 ms | 1.1, 3.0, 3.5 and 5.7 ms | d8674b46; 4 | [**Missed** in one run](wildcards.md#the-problem) |
+| At ten times the limit, the surplus is refused, and a kill pauses for under 2 s | A collapse | Refused with the remedy. Other topics 0.43 to 0.89 s; the dead node's sessions 4.5 to 5.4 s | d8674b46; 4 | [**Missed** for those sessions](wildcards.md#limits) |
+| With a key, 100,000 sessions cost at most twice what exact topics do | Impossible | CPU time of connects 1.1 times, resumes 1.2, memory 1.2, a kill's pause 1.4; a first SUBSCRIBE's latency 2.4 | 50e59b3c; 3 | [Met, but **missed** for that latency](shard-keys.md#measurements) |
+
+### Real phones
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| Three million sessions cause 3,000 log entries/s while idle, and 50,000 with a delivery per 10 s | 414,000; 658,000 | 670; 46,300, scaled from a simulation of 26 sessions | After 41f1ee7c; 1 | [Met](mqtt-holds.md#measurements) |
+| Services pause for under 0.5 s while a dead host's phones reconnect | 2.1 to 4.8 s | 15 to 17 ms in a process of their own, with a CPU per host; 0.11 to 0.63 s on shared CPUs. 0.6 to 3.3 s in the original script, where they share a process with the phones | About fe42c625; 3 each | Met with their own CPUs; [**missed** otherwise](handshakes.md#the-order-in-which-a-dead-nodes-connections-end) |
+| No delayed will is published for a phone in a handshake backlog | Thousands | None in the storm script. Three when 13,400 phones moved behind the balancer, and 1,816 on the fleet | fe42c625; 2 and 1. **00c565d1**; 1 | Met in the script; [**missed** otherwise](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) |
+| The kill of a 10 GB node pauses MQTT clients for under 1.5 s | 2.8 s | 1.32 s, with 9 GB | fe42c625; 2 | Met at that size |
+| A listening phone leaves a silent gateway in under 2 s behind the balancer | 30 to 58 s | 1.6 to 1.7 s for 50 phones; 13 s for 13,400 that move to four full cores | f1d7487e and 41f1ee7c; 5. fe42c625; 1 | Met for few; [**missed** for many](load-balancer.md#at-the-hosts-full-load). A delayed gateway was not measured |
+| The balancer has no false detection at full load | | None, with 40,000 to 74,000 connections on 6 cores | About fe42c625; 5 | [Met](load-balancer.md#at-the-hosts-full-load) |
+| `real-phones.toml` passes at scale 0.075 on 20 cores | Not possible | 0.055 passed one run of three, and 0.0625 failed its one | fe42c625; 3. 41f1ee7c; 1 | [**Missed**](real-phones.md#where-the-time-goes) |
+| 20,000 seeds with MQTT clients pass | | They did, after two had failed and were fixed | fb120786; 1 | Met |
+| The simulator finds ten recorded MQTT bugs when their fixes are undone | | 20 of 35 | ad244725; 1 | [Met](mqtt-simulator.md) |
+| `mqtt.connection` is no longer one type | 246 methods | 42 methods and no boolean; 700 more lines in the package | When it was split | [Met](mqtt-connection-parts.md) |
+
+### Consumer groups
+
+The runs at e6548c83 were busy. [earlier-figures](earlier-figures.md#consumer-groups) has their commands.
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| A node's kill pauses 200 groups for at most 0.5 s | 6 to 12 s | 0.23 to 0.36 s | e6548c83; 3 | Met |
+| It pauses 1,000 groups for at most 2 s | Not run | 0.62 to 1.1 s at 8,000 deliveries/s | e6548c83; 3 | Met |
+| The same at 40,000 deliveries/s, which nearly fill the three CPUs | Not run | 1.1 to 2.4 s; later 2.0 and 2.5 s, busy | 582e50a9; 6. fd89fed7; 2 | [**Missed**](many-groups.md#what-stands-in-the-way) |
+| A worker that dies with its gateway is replaced in under 2 s | 3.5 s | 1.4 to 1.7 s | e6548c83; 3 | Met |
+| With 200 trips/s and calls of 5 s, the p99 of the wait is under 50 ms, also in a deploy | 22 s | 5.2 to 6.5 ms; 8.1 to 10 ms | e6548c83; 3 each | Met |
+| A retry after 15 s delays no other topic | Its shard waits | A p99 of 5.1 to 7.0 ms | e6548c83; 3 | Met |
+| An MQTT member gets 100 calls at a time | 26 in 19 s | 100 | fd89fed7; 1 | [Met](release-scripts.md) |
+| 120 busy groups cause under 2,000 log entries/s | Up to 246,000 | 1,890 to 1,900 | e6548c83; 3 | Met |
+| One member handles 500,000 messages/s | 72,000 to 97,000 | 486,000, 503,000 and 541,000; eight further runs 402,000 to 600,000 | e6548c83; 3 | [**Missed** in some runs](group-coordinator.md#measurements) |
+
+### Saved state
+
+[saved-state](saved-state.md) has all of these, and the losses that the independent tests found and that were fixed.
+
+| Target | Result | Commit; runs | Verdict |
+|---|---|---|---|
+| A shutdown loses nothing, also twice in a window and with a host that never returns | No loss in 1,000 seeds, or in the shutdowns of [the record](release-record.md) | Seeds before 098370e4; the record at 41f1ee7c and 89c65988 | Met |
+| Publishes work within 10 s of the start, plus the time to read the files | 1.3 and 1.8 s; 6.4 s with a host absent. Busy | Before 098370e4; 1 each | Met |
+| After a power cut, the state is at most 15 s old, and with `--save all` the messages too. Each loss has a notice, no position is used twice, and purges stay | At most 5.4 s, and no violation, on three virtual machines | Before 098370e4; 12 cuts | Met |
+| A slow, full, failing, corrupt or rolled-back disk affects no delivery, and serves nothing wrong | No violation | Before 098370e4; 800 seeds | Met |
+| A restore from a backup is documented, and readers are told of the gap | Checked by an independent test | Before 098370e4 | Met, with [ADM-3d](bugs/bug-ADM-3d-rollback-without-a-witness.md) open |
+| At capacity, the default's p99 is within 10% of `--save off` | `backend.toml`: 2.8 to 4.3 ms against 4.0 to 4.3 | 9f7186df; 3 | Met there. [**Not shown** with a large state](saved-state.md#a-large-state), and **missed** [at low load](per-shard-cost.md#the-p99-at-low-load) |
+| The p99 of `--save all` is published | 9.5 to 15 ms against 3.3 to 4.2 | Before 098370e4; 3 | Done |
+
+### New interfaces
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| 250,000 conditional publishes/s on 6 cores | JetStream 63,000 | 507,000 to 591,000 | 48ff229d; 3 | [Met](conditional-publish.md) |
+| 250,000 reads/s of retained messages on 6 cores | 600; JetStream 89,000 | 971,000 to 1,141,000 | 48ff229d; 3 | [Met](conditional-publish.md) |
+| Each version has one successor, and reads are linearizable | Two winners in 300 of 300 races | No failure; each of three mutations is found | Before 098370e4; 500 seeds | [Met](linearizability.md) |
+| A history streams in bounded memory | No such call | 33 MB for a million messages | 00be759b; 3 | [Met](history-and-events.md) |
+| At 64 kbit/s and 60 locations/s, locations and events are under 1 s old | 11 s | At most 0.30 s with one location topic | f962fd30; 1 per client | [Met](latest-only.md#measurements) |
+| The same with the locations on 60 topics | | Events at most 0.6 s, and locations 2.6 s | ff8d4ebc; 6 | [**Missed** for locations](latest-only.md#sixty-topics-on-one-slow-link) |
+| `EventSource` resumes on another gateway without a gap | No such interface | Chromium does, through two kills | A test in CI | [Met](history-and-events.md) |
+
+### Large clusters
+
+[docs/capacity.md](../docs/capacity.md) has the fleets' figures.
+
+| Target | Before | Result | Commit; runs | Verdict |
+|---|---|---|---|---|
+| The longest `Poll` of an idle broker with 4,000 sessions takes 0.5 ms | 5 to 9 ms | 0.9 to 1.1 ms, busy; later 0.46 and 2.9 ms for the links alone | 6aedd96d; 3. bff15386; 2 | [**Missed**](idle-cost.md#the-longest-iteration) by about one `Poll` in a few seconds |
+| `Plan` takes 0.1 s after a zone's loss, with 4,000 brokers | 3.7 s | 30 ms on average, and 0.34 s for the one new placement | 6aedd96d; 1 | [Met, but **missed** for that call](idle-cost.md#plan-after-the-loss-of-a-zone), which blocks no report |
+| 128 idle hosts use 9 cores | 18 | 6.3 | 6aedd96d; 1 | [Met](idle-cost.md#idle-cores) |
+| 256 hosts, and 1,000 nodes, have no violation and a pause under 2 s under faults | Not run | 0.90 to 1.12 s; 15 and 18 s with a client on each of 940 gateways | bff15386; 2 each | Met, but [**missed** with those clients](bugs/bug-SAT-1-shared-cpus-stay-saturated.md) |
+| They have no false election | Not run | 14 and 15 untraced elections in the second runs | bff15386; 2 each | [**Missed**](idle-sessions.md#what-stands-in-the-way) |
+| A host that is short of CPU time as the load rises pauses for under 2 s | 2.8 s | 0.1 to 1.5 s | fe7480e5; 10 | [Met](bugs/bug-K35-slow-host-passes-for-overload.md) |
+| A catalog with slow disks elects a leader in under 5 s | 16 s | 2.6 to 4.2 s, within one process | fe7480e5; 12 | [Met](bugs/bug-ADM-9b-long-election-on-slow-disks.md), unless a change is in flight |
+| A million real phones and 120 groups stay correct, and recover from the loss of a broker's host, a gateway's host and a zone | Not run | No loss, and no false or missing will. Services paused for up to 15 s and phones for 38 s, and 4.4 million publishes failed around the zone's loss | **00c565d1**; 1 | Met, but the pause limit of 2 s was [**missed**](../docs/capacity.md#faults) |
+| The whole peak, with 3.4 million real phones | Not run | No recovery from the loss of a zone. Not measured since the fixes | d85690fd; 1 | [**Missed**](catalog-overload.md) |
+
+### The manual
+
+| Target | Before | Result | Verdict |
+|---|---|---|---|
+| The README has at most 6 KB | | 5.4 KB | Met |
+| The concepts have about 1,500 words | No such page | 1,600 | Met |
+| The manual has 35,000 words | 48,000 | About 45,000 | [**Missed**](manual.md) |
+| The product's command does not import `internal/testing` | It did | It does not | Met |
+| A newcomer sets up a secured cluster and builds the ride in two languages | | A model did so once, at e5258069 | [Met](newcomer-test.md) |
+
 ## The fourth version
 
 Product code: b7d5f47. `docs/performance.md` and `docs/capacity.md` have the methods and each figure's commit, and `promise-check.md` the independent check.

@@ -34,6 +34,18 @@ def get_gateway_memory: "gateway \(.servers.nodes[-1].peak_rss_bytes / 1048576 |
 def count_failures:
   "failed \(([.topic_classes[] | .refused_count + .unknown_count] | add) + ([.subscriber_groups[].subscribe_failure_count] | add))";
 
+def summarize_client($class; $group):
+  (.topic_classes[$class] | "\($class): failed \(.refused_count + .unknown_count)"
+    + (.ack_latency_ms | " ack p50 \(.p50 | shorten) p99 \(.p99 | shorten) max \(.max | shorten)"))
+  + (.subscriber_groups[$group].latency_ms | " delivery p50 \(.p50 | shorten) max \(.max | shorten)");
+
+# A second's p99 is that of its worst group. The five worst are listed as second:p99/longest pause of the host.
+def list_worst_seconds($limit_ms):
+  [.timeline[] | {t_s, host_pause_ms, p99_ms: ([.p99_ms[]] | max | values)}] | sort_by(-.p99_ms)
+  | "seconds \(length), median \(.[length / 2 | floor].p99_ms | shorten), "
+    + "\(map(select(.p99_ms >= $limit_ms)) | length) at \($limit_ms) ms or more, worst "
+    + (.[:5] | map("\(.t_s):\(.p99_ms | shorten)/\(.host_pause_ms | round)") | join(" "));
+
 def get_bytes_per_copy($replica_count):
   (.timeline[-1].rss_bytes - .timeline[0].rss_bytes) as $growth_bytes
   | (.timeline[-1].t_s - .timeline[0].t_s) as $duration_s
