@@ -95,6 +95,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-5](bugs/bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | fixed | Each repeated QoS 2 delivery took a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
+| [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md) | fixed | A repeated conditional publish got an unmarked 412 after a loss | `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
 | [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
 | [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
 | [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |

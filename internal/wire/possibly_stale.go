@@ -10,6 +10,6 @@ func MarkPossiblyStale(encoded []byte) {
 	encoded[flagsOffset] |= contentIsPossiblyStale
 }
 
-// IncompleteDeduplication is the Value of the Result for an acknowledged publish with PublishFingerprint, if the
-// shard may have lost the record of an earlier copy.
+// IncompleteDeduplication is the Value of the Result for an acknowledged or conflicting publish with
+// PublishFingerprint, if the shard may have lost the record of an earlier copy.
 const IncompleteDeduplication = "incomplete"

@@ -19,10 +19,15 @@ func (s *Shard) markPossiblyStale() {
 	}
 }
 
-// MayHaveLostKey reports whether command, which was accepted at position, has an idempotency key that an earlier
-// generation may have accepted too. A key is repeated within wire.MaxRetryAge.
-func (s *Shard) MayHaveLostKey(command []byte, position wire.Position) bool {
-	if s.getTimeSinceLoss() >= wire.MaxRetryAge || wire.GetGeneration(position) != s.config.Generation {
+// MayHaveLostKey reports whether command, which has resulted in status and position, has an idempotency key that an
+// earlier generation may have accepted. A key is repeated within wire.MaxRetryAge.
+func (s *Shard) MayHaveLostKey(command []byte, status wire.Status, position wire.Position) bool {
+	if s.getTimeSinceLoss() >= wire.MaxRetryAge {
+		return false
+	}
+	// An acknowledgment with an earlier generation's position is that of the first copy. A conflict has the position of
+	// another message, which shows nothing.
+	if status != wire.StatusConditionFailed && wire.GetGeneration(position) != s.config.Generation {
 		return false
 	}
 	var publish wire.PublishCommand

@@ -41,6 +41,16 @@ func TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation(t *testing.T) {
 	}
 	publish(true, "Idempotency-Key: unknown")
 	publish(false)
+
+	// The first copy of a conditional publish may have won before the loss, so its conflict proves nothing either.
+	for _, fields := range [][]string{{"Idempotency-Key: conditional"}, nil} {
+		c := dialGateway(t, cluster.FindNode("gateway-0"), nil)
+		request := formatRequest("trip?retain=true", "body", append(fields, `If-Match: "`+first+`"`)...)
+		statusCode, line := c.sendRequest(request)
+		if expected := fields != nil; statusCode != http.StatusPreconditionFailed || line.mayBeDuplicate != expected {
+			t.Errorf("%q: status %d with %+v, expected 412 and mayBeDuplicate=%t", fields, statusCode, line, expected)
+		}
+	}
 }
 
 // waitUntilStored returns once broker has applied a message.
