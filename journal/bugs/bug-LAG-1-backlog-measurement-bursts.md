@@ -15,3 +15,14 @@ A host with a broker that has named none, such as one of d4d5e483, still gets al
 
 Sending only the cursors of the led shards would save another two thirds. It was rejected by argument: each election between the rounds would make `groups` fail, and a follower can count an archive.
 The test had expected that design, and now compares each broker's cursors with those of its replicas. It has no links, and so no quarantine. The fix has not run on a fleet.
+
+**Measured** on real processes, with 100 groups and 3 checkpoints on 1,024 shards. A firewall's counter took the bytes that a gateway's host sent for one `hivelane groups`, which calls `Consumers.List`. Each cell is the range of 5 to 15 calls.
+
+| Hosts × brokers | Before, in MB | After, in MB |
+|---|---|---|
+| 36 × 1 | 25.4 to 25.5 | 2.8 |
+| 12 × 3 | 8.5 | 2.3 to 2.4 |
+| 3 × 4 | not measured with the same backlog | 8.5 to 8.6 |
+
+The last row has all 12 copies: each of three hosts has every shard, and up to 32 brokers are called without a relay, each with its host's cursors.
+During drains and their reversal, `groups` reported unanswered shards in 35 of 251 calls before, and in 38 of 241 after. With the fix, no successful call had a wrong count, also after kills, a `shutdown` with a replaced disk, and beside d4d5e483.

@@ -14,9 +14,15 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Each cursor goes only to the replicas of its shard, so the bytes sent do not grow with the hosts. A broker that does
-// not name its replicas, as in d4d5e483, gets all cursors.
+// Each cursor goes only to the hosts with a replica of its shard, so the bytes sent do not grow with the hosts. A host
+// with a broker that does not name its replicas, as in d4d5e483, gets all cursors.
 func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
+	for _, brokersPerHost := range []int{1, 2} {
+		t.Run(fmt.Sprint("brokersPerHost=", brokersPerHost), func(t *testing.T) { checkSentCursors(t, brokersPerHost) })
+	}
+}
+
+func checkSentCursors(t *testing.T, brokersPerHost int) {
 	const brokerCount, shardsPerBroker, replicaCount, releaseIndex, emptyIndex = 8, 16, 3, 5, 8
 	status := &control.Status{ShardCount: brokerCount * shardsPerBroker}
 	encoder := newSummaryEncoder()
@@ -57,9 +63,9 @@ func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
 		broker.AddPeerRoutes(mux)
 		server := httptest.NewServer(mux)
 		t.Cleanup(server.Close)
-		name := fmt.Sprint("broker-", index)
+		name, machine := fmt.Sprint("broker-", index), fmt.Sprint("host-", index/brokersPerHost)
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(wire.NodeInfo{
-			Name: name, Machine: name, Address: server.Listener.Addr().String(), Roles: wire.RoleBroker,
+			Name: name, Machine: machine, Address: server.Listener.Addr().String(), Roles: wire.RoleBroker,
 		}))
 	}
 	topology := NewTopology(
@@ -73,9 +79,11 @@ func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
 	}
 
 	for index := range requests {
-		request := <-requests[index]
+		request, hostIndex := <-requests[index], index/brokersPerHost
+		firstIndex := hostIndex * brokersPerHost
+		hostShards := slices.Concat(replicaShards[firstIndex:min(firstIndex+brokersPerHost, len(replicaShards))]...)
 		expected := slices.DeleteFunc(slices.Clone(summary), func(shard ShardSummary) bool {
-			isExpected := index == releaseIndex || slices.Contains(replicaShards[index], shard.id)
+			isExpected := hostIndex == releaseIndex/brokersPerHost || slices.Contains(hostShards, shard.id)
 			if request.HasCursors(shard.id) != isExpected {
 				t.Errorf("broker %d: HasCursors(%d) = %t", index, shard.id, !isExpected)
 			}
