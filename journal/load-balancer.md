@@ -116,7 +116,7 @@ is probably theirs. A paused checker [closes nothing](independent-phone-test.md#
 
 ## Two results traced
 
-Only summaries of those runs were kept, so the following comes from the audit's rules and from smaller runs on a busy VM.
+Only summaries of those runs were kept, and one attempt to repeat each ended in its setup. So the following comes from the audit's rules and from smaller runs on a busy VM.
 
 **The runs that were not correct.** Their failed check is unknown. The audit counts a message as lost if its phone has not received it when the drain stalls, even if the phone has no connection. The report now counts such phones.
 With 1,019 connections, one silent host and a range of 420 ports, HAProxy had "no free ports" too (one run each):
