@@ -25,4 +25,4 @@ The test had expected that design, and now compares each broker's cursors with t
 | 3 × 4 | not measured with the same backlog | 8.5 to 8.6 |
 
 The last row has all 12 copies: each of three hosts has every shard, and up to 32 brokers are called without a relay, each with its host's cursors.
-During drains and their reversal, `groups` reported unanswered shards in 35 of 251 calls before, and in 38 of 241 after. With the fix, no successful call had a wrong count, also after kills, a `shutdown` with a replaced disk, and beside d4d5e483.
+During drains and their reversal, `groups` reported unanswered shards in 35 of 251 calls before, and in 38 of 241 after. The counts were right after kills, after a `shutdown` with a replaced disk, and beside d4d5e483. On starved CPUs, both versions showed [LAG-2](bug-LAG-2-late-successes-count-as-pending.md).

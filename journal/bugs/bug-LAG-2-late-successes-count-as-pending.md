@@ -1,0 +1,13 @@
+# LAG-2: the late successes of a group's last worker count as pending
+
+- **State:** open
+- **Test:** `TestBacklogOmitsTheSuccessOfAPausedWorker` in `internal/node`
+- **Known issue:** If a group's last worker is paused for seconds during a call, and leaves right after its success, `groups` and the lag metrics count that call's messages as pending until the next member joins. That member does not get them again.
+
+Found while [LAG-1](bug-LAG-1-backlog-measurement-bursts.md) was measured with 100 groups on starved CPUs, both before and after its fix. Three groups showed 6,537 to 6,965 pending messages, and their next members got the expected 3,000.
+
+A worker that is stopped for 4 s during its only call leaves a count of 1, with nothing to deliver: 2 of 2 runs on 00c565d1, and 2 of 2 on 08d5951c. The count was 0 without the pause, and in 2 of 2 runs on d4d5e483.
+
+**Cause**, from reading the code. A removed worker's successes are stored in `ShardProgress.Digests`, and the cursor passes them only when an owner reads those messages again. `EncodeProgressSummary` has only the cursors, since only gateways decode digests.
+
+**Next.** The summary could carry the number of digests of each shard, but some of them name messages that the cursor has passed, so a subtraction could count too few.
