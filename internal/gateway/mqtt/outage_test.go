@@ -10,6 +10,8 @@ import (
 	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/peer/health"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // expectPlainClose checks that the connection ends without a further packet.
@@ -208,4 +210,25 @@ func TestIsolatedGatewayClosesANewConnectionAtOnce(t *testing.T) {
 		t.Fatalf("the connection is still open after %s", failover.MoveTimeout)
 	}
 	rider.expectPlainClose()
+}
+
+// The links of one cut time out at different times, since each has its own last frame. The publish shifts that of one
+// link, and publishDelay covers the phases of the others' heartbeats.
+func TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut(t *testing.T) {
+	var longestWait time.Duration
+	for publishDelay := time.Duration(0); publishDelay < 300*time.Millisecond; publishDelay += 30 * time.Millisecond {
+		c := newCluster(t, 1, gateway.Config{})
+		g, driver := c.gateways[0].engine.Gateway, c.connect(0, "driver")
+		c.run(publishDelay)
+		driver.publish("trip", "arrived")
+		for _, host := range c.brokers {
+			c.world.Block(host.Address, c.gateways[0].Address)
+		}
+		c.waitUntil("isolation", func() bool { return g.Health.GetStatus().State == health.Isolated })
+		rider, dialedAt := c.dial(0), g.Clock.Now
+		rider.send(makeConnect("rider"))
+		rider.expectPlainClose()
+		longestWait = max(longestWait, g.Clock.Now-dialedAt)
+	}
+	knownbug.Expect(t, "PAU-13b", longestWait > failover.MaxPause, "longestWait=%s until the close", longestWait)
 }
