@@ -88,6 +88,12 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		for key, cursor := range summary.Topics {
 			m.pending.TopicOffsets[key] = convertToOffset(cursor)
 		}
+		if len(summary.Digests) > 0 {
+			m.pending.FinishedDigests = make(map[uint64]bool, len(summary.Digests))
+		}
+		for _, digest := range summary.Digests {
+			m.pending.FinishedDigests[digest] = true
+		}
 	}
 	redelivered := wire.NewReader(state.GetRecordValue(m.redeliveryKey))
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}

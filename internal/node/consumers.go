@@ -111,7 +111,7 @@ func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest
 			info := groups.DescribeGroup(index)
 			byKey[info.ID] = admin.Consumer{
 				Type: admin.ConsumerGroup, ID: info.ID, Name: info.Name, Filter: info.Filter,
-				Progress: admin.EncodeProgressSummary(groups.ListProgress(info.ID)),
+				Progress: admin.EncodeProgressSummary(groups.ListProgress(info.ID), groups.CollectResults(info.ID)),
 			}
 		}
 		return true
@@ -175,7 +175,7 @@ func addCheckpointRecord(byKey map[string]admin.Consumer, key string, value []by
 				return
 			}
 		}
-	})
+	}, nil)
 	if listed := byKey[key]; len(progress) > len(listed.Progress) {
 		byKey[key] = admin.Consumer{
 			Type: admin.ConsumerCheckpoint, ID: hex.EncodeToString([]byte(key)), Progress: progress,

@@ -8,7 +8,6 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestBacklogOmitsTheSuccessOfAPausedWorker(t *testing.T) {
@@ -38,5 +37,7 @@ func TestBacklogOmitsTheSuccessOfAPausedWorker(t *testing.T) {
 	// A repeated first message would mean that its success was not stored, so that it was rightly counted.
 	output := runWorker("cat")
 	isCounted := !strings.Contains(listing, `"pending_count":0,`)
-	knownbug.ExpectAtTimes(t, "LAG-2", isCounted && output == "second\n", "delivered %q after %s", output, listing)
+	if isRepeated := output != "second\n"; isCounted != isRepeated {
+		t.Errorf("delivered %q after %s", output, listing)
+	}
 }

@@ -234,6 +234,17 @@ func (s *Store) DescribeGroup(index int) GroupInfo {
 	return GroupInfo{g.id, g.name, g.filter, g.principal, g.chargedBytes, g.usedAt}
 }
 
+// CollectResults returns the results that wait for the owners of a group's shards. The caller must not modify them.
+func (s *Store) CollectResults(id string) map[wire.ShardID][]wire.RevisedResult {
+	g, resultsByShard := s.findGroup(id), make(map[wire.ShardID][]wire.RevisedResult)
+	for index := 0; g != nil && index < len(g.shards); index++ {
+		if results := g.shards[index].getResults(); len(results) > 0 {
+			resultsByShard[g.getShardID(index)] = results
+		}
+	}
+	return resultsByShard
+}
+
 // ListProgress iterates over the shards of the group with the ID id. The caller must not modify the byte slices.
 func (s *Store) ListProgress(id string) iter.Seq2[wire.ShardID, wire.ShardProgress] {
 	return func(yield func(wire.ShardID, wire.ShardProgress) bool) {

@@ -22,6 +22,9 @@ type BacklogQuery struct {
 	Offset uint64
 	// TopicOffsets replaces Offset for some topics.
 	TopicOffsets map[wire.TopicKey]uint64
+	// FinishedDigests has the wire.ComputeMessageDigest of messages after those offsets that do not count. A topic is
+	// handled in order, so only its first messages are looked up.
+	FinishedDigests map[uint64]bool
 	// GroupID is the consumer group whose redeliveries count, or empty.
 	GroupID string
 	// DeadLetterTopic is that of the group, which does not receive its own dead letters, or empty.
@@ -108,8 +111,22 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 		if !found {
 			continue
 		}
-		query.recordOldest(oldestMessage{retention, offset})
-		query.MessageCount += record.chain.Sequence - sequence + 1
+		firstSequence, firstOffset := sequence, offset
+		for len(query.FinishedDigests) > 0 && firstSequence <= record.chain.Sequence &&
+			query.FinishedDigests[wire.ComputeMessageDigest(original, s.makePosition(record.creation, firstSequence))] {
+			firstSequence++
+		}
+		if firstSequence > record.chain.Sequence {
+			continue
+		}
+		if firstSequence > sequence {
+			searchCount++
+			if laterOffset, gap := s.store.FindOffset(&record.chain, firstSequence, minOffset); gap == wire.GapNone {
+				firstOffset = laterOffset
+			}
+		}
+		query.recordOldest(oldestMessage{retention, firstOffset})
+		query.MessageCount += record.chain.Sequence - firstSequence + 1
 		query.nextSlot = slot + 1
 		if query.DeadLetterGroupID != "" {
 			query.unreadCursor, query.unreadHead = s.makePosition(record.creation, sequence-1), s.getHead(record)

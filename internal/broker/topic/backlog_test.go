@@ -46,3 +46,25 @@ func TestWindowRatioIsThatOfTheMessageClosestToItsExpiry(t *testing.T) {
 	checkEqual(t, "lag", lag, 5*time.Second)
 	checkEqual(t, "window ratio", windowRatio, 0.8)
 }
+
+func TestBacklogOmitsTheFinishedMessagesAtTheStartOfATopic(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	withDigests, withoutDigests := &topic.BacklogQuery{FinishedDigests: map[uint64]bool{}}, &topic.BacklogQuery{}
+	for second, message := range []struct {
+		name       string
+		isFinished bool
+	}{{"a", true}, {"b", true}, {"a", true}, {"b", true}, {"a", false}, {"c", false}, {"c", true}} {
+		position := f.publish(message.name, (&wire.Content{UnixMicro: int64(second) * 1e6}).Append(nil))
+		if message.isFinished {
+			withDigests.FinishedDigests[wire.ComputeMessageDigest([]byte(message.name), position)] = true
+		}
+	}
+	var queries filter.Trie[*topic.BacklogQuery]
+	queries.Add("#", withDigests)
+	queries.Add("#", withoutDigests)
+	checkEqual(t, "next slot", f.MeasureBacklogs(&queries, 0), -1)
+	// The second message of c is repeated after the first.
+	checkEqual(t, "counts", [2]uint64{withDigests.MessageCount, withoutDigests.MessageCount}, [2]uint64{3, 7})
+	lag, _ := f.ComputeLag(withDigests, 10e6)
+	checkEqual(t, "lag", lag, 6*time.Second)
+}

@@ -209,6 +209,19 @@ func (o *ownedShard) restoreDigests(encoded []byte) {
 	if len(encoded) == 0 {
 		return
 	}
+	o.late = decodeLateDigests(encoded)
+	o.scheduleDigestCheck(o.late)
+}
+
+// ListStoredDigests returns the digests in a wire.ShardProgress.Digests.
+func ListStoredDigests(encoded []byte) []uint64 {
+	if len(encoded) == 0 {
+		return nil
+	}
+	return slices.Collect(maps.Keys(decodeLateDigests(encoded).unread))
+}
+
+func decodeLateDigests(encoded []byte) *lateDigests {
 	late := newLateDigests()
 	for r := wire.NewReader(encoded); r.HasMore(); {
 		token := r.ReadPosition()
@@ -219,8 +232,7 @@ func (o *ownedShard) restoreDigests(encoded []byte) {
 			late.topicTokens[wire.TopicKey(r.ReadUint64())] = token
 		}
 	}
-	o.late = late
-	o.scheduleDigestCheck(late)
+	return late
 }
 
 // addDigests takes those of one late report, and the strands that still wait for its calls. A report without keys

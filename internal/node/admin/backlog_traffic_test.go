@@ -28,7 +28,7 @@ func checkSentCursors(t *testing.T, brokersPerHost int) {
 	encoder := newSummaryEncoder()
 	for id := range wire.ShardID(status.ShardCount) {
 		cursor := wire.ShardCursor{Generation: wire.Generation(1 + id%5), Offset: 1000 + uint64(id)}
-		encoder.startShard(id, cursor, int(id%3))
+		encoder.startShard(id, cursor, []uint64{7, uint64(id)}[:id%3], int(id%3))
 		for key := range wire.TopicKey(id % 3) {
 			encoder.appendTopic(key, wire.ShardCursor{Generation: 1, Offset: uint64(key)})
 		}

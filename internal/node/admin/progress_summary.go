@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -18,14 +19,19 @@ import (
 // of them, and so includes finished messages.
 const maxSummaryTopicCount = 8192
 
-// minShardBytes is the shortest encoding of a shard: its ID, topic count, generation and offset.
-const minShardBytes = 4
+// maxSummaryDigestCount does the same for the late successes. Further ones count as unfinished.
+const maxSummaryDigestCount = 32768
+
+// minShardBytes is the shortest encoding of a shard: its ID, topic count, generation, offset and digest count.
+const minShardBytes = 5
 
 // ShardSummary has the cursor of one shard, and those of its blocked topics.
 type ShardSummary struct {
 	id     wire.ShardID
 	Cursor wire.ShardCursor
 	Topics map[wire.TopicKey]wire.ShardCursor
+	// Digests names the messages after those cursors whose success a worker has reported late.
+	Digests []uint64
 }
 
 // summaryEncoder builds the text that DecodeProgressSummary reads.
@@ -38,9 +44,13 @@ type summaryEncoder struct {
 func newSummaryEncoder() *summaryEncoder { return &summaryEncoder{encoded: []byte{0}} }
 
 // startShard must be followed by topicCount calls of appendTopic.
-func (e *summaryEncoder) startShard(id wire.ShardID, cursor wire.ShardCursor, topicCount int) {
+func (e *summaryEncoder) startShard(id wire.ShardID, cursor wire.ShardCursor, digests []uint64, topicCount int) {
 	e.encoded = binary.AppendUvarint(binary.AppendUvarint(e.encoded, uint64(id)), uint64(topicCount))
 	e.appendCursor(cursor)
+	e.encoded = binary.AppendUvarint(e.encoded, uint64(len(digests)))
+	for _, digest := range digests {
+		e.encoded = wire.AppendUint64(e.encoded, digest)
+	}
 }
 
 func (e *summaryEncoder) appendTopic(key wire.TopicKey, cursor wire.ShardCursor) {
@@ -56,19 +66,40 @@ func (e *summaryEncoder) appendCursor(cursor wire.ShardCursor) {
 
 func (e *summaryEncoder) getText() string { return base64.StdEncoding.EncodeToString(e.encoded) }
 
-// EncodeProgressSummary returns a value for Consumer.Progress.
-func EncodeProgressSummary(shards iter.Seq2[wire.ShardID, wire.ShardProgress]) string {
-	encoder, topicCount := newSummaryEncoder(), 0
+// EncodeProgressSummary returns a value for Consumer.Progress. It includes the results that wait for a shard's owner,
+// since a group without members has none.
+func EncodeProgressSummary(
+	shards iter.Seq2[wire.ShardID, wire.ShardProgress], resultsByShard map[wire.ShardID][]wire.RevisedResult,
+) string {
+	encoder, topicCount, digestCount := newSummaryEncoder(), 0, 0
 	for id, progress := range shards {
+		var digests []uint64
+		if digestCount < maxSummaryDigestCount {
+			digests = group.ListStoredDigests(progress.Digests)
+		}
+		finishedCursors := make(map[wire.TopicKey]wire.ShardCursor)
+		for _, result := range resultsByShard[id] {
+			for r := wire.NewReader(result.Digests); r.HasMore() && digestCount < maxSummaryDigestCount; {
+				digests = append(digests, r.ReadUint64())
+			}
+			for topic := range result.Topics.All {
+				finishedCursors[topic.Key] = topic.Cursor
+			}
+		}
+		digests = digests[:min(len(digests), maxSummaryDigestCount-digestCount)]
+		digestCount += len(digests)
 		var topics []wire.BlockedTopic
 		for topic := range progress.Topics.All {
+			if cursor := finishedCursors[topic.Key]; cursor.Compare(topic.Cursor) > 0 {
+				topic.Cursor = cursor
+			}
 			if topicCount++; topicCount <= maxSummaryTopicCount {
 				topics = append(topics, topic)
 			} else if topic.Cursor.Compare(progress.Cursor) < 0 {
 				progress.Cursor = topic.Cursor
 			}
 		}
-		encoder.startShard(id, progress.Cursor, len(topics))
+		encoder.startShard(id, progress.Cursor, digests, len(topics))
 		for _, topic := range topics {
 			encoder.appendTopic(topic.Key, topic.Cursor)
 		}
@@ -84,7 +115,7 @@ func (p ProgressSummary) encodeShards(ids []wire.ShardID) string {
 	encoder := newSummaryEncoder()
 	for _, id := range ids {
 		if summary, found := p.FindShard(id); found {
-			encoder.startShard(id, summary.Cursor, len(summary.Topics))
+			encoder.startShard(id, summary.Cursor, summary.Digests, len(summary.Topics))
 			for key, cursor := range summary.Topics {
 				encoder.appendTopic(key, cursor)
 			}
@@ -126,6 +157,9 @@ func DecodeProgressSummary(text string) ProgressSummary {
 	for r.HasMore() {
 		id, topicCount := wire.ShardID(r.ReadUvarint()), r.ReadUvarint()
 		summary := ShardSummary{id: id, Cursor: readCursor()}
+		for digestCount := r.ReadUvarint(); digestCount > 0 && r.HasMore(); digestCount-- {
+			summary.Digests = append(summary.Digests, r.ReadUint64())
+		}
 		if topicCount > 0 {
 			summary.Topics = make(map[wire.TopicKey]wire.ShardCursor)
 		}
