@@ -298,7 +298,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | fixed | Acknowledgments take over 2 s after a cut from a commit point to a gateway | `TestAcknowledgmentsAfterACutFromTheCommitPoint` |
 | [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | open | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
 | [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md) | fixed | MQTT and HTTP clients waited on an isolated gateway for up to 3 s | `TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit`, `TestIsolatedGatewayClosesANewConnectionAtOnce`, `TestIsolatedGatewayRefusesRequestsWithoutWaiting` |
-| [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | open | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
+| [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | fixed | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
 | [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | open | A member that leaves through a silent gateway pauses its topics for 2.5 s | `TestMemberLeavesWhileItsGatewayIsSilent` |
 | [PAU-15](bugs/bug-PAU-15-late-report-and-a-home-without-a-leader.md) | fixed | Topics stopped after a late report while the home had no leader | `TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments` |
 | [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |

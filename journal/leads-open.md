@@ -14,6 +14,7 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | With relays, 1 MiB messages under a cap of 2 Mbit/s paused SDK clients for 5.8 s before 85ffcd4f, which moves the children of a slow relay. Not measured since |
 | Pauses | In an overload of the CPUs with faults, light MQTT sessions paused for up to 20 s, and SDK subscribers for 2.2 s |
 | Pauses | Groups paused for up to 4 s under two faults at f = 2, and for 3.8 s with 1,024 shards, on nearly saturated CPUs |
+| Pauses | An HTTP request that arrives just before the last link of an isolated gateway times out may wait 3 s, as a CONNECT did in [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) |
 | MQTT | With 8,000 TLS sessions and four faults on three CPUs, deliveries took up to 57 s and 1,099 delayed wills were published. 8b2de0e had 36 s and none, in one run each |
 | MQTT | That run reordered 3 publishes of `paho.mqtt.golang`, and that of 8b2de0e 1; probably the library's resending |
 | MQTT | One will followed a DISCONNECT while the client's packets were delayed by 2.6 s |

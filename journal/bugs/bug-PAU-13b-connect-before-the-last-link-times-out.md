@@ -1,8 +1,8 @@
 # PAU-13b: a CONNECT waits on an isolated gateway whose last link has not timed out
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` in `internal/gateway/mqtt`
-- **Known issue:** If an MQTT client connects to a gateway that has just become isolated, but whose last link has not timed out yet, it waits about 3 s for the close. That interval lasted 0.1 s in the one case on real hosts. A client with a shorter timeout for its CONNACK leaves earlier.
+- **Symptom:** If an MQTT client connects to a gateway that has just become isolated, but whose last link has not timed out yet, it waits about 3 s for the close. That interval lasted 0.1 s in the one case on real hosts. A client with a shorter timeout for its CONNACK leaves earlier.
 
 The remainder of [PAU-13](bug-PAU-13-clients-wait-on-an-isolated-gateway.md). It broke the pause limit once in the 30-minute [record](../release-record.md) of 00c565d1 at f = 2, when a host with only gateways lost all input from its peers.
 The session's deliveries paused for 2.56 s, and none was lost.
@@ -21,4 +21,5 @@ It also passes if its shard is reached over that link. The health state does not
 In the simulator, a CONNECT at the start of the isolation waited 2.9 to 3.3 s at 9 of 12 phases of the heartbeats, with three and with five brokers. At the other phases it was closed after about 1 ms.
 PAU-13's test connects 0.1 s later, and so misses this interval. HTTP requests also call `CheckIsolation` once; their wait in that interval was not measured.
 
-**Not attempted,** since it was found just before the release. The handshake could call `CheckIsolation` before each repetition of a proposal.
+**Fix.** The handshake's proposals check the isolation before each repetition, and then end as they would at their timeout. The test's longest wait is 0.2 s.
+Moving all clients again at each lost link would also cover HTTP, but would move those that an isolated gateway has admitted on purpose. HTTP remains a [lead](../leads-open.md).

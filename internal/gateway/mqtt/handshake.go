@@ -243,7 +243,7 @@ func (h *handshake) storeWill() {
 		Session: h.client.BindProducer(xxhash.Sum64String(h.clientID)),
 	}
 	command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
-	s.proposeRecord(h.will.shard, command, func(answer result) {
+	s.proposeForHandshake(h.will.shard, command, func(answer result) {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
 		if answer.isAcknowledged() {
 			h.will.hold.recordWrite(startedAt)

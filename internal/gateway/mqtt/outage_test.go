@@ -11,7 +11,6 @@ import (
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/peer/health"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // expectPlainClose checks that the connection ends without a further packet.
@@ -230,5 +229,7 @@ func TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut(t *testing.T) {
 		rider.expectPlainClose()
 		longestWait = max(longestWait, g.Clock.Now-dialedAt)
 	}
-	knownbug.Expect(t, "PAU-13b", longestWait > failover.MaxPause, "longestWait=%s until the close", longestWait)
+	if longestWait > failover.MaxPause {
+		t.Errorf("longestWait=%s until the close, expected at most %s", longestWait, failover.MaxPause)
+	}
 }

@@ -67,6 +67,8 @@ type proposal struct {
 	deadline          time.Duration
 	failureCount      int
 	hasUnansweredCopy bool
+	// endsInIsolation ends the repetitions once the gateway is isolated from the shard.
+	endsInIsolation bool
 	// droppedBytes is the size of a dropped result, from then until the next one.
 	droppedBytes int
 	done         func(answer result)
@@ -74,13 +76,28 @@ type proposal struct {
 
 // propose calls done once, from Poll.
 func (s *Server) propose(shard wire.ShardID, command []byte, done func(answer result)) {
-	(&proposal{server: s, shard: shard, command: command, deadline: s.clock.Now + proposalTimeout, done: done}).send()
+	s.newProposal(shard, command, done).send()
+}
+
+func (s *Server) newProposal(shard wire.ShardID, command []byte, done func(answer result)) *proposal {
+	return &proposal{server: s, shard: shard, command: command, deadline: s.clock.Now + proposalTimeout, done: done}
 }
 
 func (s *Server) proposeRecord(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	s.propose(shard, s.encodeRecordCommand(command), done)
+}
+
+// proposeForHandshake is proposeRecord for a client that awaits its CONNACK, and so tries no other gateway meanwhile.
+func (s *Server) proposeForHandshake(shard wire.ShardID, command wire.RecordCommand, done func(answer result)) {
+	p := s.newProposal(shard, s.encodeRecordCommand(command), done)
+	p.endsInIsolation = true
+	p.send()
+}
+
+func (s *Server) encodeRecordCommand(command wire.RecordCommand) []byte {
 	command.Request = s.drawID()
 	s.commandScratch = command.Append(s.commandScratch[:0])
-	s.propose(shard, bytes.Clone(s.commandScratch), done)
+	return bytes.Clone(s.commandScratch)
 }
 
 // proposeUntilAnswered is propose for a request that must not fail because of an outage. If the shard
@@ -130,7 +147,7 @@ func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire
 		return
 	}
 	p.hasUnansweredCopy = p.hasUnansweredCopy || status == wire.StatusRetry
-	if (status == wire.StatusRetry || status.IsTransient()) && s.clock.Now < p.deadline {
+	if (status == wire.StatusRetry || status.IsTransient()) && p.mayRepeat() {
 		s.schedule(timer.ComputeBackoff(minRetryDelay, maxRetryDelay, p.failureCount, s.random.Uint64()), p.resend)
 		p.failureCount++
 		return
@@ -142,6 +159,11 @@ func (p *proposal) HandleResult(_ ingress.Tag, status wire.Status, position wire
 		s.repeatDroppedReads()
 		p.done(answer)
 	})
+}
+
+func (p *proposal) mayRepeat() bool {
+	s := p.server
+	return s.clock.Now < p.deadline && (!p.endsInIsolation || s.gateway.CheckIsolation(p.shard) == nil)
 }
 
 // ResumeProposals implements ingress.Sink. The proposal waits for its own timer.

@@ -56,7 +56,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 	subscriptionBytes := h.owner.adoptRecord(stored, h.kept)
 	h.session.version = version
 	h.session.capacity = recordCapacity{storedBytes: int32(len(current.value)), subscriptionBytes: subscriptionBytes}
-	h.session.swap(false, h.client.server.proposeRecord, func(answer result) {
+	h.session.swap(false, h.client.server.proposeForHandshake, func(answer result) {
 		if answer.status == wire.StatusConflict {
 			// Only a mark conflicts with a creation that finds no record.
 			h.hasExpiryMark = h.hasExpiryMark || (version.IsZero() && answer.getVersion().IsZero())
@@ -143,7 +143,7 @@ func (h *handshake) readSession(readsAge bool) {
 		command.Operation = wire.RecordGetWithAge
 	}
 	startedAt := s.clock.Now
-	s.proposeRecord(h.session.shard, command, func(answer result) {
+	s.proposeForHandshake(h.session.shard, command, func(answer result) {
 		if !answer.isAcknowledged() {
 			h.abort("read the session", answer.status)
 			return
