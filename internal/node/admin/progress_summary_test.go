@@ -34,3 +34,15 @@ func TestProgressSummaryIncludesTheResultsThatWaitForAnOwner(t *testing.T) {
 		t.Errorf("the summary has %d digests, expected the limit of %d", count, maxSummaryDigestCount)
 	}
 }
+
+func TestProgressSummaryIncludesTheStoredDigests(t *testing.T) {
+	// The section of one fencing token has one digest with its topic's key, and no entry for a topic.
+	const digest, topicKey = 7, 3
+	stored := wire.AppendUint32(wire.AppendPosition(nil, wire.Position{Epoch: 1, Sequence: 1}), 1)
+	stored = wire.AppendUint32(wire.AppendUint64(wire.AppendUint64(stored, digest), topicKey), 0)
+	progress := map[wire.ShardID]wire.ShardProgress{0: {Digests: stored}}
+	summary := DecodeProgressSummary(EncodeProgressSummary(maps.All(progress), nil))
+	if expected := (ProgressSummary{{Digests: []uint64{digest}}}); !reflect.DeepEqual(summary, expected) {
+		t.Errorf("summary = %+v, expected %+v", summary, expected)
+	}
+}
