@@ -32,6 +32,6 @@ That noise would hide a cost of several percent.
 
 **Throughput.** `experiments/retained` checks every answer. Its first run, on 6 cores of a busy VM, made 304,000 conditional publishes/s and 406,000 reads/s, against targets of 250,000.
 A third of the servers' time was the binary search in a shard's retained messages, so a map now finds them. One later run there, without an optimization profile, had 285,000 and 532,000;
-the map's own gain was not measured in alternation. [An idle VM](../docs/performance.md#retained-state-and-history-retained) has 549,000 and 1,050,000.
+the map's own gain was not measured in alternation. An idle VM had 549,000 and 1,050,000 at 48ff229d; [the manual](../docs/performance.md#retained-state-and-history-retained) has the current figures.
 
 **Not done.** The simulator and `verify` do not check them for linearizability. The race uses no credentials and no QoS 2.

@@ -4,8 +4,8 @@
 
 This is the release after d4d5e483. The tables have each target that was set for it.
 
-*Before* is the figure of d4d5e483 from which the target was set, often on another machine. **A commit in bold is a
-release candidate.** Every other commit is an earlier one, and mostly the one that recorded the figure. *Busy*
+*Before* is the figure of d4d5e483 from which the target was set, often on another machine. **A commit in bold differs
+from the release by only a few bug fixes.** Every other commit is an earlier one, and mostly the one that recorded the figure. *Busy*
 means that the run shared its CPUs with other work. The link in a verdict leads to the method, and to the cause of a miss.
 
 ### Speed
@@ -14,11 +14,12 @@ means that the run shared its CPUs with other work. The link in a verdict leads 
 
 | Target | Before | Result | Commit; runs | Verdict |
 |---|---|---|---|---|
-| 650,000 publishes/s on 6 cores with a p99 under 5 ms, or 2.4 times core NATS | 390,000; 1.4 times | 390,000, where d4d5e483 had 323,000 to 354,000; 1.6 to 2.0 times | **00c565d1**; 3 | [**Missed**](per-shard-cost.md#what-stands-in-the-way) |
+| 650,000 publishes/s on 6 cores with a p99 under 5 ms, or 2.4 times core NATS | 390,000; 1.4 times | 390,000, where d4d5e483 had 323,000 to 354,000; 1.6 to 2.0 times. Two later searches without a peer found 390,000 and 520,000 | **00c565d1**; 3. **88b18387**; 2 | [**Missed**](per-shard-cost.md#what-stands-in-the-way) |
 | 1,300,000/s on a 32-core machine, of which the servers have 18 | 825,000 | 613,000 to 742,000, where d4d5e483 had 742,000 to 817,000 | **00c565d1**; 3 | [**Missed**](#the-machines) |
 | A goodput of 1,000,000/s on 6 cores in an overload | 680,000 | 775,000 to 900,000, where d4d5e483 had 635,000 to 826,000 | **00c565d1**; 3 | [**Missed**](short-overload-queues.md#what-remains) |
-| A light client in that overload waits for under 0.2 s, and no publish of it fails | Up to 2.8 s, with failures | 49, 72 and 413 ms; none failed | **00c565d1**; 3 | [**Missed** in one run](bugs/bug-K53-light-clients-share-the-queues.md) |
-| The worst second of 5 minutes at 80% of the capacity, with expiry, has a p99 under 10 ms | 20 to 80 ms | Not measured | | |
+| A light client in that overload waits for under 0.2 s, and no publish of it fails | | 49, 72 and 413 ms, where d4d5e483 had 0.5 to 2.3 s; none failed | **00c565d1**; 3 | [**Missed** in one run](bugs/bug-K53-light-clients-share-the-queues.md) |
+| The same beside 48 unthrottled publishers on 2 cores, the case from which that target was set | Up to 2.8 s, with failures | 75 to 98 ms; none failed | **88b18387**; 3 | [Met](short-overload-queues.md) |
+| The worst second of 5 minutes at 80% of the capacity, with expiry, has a p99 under 10 ms | 20 to 80 ms | 8.7 ms at 312,000/s, and 7.6 ms at 417,000/s | **88b18387**; 2 | [Met](../docs/performance.md#long-runs-worst_second) |
 | One topic reaches 200,000 subscribers in 125 ms | 200 ms | 198 and 228 ms; servers that only copy bytes 170 and 178 | About 41f1ee7c; 2 | [**Missed**](per-shard-cost.md#the-fan-out) |
 | All cities reach 4,500 phones per core in under 50 ms | 99 ms, on 10 cores | 64 to 71 ms on 3 cores, where d4d5e483 had 57 to 67 | **00c565d1**; 3 | [**Missed**](gateway-message-path.md#what-limits-a-fan-out) |
 | 50,000 HTTP publishes/s per core | 18,000 to 25,000 | 50,900 to 58,200, busy | 00be759b; 3 | [Met](http-publish.md#the-cost-of-a-request) |
@@ -38,7 +39,7 @@ commits first alternated on one machine, with `backend.toml` on 6 cores for 6 s.
 | 00c565d1 | 5.3, 6.7, 6.2 | 6.3 |
 | 48ff229d | 5.9, 6.5, 5.0 | 6.6 |
 
-The machines do. Unchanged products lost as much between the two series, whose medians these are:
+The machines do. Unchanged products lost 9 to 25% between the two series, whose medians these are:
 
 | Thousand publishes/s | 6 cores, beside 48ff229d | Beside 00c565d1 | 18 cores, beside 48ff229d | Beside 00c565d1 |
 |---|---|---|---|---|
@@ -48,6 +49,20 @@ The machines do. Unchanged products lost as much between the two series, whose m
 | Core NATS | 292 | 219 | 300 | 273 |
 
 On 18 cores, the hypervisor stopped a virtual CPU for 12 to 53 ms in every run of 00c565d1 that failed.
+Since d4d5e483 had carried more there, the builds then alternated at 817,000/s on two further machines. Cells have the
+p99 in ms, and the steal time in parentheses. Every run was correct.
+
+| Build | The first machine | The second |
+|---|---|---|
+| 88b18387 | 130 (11%), 147 (8%), 37 (3%), 29 (3%) | 156 (13%), 169 (15%), 11 (2%), 42 (9%) |
+| d4d5e483 | 69 (5%), 18 (2%), 14 (1%), 22 (2%) | 1,074 (39%), 23 (1%), 41 (3%), 2,198 (52%) |
+| 48ff229d | Not run | 235 (21%), 153 (10%), 252 (5%), 13 (1%) |
+
+The p99 mostly follows the steal time, so **a regression on 18 cores is neither shown nor excluded.** The new build was
+worse in all four pairs of the first machine, each time with more steal time. That needs a quiet host to decide.
+
+The reads of retained messages and of a history were also slower than at 48ff229d, by 16 and 34% in the median. Those
+two series ran on different machines, and did not alternate.
 
 ### Wildcards
 
@@ -111,8 +126,8 @@ The runs at e6548c83 were busy. [earlier-figures](earlier-figures.md#consumer-gr
 
 | Target | Before | Result | Commit; runs | Verdict |
 |---|---|---|---|---|
-| 250,000 conditional publishes/s on 6 cores | JetStream 63,000 | 507,000 to 591,000 | 48ff229d; 3 | [Met](conditional-publish.md) |
-| 250,000 reads/s of retained messages on 6 cores | 600; JetStream 89,000 | 971,000 to 1,141,000 | 48ff229d; 3 | [Met](conditional-publish.md) |
+| 250,000 conditional publishes/s on 6 cores | JetStream 63,000 | 494,000 to 547,000 | **88b18387**; 3 | [Met](conditional-publish.md) |
+| 250,000 reads/s of retained messages on 6 cores | 600; JetStream 89,000 | 856,000 to 966,000 | **88b18387**; 3 | [Met](conditional-publish.md) |
 | Each version has one successor, and reads are linearizable | Two winners in 300 of 300 races | No failure; each of three mutations is found | Before 098370e4; 500 seeds | [Met](linearizability.md) |
 | A history streams in bounded memory | No such call | 33 MB for a million messages | 00be759b; 3 | [Met](history-and-events.md) |
 | At 64 kbit/s and 60 locations/s, locations and events are under 1 s old | 11 s | At most 0.30 s with one location topic | f962fd30; 1 per client | [Met](latest-only.md#measurements) |
