@@ -10,7 +10,6 @@ import (
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestBacklogOmitsTheSuccessOfAPausedWorker(t *testing.T) {
@@ -102,5 +101,7 @@ func TestBacklogOmitsALateSuccessOfARedeliveredMessage(t *testing.T) {
 	publishMessage("job/1", "second")
 	// A repeated first message would mean that its success was not stored, so that it was rightly counted.
 	output := runWorker("cat")
-	knownbug.ExpectAtTimes(t, "LAG-2b", isCounted && output == "second\n", "delivered %q after %s", output, listing)
+	if isRepeated := output != "second\n"; isCounted != isRepeated {
+		t.Errorf("delivered %q after %s", output, listing)
+	}
 }

@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -112,9 +113,15 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 			continue
 		}
 		firstSequence, firstOffset := sequence, offset
-		for len(query.FinishedDigests) > 0 && firstSequence <= record.chain.Sequence &&
-			query.FinishedDigests[wire.ComputeMessageDigest(original, s.makePosition(record.creation, firstSequence))] {
-			firstSequence++
+		for ; len(query.FinishedDigests) > 0 && firstSequence <= record.chain.Sequence; firstSequence++ {
+			position := s.makePosition(record.creation, firstSequence)
+			if groupID != nil {
+				searchCount++
+				position = cmp.Or(s.findOriginalPosition(record, firstSequence, minOffset), position)
+			}
+			if !query.FinishedDigests[wire.ComputeMessageDigest(original, position)] {
+				break
+			}
 		}
 		if firstSequence > record.chain.Sequence {
 			continue
@@ -133,6 +140,16 @@ func (s *Shard) addTopicToBacklogs(slot int, name []byte, record *topicRecord, q
 		}
 	}
 	return searchCount
+}
+
+// findOriginalPosition returns the position with which a worker gets a redelivery, or the zero value.
+func (s *Shard) findOriginalPosition(record *topicRecord, sequence, minOffset uint64) wire.Position {
+	if offset, gap := s.store.FindOffset(&record.chain, sequence, minOffset); gap == wire.GapNone {
+		if stored, found := s.store.ReadMessage(offset); found {
+			return wire.FindOriginalPosition(s.store.ReadContent(&stored))
+		}
+	}
+	return wire.Position{}
 }
 
 func (q *BacklogQuery) findOffset(topic []byte) uint64 {
