@@ -58,8 +58,47 @@ p99 in ms, and the steal time in parentheses. Every run was correct.
 | d4d5e483 | 69 (5%), 18 (2%), 14 (1%), 22 (2%) | 1,074 (39%), 23 (1%), 41 (3%), 2,198 (52%) |
 | 48ff229d | Not run | 235 (21%), 153 (10%), 252 (5%), 13 (1%) |
 
-The p99 mostly follows the steal time, so **a regression on 18 cores is neither shown nor excluded.** The new build was
-worse in all four pairs of the first machine, each time with more steal time. That needs a quiet host to decide.
+The p99 mostly follows the steal time, so those runs decided nothing. 5894a9d3 and d4d5e483 then ran in eight pairs at
+742,000/s on a quiet machine, and in eight at 900,000/s on a noisier one. **They show no regression on 18 cores.** At each
+load, 5894a9d3 had the lower p50 in six pairs, and the lower p99 in four.
+
+```sh
+bin/hivelane-bench run bench/workloads/backend.toml --hivelane-binary=BINARY --server-cores=18 --hosts=3 \
+  --warmup-s=2 --duration-s=5 --drain-s=5 --scale=0.495 # 0.6 for 900,000/s
+```
+
+The tables have all runs, and each was correct. A cell has the p50 and the p99 in ms, the servers' CPU time per publish in
+µs, and their steal time in percent. In the order, N is 5894a9d3, P is d4d5e483, and O is N with `--save off`.
+
+| Order at 742,000/s | 5894a9d3 | d4d5e483 | 5894a9d3 with `--save off` |
+|---|---|---|---|
+| NPO | 1.55, 3.88, 23.97, 0.57 | 1.48, 3.69, 24.03, 0.30 | 1.38, 4.00, 24.02, 0.33 |
+| OPN | 1.84, 5.18, 24.06, 0.19 | 1.39, 3.03, 24.07, 0.07 | 1.47, 5.41, 23.97, 0.57 |
+| ONP | 1.30, 2.65, 24.10, 0.12 | 1.41, 2.69, 24.12, 0.02 | 1.32, 2.54, 24.10, 0.10 |
+| PNO | 1.21, 2.39, 24.09, 0.01 | 1.30, 3.06, 24.10, 0.04 | 1.13, 2.23, 24.11, 0.01 |
+| NOP | 1.27, 2.59, 24.11, 0.02 | 1.28, 2.54, 24.13, 0.01 | 1.28, 2.54, 24.12, 0.00 |
+| PON | 1.20, 2.64, 24.11, 0.01 | 1.29, 3.03, 24.09, 0.01 | 1.28, 2.79, 24.10, 0.02 |
+| NPO | 1.20, 2.77, 24.12, 0.01 | 1.39, 3.01, 24.12, 0.03 | 1.29, 2.70, 24.14, 0.00 |
+| OPN | 1.19, 2.67, 24.13, 0.01 | 1.23, 2.39, 24.12, 0.01 | 1.23, 2.46, 24.13, 0.04 |
+| Median p50 and p99 | 1.2, 2.7 | 1.3, 3.0 | 1.3, 2.6 |
+
+| Order at 900,000/s | 5894a9d3 | d4d5e483 |
+|---|---|---|
+| PN | 2.24, 13.4, 19.52, 1.69 | 2.49, 9.37, 19.63, 1.24 |
+| NP | 9.24, 146, 16.51, 15.4 | 2.67, 42.2, 19.36, 2.57 |
+| PN | 2.07, 6.29, 19.71, 0.76 | 2.42, 7.27, 19.73, 0.63 |
+| NP | 2.23, 50.6, 19.50, 2.06 | 2.21, 5.64, 19.78, 0.34 |
+| PN | 2.02, 5.67, 19.76, 0.48 | 2.41, 22.0, 19.56, 1.39 |
+| NP | 1.97, 7.01, 19.72, 0.70 | 2.21, 6.42, 19.80, 0.33 |
+| PN | 1.84, 4.29, 19.83, 0.22 | 2.16, 5.57, 19.84, 0.19 |
+| NP | 2.02, 5.24, 19.73, 0.52 | 2.39, 8.13, 19.77, 0.38 |
+| Median p50 and p99 | 2.0, 6.7 | 2.4, 7.7 |
+
+- They show no gain in the p99 either, and no cost of the saves. A difference of about 10% would be within the noise.
+- The CPU time cannot distinguish the builds: the servers' cores never idle, so it is about 18 cores divided by the load.
+- At 900,000/s, the generator's cores were saturated too.
+- 5894a9d3 had more steal time in seven of the pairs at 900,000/s, as 88b18387 had in all four of the first machine.
+  The cause is unknown, so these runs do not exclude that it does worse on a contended host.
 
 The reads of retained messages and of a history were also slower than at 48ff229d, by 16 and 34% in the median. Those
 two series ran on different machines, and did not alternate.
