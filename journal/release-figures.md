@@ -100,6 +100,14 @@ The tables have all runs, and each was correct. A cell has the p50 and the p99 i
 - 5894a9d3 had more steal time in seven of the pairs at 900,000/s, as 88b18387 had in all four of the first machine.
   The cause is unknown, so these runs do not exclude that it does worse on a contended host.
 
+Three rounds of `six_cores` on another machine, without c4897ce and NATS, gave 5894a9d3 1.2 to 1.3 times the capacity of
+d4d5e483, which ran second in each. Cells have each run's load in thousand publishes/s and its p99 in ms. Passes are bold.
+
+| Build | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 5894a9d3 | 472: 12; **429: 4.9** | 472: 292, with 13% of steal time; **429: 3.8** | **472: 4.6**; 520: 6.2 |
+| d4d5e483 | 390: 5.9; 354: 6.3; **322: 4.1** | 390: 5.1; **354: 4.0** | 390: 6.1; **354: 4.1** |
+
 The reads of retained messages and of a history were also slower than at 48ff229d, by 16 and 34% in the median. Those
 two series ran on different machines, and did not alternate.
 
