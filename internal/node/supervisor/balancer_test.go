@@ -82,6 +82,11 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 	}
 	config := strings.NewReplacer(replacements...).Replace(readText(t, "../../../deploy/haproxy/haproxy.cfg"))
 	c.proxy = devclustertest.StartProxy(t, config, "haproxy", "-f")
+	// Until one of the balancer's own checks has passed, a single failure of them makes a host DOWN. That closes its
+	// connections, and a 404 does not turn it into NOLB.
+	for index := range c.Nodes {
+		c.waitForHostState(index, "UP")
+	}
 	return c
 }
 
@@ -176,8 +181,6 @@ func TestBalancerFreesTheListeningPhonesOfASilentHost(t *testing.T) {
 	t.Parallel()
 	c := startBalancedCluster(t)
 	c.startChecker()
-	// Until one of the balancer's own checks has passed, a single failure of them closes the connections.
-	c.waitForHostState(0, "UP")
 	var phones []*listeningPhone
 	waitUntil(t, "the first host has a phone", func() bool {
 		phones = append(phones, c.connectPhone(strconv.Itoa(len(phones))))
