@@ -8,6 +8,20 @@ This is the release after d4d5e483. The tables have each target that was set for
 from the release by only a few bug fixes.** Every other commit is an earlier one, and mostly the one that recorded the figure. *Busy*
 means that the run shared its CPUs with other work. The link in a verdict leads to the method, and to the cause of a miss.
 
+### The checks
+
+The last change to the product is ee186450. It follows 5894a9d3, and changes only how `groups` counts a redelivered dead letter.
+
+| Check | Commit | Result |
+|---|---|---|
+| [Records](release-record.md#the-release-candidates) of 30 minutes at f = 1 and f = 2 | 5894a9d3 | No loss, skip or reordering. **Not passed:** pauses of up to 3.9 s and a needless attempt are not traced |
+| [The upgrade](upgrade-check.md) from d4d5e483, with a rollback and faults | 5894a9d3 | 12 of 12 checks pass |
+| 100,000 new seeds of `TestSeeds`, from 52,000,000 on | 5894a9d3 | All pass, with 41 million acknowledged publishes and 4.2 million faults |
+| [The reproduction scripts](release-scripts.md) | 5894a9d3 | 124 of 134 cases pass. That entry has the reason for each of the other ten |
+| 200 seeds of each scenario after the last change to links | 30041ab0 | **Not done:** 36 tests ran with 25 seeds |
+| Installation from an archive, from a Git URL and as an SDK | 00c565d1, and each run of CI | Passes |
+| The README's `demo` as an ordinary user of a minimal Debian | 9e15019d | Passes |
+
 ### Speed
 
 [docs/performance.md](../docs/performance.md) has the method, and the other products' figures.

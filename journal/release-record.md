@@ -29,6 +29,23 @@ Each run also had two overloads, a `hivelane shutdown` and a SIGKILL of all host
 The pauses are those of the faults within f, outside the overloads. The recorder stalled for at most 30 ms in them. For MQTT and HTTP, they omit the wait for a host that was silent to its clients ([K42](bugs/bug-K42-listeners-wait-for-their-keepalive.md)).
 In the overloads of the first two runs, SDK clients paused for up to 4.4 s, of which the recorder stalled for up to 2.8 s, and MQTT groups for up to 9.4 s.
 
+## The release candidates
+
+Each ran for 30 minutes at f = 1 and f = 2, with 134 to 153 faults and about 17 million deliveries per run. None lost, skipped or reordered a message within f or at a shutdown.
+**Three of these four runs broke another rule.**
+
+| Commit; f | Finding | Cause |
+|---|---|---|
+| 00c565d1; 1 | Groups paused for up to 2.3 s | PAU-14 |
+| 00c565d1; 2 | After the kill of all hosts, a delivered message got a plain 412 | [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md), fixed |
+| | An MQTT connect took 3.0 s | PAU-13b, fixed |
+| 5894a9d3; 1 | The repetition of an idempotency key got 422 | The checker's fault. The kill of all hosts had lost the key, and the checker had then stored another body under it, with the mark |
+| | After three of four broker hosts had been paused for 6.5 s, five messages reached a group with the attempt 2, although no handler had failed | **Not traced.** Their topics had just left a member, whose connection probably broke during a call. That counts as an attempt, but a gateway's failure should not |
+| | A group paused for 3.9 s when a host was isolated | **Not traced.** A member left 0.9 s into the fault, as in PAU-14, which explains only 2.5 s |
+| 5894a9d3; 2 | MQTT clients paused for 2.5 s after a host lost its peers, and for up to 2.8 s when one host was paused and another killed | **Not traced** |
+
+Both runs of 5894a9d3 also had PAU-14, and one had K44. SDK clients outside groups paused for at most 1.9 s in them.
+
 ## What the checker got wrong
 
 - A timeout of 1 s in every MQTT and HTTP client hid most of PAU-13. Some clients have 5 s from the third run on, and only a host that is silent to clients excuses a wait.
@@ -36,7 +53,7 @@ In the overloads of the first two runs, SDK clients paused for up to 4.4 s, of w
 
 ## Observations that are no bug, or were not traced
 
-- After a loss, a history's `WindowStart` moves later by the time for which its shard has had no leader since, once by about 10 s. It then claims less than the history has.
+- After a loss, a history's `WindowStart` moves later by the time for which its shard has had no leader since, once by about 10 s. It then claims less than the history has. A review showed that the checker's allowance for it could hide missing messages; it hid none in the records of 00c565d1.
 - A history that was read 20 s after a kill of all hosts took 4.4 s, while a further host was down. It probably waited for that survivor, as the [manual](../docs/cluster.md#losing-a-shards-majority) says.
 - At 41f1ee7c, an SDK member repeated one message after its gateway hung. The hang came within milliseconds of a dead letter of that topic. It was not traced further.
 
