@@ -4,7 +4,7 @@ Independent model testers named these, and had no time for them. None is confirm
 
 | Area | Lead |
 |---|---|
-| Groups, pauses | The [last record](release-record.md#the-release-candidates) has a needless attempt, a group's pause of 3.9 s, and MQTT pauses of up to 2.8 s |
+| Groups, pauses | The [last record](release-record.md#the-release-candidates) has a needless attempt, a group's pause of 3.9 s, and MQTT pauses of up to 2.8 s, whose likely causes were not reproduced |
 | Purge | Its ticket has 3 s where its call has 10 s, so a very slow link may fail it |
 | Beyond f | Before `finalize`, with one host isolated, 22 to 33 of 200 publishes after a re-creation ended as unknown |
 | Upgrade | Before `finalize`, 28 of 13,283 connections had their will out of order, and one after a DISCONNECT; 8b2de0e had 28 and 12 |

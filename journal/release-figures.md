@@ -14,7 +14,7 @@ The last change to the product is ee186450. It follows 5894a9d3, and changes onl
 
 | Check | Commit | Result |
 |---|---|---|
-| [Records](release-record.md#the-release-candidates) of 30 minutes at f = 1 and f = 2 | 5894a9d3 | No loss, skip or reordering. **Not passed:** pauses of up to 3.9 s and a needless attempt are not traced |
+| [Records](release-record.md#the-release-candidates) of 30 minutes at f = 1 and f = 2 | 5894a9d3 | No loss, skip or reordering. **Not passed:** pauses of up to 3.9 s and a needless attempt remain, without a test |
 | [The upgrade](upgrade-check.md) from d4d5e483, with a rollback and faults | 5894a9d3 | 12 of 12 checks pass |
 | 100,000 new seeds of `TestSeeds`, from 52,000,000 on | 5894a9d3 | All pass, with 41 million acknowledged publishes and 4.2 million faults |
 | [The reproduction scripts](release-scripts.md) | 5894a9d3 | 124 of 134 cases pass. That entry has the reason for each of the other ten |

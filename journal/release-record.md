@@ -40,9 +40,13 @@ Each ran for 30 minutes at f = 1 and f = 2, with 134 to 153 faults and about 17 
 | 00c565d1; 2 | After the kill of all hosts, a delivered message got a plain 412 | [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md), fixed |
 | | An MQTT connect took 3.0 s | PAU-13b, fixed |
 | 5894a9d3; 1 | The repetition of an idempotency key got 422 | The checker's fault. The kill of all hosts had lost the key, and the checker had then stored another body under it, with the mark |
-| | After three of four broker hosts had been paused for 6.5 s, five messages reached a group with the attempt 2, although no handler had failed | **Not traced.** Their topics had just left a member, whose connection probably broke during a call. That counts as an attempt, but a gateway's failure should not |
-| | A group paused for 3.9 s when a host was isolated | **Not traced.** A member left 0.9 s into the fault, as in PAU-14, which explains only 2.5 s |
-| 5894a9d3; 2 | MQTT clients paused for 2.5 s after a host lost its peers, and for up to 2.8 s when one host was paused and another killed | **Not traced** |
+| | After three of four broker hosts had been paused for 6.5 s, five messages reached a group with the attempt 2, although no handler had failed | **Open.** 18 SDK clients closed their connections to isolated gateways just as those became healthy. `GetMemberCloseReason` takes such a close for a crash, unless the client was asked to move. That this member was one of them is inferred |
+| | A group paused for 3.9 s when a host was isolated | PAU-14, and then the end of the isolation. The old gateway's delayed `GroupDetach` probably restarted the member's 1.5 s |
+| 5894a9d3; 2 | An MQTT client paused for 2.5 s after another host had lost its peers | Its own host became slow during that repair, and was quarantined. The client then moved to the host that had just returned |
+| | Three MQTT connects took up to 2.8 s when the catalog's leader was paused and another host restarted | **Open.** They ended just as that host joined the cluster. Its supervisor listens from the start, so they probably waited in the accept queue |
+
+The causes at 5894a9d3 come from the record, the logs and the code. None was reproduced, so none has a test.
+The attempt needs one rule for a member that closes after any fault of its gateway, in place of today's cases. A host could refuse clients until a node has joined.
 
 Both runs of 5894a9d3 also had PAU-14, and one had K44. SDK clients outside groups paused for at most 1.9 s in them.
 
