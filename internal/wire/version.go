@@ -25,6 +25,9 @@ const InitialShardVersion = 2
 //   - topic.Shard.GetVersion, wherever the result of applying a command or a snapshot changes.
 const Version6 = 6
 
+// Version7 gates what 9bf675b9 lacks, by the same rules as Version6.
+const Version7 = 7
+
 // NegotiateVersion returns the highest version that both this node, which accepts ownMinVersion and
 // later, and a peer speak. Its error tells the operator which node to change.
 func NegotiateVersion(ownMinVersion, peerMinVersion, peerMaxVersion int) (int, error) {
