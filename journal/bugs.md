@@ -52,6 +52,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CLI-12](bugs/bug-CLI-12-ended-wills-fill-a-shard.md) | fixed | The records of ended wills filled their shard | `TestEndedWillsLeaveNoRecords` |
 | [CLI-13](bugs/bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
 | [CLI-14](bugs/bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
+| [COG-1](bugs/bug-COG-1-shutdown-skips-redeliveries.md) | fixed | A shutdown made a group skip its redelivered dead letters | `TestSelectAllCoversRedeliveriesOfEveryGroup` |
 | [CON-1](bugs/bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
 | [CON-2](bugs/bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
 | [CON-3](bugs/bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
@@ -95,14 +96,6 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FLD-5](bugs/bug-FLD-5-hung-credential-file.md) | fixed | A blocked read of a credential file stopped all handshakes | `TestHungFileStopsNoHandshake` |
 | [FLD-6](bugs/bug-FLD-6-jwks-redirect.md) | fixed | Keys were trusted after a redirect to plain HTTP | `TestFetchFollowsOnlyRedirectsWithTLS` |
 | [FLD-9b](bugs/bug-FLD-9b-serial-pubrels.md) | fixed | Each repeated QoS 2 delivery took a round trip | `TestRepeatedQoS2DeliveriesAreReleasedWithinAFewRoundTrips` |
-| [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md) | fixed | A repeated conditional publish got an unmarked 412 after a loss | `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
-| [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
-| [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
-| [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |
-| [K1b](bugs/bug-K1b-subscribe-with-an-unread-connack.md) | open | A SUBSCRIBE beside an unread CONNACK hides a gap | `TestSubscribeWithAnUnreadConnackHidesNoGap` |
-| [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` |
-| [RTY-3c](bugs/bug-RTY-3c-second-failure-drops-reported-successes.md) | fixed | A second gateway failure dropped a worker's reported successes | `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports`, `TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures`, `TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports` |
-| [RTY-3d](bugs/bug-RTY-3d-late-call-of-a-removed-worker.md) | fixed | A removed worker's late call ended a topic with an older message | `TestLateCallOfARemovedWorkerPassesNoMessageAfterARepeatedOne`, `TestUnkeyedReportPassesNoMessageAfterARepeatedOne` |
 | [FLD-L1](bugs/bug-FLD-L1-stale-catalog-entries.md) | fixed | A catalog voter keeps uncommitted entries below an installed snapshot | `TestEntryAfterAnInstalledSnapshotDropsTheEarlierLog` |
 | [FMQ-1](bugs/bug-FMQ-1-publish-waits-for-later-pubacks.md) | fixed | MQTT subscribers that also publish deadlocked on a full gateway | `TestPublishDoesNotWaitForTheMemoryThatLaterPubacksFree` |
 | [FMQ-2](bugs/bug-FMQ-2-pins-fill-the-brokers.md) | fixed | The pins of wildcards fill small brokers | `TestPinsOfUnsubscribedWildcardsDoNotFillTheBrokers` |
@@ -153,7 +146,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [HIST-4](bugs/bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
 | [HIST-5](bugs/bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
 | [HMQ-1](bugs/bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | fixed | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
+| [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md) | fixed | A repeated conditional publish got an unmarked 412 after a loss | `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
 | [K1](bugs/bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
+| [K1b](bugs/bug-K1b-subscribe-with-an-unread-connack.md) | open | A SUBSCRIBE beside an unread CONNACK hides a gap | `TestSubscribeWithAnUnreadConnackHidesNoGap` |
 | [K2](bugs/bug-K2-copies-of-isolated-brokers.md) | fixed | With copies of two isolated brokers' directories, both sides acknowledge | `TestCopiesDoNotProveTheirOriginalsGone` |
 | [K3](bugs/bug-K3-recover-of-running-brokers.md) | open | `recover` of brokers that are cut off but running loses what they still acknowledge | `TestRecoverOfRunningBrokersLosesWhatTheyAcknowledge` |
 | [K4](bugs/bug-K4-libmosquitto-loses-qos2.md) | documented | libmosquitto loses a QoS 2 delivery when its connection breaks | `TestQoS2DeliveryResumesAtItsStage` |
@@ -393,9 +388,14 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RST-4](bugs/bug-RST-4-gateway-ignores-ban-after-restore.md) | fixed | A running gateway ignores a new ban after a restore of all directories | `TestGatewayFollowsTheBansOfARestoredCatalog` |
 | [RST-5](bugs/bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
 | [RST-6](bugs/bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
+| [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
+| [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
+| [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |
+| [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` |
+| [RTY-3c](bugs/bug-RTY-3c-second-failure-drops-reported-successes.md) | fixed | A second gateway failure dropped a worker's reported successes | `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports`, `TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures`, `TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports` |
+| [RTY-3d](bugs/bug-RTY-3d-late-call-of-a-removed-worker.md) | fixed | A removed worker's late call ended a topic with an older message | `TestLateCallOfARemovedWorkerPassesNoMessageAfterARepeatedOne`, `TestUnkeyedReportPassesNoMessageAfterARepeatedOne` |
 | [SAT-1](bugs/bug-SAT-1-shared-cpus-stay-saturated.md) | open | A thousand nodes with clients on shared CPUs do not recover from one kill | `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` |
 | [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md) | fixed | Handshakes kept a large fleet from recovering from a zone's loss | `TestCatalogRequestPassesABurstOfLinkHandshakes` |
-| [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
 | [SDK-2b](bugs/bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |
@@ -429,6 +429,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SIM-1](bugs/bug-SIM-1-marker-as-confirmed-position.md) | fixed | A reader of the latest message was confirmed at a position that never existed | `TestLatestReaderThatSkipsASurvivorIsConfirmedAtARealPosition` |
 | [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) | fixed | Under clock skew, a repeated QoS 1 delivery lacked the DUP flag | `TestRepetitionHasTheDUPFlagWithAPublishersClockAhead` |
+| [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bugs/bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bugs/bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |

@@ -53,11 +53,8 @@ func NewFilterQuery(pattern []byte) FilterQuery {
 	return query
 }
 
-// anyGroupID stands for all groups, since a shard has one offset for their redeliveries in ended generations.
-var anyGroupID = make([]byte, wire.GroupIDBytes)
-
 // SelectAll returns the argument of ExplainScanGap whose answer holds for every reader of the filter.
-func (q *FilterQuery) SelectAll() Selector { return Selector{Filter: q.filter, GroupID: anyGroupID} }
+func (q *FilterQuery) SelectAll() Selector { return Selector{Filter: q.filter, coversAllGroups: true} }
 
 // listCandidates returns, in the capacity of slots, a superset of the topics that match query, or false if they do
 // not fit.

@@ -167,7 +167,10 @@ func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.
 	ends := s.findMatchEnd(s.pins.findSlot(filter.ComputePinKey(selector.Filter)))
 	explainScope := func(scope pinScope) wire.GapReason {
 		end := ends[scope]
-		if len(selector.GroupID) > 0 {
+		switch {
+		case selector.coversAllGroups:
+			end = selectLater(end, s.restarts.redeliveries.getLastEnd())
+		case len(selector.GroupID) > 0:
 			end = selectLater(end, s.restarts.redeliveries.findEnd(selector.GroupID))
 		}
 		if cursor.Compare(end) >= 0 {
