@@ -89,6 +89,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
+| [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad` |
+| [DUR-5](bugs/bug-DUR-5-restart-loads-removed-messages.md) | fixed | A restarted broker filled with the removed messages of its files | `TestRestartedReplicaErasesThePurgedMessagesOfItsFiles`, `TestBackfillErasesRemovedMessagesWhenMemoryIsShort` |
+| [DUR-7](bugs/bug-DUR-7-many-purges-make-an-archive-unloadable.md) | fixed | Over 256 purges around a shutdown made an archive unloadable | `TestArchiveWithThePurgesOfSeveralGenerationsLoads` |
+| [DUR-8](bugs/bug-DUR-8-late-host-applies-a-removed-rule.md) | fixed | A late host expired its saved messages by a rule that was unset | `TestLateBrokerAppliesNoOutdatedRule` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |

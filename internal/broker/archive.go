@@ -32,8 +32,6 @@ type archive struct {
 	// isAgeUnknown is set from the end of that until the archive knows what it has missed (archive_age.go).
 	isAgeUnknown     bool
 	nextAgeRequestAt time.Duration
-	// erasedLoadOffset is the last result of topic.Shard.EraseLoaded.
-	erasedLoadOffset uint64
 }
 
 func (s *shard) buildArchive() *archive {
@@ -79,8 +77,9 @@ func (a *archive) expireMessages() {
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
 	if a.isAgeUnknown {
-		// A new rule would also count the time that the archive has missed, which may precede the rule.
-		policy = &wire.RetentionPolicy{}
+		// The time that the archive has missed may precede a new rule, or follow the end of a saved one.
+		a.state.AgeArchive(a.getAge(), nil)
+		return
 	}
 	a.state.AgeArchive(a.getAge(), policy)
 	for _, rule := range policy.Rules {

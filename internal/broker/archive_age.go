@@ -90,7 +90,10 @@ func (b *Broker) handleArchiveAge(peer link.Session, body []byte) error {
 func (a *archive) raiseAge(bounds *wire.ArchiveAge) {
 	missedTime := max(bounds.Age-a.getAge(), 0)
 	a.archivedAt, a.expiresAt = a.archivedAt-missedTime, a.expiresAt-missedTime
-	a.isAgeUnknown = a.isAgeUnknown && !bounds.IsFromLeader
+	// The rules that this broker knows may have been unset during the missed time.
+	if bounds.IsFromLeader && bounds.PolicyVersion <= a.broker.sweep.retentionPolicy.Version {
+		a.isAgeUnknown = false
+	}
 	// A file has no endHistory, by which expireMessages applies a rule from the time when that was set.
 	a.endHistory.latest = endSample{appliedAt: a.broker.clock.Now - a.getAge(), endOffset: a.state.GetEndOffset()}
 	a.expireMessages()

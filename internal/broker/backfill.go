@@ -177,6 +177,10 @@ func (b *Broker) continueBackfill() time.Duration {
 			interval := time.Duration(missing.Length) * time.Second / maxBackfillBytesPerSecond
 			f.nextRequestAt = max(f.nextRequestAt, now-maxBackfillBurst) + interval
 		default:
+			if !b.hasBackfillMemory(inFlightBytes) {
+				task.shard.state.StartSecondPass()
+				task.shard.requestErasure()
+			}
 			// The shard gives way to the others, and each has its turn again within the retry delay.
 			f.removeShard(task.shard)
 			f.removeTask(task)

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -85,5 +86,25 @@ func TestReplicaReportsMessagesThatNoMemberHas(t *testing.T) {
 	f.run(time.Second)
 	if replica := added.broker.BuildReport().Replicas[0]; !replica.HasLostMessages {
 		t.Fatalf("replica = %+v, expected HasLostMessages", replica)
+	}
+}
+
+// The member has received purged messages from a source that had yet to erase them, and lacks the memory for the rest.
+func TestBackfillErasesRemovedMessagesWhenMemoryIsShort(t *testing.T) {
+	f := newFixture(t, 1, Config{MemoryLimitBytes: 64 << 20})
+	for range 100 {
+		f.send(f.gateway, f.routes[0].Leader, f.makeProposal("runaway", bytes.Repeat([]byte{1}, 100_000)))
+	}
+	source := &f.brokers[0].broker.shards[0].state
+	unerased, _ := source.AppendRaw(nil, 0, int(source.GetEndOffset()))
+	f.purgeTopic("runaway")
+	f.publish("trip", 1000)
+	added := f.addMemberWithoutBackfill()
+	added.Call(func() {
+		added.broker.shards[0].state.WriteRaw(0, unerased, 0, 0)
+		added.broker.config.MemoryLimitBytes = added.broker.getMemoryBytes()
+	})
+	if f.run(2 * time.Second); added.broker.GetStatistics().MissingBytes > 0 {
+		t.Fatalf("%d bytes are missing, expected the erasure to make room", added.broker.GetStatistics().MissingBytes)
 	}
 }

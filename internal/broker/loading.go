@@ -135,9 +135,7 @@ func (s *shard) storeLoaded(messages *saved.Messages) {
 	}
 	s.state.WriteRaw(messages.Offset, messages.Data, messages.ZeroBytesBefore, messages.ZeroBytesAfter)
 	s.broker.loading.loadedBytes += uint64(len(messages.Data))
-	if a := s.archive; a != nil {
-		a.erasedLoadOffset = s.state.EraseLoaded(a.erasedLoadOffset, messages.Offset+uint64(len(messages.Data)))
-	}
+	s.erasedLoadOffset = s.state.EraseLoaded(s.erasedLoadOffset, messages.Offset+uint64(len(messages.Data)))
 }
 
 // findPending returns nil if no state of the generation is pending.
@@ -166,12 +164,6 @@ func (b *Broker) discardUnpurged(table *assignment.Table) {
 				}
 				b.discardPending(pending)
 			}
-		}
-	}
-	// distributePurges applies the others.
-	for _, states := range b.loading.pending {
-		for _, pending := range states {
-			pending.file.PurgedVersion = max(pending.file.PurgedVersion, table.Version)
 		}
 	}
 }

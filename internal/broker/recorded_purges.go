@@ -42,13 +42,18 @@ func (b *Broker) distributePurges(table *assignment.Table) {
 			}
 			b.PurgeArchives(entry.Shard, entry.Generation, pattern)
 			for _, pending := range b.loading.pending[entry.Shard] {
-				if entry.Follows(pending.generation, pending.commitIndex) {
+				if lacksPurge(pending.file, purge.Version, entry) {
 					pending.state.PurgeArchive(pattern)
 				}
 			}
 			if s := b.shards[entry.Shard]; s != nil {
 				s.purges.missed = append(s.listMissedPurges(), missedPurge{purge.Version, pattern, entry})
 			}
+		}
+	}
+	for _, states := range b.loading.pending {
+		for _, pending := range states {
+			pending.file.PurgedVersion = max(pending.file.PurgedVersion, table.Version)
 		}
 	}
 	hasNewPurge := len(table.Purges) > 0 && table.Purges[len(table.Purges)-1].Version > b.tableVersion
@@ -61,6 +66,15 @@ func (b *Broker) distributePurges(table *assignment.Table) {
 			s.HandleGroupChange()
 		}
 	}
+}
+
+// lacksPurge reports whether all messages of a saved state precede the purge that the table of version has recorded.
+func lacksPurge(state *saved.Header, version uint64, entry assignment.PurgeEntry) bool {
+	// An archive from which nothing can be inherited has no CommitIndex, although it may continue after the entry.
+	if state.CommitIndex == 0 && state.Generation == entry.Generation {
+		return version > state.PurgedVersion
+	}
+	return entry.Follows(state.Generation, state.CommitIndex)
 }
 
 // listMissedPurges returns the recorded purges whose entries the replica has not applied.

@@ -11,14 +11,19 @@ import (
 // An archived shard is of a generation that has ended. It applies no further entry and sends no snapshot, so its broker may
 // change it. Its log time stands still, since the inheritance keeps the lifetimes of retained messages and records.
 
-// AgeArchive expires the messages of an archived shard, by the window and by policy, as if age had passed since its last entry.
-// age must not decrease between calls.
+// AgeArchive expires the messages of an archived shard as if age had passed since its last entry. age must not decrease
+// between calls. policy replaces the shard's rules before any of them advances. If it is nil, only the window applies.
 func (s *Shard) AgeArchive(age time.Duration, policy *wire.RetentionPolicy) {
 	lastLogTime := s.now
 	s.now, s.archiveAge = s.now+age, age
-	s.expireMessages()
-	if policy.Version > s.GetRetentionVersion() {
-		s.applySetRetention(policy.Append(nil))
+	if policy == nil {
+		s.store.Expire(s.now)
+		s.expireStreamCharges()
+	} else {
+		if policy.Version > s.GetRetentionVersion() {
+			s.applySetRetention(policy.Append(nil))
+		}
+		s.expireMessages()
 	}
 	s.now = lastLogTime
 }

@@ -41,6 +41,7 @@ func (s *removalSet) markErased(startOffset, endOffset uint64) {
 }
 
 func (s *removalSet) restartErasure() {
+	s.hasBackfilled = false
 	for _, rule := range s.rules {
 		rule.erasedOffset = 0
 	}
@@ -48,6 +49,13 @@ func (s *removalSet) restartErasure() {
 
 // needsSecondPass reports whether a backfill that may have copied removed messages is complete.
 func (s *Shard) needsSecondPass() bool { return s.removals.hasBackfilled && s.CountMissingBytes() == 0 }
+
+// StartSecondPass does not wait for the end of the backfill, which may need the memory of the removed messages.
+func (s *Shard) StartSecondPass() {
+	if set := &s.removals; set.hasBackfilled && set.findUnerasedRule() == nil {
+		set.restartErasure()
+	}
+}
 
 // NeedsErasure reports whether ContinueErasure has work.
 func (s *Shard) NeedsErasure() bool {
@@ -59,7 +67,6 @@ func (s *Shard) NeedsErasure() bool {
 func (s *Shard) ContinueErasure(budgetBytes int) (remainingBytes int) {
 	set := &s.removals
 	if s.needsSecondPass() {
-		set.hasBackfilled = false
 		set.restartErasure()
 	}
 	set.markErased(0, s.GetStartOffset())

@@ -66,7 +66,8 @@ var purgeSnapshotSection = snapshotSection{
 	readEntry: func(s *Shard, r *wire.Reader) error {
 		rule := &removalRule{filter: r.ReadString(), reason: wire.GapPurged, endOffset: r.ReadUint64()}
 		isInOrder := s.removals.endOffset <= rule.endOffset && rule.endOffset <= s.GetEndOffset()
-		if isTruncated(r) || !isInOrder || s.removals.countRules(wire.GapPurged) == maxPurgeRuleCount || filter.Validate(rule.filter) != nil {
+		// maxPurgeRuleCount does not apply, since an archive also has the purges of later generations.
+		if isTruncated(r) || !isInOrder || filter.Validate(rule.filter) != nil {
 			return newSnapshotError("purge of %q before offset %d is invalid or out of order", rule.filter, rule.endOffset)
 		}
 		s.removals.add(rule)

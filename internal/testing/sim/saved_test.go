@@ -208,13 +208,15 @@ func TestNewestDiskPrevailsOverRolledBackOnes(t *testing.T) {
 	})
 }
 
-func (s *Simulation) purgeCities() {
+func (s *Simulation) purgeCities() { s.purgeFilter("city/#") }
+
+func (s *Simulation) purgeFilter(pattern string) {
 	leader := s.findLeader(0)
 	leader.process.Call(func() {
-		command := &wire.PurgeCommand{Filter: []byte("city/#")}
+		command := &wire.PurgeCommand{Filter: []byte(pattern)}
 		leader.engine.Broker.ProposePurge(0, command, func(_ wire.Status, result wire.PurgeResult) {
 			entry := assignment.PurgeEntry{Generation: result.Generation, Index: result.Index}
-			change, _ := s.catalog.state.RecordPurge("city/#", []assignment.PurgeEntry{entry})
+			change, _ := s.catalog.state.RecordPurge(pattern, []assignment.PurgeEntry{entry})
 			s.catalog.commit(change)
 		})
 	})
