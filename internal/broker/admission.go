@@ -135,7 +135,7 @@ func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes
 		// The writer loses nothing by it, so this refusal is not reported.
 		return refusal{status: wire.StatusMemoryLimit}
 	}
-	reserveShareBytes := (b.config.MemoryLimitBytes - b.getMemoryBytes()) / reserveShareDivisor
+	reserveShareBytes := b.countFreeReserveBytes() / reserveShareDivisor
 	isWithinMargin := demand.IsConnectionState && pool.Capacity-pool.Used > pool.Capacity/connectionMarginDivisor
 	if demand.ByteCount == 0 || isWithinMargin || pool.Admits(heldBytes, demand.ByteCount) || mayUseReserve && heldBytes+demand.ByteCount <= reserveShareBytes {
 		return refusal{}
@@ -187,7 +187,8 @@ func (s *shard) recordApplyRefusal(command []byte, status wire.Status) {
 
 // ListProblems describes the broker's memory pressure and the refusals of the last minute.
 func (b *Broker) ListProblems() []problem.Problem {
-	problems := slices.Concat(b.listAbsentProblems(), b.listShardKeyProblems(), b.listSaveProblems())
+	problems := slices.Concat(b.listAbsentProblems(), b.listShardKeyProblems(), b.listSaveProblems(),
+		b.listSkippedProblems())
 	switch {
 	case b.memory.isExhausted:
 		problems = append(problems, problem.New(problem.BrokerMemoryFull,

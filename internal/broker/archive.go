@@ -32,6 +32,8 @@ type archive struct {
 	// isAgeUnknown is set from the end of that until the archive knows what it has missed (archive_age.go).
 	isAgeUnknown     bool
 	nextAgeRequestAt time.Duration
+	// hasSkippedRange is set if the load had no memory for a part of the messages.
+	hasSkippedRange bool
 }
 
 func (s *shard) buildArchive() *archive {

@@ -31,11 +31,15 @@ type loading struct {
 	// pending is indexed by shard ID.
 	pending     [][]*archive
 	loadedBytes uint64
+	// accounts is indexed by shard ID, and unadmittedBytes is their sum (start_memory.go).
+	accounts        []startAccount
+	unadmittedBytes int64
+	hasSkipped      bool
 }
 
 // loadFiles blocks until it has read the states. Their messages follow while the broker runs.
 func (b *Broker) loadFiles() {
-	b.loading = loading{pending: make([][]*archive, len(b.shards))}
+	b.loading = loading{pending: make([][]*archive, len(b.shards)), accounts: make([]startAccount, len(b.shards))}
 	config := &b.config.Save
 	config.Interval = cmp.Or(config.Interval, DefaultSaveInterval)
 	if config.Disk == nil {
@@ -130,7 +134,11 @@ func (b *Broker) continueLoading() time.Duration {
 
 func (s *shard) storeLoaded(messages *saved.Messages) {
 	// The bytes must lack nothing but what the state has removed too.
-	if messages.PurgeCount > s.state.CountRemovals() || !s.broker.hasBackfillMemory(0) {
+	if messages.PurgeCount > s.state.CountRemovals() {
+		return
+	}
+	if !s.hasLoadMemory() {
+		s.skipLoaded()
 		return
 	}
 	s.state.WriteRaw(messages.Offset, messages.Data, messages.ZeroBytesBefore, messages.ZeroBytesAfter)

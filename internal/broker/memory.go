@@ -122,7 +122,7 @@ func (b *Broker) SetForeignMemoryBytes(byteCount int64) { b.memory.foreignBytes 
 
 func (b *Broker) getMemoryBytes() int64 { return b.GetOwnMemoryBytes() + b.memory.foreignBytes }
 
-func (b *Broker) isReserveExhausted() bool { return b.getMemoryBytes() >= b.config.MemoryLimitBytes }
+func (b *Broker) isReserveExhausted() bool { return b.countFreeReserveBytes() <= 0 }
 
 func (b *Broker) hasBackfillMemory(inFlightBytes int64) bool {
 	return b.getMemoryBytes()+inFlightBytes < b.config.MemoryLimitBytes/100*backfillPercent

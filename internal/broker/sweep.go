@@ -87,6 +87,7 @@ func (b *Broker) maintainDueShards() {
 			hasVisitedReplica = true
 		}
 		b.maintainFiles(wire.ShardID(w.nextShard))
+		b.accountStartBytes(wire.ShardID(w.nextShard))
 		w.nextShard, w.dueShardCount = (w.nextShard+1)%len(b.shards), w.dueShardCount-1
 	}
 }

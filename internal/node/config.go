@@ -15,6 +15,7 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/node/host"
+	"github.com/hivelane/hivelane/internal/node/savedir"
 	"github.com/hivelane/hivelane/internal/peer/trunk"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -207,6 +208,9 @@ func (c *Config) ResolveLimits() (err error) {
 	}
 	if err := eventloop.CheckConnectionLimit(c.Loop.MaxClientConnections); err != nil {
 		return fmt.Errorf("--max-connections: %w", err)
+	}
+	if c.isBroker() && c.DataDirectory != "" && c.Broker.Save.Mode != broker.SaveOff {
+		return savedir.CheckMemoryLimit(c.DataDirectory, c.Broker.MemoryLimitBytes)
 	}
 	return nil
 }

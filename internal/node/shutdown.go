@@ -11,6 +11,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/node/admin"
 	"github.com/hivelane/hivelane/internal/node/engine"
+	"github.com/hivelane/hivelane/internal/node/savedir"
 )
 
 const (
@@ -98,7 +99,10 @@ func (n *node) watchShutdown(ctx context.Context) {
 
 func (n *node) finishShutdown(ctx context.Context) {
 	if n.saveDirectory != nil {
-		n.saveDirectory.Seal()
+		memory := savedir.StartMemory{LimitBytes: n.config.Broker.MemoryLimitBytes}
+		// The call fails only once ctx has ended, and the next start then lacks a check.
+		_ = n.callEngine(ctx, func(e *engine.Engine) { memory.NeededBytes = e.Broker.EstimateStartBytes() })
+		n.saveDirectory.Seal(memory)
 	}
 	n.sendStopNotices(ctx)
 	if n.config.Supervision != nil {

@@ -17,8 +17,9 @@ import (
 // the removal of that, and exists only while no process changes the files.
 const inventorySuffix = ".inventory"
 
-// Seal makes Serve write the inventory, and run no further operation. It does not block, and may be called once.
-func (d *Directory) Seal() { close(d.sealRequests) }
+// Seal makes Serve write the inventory and memory, and run no further operation. It does not block, and may be called
+// once.
+func (d *Directory) Seal(memory StartMemory) { d.sealRequests <- memory }
 
 func (d *Directory) writeInventory() error {
 	names, err := d.ListFiles()
@@ -32,6 +33,7 @@ func (d *Directory) writeInventory() error {
 // CheckInventory returns an error if files have disappeared since a shutdown. It removes the inventory, and must
 // precede every operation.
 func (d *Directory) CheckInventory() error {
+	_ = os.Remove(d.path + memorySuffix) // The start has passed CheckMemoryLimit.
 	path := d.path + inventorySuffix
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

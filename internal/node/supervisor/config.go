@@ -137,6 +137,7 @@ func (c *Config) validatePeerPorts() error {
 func (c *Config) validateNodeLimits() error {
 	for _, plan := range c.Nodes {
 		share := c.Node
+		share.DataDirectory = plan.DataDirectory
 		share.Broker.MemoryLimitBytes = c.divideMemoryLimit(&plan)
 		share.Loop.MaxClientConnections = c.divideAmongGateways(c.Node.Loop.MaxClientConnections)
 		if err := share.ResolveLimits(); err != nil {

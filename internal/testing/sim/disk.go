@@ -28,6 +28,8 @@ type disk struct {
 	// capacityBytes is unlimited if 0.
 	capacityBytes int
 	isFailing     bool
+	// bytesPerSecond limits the reads and writes within Run, unless it is 0. transferredBytes counts them.
+	bytesPerSecond, transferredBytes int
 }
 
 func (s *Simulation) newDisk() *disk { return &disk{sim: s, files: map[string][]byte{}} }
@@ -46,6 +48,7 @@ func (d *disk) ReadFile(name string) ([]byte, error) {
 	case !found:
 		return nil, fs.ErrNotExist
 	}
+	d.transferredBytes += len(data)
 	return bytes.Clone(data), nil
 }
 
@@ -66,6 +69,7 @@ func (d *disk) WriteFile(name string, parts [][]byte) error {
 		return saved.ErrNoSpace
 	}
 	d.files[name] = data
+	d.transferredBytes += len(data)
 	return nil
 }
 
@@ -83,10 +87,18 @@ func (d *disk) Run(operation, done func()) {
 	world, process := d.sim.world, d.process
 	d.busyUntil = max(d.busyUntil, world.Now()) + world.DrawDuration(maxDiskLatency)
 	world.Schedule(d.busyUntil-world.Now(), func() {
-		if !process.IsDead() {
-			operation()
-			process.Call(done)
+		if process.IsDead() {
+			return
 		}
+		d.transferredBytes = 0
+		operation()
+		if d.bytesPerSecond == 0 {
+			process.Call(done)
+			return
+		}
+		duration := time.Duration(d.transferredBytes) * time.Second / time.Duration(d.bytesPerSecond)
+		d.busyUntil = max(d.busyUntil, world.Now()) + duration
+		world.Schedule(d.busyUntil-world.Now(), func() { process.Call(done) })
 	})
 }
 

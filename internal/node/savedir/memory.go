@@ -1,0 +1,52 @@
+package savedir
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+)
+
+// The file with memorySuffix is beside the inventory, and exists for as long as that.
+const memorySuffix = ".memory"
+
+// StartMemory is what a shutdown records for the checks of the next start.
+type StartMemory struct {
+	// NeededBytes is broker.Broker.EstimateStartBytes, and LimitBytes the broker's --memory-limit at the shutdown.
+	NeededBytes int64 `json:"needed_bytes"`
+	LimitBytes  int64 `json:"limit_bytes"`
+}
+
+func (d *Directory) writeStartMemory(memory StartMemory) error {
+	if memory.NeededBytes == 0 {
+		return nil
+	}
+	content, err := json.Marshal(memory)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(d.path+memorySuffix, content, 0o600, renameio.WithTempDir(filepath.Dir(d.path)))
+}
+
+// CheckMemoryLimit returns an error if a broker with limitBytes would refuse publishes once it has loaded the last
+// shutdown's files. The limit of that shutdown always passes.
+func CheckMemoryLimit(dataDirectory string, limitBytes int64) error {
+	var memory StartMemory
+	content, err := os.ReadFile(filepath.Join(dataDirectory, Name+memorySuffix))
+	if err != nil || json.Unmarshal(content, &memory) != nil {
+		return nil //nolint:nilerr // Without the record, the broker still loads everything.
+	}
+	requiredBytes := min(memory.NeededBytes/assignment.RefusalPercent*100, memory.LimitBytes)
+	if limitBytes >= requiredBytes {
+		return nil
+	}
+	format := func(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+	return fmt.Errorf("the last shutdown has saved %s in %s, so its broker needs %s of --memory-limit, and gets %s; "+
+		"start with the earlier --memory-limit and --cores, and change them once the cluster runs",
+		format(memory.NeededBytes), dataDirectory, format(requiredBytes), format(limitBytes))
+}

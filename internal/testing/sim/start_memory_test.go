@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	startMemoryLimitBytes = 32 << 20
+	// fillProducerCount producers share the filling, so that none reaches its share of the memory.
+	fillProducerCount = 64
+)
+
+func configureSmallBrokers(mode broker.SaveMode) func(*Config) {
+	return func(config *Config) {
+		configureSaves(mode)(config)
+		config.ShardCount = 4
+		config.Broker.MemoryLimitBytes, config.Broker.TopicQuotaBytes = startMemoryLimitBytes, startMemoryLimitBytes
+	}
+}
+
+// measureMemoryPercent returns the use of the fullest broker.
+func (s *Simulation) measureMemoryPercent() (percent int64) {
+	for _, n := range s.listRunningNodes(wire.RoleBroker) {
+		statistics := n.engine.Broker.GetStatistics()
+		percent = max(percent, 100*statistics.MemoryBytes/statistics.MemoryLimitBytes)
+	}
+	return percent
+}
+
+// fillBrokers publishes one message on each of further topics, until a broker's memory is at percent of its limit. The
+// checker does not know those topics.
+func (s *Simulation) fillBrokers(percent int64, payloadBytes int, flags wire.PublishFlags) {
+	gateway, content := s.getGateway(0), (&wire.Content{Payload: make([]byte, payloadBytes)}).Append(nil)
+	// A batch takes about 1/400 of the limit.
+	batchCount := 1 + int(s.config.Broker.MemoryLimitBytes)/400/(len(content)+256)
+	for deadline := s.world.Now() + time.Minute; s.measureMemoryPercent() < percent; s.runFor(10 * time.Millisecond) {
+		if s.world.Now() > deadline {
+			s.abortf("the memory stays at %d%%, expected %d%%", s.measureMemoryPercent(), percent)
+		}
+		leaders := make([]wire.NodeID, s.config.ShardCount)
+		for id := range leaders {
+			leaders[id] = s.findLeader(wire.ShardID(id)).info.ID
+		}
+		gateway.process.Call(func() {
+			for range batchCount {
+				s.workload.presenceCount++
+				number := s.workload.presenceCount
+				command := wire.PublishCommand{
+					Producer: 1000 + number%fillProducerCount, Topic: fmt.Append(nil, "fill/", number), Content: content,
+					PublishHeader: wire.PublishHeader{Counter: number, Flags: flags},
+				}
+				id := s.findShard(command.Topic)
+				if leader := gateway.engine.Links.GetPeer(leaders[id]); leader != nil {
+					generation := s.catalog.state.Shards[id].Generation
+					leader.Send(&wire.Propose{Shard: id, Generation: generation, Command: command.Append(nil)})
+				}
+			}
+		})
+	}
+}
+
+func (s *Simulation) limitDiskRates(bytesPerSecond int) {
+	for _, n := range s.selectNodes(wire.RoleBroker) {
+		n.disk.bytesPerSecond = bytesPerSecond
+	}
+}
+
+// expectSavedMessages resumes savedTopic from after, and expects every message through last without a gap.
+func (s *Simulation) expectSavedMessages(after, last wire.Position, timeout time.Duration) {
+	resumed := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: after})
+	s.waitForCursor(resumed, last, timeout)
+	if expectedCount := int(last.Sequence - after.Sequence); resumed.messageCount != expectedCount {
+		s.abortf("the resume had %d messages and the gaps %v, expected %d messages",
+			resumed.messageCount, resumed.gapReasons, expectedCount)
+	}
+}
+
+func (n *node) hasProblem(reason problem.Reason) bool {
+	return slices.ContainsFunc(n.engine.Broker.ListProblems(), func(p problem.Problem) bool { return p.Reason == reason })
+}
+
+// Nothing checks the limit of a start from the files of an earlier release.
+func TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit(t *testing.T) {
+	testScenarioSeeds(t, 1, 2, configureSmallBrokers(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.fillBrokers(30, 20, 0)
+		last := s.publishSeveral(100, 100_000)
+		s.shutDown()
+		s.config.Broker.MemoryLimitBytes /= 2
+		s.limitDiskRates(2 << 20)
+		s.startAllNodes(time.Second)
+		s.runFor(30 * time.Second)
+		s.expectSavedMessages(first, last, 10*time.Second)
+		if percent := s.measureMemoryPercent(); percent < 100 {
+			s.abortf("the memory is at %d%%, expected this test to exceed the limit", percent)
+		}
+		// A topic without a record needs the reserve.
+		if fresh := s.clients[2].subscribe(subscribeRequest{topic: "fresh", start: wire.StartNext}); !s.runUntil(
+			time.Second, func() bool { return fresh.isConfirmed }) {
+			s.abortf("a new subscription is not confirmed at %d%% of the memory", s.measureMemoryPercent())
+		}
+		s.runFor(s.config.Retention)
+	})
+}
+
+func TestMessagesThatDoNotFitAfterAPowerCutAreReported(t *testing.T) {
+	testScenarioSeeds(t, 1, 1, configureSmallBrokers(broker.SaveAll), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		last := s.publishSeveral(200, 100_000)
+		s.runFor(oneDiskLoss)
+		s.stopAllNodes(false)
+		s.config.Broker.MemoryLimitBytes /= 2
+		s.startAllNodes(time.Second)
+		s.runFor(10 * time.Second)
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			if !n.hasProblem(problem.MessagesLost) {
+				s.abortf("%s has the problems %v, expected messages_lost", n.info.Name, n.engine.Broker.ListProblems())
+			}
+		}
+		resumed := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
+		s.waitForCursor(resumed, last, 10*time.Second)
+		if resumed.messageCount < 150 || !slices.Contains(resumed.gapReasons, wire.GapLost) {
+			s.abortf("the resume had %d messages and the gaps %v, expected the 150 that fit and a loss",
+				resumed.messageCount, resumed.gapReasons)
+		}
+		s.runFor(s.config.Retention)
+	})
+}
