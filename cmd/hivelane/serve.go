@@ -63,6 +63,8 @@ At its first start, the host takes over the brokers of 'hivelane node' whose dat
 	flags.IntVar(&config.CoreCount, "cores", 0, "node processes (default as at the last start, or else the CPUs that the process may use)")
 	flags.IntVar(&config.BrokerCoreCount, "broker-cores", 0, "nodes that are only brokers; the others are then only gateways (default all roles on each node)")
 	flags.StringSliceVar(&config.AdoptedDirectories, "adopt", nil, "data `directories` of this machine's 'hivelane node' brokers outside of --data-dir")
+	flags.BoolVar(&config.WaitsAfterShutdown, "wait-after-shutdown", false,
+		"after 'hivelane shutdown', exit only at SIGTERM; for service managers that restart every exit, such as Kubernetes")
 	flags.AddFlagSet(inheritedFlags)
 	for name, usage := range hostFlagUsages {
 		flags.Lookup(name).Usage = usage

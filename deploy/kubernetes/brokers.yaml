@@ -60,6 +60,8 @@ spec:
             - --data-dir=/var/lib/hivelane/broker
             - --credentials=/etc/hivelane/credentials
             - --safe-stop-timeout=720h
+            # The kubelet restarts a container that exits, which would undo `hivelane shutdown`.
+            - --wait-after-shutdown
             - --require-zone
           env:
             - {name: HIVELANE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -46,6 +46,7 @@ spec:
             - --listen=0.0.0.0:7404
             - --join=hivelane-broker-0.hivelane-brokers,hivelane-broker-1.hivelane-brokers,hivelane-broker-2.hivelane-brokers
             - --credentials=/etc/hivelane/credentials
+            - --wait-after-shutdown
           env:
             - {name: HIVELANE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HIVELANE_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}

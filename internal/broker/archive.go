@@ -67,14 +67,15 @@ func (a *archive) getAge() time.Duration {
 	if a.file != nil {
 		return a.file.Age
 	}
-	return a.broker.clock.GetRunningTime() - a.archivedAt
+	return max(a.broker.getArchiveTime()-a.archivedAt, 0)
 }
 
 // expireMessages continues the log time. The rules also count the outage before the archiving, but no later pause of this
 // process, after which its policy can be outdated.
 func (a *archive) expireMessages() {
 	// The fault that has halted the replica could recur here, and would end the process of every survivor.
-	if a.isHalted() {
+	// After a stop, no client can read the messages, and a change would need another final save.
+	if a.isHalted() || a.broker.isShuttingDown {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
@@ -103,7 +104,7 @@ func (b *Broker) maintainArchives(id int) {
 		archived.requestErasure()
 		archived.requestSummaries()
 	}
-	if s := b.shards[id]; s != nil && s.state.IsInheriting() {
+	if s := b.shards[id]; b.isShuttingDown || (s != nil && s.state.IsInheriting()) {
 		return
 	}
 	// A cluster that starts from its files can wait for a broker for longer than any lifetime.

@@ -88,6 +88,9 @@ func (b *Broker) handleArchiveAge(peer link.Session, body []byte) error {
 }
 
 func (a *archive) raiseAge(bounds *wire.ArchiveAge) {
+	if a.broker.isShuttingDown {
+		return // The log time runs on after a stop.
+	}
 	missedTime := max(bounds.Age-a.getAge(), 0)
 	a.archivedAt, a.expiresAt = a.archivedAt-missedTime, a.expiresAt-missedTime
 	// The rules that this broker knows may have been unset during the missed time.

@@ -19,7 +19,8 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	b.setRetentionPolicy(table.RetentionPolicy)
 	b.discardUnpurged(table)
 	b.distributePurges(table)
-	b.tableVersion, b.isShuttingDown = table.Version, slices.Contains(table.StoppingBrokers, b.self)
+	b.tableVersion = table.Version
+	b.updateShutdown(table)
 	b.memory.absent.records, b.memory.absent.placement = table.Shards, nil
 	b.links.Finalize(table.FinalizedVersion)
 	b.links.SetDirectory(table.Directory)

@@ -87,6 +87,7 @@ type Broker struct {
 	// purges and isShuttingDown are from the table.
 	purges         []assignment.Purge
 	isShuttingDown bool
+	shutdown       shutdownScope
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []link.Session

@@ -209,6 +209,7 @@ func (s *shard) checkSaveDue(entry *saved.Entry) bool {
 		return false
 	}
 	s.saving.nextTurnAt = s.computeNextTurn()
+	needsRewrite = needsRewrite && !last.IsFinal
 	// An archive's messages expire by its saved age.
 	hasAged := current.Kind == saved.KindSnapshot && current.Age > last.Age
 	return isChanged || needsRewrite || hasAged || b.findUnsavedPurge(&last.Header) != 0

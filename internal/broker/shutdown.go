@@ -1,6 +1,10 @@
 package broker
 
 import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -17,9 +21,44 @@ type ShutdownProgress struct {
 	SaveError error
 }
 
+// shutdownScope is valid while Broker.isShuttingDown is set.
+type shutdownScope struct {
+	// startedAt is in the node's running time.
+	startedAt time.Duration
+	// laterBrokers are the processes that have registered since the shutdown began.
+	laterBrokers []wire.NodeID
+}
+
+func (b *Broker) updateShutdown(table *assignment.Table) {
+	if !b.isShuttingDown {
+		b.shutdown.startedAt = b.clock.GetRunningTime()
+	}
+	b.isShuttingDown, b.shutdown.laterBrokers = slices.Contains(table.StoppingBrokers, b.self), nil
+	for _, broker := range table.Directory.Brokers {
+		if b.isShuttingDown && !slices.Contains(table.StoppingBrokers, broker.ID) {
+			b.shutdown.laterBrokers = append(b.shutdown.laterBrokers, broker.ID)
+		}
+	}
+}
+
+// getArchiveTime returns the running time by which archives age. It stands still from a shutdown on.
+func (b *Broker) getArchiveTime() time.Duration {
+	if b.isShuttingDown {
+		return b.shutdown.startedAt
+	}
+	return b.clock.GetRunningTime()
+}
+
+// isInShutdown is false for a group that the cluster has formed since its next start. A process that was cut off
+// during the shutdown can be a member of it. The catalog adds no member while a shutdown runs.
+func (s *shard) isInShutdown() bool {
+	isLater := func(member wire.Member) bool { return slices.Contains(s.broker.shutdown.laterBrokers, member.Node) }
+	return s.broker.isShuttingDown && !slices.ContainsFunc(s.group.GetRecord().Members, isLater)
+}
+
 // proposeStop appends a stop once per term, since a leader never drops its own entries.
 func (s *shard) proposeStop() {
-	isDue := s.broker.isShuttingDown && s.group.IsLeader() && !s.state.IsInheriting() && s.stopTerm != s.group.GetTerm()
+	isDue := s.isInShutdown() && s.group.IsLeader() && !s.state.IsInheriting() && s.stopTerm != s.group.GetTerm()
 	if isDue && s.propose(s.broker.self, 0, []byte{byte(wire.CommandStop)}, true) == wire.StatusAcknowledged {
 		s.stopTerm = s.group.GetTerm()
 	}

@@ -148,6 +148,7 @@ type Agent struct {
 	// callers has the time of each member's latest request to a founder without a cluster, by address.
 	callers  map[string]time.Time
 	conflict clusterConflict
+	shutdown shutdownNotice
 	// foreignSeedSeenAt is when another cluster last answered at a seed that is not on record.
 	foreignSeedSeenAt time.Time
 	raftNode          *raftNode

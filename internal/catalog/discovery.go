@@ -41,6 +41,8 @@ type description struct {
 	RetentionPolicy *wire.RetentionPolicy `json:"retention_policy,omitempty"`
 	// PolicyVersions is set while the broker knows no leader. It asks a gateway for newer policies.
 	PolicyVersions *policyVersions `json:"policy_versions,omitempty"`
+	// IsShuttingDown is set once a shutdown of the cluster has drained the broker.
+	IsShuttingDown bool `json:"is_shutting_down,omitempty"`
 	// Upgrade is set if the request has NeedsUpgradeReport.
 	Upgrade assignment.UpgradeReport `json:"upgrade,omitzero"`
 }
@@ -57,6 +59,9 @@ func (a *Agent) buildDescription(message *request) description {
 		return answer
 	}
 	answer := description{Cluster: a.identity.Cluster, FinalizedVersion: a.GetFinalizedVersion()}
+	if answer.IsShuttingDown = a.shutdown.isAnnounced; message.IsStarting {
+		a.shutdown.recordStart(message.Sender.Node)
+	}
 	switch {
 	case a.leader != nil:
 		answer.LeaderAddress = a.config.Self.Address
@@ -131,6 +136,7 @@ func (a *Agent) describePeers(ctx context.Context, addresses []string, isEnough 
 	// Any broker's answer serves a gateway, so a relay is of no more use than its own answer. While brokers are too
 	// slow to answer, the searches would multiply every gateway's connections by five.
 	message.skipsRouteSearch = !a.isBroker
+	message.IsStarting = !a.isDiscovered() || a.shutdown.isReported
 	if a.state != nil {
 		message.StateVersion = a.state.Version
 	}
@@ -241,16 +247,15 @@ func (a *Agent) discoverLeader() (string, error) {
 			return "", errors.Join(append([]error{fmt.Errorf("no broker among %v belongs to a cluster yet", addresses)}, failures...)...)
 		}
 	}
+	if !a.isDiscovered() {
+		a.updateReportedShutdown(replies)
+	}
 	if err := a.enterCluster(members); err != nil {
 		return "", fatalError{err}
 	}
-	select {
-	case <-a.discovered:
-	default:
-		if !a.isBroker {
-			// A gateway's session carries no directory, so discovery must go on until it has one.
-			return "", errors.New("no broker has registered with the catalog yet")
-		}
+	if !a.isBroker && !a.isDiscovered() {
+		// A gateway's session carries no directory, so discovery must go on until it has one.
+		return "", errors.New("no broker has registered with the catalog yet")
 	}
 	for _, result := range replies {
 		if result.body.LeaderAddress != "" {
@@ -261,6 +266,15 @@ func (a *Agent) discoverLeader() (string, error) {
 		a.offerPolicies(replies)
 	}
 	return "", errors.Join(append([]error{errNoLeader}, failures...)...)
+}
+
+func (a *Agent) isDiscovered() bool {
+	select {
+	case <-a.discovered:
+		return true
+	default:
+		return false
+	}
 }
 
 func (a *Agent) isOtherMember(result *reply[description]) bool {

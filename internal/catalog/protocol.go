@@ -65,6 +65,8 @@ type request struct {
 	Kind   requestKind `json:"kind"`
 	// DirectoryVersion is the sender's, for kindDescribe.
 	DirectoryVersion uint64 `json:"directory_version,omitempty"`
+	// IsStarting is set in a kindDescribe of a node that has not finished its discovery.
+	IsStarting bool `json:"is_starting,omitempty"`
 	// NeedsUpgradeReport makes a kindDescribe also return the broker's assignment.UpgradeReport.
 	NeedsUpgradeReport bool `json:"needs_upgrade_report,omitempty"`
 	// RecordedBroker is set in a kindDescribe that calls a broker without a link.

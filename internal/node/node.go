@@ -100,11 +100,17 @@ func Run(ctx context.Context, config Config) error {
 	n.logger.Info("node started", "version", config.Version, "node_id", n.self.ID, "machine", n.self.Machine,
 		"peer_address", n.self.Address, "admin_address", n.self.AdminAddress)
 
-	cluster, directory, err := n.agent.WaitForCluster(ctx)
-	if err != nil {
-		if ctx.Err() != nil {
-			return nil // A node that has not joined has nothing to drain.
-		}
+	joinContext, cancelJoin := context.WithCancel(ctx)
+	defer cancelJoin()
+	context.AfterFunc(n.shutdown.exitContext, cancelJoin)
+	cluster, directory, err := n.agent.WaitForCluster(joinContext)
+	switch {
+	case n.shutdown.exitContext.Err() != nil:
+		n.finishShutdown(lifetime)
+		return nil
+	case err != nil && ctx.Err() != nil:
+		return nil // A node that has not joined has nothing to drain.
+	case err != nil:
 		return err
 	}
 	n.cluster = cluster
@@ -133,7 +139,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	case err := <-n.rollbacks:
 		return err
-	case <-n.shutdown.exitRequests:
+	case <-n.shutdown.exitContext.Done():
 		n.finishShutdown(lifetime)
 		return nil
 	case <-ctx.Done():
@@ -247,13 +253,21 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		n.loop.SetStandby(true)
 		n.goroutines.Go(func() { n.waitForRoutes(ctx) })
 	}
+	n.goroutines.Go(func() { n.serveClients(ctx, e) })
+	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
+		"shard_keys", cluster.ShardKeys,
+		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)
+}
+
+// serveClients admits no client during a shutdown of the cluster, whose stop would lose its latest acknowledgments.
+func (n *node) serveClients(ctx context.Context, e *engine.Engine) {
+	if len(n.clientListeners) == 0 || n.agent.WaitWhileShuttingDown(ctx) != nil {
+		return
+	}
 	for _, listener := range n.clientListeners {
 		listener.Serve(listener.getAcceptor(e))
 		n.logger.Info("serving clients", "protocol", listener.protocol, "address", listener.GetAddress())
 	}
-	n.logger.Info("cluster joined", "cluster_id", fmt.Sprintf("%016x", cluster.ID), "shard_count", cluster.ShardCount,
-		"shard_keys", cluster.ShardKeys,
-		"replica_count", cluster.ReplicaCount, "retention", cluster.Retention)
 }
 
 func (n *node) listUnlinkedBrokers(ctx context.Context) ([]wire.NodeInfo, error) {

@@ -24,16 +24,15 @@ const (
 
 // clusterShutdown is a node's part in `hivelane shutdown`.
 type clusterShutdown struct {
-	// startDrain and requestExit act once. The latter closes exitRequests.
+	// startDrain and requestExit act once. The latter ends exitContext.
 	startDrain, requestExit func()
-	exitRequests            chan struct{}
+	exitContext             context.Context
 	isDrained               atomic.Bool
 }
 
 func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *admin.Shutdown {
 	s := &n.shutdown
-	s.exitRequests = make(chan struct{})
-	s.requestExit = sync.OnceFunc(func() { close(s.exitRequests) })
+	s.exitContext, s.requestExit = context.WithCancel(lifetime)
 	s.startDrain = sync.OnceFunc(func() {
 		n.logger.Info("cluster shutting down")
 		n.isStopping.Store(true)
@@ -51,24 +50,25 @@ func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *
 }
 
 func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRequest) (*admin.NodeShutdown, error) {
-	if n.engine.Load() == nil {
+	hasJoined := n.engine.Load() != nil
+	if !hasJoined && request.Step == admin.ShutdownCheck {
 		return nil, errNotJoined
 	}
+	result := &admin.NodeShutdown{Name: n.self.Name, ID: n.self.ID, IsBroker: hasJoined && n.config.isBroker()}
 	switch request.Step {
 	case admin.ShutdownDrain:
+		result.StartedNodes = n.agent.AnnounceShutdown()
 		n.shutdown.startDrain()
 	case admin.ShutdownExit:
 		n.shutdown.requestExit()
 	default:
 	}
-	result := &admin.NodeShutdown{Name: n.self.Name, IsDrained: n.shutdown.isDrained.Load(), IsBroker: n.config.isBroker()}
-	if !result.IsBroker {
+	if result.IsDrained = n.shutdown.isDrained.Load(); !result.IsBroker {
 		return result, nil
 	}
 	var progress broker.ShutdownProgress
 	err := n.callEngine(ctx, func(e *engine.Engine) {
-		progress, result.WrittenBytes = e.Broker.GetShutdownProgress(), e.Broker.GetSaveStatistics().WrittenBytes
-		result.NeededBytes = e.Broker.EstimateShutdownBytes()
+		progress, result.NeededBytes = e.Broker.GetShutdownProgress(), e.Broker.EstimateShutdownBytes()
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ const (
 	shutdownPollInterval = 200 * time.Millisecond
 	// saveStallTimeout is the time without progress after which the shutdown waits for no further copy.
 	saveStallTimeout = 30 * time.Second
+	// silenceTimeout is the time without an answer after which the shutdown takes a node for dead.
+	silenceTimeout = 5 * time.Second
 )
 
 // ShutdownStep is what a node does for a shutdown. Each can be repeated.
@@ -62,20 +65,22 @@ func (r ShutdownStepRequest) Validate() error {
 
 // NodeShutdown is one node's progress.
 type NodeShutdown struct {
-	Name      string `json:"name"`
-	IsDrained bool   `json:"drained"`
+	Name      string      `json:"name"`
+	ID        wire.NodeID `json:"id,omitempty"`
+	IsDrained bool        `json:"drained"`
+	// StartedNodes is the result of catalog.Agent.AnnounceShutdown.
+	StartedNodes []wire.NodeInfo `json:"started_nodes,omitempty"`
 	// The other fields are a broker's. Most are those of broker.ShutdownProgress.
 	IsBroker     bool           `json:"broker,omitempty"`
 	IsSaveOff    bool           `json:"save_off,omitempty"`
 	HasStarted   bool           `json:"started,omitempty"`
 	SavedShards  []wire.ShardID `json:"saved_shards,omitempty"`
 	PendingCount int            `json:"pending_count,omitempty"`
-	WrittenBytes uint64         `json:"written_bytes,omitempty"`
 	SaveError    string         `json:"save_error,omitempty"`
+	NeededBytes  int64          `json:"needed_bytes,omitempty"`
 	// ShutdownCheck sets these. Brokers with the same FileSystem share its FreeBytes.
-	FileSystem  string `json:"file_system,omitempty"`
-	FreeBytes   int64  `json:"free_bytes,omitempty"`
-	NeededBytes int64  `json:"needed_bytes,omitempty"`
+	FileSystem string `json:"file_system,omitempty"`
+	FreeBytes  int64  `json:"free_bytes,omitempty"`
 }
 
 func (n *NodeShutdown) isSaved() bool { return !n.IsBroker || (n.HasStarted && n.PendingCount == 0) }
@@ -116,18 +121,55 @@ func (s *Shutdown) addAdminRoutes(mux *http.ServeMux) {
 // clusterShutdown is the progress of one command.
 type clusterShutdown struct {
 	topology *Topology
-	status   *control.Status
-	report   ShutdownReport
+	// status lists the nodes of the check, and those that have started since.
+	status *control.Status
+	report ShutdownReport
 	// nodes are the answers to the last call.
 	nodes []NodeShutdown
+	// answeredAt has the time of each node's last answer. Of the others, only those in addedNames get the next call.
+	answeredAt map[string]time.Time
+	addedNames []string
+	// startedIDs are the processes of NodeShutdown.StartedNodes that have been added.
+	startedIDs map[wire.NodeID]bool
 }
 
-// runStep omits the nodes that report lists as unreachable, and returns those that have not answered.
-func (c *clusterShutdown) runStep(ctx context.Context, step ShutdownStep) (unansweredNames []string) {
-	isSelected := func(node control.NodeStatus) bool { return !slices.Contains(c.report.UnreachableNodes, node.Name) }
+func (c *clusterShutdown) callNodes(ctx context.Context, step ShutdownStep) (unansweredNames []string) {
+	isSelected := func(node control.NodeStatus) bool {
+		return step == ShutdownCheck || !c.answeredAt[node.Name].IsZero() || slices.Contains(c.addedNames, node.Name)
+	}
 	call := newNodeCall(ShutdownPath, ShutdownStepRequest{step}, shutdownCallTimeout)
 	c.nodes, unansweredNames = collectAnswers[NodeShutdown](ctx, c.topology, c.status, isSelected, call)
+	c.addedNames = nil
+	for _, node := range c.nodes {
+		c.answeredAt[node.Name] = time.Now()
+	}
 	return unansweredNames
+}
+
+func (c *clusterShutdown) hasAnswered(name string) bool {
+	return slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return node.Name == name })
+}
+
+// pollNodes runs ShutdownDrain. It reports whether a node that may be running is missing from c.nodes.
+func (c *clusterShutdown) pollNodes(ctx context.Context) (awaitsAnswer bool) {
+	unansweredNames := c.callNodes(ctx, ShutdownDrain)
+	for _, node := range c.nodes {
+		for _, started := range node.StartedNodes {
+			if !c.startedIDs[started.ID] && !c.hasAnswered(started.Name) {
+				c.startedIDs[started.ID] = true
+				c.addNode(control.NewNodeStatus(started))
+			}
+		}
+	}
+	return len(c.addedNames) > 0 || slices.ContainsFunc(unansweredNames, func(name string) bool {
+		return time.Since(c.answeredAt[name]) < silenceTimeout
+	})
+}
+
+func (c *clusterShutdown) addNode(node control.NodeStatus) {
+	hasName := func(known control.NodeStatus) bool { return known.Name == node.Name }
+	c.status.Nodes = append(slices.DeleteFunc(slices.Clone(c.status.Nodes), hasName), node)
+	c.addedNames = append(c.addedNames, node.Name)
 }
 
 func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest) (*ShutdownReport, error) {
@@ -135,7 +177,9 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	if err != nil {
 		return nil, err
 	}
-	c := &clusterShutdown{topology: s.Topology, status: status}
+	c := &clusterShutdown{
+		topology: s.Topology, status: status, answeredAt: map[string]time.Time{}, startedIDs: map[wire.NodeID]bool{},
+	}
 	if err := c.checkCluster(ctx); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -156,8 +200,13 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	ctx = context.WithoutCancel(ctx)
 	s.addLateNodes(ctx, c)
 	_ = s.Advance(ctx, control.ShutdownExiting)
-	unansweredNames := c.runStep(ctx, ShutdownExit)
-	c.report.UnreachableNodes = append(c.report.UnreachableNodes, unansweredNames...)
+	c.callNodes(ctx, ShutdownExit)
+	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), nil
+	for _, node := range c.status.Nodes {
+		if !c.hasAnswered(node.Name) {
+			c.report.UnreachableNodes = append(c.report.UnreachableNodes, node.Name)
+		}
+	}
 	return &c.report, nil
 }
 
@@ -172,14 +221,13 @@ func (s *Shutdown) addLateNodes(ctx context.Context, c *clusterShutdown) {
 	}
 	for _, node := range latest.Nodes {
 		if !slices.ContainsFunc(c.status.Nodes, func(known control.NodeStatus) bool { return known.Name == node.Name }) {
-			c.status.Nodes = append(c.status.Nodes, node)
-			c.report.NodeCount++
+			c.addNode(node)
 		}
 	}
 }
 
 func (c *clusterShutdown) checkCluster(ctx context.Context) error {
-	unansweredNames := c.runStep(ctx, ShutdownCheck)
+	unansweredNames := c.callNodes(ctx, ShutdownCheck)
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), unansweredNames
 	var refusals []string
 	neededBytes, isRepeated := map[string]int64{}, false
@@ -219,8 +267,8 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 // waitForDrain needs no timeout besides each node's --shutdown-timeout.
 func (c *clusterShutdown) waitForDrain(ctx context.Context) error {
 	for {
-		c.runStep(ctx, ShutdownDrain)
-		if !slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return !node.IsDrained }) {
+		awaitsAnswer := c.pollNodes(ctx)
+		if !awaitsAnswer && !slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return !node.IsDrained }) {
 			return ctx.Err()
 		}
 		if !wakeup.Wait(ctx, shutdownPollInterval, nil) {
@@ -240,30 +288,53 @@ func (s *Shutdown) startSaves(ctx context.Context) error {
 	}
 }
 
+// remainingWork is what a broker has yet to save. Only a new minimum of a field is progress, which bounds the wait.
+type remainingWork struct {
+	pendingCount int
+	neededBytes  int64
+}
+
+// process has the name too, since the previous release reports no ID.
+type process struct {
+	name string
+	id   wire.NodeID
+}
+
 // waitForSaves waits for every broker that makes progress. It fails unless each shard is then on some disk.
 func (c *clusterShutdown) waitForSaves(ctx context.Context) error {
-	var lastProgress [2]uint64
+	// A process that starts from now on gets no replica, so it has nothing to save.
+	leastWork := map[process]remainingWork{}
+	for _, node := range c.nodes {
+		leastWork[process{node.Name, node.ID}] = remainingWork{math.MaxInt, math.MaxInt64}
+	}
 	for progressAt := time.Now(); ; {
-		unansweredNames := c.runStep(ctx, ShutdownDrain)
-		var progress [2]uint64
+		isWaiting := c.pollNodes(ctx)
 		var failures []string
-		isSaved, isWaiting := make([]bool, c.status.ShardCount), len(unansweredNames) > 0
+		isSaved := make([]bool, c.status.ShardCount)
 		c.report.UnsavedBrokers = nil
 		for _, node := range c.nodes {
 			for _, id := range node.SavedShards {
 				isSaved[id] = true
 			}
+			least, wasRunning := leastWork[process{node.Name, node.ID}]
 			if node.isSaved() {
 				continue
 			}
-			progress[0], progress[1] = progress[0]+uint64(node.PendingCount), progress[1]+node.WrittenBytes
-			c.report.UnsavedBrokers, isWaiting = append(c.report.UnsavedBrokers, node.Name), isWaiting || node.SaveError == ""
+			c.report.UnsavedBrokers = append(c.report.UnsavedBrokers, node.Name)
 			if node.SaveError != "" {
 				failures = append(failures, fmt.Sprintf("; %s cannot save (%s)", node.Name, node.SaveError))
 			}
-		}
-		if progress != lastProgress {
-			lastProgress, progressAt = progress, time.Now()
+			if !wasRunning && !node.HasStarted {
+				continue
+			}
+			isWaiting = isWaiting || node.SaveError == ""
+			work := remainingWork{node.PendingCount, node.NeededBytes}
+			if wasRunning {
+				work = remainingWork{min(least.pendingCount, work.pendingCount), min(least.neededBytes, work.neededBytes)}
+			}
+			if node.HasStarted && work != least {
+				leastWork[process{node.Name, node.ID}], progressAt = work, time.Now()
+			}
 		}
 		unsavedCount := len(slices.DeleteFunc(isSaved, func(isSaved bool) bool { return isSaved }))
 		switch isStalled := time.Since(progressAt) > saveStallTimeout; {

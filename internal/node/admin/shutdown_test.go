@@ -107,3 +107,76 @@ func TestShutdownEndsAGatewayThatTheCatalogListsLate(t *testing.T) {
 		t.Errorf("the shutdown returned %v with hasExited=%t, expected nil and true", err, hasExited.Load())
 	}
 }
+
+// servePeer returns a node that answers with runStep.
+func servePeer(t *testing.T, name string, runStep func(step ShutdownStep) (*NodeShutdown, error)) wire.NodeInfo {
+	peer, mux := new(Shutdown), http.NewServeMux()
+	peer.RunStep = func(_ context.Context, request ShutdownStepRequest) (*NodeShutdown, error) {
+		return runStep(request.Step)
+	}
+	peer.AddPeerRoutes(mux)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return wire.NodeInfo{ID: 7, Name: name, Address: server.Listener.Addr().String()}
+}
+
+func TestShutdownDrainsAGatewayThatTheCatalogDoesNotList(t *testing.T) {
+	f := newShutdownFixture(t)
+	var drainCount atomic.Int32
+	gateway := servePeer(t, "gateway", func(ShutdownStep) (*NodeShutdown, error) {
+		return &NodeShutdown{Name: "gateway", IsDrained: drainCount.Add(1) >= 3}, nil
+	})
+	f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(
+		servePeer(t, "seed", func(ShutdownStep) (*NodeShutdown, error) {
+			return &NodeShutdown{Name: "seed", IsDrained: true, StartedNodes: []wire.NodeInfo{gateway}}, nil
+		})))
+	f.Advance = func(context.Context, control.ShutdownPhase) error {
+		if count := drainCount.Load(); count < 3 {
+			t.Errorf("the saves started after %d calls of the gateway, expected them to wait for its drain", count)
+		}
+		f.isSaving.Store(true)
+		return nil
+	}
+	if report, err := f.shutDownCluster(t.Context(), ShutdownRequest{}); err != nil || report.NodeCount != 3 {
+		t.Errorf("the shutdown returned %+v and %v, expected 3 nodes", report, err)
+	}
+}
+
+// The other broker has saved the only shard.
+func TestShutdownEndsWhateverOneBrokerDoes(t *testing.T) {
+	var callCount atomic.Int32
+	for name, answer := range map[string]func() (*NodeShutdown, error){
+		"dies":     func() (*NodeShutdown, error) { return nil, errors.New("connection refused") },
+		"restarts": func() (*NodeShutdown, error) { return &NodeShutdown{Name: "other", ID: 2, IsBroker: true}, nil },
+		"saves without end": func() (*NodeShutdown, error) {
+			pendingCount := 1 + int(callCount.Add(1)%2)
+			return &NodeShutdown{Name: "other", ID: 1, IsBroker: true, HasStarted: true, PendingCount: pendingCount}, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newShutdownFixture(t)
+			f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(
+				servePeer(t, "other", func(ShutdownStep) (*NodeShutdown, error) {
+					if f.isSaving.Load() {
+						return answer()
+					}
+					return &NodeShutdown{Name: "other", ID: 1, IsBroker: true, IsDrained: true}, nil
+				})))
+			f.Advance = func(context.Context, control.ShutdownPhase) error {
+				f.isSaving.Store(true)
+				return nil
+			}
+			timeout := saveStallTimeout
+			if name == "saves without end" {
+				timeout *= 2
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			report, err := f.shutDownCluster(ctx, ShutdownRequest{})
+			if err != nil || !slices.Equal(slices.Concat(report.UnsavedBrokers, report.UnreachableNodes), []string{"other"}) {
+				t.Errorf("the shutdown returned %+v and %v, expected a warning about the other broker", report, err)
+			}
+		})
+	}
+}

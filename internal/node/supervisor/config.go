@@ -41,6 +41,8 @@ type Config struct {
 	BrokerCoreCount int
 	// AdoptedDirectories are data directories of `hivelane node` outside of Node.DataDirectory.
 	AdoptedDirectories []string
+	// WaitsAfterShutdown keeps the supervisor running without its nodes after a shutdown of the cluster.
+	WaitsAfterShutdown bool
 	// Settings has the values of the flags of `hivelane node` that the operator has set. The others
 	// are not passed on, so that a node can tell a default from a conflict with the cluster's settings.
 	Settings map[string]string

@@ -96,6 +96,7 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	err = s.superviseUntil(ctx, revivals, func() bool { return s.hasStartFailed() || s.table.IsShutDown.Load() })
 	if s.table.IsShutDown.Load() {
 		s.drainNodes()
+		s.finishShutdown(ctx)
 		return nil
 	}
 	if err == nil {
@@ -104,6 +105,16 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 	s.waitForSafeStop()
 	s.drainNodes()
 	return nil
+}
+
+// finishShutdown keeps a service manager from restarting the host, which would start the cluster again.
+func (s *supervisor) finishShutdown(ctx context.Context) {
+	// systemd takes an exit before READY=1 for a failure.
+	s.notifySystemd(daemon.SdNotifyReady)
+	if s.config.WaitsAfterShutdown {
+		s.logger.Info("the cluster is shut down; waiting for SIGTERM")
+		_ = s.superviseUntil(ctx, nil, func() bool { return false })
+	}
 }
 
 // superviseUntil returns nil once condition holds, or the error of ctx.
@@ -224,7 +235,11 @@ func (s *supervisor) announceReadiness() {
 	}
 	s.isReady = true
 	s.logger.Info("host ready")
-	if _, err := daemon.SdNotify(false, daemon.SdNotifyReady); err != nil {
+	s.notifySystemd(daemon.SdNotifyReady)
+}
+
+func (s *supervisor) notifySystemd(state string) {
+	if _, err := daemon.SdNotify(false, state); err != nil {
 		s.logger.Warn("systemd notification failed", "error", err)
 	}
 }

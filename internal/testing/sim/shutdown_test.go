@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func TestProcessOfAnEarlierShutdownStopsNoLaterGeneration(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.Controller.RepairDelay = time.Hour
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		first, absent := s.publishSeveral(1, 100), s.findLeader(0)
+		resume := s.startFault(FaultPause, absent, time.Hour)
+		s.publishUntilAcknowledged(s.clients[0], savedTopic)
+		change, _ := s.catalog.state.AdvanceShutdown(control.ShutdownSaving)
+		s.catalog.commit(change)
+		s.runFor(5 * time.Second)
+		s.catalog.oracle.isStopPlanned = true
+		s.catalog.startOutage()
+		for _, n := range s.listNodesExcept(absent) {
+			n.crash(false)
+		}
+		s.startAndWait(absent)
+		generation := s.catalog.state.Shards[0].Generation
+
+		resume()
+		if !s.runUntil(time.Minute, func() bool { return s.findLeader(0) == absent }) {
+			s.abortf("%s does not lead the new generation, expected it to be the preferred leader", absent.info.Name)
+		}
+		s.runFor(5 * time.Second)
+		absent.crash(false)
+		absent.start()
+		s.expectResume(first, 1, wire.GapRestart)
+		if current := s.catalog.state.Shards[0].Generation; current != generation {
+			s.abortf("the shard has the generation %d, expected %d", current, generation)
+		}
+	})
+}
+
+func TestFinalSaveOfAnArchiveIsNotRepeated(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.publishSeveral(5, 30_000)
+		s.shutDown()
+		s.startAndWait()
+		s.waitUntilRepaired()
+		s.saveCluster(true)
+		listWrittenBytes := func() (byteCounts []uint64) {
+			for _, n := range s.selectNodes(wire.RoleBroker) {
+				byteCounts = append(byteCounts, n.engine.Broker.GetSaveStatistics().WrittenBytes)
+			}
+			return byteCounts
+		}
+		expected := listWrittenBytes()
+		s.runFor(3 * broker.DefaultSaveInterval)
+		if byteCounts := listWrittenBytes(); !slices.Equal(byteCounts, expected) {
+			s.abortf("the brokers have written %v bytes, expected the %v of their final saves", byteCounts, expected)
+		}
+		s.stopAllNodes(true)
+		s.startAndWait()
+	})
+}
