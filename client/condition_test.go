@@ -190,30 +190,3 @@ func TestLeaseEndsWithItsExpiry(t *testing.T) {
 		t.Errorf("error = %v after Close, expected ErrClosed", err)
 	}
 }
-
-func TestConditionAndReadAreRefusedBeforeFinalization(t *testing.T) {
-	previousBinary := devclustertest.BuildPreviousRelease(t)
-	cluster := devclustertest.Start(t, devcluster.Options{
-		Brokers: 1, Gateways: 2, Replicas: 1, Shards: 8,
-		ConfigureNode: func(node *devcluster.Node) {
-			if node.Name != "gateway-1" {
-				node.Command[0] = previousBinary
-			}
-		},
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for _, gateway := range cluster.FindNodes(devcluster.RoleIngress) {
-		conn := connectToServers(t, gateway.ClientAddress)
-		_, err := conn.Publish(ctx, "trip", []byte("x"), client.WithExpectedAbsent())
-		if !errors.Is(err, client.ErrRefused) || errors.As(err, new(*client.ConflictError)) {
-			t.Errorf("%s: publish error = %v, expected a refusal that is no conflict", gateway.Name, err)
-		}
-		if _, err = conn.GetRetained(ctx, "trip"); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
-			t.Errorf("%s: read error = %v, expected one that names the finalization", gateway.Name, err)
-		}
-		if _, err = conn.ReadHistory(ctx, "trip"); !strings.Contains(fmt.Sprint(err), "upgrade finalize") {
-			t.Errorf("%s: history error = %v, expected one that names the finalization", gateway.Name, err)
-		}
-	}
-}

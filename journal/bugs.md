@@ -40,7 +40,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
-| [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestInterruptedCreationSkipsNoMessage` |
+| [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |
 | [CLI-4](bugs/bug-CLI-4-overlapping-notices.md) | fixed | Completed QoS 2 deliveries repeat if two gap notices overlap | `TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending` |
 | [CLI-5](bugs/bug-CLI-5-refusal-reorders-qos2.md) | fixed | A refusal for memory reordered an MQTT 3.1.1 session's QoS 2 publishes | `TestRepeatedQoS2PublishFollowsAPredecessorWithANewCounter` |
 | [CLI-6](bugs/bug-CLI-6-retained-will-at-quota.md) | fixed | A retained will left the old status at the retained quota | `TestRetainedWillReplacesTheStateOfAFullShard` |
@@ -185,7 +185,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K18b](bugs/bug-K18b-unreported-call-repeats.md) | fixed | A drain that times out repeats a call whose result is not reported | `TestDefaultDrainOutlastsAPermittedCall` |
 | [K18c](bugs/bug-K18c-leaving-member-sends-no-report.md) | fixed | A member that leaves after an interrupted call does not report it | `TestLastCallOfAMemberThatOutlastsItsGatewayIsNotRepeated`, `TestLateAcknowledgmentOutlastsItsMember` |
 | [K18d](bugs/bug-K18d-long-call-overlaps-its-repeat.md) | fixed | A call that outlasts its gateway by 30 s overlaps its repeat | `TestCallThatOutlastsItsGatewayByMinutesIsNotRepeated`, `TestInterruptedCallEndsWithItsWorkerOrTimeout` |
-| [K19](bugs/bug-K19-false-gap-notices.md) | documented | A session without a pin gets a false gap | `TestSessionWithoutAPinGetsAGap`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
+| [K19](bugs/bug-K19-false-gap-notices.md) | documented | A session without a pin gets a false gap | `TestSessionAmongManyPinsHasNoFalseGap` |
 | [K20](bugs/bug-K20-takeovers-at-start.md) | fixed | `hivelane_trunk_takeovers_total` counts 2 to 8 at a start without a fault | `TestStartWithoutAFaultTakesNoTrunkOver` |
 | [K21](bugs/bug-K21-shared-dead-letter-topic.md) | fixed | Before a finalization, groups of one name shared one dead-letter topic | `TestDeadLetterWithEvidence`, `TestNewNodeEntersOnlyAFinalizedCluster` |
 | [K22](bugs/bug-K22-forged-dead-letter.md) | fixed | A client can forge a dead letter, and so a redelivery | `TestClientCannotPublishADeadLetter`, `TestClientCannotMarkAMessageAsARedelivery` |
@@ -199,7 +199,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K29](bugs/bug-K29-leaders-rotate-on-slow-links.md) | open | Leaders rotate on saturated slow links | `TestOneElectionEndsAFailoverOnSaturatedSlowLinks` |
 | [K30](bugs/bug-K30-distance-passes-for-congestion.md) | fixed | A cluster with a long idle round trip stayed congested forever | `TestCongestionEndsOnADistantNetwork` |
 | [K31](bugs/bug-K31-removal-search-restarts.md) | fixed | A filter's search for a removed match did not end in a huge shard | `TestSearchForARemovedMatchEndsWhileARuleAdvances`, `TestSearchOfSeveralStepsHasAGapExactlyIfAMatchIsRemovedMeanwhile` |
-| [K32](bugs/bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats`, `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` |
+| [K32](bugs/bug-K32-group-waits-for-its-heartbeat-shard.md) | fixed | A whole group pauses while the shard of its heartbeats is unavailable | `TestGroupContinuesWithoutTheShardOfItsHeartbeats` |
 | [K33](bugs/bug-K33-tls-clients-stop.md) | open | With TLS, `mosquitto_sub` and Paho Python stop when their gateway is killed | `TestStockClientsReconnectWithTLSAfterAGatewaysDeath`, `TestStockClientsReconnectWithTLSAfterADrain` |
 | [K34](bugs/bug-K34-exit-under-pauses.md) | not reproduced | One node exited under pauses | `TestOverloadWithFaultsLosesNoMessage` |
 | [K35](bugs/bug-K35-slow-host-passes-for-overload.md) | fixed | A host that is slow when the load starts passes for an overload | `TestOneHostIsSlowWhenTheLoadStarts`, `TestOneOfFourHostsIsSlowWhenTheLoadStarts` |
@@ -445,10 +445,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [STR-3](bugs/bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [STR-4](bugs/bug-STR-4-forged-fencing-token.md) | fixed | A publisher chooses the fencing token that an MQTT member sees | `TestPublisherCannotSetAMembersProperties` |
 | [STR-5](bugs/bug-STR-5-unadmitted-removals.md) | fixed | Removals of retained messages bypassed admission | `TestRemovalsAboveTheShareStoreNoMoreThanTheyFree` |
-| [STR-6](bugs/bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestNewPinsVisitALimitedNumberOfTopicsAtOnce`, `TestSessionsShareTheCommandsThatPinTheirFilters` |
+| [STR-6](bugs/bug-STR-6-pin-visits.md) | fixed | 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s | `TestSessionsShareTheCommandsThatPinTheirFilters` |
 | [STR-7](bugs/bug-STR-7-max-payload-limits-cursors.md) | fixed | `--max-payload` also limits a filter's cursors | `TestPayloadLimitEndsNoConnection` |
 | [STR-8](bugs/bug-STR-8-rate-debt.md) | fixed | A subject's rate debt did not reach its third gateway | `TestDebtReachesEveryLaterGateway` |
-| [STR-9](bugs/bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` |
+| [STR-9](bugs/bug-STR-9-overlapping-filters.md) | fixed | One subject's overlapping filters stalled brokers for everyone | `TestOverlappingFiltersOfOnePrincipalAreLimited` |
 | [STR-10](bugs/bug-STR-10-closed-connections-keep-memory.md) | fixed | One MQTT client's reconnect loop took a gateway above its memory limit | `TestNoTimerKeepsAReleasedConnection` |
 | [STR-11](bugs/bug-STR-11-removal-at-topic-quota.md) | fixed | A topic at its quota refused the removal of its retained message | `TestRemovalPassesAtTheTopicQuota` |
 | [STR-12](bugs/bug-STR-12-garbage-exceeds-gateway-memory.md) | fixed | Garbage took a gateway above its memory bound | `TestGatewayHeapLimitLeavesRoomForTheProgram` |
@@ -472,6 +472,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |
@@ -479,7 +480,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UPG-2](bugs/bug-UPG-2-saved-messages-are-counted-twice.md) | fixed | Saved messages were counted twice after a survivor's restart | `TestSavedMessagesAreCountedOnceAfterAFurtherRestart` |
 | [UPG-3](bugs/bug-UPG-3-expired-redelivery-gives-other-groups-a-gap.md) | fixed | An absent group got a needless `expired` gap after `finalize` and a shutdown, or after another group's redelivery | `TestExpiredRedeliveryIsAGapOnlyForItsGroup` |
 | [UPG-4](bugs/bug-UPG-4-two-leaders-count-a-backlog-twice.md) | fixed | `groups` added up the answers of two leaders of a shard | `TestBacklogThatTwoLeadersReportIsIncomplete` |
-| [UPG-4b](bugs/bug-UPG-4b-released-brokers-report-only-a-count.md) | open | A duplicate and a missing shard cancel while brokers of d4d5e483 answer | `TestDuplicateAndMissingShardOfThePreviousReleaseAreReported` |
+| [UPG-4b](bugs/bug-UPG-4b-released-brokers-report-only-a-count.md) | fixed | A duplicate and a missing shard cancel while brokers of d4d5e483 answer | `TestBacklogThatTwoLeadersReportIsIncomplete` |
 | [VCO-1](bugs/bug-VCO-1-removed-founders-split-cluster.md) | fixed | Founders that were removed still create a second cluster | `TestRemovedFounderJoinsTheExistingClusterOrIsReported` |
 | [VCO-2](bugs/bug-VCO-2-earlier-survivor-leaves-the-route.md) | fixed | A second re-creation dropped the first survivor from the routes | `TestRecreationKeepsAnEarlierSurvivorWhileItsMessagesCanBeStored`, `TestEarlierSurvivorIsInTheRouteAndMustAnswerAPurge` |
 | [VCO-3](bugs/bug-VCO-3-stale-survivor-restores-removed-state.md) | fixed | Removed retained messages returned from the survivor of an earlier loss | `TestLossOfAllMembersInheritsFromAnEarlierSurvivorOnlyIfTheInheritanceWasUnfinished` |
@@ -549,7 +550,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [XMQ-8b](bugs/bug-XMQ-8b-long-outage-drops-last-publish.md) | documented | A long outage drops the unacknowledged publish before a DISCONNECT | `TestUnacknowledgedPublishIsDroppedAfterTheRetries` |
 | [YCO-1](bugs/bug-YCO-1-dead-node-limits-capacity.md) | fixed | The last node of a failed host limited the cluster to its own memory | `TestAbsentBrokerSharesItsReplicasWithItsAbsentSiblings` |
 | [YCO-2](bugs/bug-YCO-2-broken-link-overfills-a-small-host.md) | fixed | With one broken link to a small host, the others stored more than it could hold | `TestSmallHostWithOneBrokenLinkCanCatchUp` |
-| [YCO-3](bugs/bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` |
+| [YCO-3](bugs/bug-YCO-3-purged-messages-during-an-outage.md) | fixed | Before a re-creation, a lagging replica served purged messages | `TestIsolatedReplicaServesNoPurgedMessage` |
 | [YCO-3b](bugs/bug-YCO-3b-isolated-replica-misses-a-purge.md) | fixed | A replica that reached no member with a purge served the purged messages | `TestIsolatedReplicaServesNoPurgedMessage`, `TestLoneSurvivorAppliesAPurgeBeforeTheInheritance`, `TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt` |
 | [YCO-3c](bugs/bug-YCO-3c-replica-cut-off-from-the-catalog.md) | open | A replica that is cut off from its leader and the catalog serves purged messages to a gateway without that leader | `TestReplicaWithoutTheCatalogOrAPeerServesNoPurgedMessage` |
 | [YMQ-1](bugs/bug-YMQ-1-waiting-publishes-block-wills.md) | fixed | Publishes that waited for a rate locked out connections with a will | `TestWaitingPublishesDoNotLockOutAConnectWithAWill` |
@@ -560,7 +561,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [YMQ-6](bugs/bug-YMQ-6-repeated-subscribe-and-reconnect.md) | fixed | A reconnect dropped a repeated SUBSCRIBE's retained QoS 0 message | `TestRepeatedSubscribeGetsAnArrivedQoS0MessageOnceAcrossReconnects` |
 | [YMQ-7](bugs/bug-YMQ-7-waiting-connections-starve-the-sdk.md) | fixed | A subject's throttled MQTT connections starved its SDK publishes | `TestWaitingConnectionsDoNotStarveTheSubjectsNativePublishes` |
 | [YMQ-8](bugs/bug-YMQ-8-takeover-publishes-a-handshakes-will.md) | fixed | A takeover published the will of a connection without a CONNACK | `TestTakeoverDuringAHandshakePublishesNoWill` |
-| [ZCO-1](bugs/bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` |
+| [ZCO-1](bugs/bug-ZCO-1-purge-after-the-request.md) | fixed | A replica without a leader did not learn of a later purge | `TestIsolatedReplicaServesNoPurgedMessage` |
 | [ZCO-2](bugs/bug-ZCO-2-previous-survivor-undoes-a-purge.md) | fixed | A lagging survivor of the previous release served purged messages | `TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage` |
 | [ZCO-3](bugs/bug-ZCO-3-previous-survivor-ignores-rules.md) | fixed | A survivor of the previous release served messages for the whole window, whatever their rule | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |
 | [ZCO-3b](bugs/bug-ZCO-3b-previous-survivor-has-no-ages.md) | fixed | A survivor of the previous release serves some messages after their rule's time | `TestSurvivorOfThePreviousReleaseFollowsARetentionRule` |

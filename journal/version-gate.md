@@ -108,7 +108,32 @@ format: before, an unfinalized cluster was refused only after its old process ha
 for a moment, so healthy clusters would be refused at times. Any leader raises its shard's version before its next entry, and a snapshot of
 version 3 or 4 is rejected, so such a replica can delay an upgraded one but cannot make it diverge.
 
+## Deleting version 5
+
+Peer protocol 7 links with 6, so the 63 comparisons with `Version6` were folded, and the code for a mixed cluster with d4d5e483 was deleted.
+The advice at this place used to be "delete the files whose names end in `v5`". That was wrong: a design review found that about 1,200 of
+their 3,761 lines read stored data or are part of `Apply`. Deleting them would have restarted idle groups silently, and made every saved file
+unreadable.
+
+| Deleted | Stays | Why it stays |
+|---|---|---|
+| Members with leases, their heartbeats, offers and announcements | The conversion of a lease group, and the operations on one | A group is converted at its first join, not at `finalize`. |
+| The leader's eviction of leases and its limits on them | `RecordEvictLease` and the evicted cursors | A leader of 9bf675b9 can still propose it. No new lease arises, and the old ones expire in 7 days. |
+| Pins with their text and offsets | Their empty snapshot section, the old pin command, the overflow pin | They are bytes of every snapshot, or change a result of `Apply`. |
+| The writer of a checkpoint's records on each shard | Their reader, conversion and deletion | They apply to each shard that no home has yet. |
+| The renewal of wills, and the writer of session format 5 | The readers of the formats 3 to 5 | A session can last ten years. |
+| The exchange of purges between replicas | | The catalog records every purge. |
+
+Saved files had the peer protocol's minimum, so the next raise would have rejected every backup. `wire.MinSavedVersion` now applies to them
+and to `CommandSetVersion`, which loading a file applies. Two sets of data directories in `internal/catalog/processtest/testdata` were written
+by the released binaries before the deletion, and `TestDataDirectoriesOfEarlierReleasesResumeEachConsumer` resumes each of their consumers.
+
+A wrong guess in that test: it first copied the directories and ran `recover --catalog`, as for a backup. That path marks the state as possibly
+stale by design, so it could not show that nothing is lost. The test now removes the two fingerprints by which a broker recognizes a copy.
+
 ## For the next release
 
-Raise both constants in `internal/wire/version.go`, fold the comparisons with `Version6`, delete the files and packages whose names end in `v5`,
-and point the tests above at the new previous release.
+Raise both protocol constants in `internal/wire/version.go`, but never `MinSavedVersion`. Fold the comparisons with `Version7`, except those in
+`Apply` and in the snapshot's reader, which must still load a file of version 6. Point the tests above at the new previous release, and add
+a set of data directories that it has written. `dataDirectory.checkFormat` refuses a directory that is not finalized at the minimum, so a
+restore with `--restored` then needs an exemption from it.

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hivelane/hivelane/internal/catalog"
-	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -74,16 +73,6 @@ func addRetentionAction(method string, command *cobra.Command) *cobra.Command {
 			return err
 		}
 		var response catalog.RetentionResponse
-		if mqttDelivery == wire.DeliveryLatest {
-			// A node of the previous release would set the rule without it, and that rule ends MQTT sessions.
-			if err := adminFlags.call(command.Context(), http.MethodGet, catalog.RetentionPath, nil, &response); err != nil {
-				return err
-			}
-			if !response.AcceptsMQTTDelivery {
-				return control.ErrMQTTDeliveryNotFinalized
-			}
-			response = catalog.RetentionResponse{}
-		}
 		if err := adminFlags.call(command.Context(), method, catalog.RetentionPath+"?"+query.Encode(), nil, &response); err != nil {
 			return err
 		}

@@ -160,7 +160,7 @@ func TestJSONLogKeepsIDsAndUnits(t *testing.T) {
 }
 
 func TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom(t *testing.T) {
-	for formatVersion, expected := range map[int]string{3: "hivelane upgrade finalize", 4: "", 6: "has format version 6"} {
+	for formatVersion, expected := range map[int]string{4: "upgrade finalize", 5: "", 7: "has format version 7"} {
 		for _, command := range []string{"node --roles broker --name a", "serve --cores 1"} {
 			directory := t.TempDir()
 			identity := fmt.Appendf(nil, `{"format_version":%d,"name":"a","cluster":{"id":1}}`, formatVersion)

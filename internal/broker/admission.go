@@ -46,14 +46,7 @@ func (s *shard) admitCommand(command []byte, kind wire.CommandKind) refusal {
 		if refused := s.admitGroupCommand(command); refused.status != wire.StatusAcknowledged {
 			return refused
 		}
-	case !isPublish:
-		if refused := s.admitGroupState(command); refused.status != wire.StatusAcknowledged {
-			return refused
-		}
-		if !s.admitPinVisits(command) {
-			return refusal{status: wire.StatusBusy}
-		}
-	case s.hasBackloggedMember():
+	case isPublish && s.hasBackloggedMember():
 		return refusal{status: wire.StatusBusy}
 	}
 	pending := fairshare.Pool{Capacity: max(b.config.MemoryLimitBytes/pendingDivisor, minPendingCapacityBytes), Used: b.memory.pendingBytes}
@@ -197,7 +190,7 @@ func (b *Broker) ListProblems() []problem.Problem {
 		problems = append(problems, problem.New(problem.MemoryHigh,
 			"memory is near the part of --memory-limit at which the heaviest clients are refused; see `hivelane usage`"))
 	}
-	if b.exceedsLeasePercent(heavyOwnerLeasePercent) || b.exceedsGroupPercent(heavyOwnerGroupPercent) {
+	if b.exceedsGroupPercent(heavyOwnerGroupPercent) {
 		problems = append(problems, problem.New(problem.MemoryHigh,
 			"consumer groups hold so much memory that new ones evict those without members, or are refused; "+
 				"see `hivelane groups` and `hivelane group delete`"))

@@ -49,7 +49,6 @@ func (b *Broker) getMaxArchiveLifetime() time.Duration {
 // archiveShard keeps a destroyed replica. next is the record of the next generation, and isMember says that it names this broker.
 func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	s.applyMissedPurges()
-	s.state.MergePurges(s.purgeExchange.rules)
 	archived := s.buildArchive()
 	s.archive = archived
 	archived.expiresAt, archived.survivors = b.clock.Now+b.cluster.Retention, next.Survivors

@@ -10,15 +10,11 @@ import (
 
 // The survivors of a generation can have applied different parts of its log. They exchange summaries, so that
 // the most complete one is counted. A record does not say which survivor has which generation, and a restarted one may
-// have lost its files. So from wire.Version6 on, an archive asks them all. One that lacks the generation reports
+// have lost its files. So an archive asks them all. One that lacks the generation reports
 // a completeness of 0.
 
-// updateSurvivors follows restarts, which change a survivor's node ID, and further re-creations. Before wire.Version6
-// no archive outlasts its process, and d4d5e483 relies on the order at the time of the archiving.
+// updateSurvivors follows restarts, which change a survivor's node ID, and further re-creations.
 func (b *Broker) updateSurvivors(id wire.ShardID, record *assignment.Shard) {
-	if b.links.GetFinalizedVersion() < wire.Version6 {
-		return
-	}
 	for _, archived := range b.archives[id] {
 		survivors := record.ListArchiveHolders()
 		// A catalog that was rebuilt or rolled back can omit a broker that still has its archive.
@@ -46,7 +42,6 @@ func (a *archive) requestSummaries() {
 func (a *archive) sendSummary(peer link.Session, isReply bool) {
 	peer.Send(&wire.ArchiveSummary{
 		Shard: a.id, Generation: a.generation, IsReply: isReply, Completeness: a.completeness[a.broker.self],
-		Purges: a.listExchangedPurges(),
 	})
 }
 
@@ -62,15 +57,12 @@ func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 			continue
 		}
 		archived.completeness[peer.GetInfo().ID] = summary.Completeness
-		archived.state.MergePurges(summary.Purges)
-		archived.requestErasure()
 		if !summary.IsReply {
 			archived.sendSummary(peer, true)
 		}
 		isArchived = true
 	}
-	// Before wire.Version6, the sender must go on asking, since a summary also carries purges.
-	if !isArchived && !summary.IsReply && b.recordsPurges() {
+	if !isArchived && !summary.IsReply {
 		peer.Send(&wire.ArchiveSummary{Shard: summary.Shard, Generation: summary.Generation, IsReply: true})
 	}
 	return nil

@@ -173,7 +173,6 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeRelayedCredit, b.handleRelayedCredit)
 	links.Handle(wire.TypeArchiveSummary, b.handleArchiveSummary)
 	links.Handle(wire.TypeArchiveAge, b.handleArchiveAge)
-	links.Handle(wire.TypePurgeList, b.handlePurgeList)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)

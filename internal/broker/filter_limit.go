@@ -42,7 +42,7 @@ func (b *Broker) announceWideFilterLimit() {
 }
 
 func (b *Broker) sendWideFilterLimit(peer link.Session) {
-	if peer.GetVersion() >= wire.Version6 && peer.GetInfo().Roles.Has(wire.RoleEgress) {
+	if peer.GetInfo().Roles.Has(wire.RoleEgress) {
 		peer.Send(&b.filters.announcedLimit)
 	}
 }

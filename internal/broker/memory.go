@@ -3,7 +3,6 @@ package broker
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/invariant"
@@ -61,11 +60,7 @@ type memoryAccount struct {
 	// residentBytes is the pool's size at the last call of Config.LimitHeap.
 	residentBytes int64
 
-	// pinVisitsPaidAt is the time at which the token bucket of admitPinVisits is full again.
-	pinVisitsPaidAt time.Duration
-
 	refusals fairshare.Refusals
-	eviction evictionRequest
 	// detail is scratch space.
 	detail []byte
 	ledger topic.Ledger

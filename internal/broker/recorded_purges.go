@@ -96,13 +96,13 @@ func (s *shard) applyMissedPurges() {
 
 // lacksAnyPurge reports whether a scan could return a purged message.
 func (s *shard) lacksAnyPurge() bool {
-	return len(s.listMissedPurges()) > 0 || len(s.purgeExchange.rules) > 0
+	return len(s.listMissedPurges()) > 0
 }
 
 // lacksPurgeOf reports whether a fetch of a topic could return a purged message.
 func (s *shard) lacksPurgeOf(name []byte) bool {
 	matchesTopic := func(purge missedPurge) bool { return filter.Match(purge.filter, name) }
-	return slices.ContainsFunc(s.listMissedPurges(), matchesTopic) || s.purgeExchange.matchesTopic(name)
+	return slices.ContainsFunc(s.listMissedPurges(), matchesTopic)
 }
 
 // limitPurgedVersion returns the replica's bound on assignment.Report.PurgedVersion.

@@ -39,15 +39,13 @@ func (f *fixture) retainMessage(topic string) {
 	f.send(f.gateway, f.routes[0].Leader, proposal)
 }
 
-// purgeTopic purges on broker 1, and adds the record to the next table if the cluster's version has records.
+// purgeTopic purges on broker 1, and adds the record to the next table.
 func (f *fixture) purgeTopic(topic string) {
 	leader, command := f.brokers[0], &wire.PurgeCommand{Filter: []byte(topic)}
 	leader.Call(func() {
 		leader.broker.ProposePurge(0, command, func(_ wire.Status, result wire.PurgeResult) {
 			entries := []assignment.PurgeEntry{{Generation: result.Generation, Index: result.Index}}
-			if leader.broker.recordsPurges() {
-				f.table.Purges = []assignment.Purge{{Version: f.table.Version + 1, Filter: topic, Entries: entries}}
-			}
+			f.table.Purges = []assignment.Purge{{Version: f.table.Version + 1, Filter: topic, Entries: entries}}
 		})
 	})
 	f.run(time.Second)

@@ -66,7 +66,7 @@ func writeSavedFixtures(t *testing.T) {
 	content := (&wire.Content{Payload: []byte("payload")}).Append(nil)
 	header := wire.PublishHeader{Counter: 1, Flags: wire.PublishRetain}
 	for _, command := range [][]byte{
-		wire.AppendVersionCommand(nil, wire.Version6),
+		wire.AppendVersionCommand(nil, wire.MinSavedVersion),
 		(&wire.PublishCommand{Producer: 1, PublishHeader: header, Topic: []byte("config"), Content: content}).Append(nil),
 		(&wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("session"), Value: []byte("value")}).Append(nil),
 	} {
@@ -83,7 +83,7 @@ func writeSavedFixtures(t *testing.T) {
 			encoder.snapshot = state.NewSnapshotWriter()
 		}
 		encoder.encodePart(state, new([]byte))
-		summary := &saved.Summary{Header: saved.Header{Key: entry.Key, Kind: kind, Version: wire.Version6, CommitIndex: 5}}
+		summary := &saved.Summary{Header: saved.Header{Key: entry.Key, Kind: kind, Version: wire.MinSavedVersion, CommitIndex: 5}}
 		store.AppendState(entry, summary, encoder.parts)
 	}
 	store.Poll()

@@ -104,9 +104,8 @@ func (b *Broker) listHolders(id wire.ShardID) (holders []*shard) {
 	return holders
 }
 
-// isSaving is false before finalization, since the previous release would ignore the files and leave them to age.
 func (b *Broker) isSaving() bool {
-	return b.saver.store != nil && b.config.Save.Mode != SaveOff && b.links.GetFinalizedVersion() >= wire.Version6
+	return b.saver.store != nil && b.config.Save.Mode != SaveOff
 }
 
 // lacksSavedReplica reports whether the broker has a replica of the shard that no file has yet. The files of its
@@ -122,7 +121,9 @@ func (b *Broker) lacksSavedReplica(id wire.ShardID) bool {
 // canSave is false for a state that is incomplete, or may be wrong. Its last record stays.
 func (s *shard) canSave() bool {
 	switch {
-	case s.state.GetVersion() < wire.Version6 || s.state.IsInheriting() || s.comparison.isDiverged || s.isHalted():
+	case s.state.GetVersion() < wire.MinSavedVersion:
+		return false
+	case s.state.IsInheriting() || s.comparison.isDiverged || s.isHalted():
 		return false
 	case s.archive == nil || s.archive.commitIndex > 0:
 		return true

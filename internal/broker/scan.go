@@ -315,7 +315,7 @@ func (b *Broker) scanWithLimiter(
 	}
 	result := wire.ScanResult{Status: scanStatuses[first.Status], Gap: first.Gap, Check: matches.check, Range: span, Messages: matches.frames}
 	isRemoval := first.Gap == wire.GapExpired || first.Gap == wire.GapPurged
-	if isRemoval && request.acceptsRemovedHeads && cursor == request.Cursor && !request.AcceptLoss {
+	if isRemoval && len(request.GroupID) > 0 && cursor == request.Cursor && !request.AcceptLoss {
 		matches.addRemovedHeads(&result, cursor.Offset, b.computeRemovedHeadLimit(request.Filter))
 	}
 	if limiter != nil && limiter.isExceeded {

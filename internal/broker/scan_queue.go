@@ -31,8 +31,6 @@ type scanRequest struct {
 	// latestOnly, minEnd and acknowledgedEnd are zero without a wire.LatestScan.
 	latestOnly              filter.List
 	minEnd, acknowledgedEnd wire.ShardCursor
-	// acceptsRemovedHeads is set for a consumer group on a gateway that can decode them.
-	acceptsRemovedHeads bool
 }
 
 // decode retains the frame's body.
@@ -73,7 +71,6 @@ func (b *Broker) queueScan(peer link.Session, frame wire.RawFrame) error {
 	if id := request.Shard; int(id) >= len(b.shards) {
 		return fmt.Errorf("%w scan: shard is %d, expected one below %d", wire.ErrMalformed, id, len(b.shards))
 	}
-	request.acceptsRemovedHeads = len(request.GroupID) > 0 && peer.GetVersion() >= wire.Version6
 	b.filters.scans.waiting.Push(queuedScan{peer, request})
 	b.network.Schedule(&b.filters.scans.job)
 	return nil

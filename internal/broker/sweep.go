@@ -97,7 +97,6 @@ func (s *shard) maintain() {
 	s.accountMemory(s.state.CountMemoryBytes()-s.state.CountChargedTableBytes(), int64(s.group.TrimLog()))
 	s.expireLocalProposers()
 	s.requestErasure()
-	s.requestPurges()
 
 	if s.group.GetLeader().ID == 0 {
 		// The replica may have stopped being live.
@@ -120,7 +119,6 @@ func (s *shard) maintain() {
 	s.updateTopicQuota()
 	s.proposeRetentionPolicy()
 	s.proposeOverdueExpiry()
-	s.evictAbandonedLeases()
 	s.evictAbandonedGroups()
 	s.cancelBannedWills()
 	s.endLostHolds()

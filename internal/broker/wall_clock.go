@@ -24,11 +24,9 @@ func (c clockStart) differsFrom(other clockStart) bool {
 
 func (s *shard) getClockStart() clockStart {
 	clock, logTime := s.broker.clock, s.group.GetLogTime()
-	start := clockStart{unixMicro: clock.UnixMicro - logTime.Microseconds()}
-	if s.state.GetVersion() >= wire.Version6 {
-		start.clusterTime = clock.GetClusterTime().Add(-logTime)
+	return clockStart{
+		unixMicro: clock.UnixMicro - logTime.Microseconds(), clusterTime: clock.GetClusterTime().Add(-logTime),
 	}
-	return start
 }
 
 func (s *shard) buildWallClockCommand(start clockStart) []byte {

@@ -2,21 +2,16 @@ package broker
 
 import (
 	"math"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Admission counts a command's bytes. The limits here cover the small commands that cause much work or a large answer.
+// Admission counts a command's bytes. The limits here cover the small commands that cause a large answer.
 const (
 	// maxSmallValueBytes is the size up to which the gateway's window of proposals bounds the results well enough.
 	maxSmallValueBytes = 4 << 10
-	// A broker's leaders admit one visit of a topic by a new pin per pinVisitInterval, which is ten times what it takes,
-	// since the broker also applies the pins of other leaders. pinBurstDuration is the size of that token bucket.
-	pinVisitInterval = 500 * time.Nanosecond
-	pinBurstDuration = 50 * time.Millisecond
 )
 
 // computeValueLimit returns the size of the largest Result.Value that may be queued for peer now. Like other reads,
@@ -44,14 +39,4 @@ func (s *shard) limitRetainedValue(entry *wire.Entry, isAcknowledger bool) {
 		limitBytes = s.broker.computeValueLimit(s.broker.links.GetPeer(entry.Origin))
 	}
 	s.state.LimitRetainedValue(limitBytes)
-}
-
-// admitPinVisits reports whether the leader may append a record command now, and charges its visits if so.
-func (s *shard) admitPinVisits(command []byte) bool {
-	b, visitCount := s.broker, s.state.EstimatePinVisits(command)
-	if visitCount > 0 && b.memory.pinVisitsPaidAt > b.clock.Now+pinBurstDuration {
-		return false
-	}
-	b.memory.pinVisitsPaidAt = max(b.memory.pinVisitsPaidAt, b.clock.Now) + time.Duration(visitCount)*pinVisitInterval
-	return true
 }

@@ -101,22 +101,6 @@ func TestRemovalPassesAtTheTopicQuota(t *testing.T) {
 	}
 }
 
-func TestNewPinsVisitALimitedNumberOfTopicsAtOnce(t *testing.T) {
-	const topicCount, pinCount = 2000, 500
-	f := newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion = wire.MinPeerProtocolVersion })
-	f.proposeTogether(makeCommands(topicCount, func(index int) []byte { return f.makeProposal(fmt.Sprint("trip/", index), []byte("x")).Command })...)
-	pins := makeCommands(pinCount, func(index int) []byte {
-		return wire.PinCommand{Filter: fmt.Appendf(nil, "user/%d/#", index), Lifetime: time.Hour}.Append(nil)
-	})
-	const burstCount = int(pinBurstDuration/pinVisitInterval)/topicCount + 1
-	// A renewal visits nothing, so each round adds as many pins as the first.
-	for round := 1; round <= 2; round++ {
-		if counts := f.proposeTogether(pins...); counts[wire.StatusAcknowledged] != round*burstCount || counts[wire.StatusBusy] != pinCount-round*burstCount {
-			t.Fatalf("round %d has the statuses %v, expected %d pins and the rest busy", round, counts, round*burstCount)
-		}
-	}
-}
-
 func TestOverlappingFiltersOfOnePrincipalAreLimited(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	refusalCount := 0

@@ -320,9 +320,6 @@ func (a *Agent) createCluster(replies []reply[description], hasListened bool) er
 			return fmt.Errorf("a new cluster needs every founder, and %s has not answered: %w", result.address, result.err)
 		case !slices.Equal(result.body.Founders, a.seeds):
 			return fatalError{fmt.Errorf("founder %q has --bootstrap %v, but this node has %v", result.sender.Node.Name, result.body.Founders, a.seeds)}
-		case !settings.ShardKeys.IsZero() && result.sender.MaxVersion < wire.Version6:
-			return fatalError{fmt.Errorf("--shard-key needs this release on every founder, but %q runs the previous one",
-				result.sender.Node.Name)}
 		case result.body.Cluster != settings:
 			return fatalError{fmt.Errorf("founder %q has %s, but this node has %s",
 				result.sender.Node.Name, formatSettings(result.body.Cluster), formatSettings(settings))}

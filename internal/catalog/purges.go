@@ -21,15 +21,12 @@ type PurgeConfirmation struct {
 	UnconfirmedBrokers []string `json:"unconfirmed_brokers,omitempty"`
 }
 
-// RecordPurge records the log entries of a purge of pattern, and waits for the brokers that hold those shards. Before
-// wire.Version6 is finalized, it records nothing.
+// RecordPurge records the log entries of a purge of pattern, and waits for the brokers that hold those shards.
 func (a *Agent) RecordPurge(
 	ctx context.Context, pattern string, entries []assignment.PurgeEntry,
 ) (confirmation PurgeConfirmation, err error) {
-	if a.GetFinalizedVersion() >= wire.Version6 {
-		q := query{Operation: operationPurge, Purge: assignment.Purge{Filter: pattern, Entries: entries}}
-		err = a.queryLeaderWithRetry(ctx, q, &confirmation)
-	}
+	q := query{Operation: operationPurge, Purge: assignment.Purge{Filter: pattern, Entries: entries}}
+	err = a.queryLeaderWithRetry(ctx, q, &confirmation)
 	return confirmation, err
 }
 

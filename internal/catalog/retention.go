@@ -22,7 +22,7 @@ type RetentionResponse struct {
 	Default time.Duration        `json:"default"`
 	Rules   []wire.RetentionRule `json:"rules"`
 	Changed bool                 `json:"changed"`
-	// AcceptsMQTTDelivery is false before the finalization, also from a node that would ignore the parameter.
+	// AcceptsMQTTDelivery is always true. The command line of the previous release requires it.
 	AcceptsMQTTDelivery bool `json:"accepts_mqtt_delivery"`
 }
 
@@ -32,10 +32,6 @@ func (a *Agent) addRetentionHandlers(mux *http.ServeMux) {
 			rule, err := parseRetentionRule(method, r)
 			if err != nil {
 				return nil, badRequestError{err}
-			}
-			// A leader of the previous release would set the rule without the field.
-			if rule.IsMQTTLatestOnly && a.GetFinalizedVersion() < wire.Version6 {
-				return nil, badRequestError{control.ErrMQTTDeliveryNotFinalized}
 			}
 			var response RetentionResponse
 			return &response, a.queryLeaderWithRetry(r.Context(), query{Operation: operationRetention, RetentionRule: rule}, &response)
@@ -73,7 +69,7 @@ func (l *leader) changeRetention(rule wire.RetentionRule) (*RetentionResponse, e
 	state := l.node.fsm.getState()
 	return &RetentionResponse{
 		Default: state.Cluster.Retention, Rules: append([]wire.RetentionRule{}, state.RetentionPolicy.Rules...),
-		Changed: isChanged, AcceptsMQTTDelivery: state.GetFinalizedVersion() >= wire.Version6,
+		Changed: isChanged, AcceptsMQTTDelivery: true,
 	}, err
 }
 

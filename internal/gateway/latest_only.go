@@ -1,18 +1,8 @@
 package gateway
 
 import (
-	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
-
-// CheckLatestOnly returns nil if the cluster can serve a latest-only subscription. The caller checks the permission and
-// the limits as for any other.
-func (c *Client) CheckLatestOnly() *Refusal {
-	if c.gateway.Routes.GetFinalizedVersion() < wire.Version6 {
-		return c.gateway.refuse(wire.StatusInvalid, "latest-only delivery needs `hivelane upgrade finalize`")
-	}
-	return nil
-}
 
 // CountSkippedMessages counts messages that a latest-only subscription has replaced by a newer one.
 func (c *Client) CountSkippedMessages(count uint64) {

@@ -33,8 +33,6 @@ func (c *Client) checkRead(topic []byte, description string) *Refusal {
 		return refusal
 	}
 	switch {
-	case !g.Filters.CanRead():
-		return g.refuse(wire.StatusInvalid, "a read of %s needs `hivelane upgrade finalize`", description)
 	case c.quota == nil:
 	case c.quota.GetDelay() > g.computePermittedDebt(0):
 		return c.refuseTokenRate()

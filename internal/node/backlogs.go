@@ -25,7 +25,7 @@ type backlogMeasurement struct {
 	deadLetterTopic []byte
 	// progress replaces it for a group with a coordinator, and for the shards that it has of a checkpoint.
 	progress admin.ProgressSummary
-	// deadLetters counts those from before wire.Version6, which are messages. The shard stores the others.
+	// deadLetters counts those of peer protocol 5, which are messages. The shard stores the others.
 	pending, deadLetters topic.BacklogQuery
 }
 

@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// TypeArchiveAge needs Version6, as the files do from which its first sender has loaded an archive.
+// TypeArchiveAge is a frame between brokers.
 const TypeArchiveAge Type = 190
 
 // ArchiveAge has lower bounds of the running time since the end of a shard's generation, and since each retention rule

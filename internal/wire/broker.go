@@ -9,7 +9,7 @@ const (
 	TypeReplicaSizes
 	TypeArchiveSummary
 	TypeRelayedCredit
-	TypePurgeList
+	_ // Peer protocol 5 used this number.
 )
 
 // RelayedResult asks a broker to pass on a Result, because the sender has no link to Origin.

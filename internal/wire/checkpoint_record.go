@@ -5,13 +5,12 @@ import (
 	"fmt"
 )
 
-// From Version6 on, one record has all the cursors of a checkpoint. A few shards, its homes, each store a copy.
+// One record has all the cursors of a checkpoint. A few shards, its homes, each store a copy.
 
 // CheckpointRecordPrefix and a checkpoint's ID name a CheckpointRecord.
 const CheckpointRecordPrefix = "checkpoint-record/"
 
 // RecordChangeCheckpoint applies the CheckpointChange in Value to the record Key, which it creates as a RecordPut does.
-// It needs Version6.
 //
 // A change can wait in a paused gateway while its client saves or deletes elsewhere. So each write of a cursor has a
 // revision, and a change replaces only the cursors that are no newer than a revision that its client has been told of.

@@ -180,12 +180,12 @@ func AppendVersionCommand(buffer []byte, version int) []byte {
 	return AppendUint16(append(buffer, byte(CommandSetVersion)), uint16(version))
 }
 
-// DecodeVersionCommand returns the version of a CommandSetVersion.
+// DecodeVersionCommand returns the version of a CommandSetVersion. Loading a saved file applies one too.
 func DecodeVersionCommand(command []byte) (int, error) {
 	r := NewReader(command[1:])
 	version := int(r.ReadUint16())
-	if version < MinPeerProtocolVersion || version > PeerProtocolVersion {
-		return 0, fmt.Errorf("version is %d, expected %d to %d", version, MinPeerProtocolVersion, PeerProtocolVersion)
+	if version < MinSavedVersion || version > PeerProtocolVersion {
+		return 0, fmt.Errorf("version is %d, expected %d to %d", version, MinSavedVersion, PeerProtocolVersion)
 	}
 	return version, nil
 }

@@ -64,5 +64,5 @@ func DescribeConflict(current Position) string {
 // AbsentRetained is the PublishCommand.ExpectedRetained that requires no retained message. No message has epoch 0.
 var AbsentRetained = Position{Sequence: 1}
 
-// IsConditional reports whether the command has a condition, which needs Version6.
+// IsConditional reports whether the command has a condition.
 func (c *PublishCommand) IsConditional() bool { return !c.ExpectedRetained.IsZero() }

@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// Before Version6, the key of each record of a consumer is one of these prefixes and
+// Under peer protocol 5, the key of each record of a consumer is one of these prefixes and
 // the consumer's ID, which is a hash of its name and filter.
 const (
 	// GroupLeasePrefix and CheckpointPrefix name the record with the consumer's cursor, on every shard.

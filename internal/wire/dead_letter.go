@@ -6,7 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/clustertime"
 )
 
-// CommandDeadLetter is a DeadLetterCommand. It needs Version6.
+// CommandDeadLetter is a DeadLetterCommand.
 const CommandDeadLetter CommandKind = 64
 
 // DeadLetterOperation selects what a DeadLetterCommand does with the dead letters of one group on one shard.

@@ -42,7 +42,7 @@ func (e *Entry) Append(buffer []byte) []byte {
 	return append(buffer, e.Command...)
 }
 
-// AddEntryHint modifies an encoded entry that has no hint, unless its term leaves no room. It needs Version6.
+// AddEntryHint modifies an encoded entry that has no hint, unless its term leaves no room.
 func AddEntryHint(encoded []byte, hint uint64) {
 	if term := binary.LittleEndian.Uint64(encoded[4:]); term>>hintedTermBits == 0 {
 		binary.LittleEndian.PutUint32(encoded, binary.LittleEndian.Uint32(encoded)|entryHasHint)

@@ -128,7 +128,7 @@ type Scan struct {
 	Check RemovalCheck
 	// GroupID is the consumer group whose redeliveries match too, or empty.
 	GroupID []byte
-	// Topic is zero unless a consumer group reads a blocked topic again, which needs Version6.
+	// Topic is zero unless a consumer group reads a blocked topic again.
 	Topic ScannedTopic
 }
 
@@ -184,7 +184,7 @@ type ScanResult struct {
 	IsDeferred  bool
 	DeferredAge time.Duration
 	// RemovedHeads is empty, or names each topic with a removed match after the cursor. Range then starts at the first
-	// message. Only the scan of a consumer group gets any, from Version6 on.
+	// message. Only the scan of a consumer group gets any.
 	RemovedHeads []RemovedHead
 	// Range is the part of the stream that was read. It can be empty while Check is pending, or with IsDeferred.
 	Range Span

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// CommandGroup is a GroupCommand for the home shard of a consumer group. It needs Version6.
+// CommandGroup is a GroupCommand for the home shard of a consumer group.
 const CommandGroup CommandKind = 48
 
 const (

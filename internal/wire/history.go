@@ -1,6 +1,6 @@
 package wire
 
-// RecordFindHistory encodes a FindHistoryCommand. It needs Version6.
+// RecordFindHistory encodes a FindHistoryCommand.
 const RecordFindHistory RecordOperation = 121
 
 // FindHistoryCommand reads the HistoryBounds of a topic, and creates no state. It passes through the log, so the head

@@ -7,7 +7,7 @@ import (
 
 // A gateway holds the records of its open MQTT connections, so that it need not renew them. A held record does not
 // expire. Its time to live starts when the hold ends: because the gateway has been silent for HolderTimeout, or no
-// longer lists the hold. All of this needs Version6.
+// longer lists the hold.
 
 const (
 	// HolderKeepaliveInterval is the time between a gateway's keepalives to each shard on which it holds a record.

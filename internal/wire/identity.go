@@ -59,8 +59,7 @@ type Cluster struct {
 	ShardCount   int           `json:"shard_count"`
 	ReplicaCount int           `json:"replica_count"`
 	Retention    time.Duration `json:"retention"`
-	// ShardKeys needs Version6, at which a cluster that has any is finalized from its creation.
-	ShardKeys ShardKeys `json:"shard_keys,omitzero"`
+	ShardKeys    ShardKeys     `json:"shard_keys,omitzero"`
 }
 
 // NodeInfo describes a node to its peers.

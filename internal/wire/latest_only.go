@@ -23,7 +23,7 @@ const (
 	TypeLatestAcknowledgment
 )
 
-// TypeLatestScan is a frame from egress to a broker. It needs Version6.
+// TypeLatestScan is a frame from egress to a broker.
 const TypeLatestScan Type = 167
 
 // SubscribeLatest opens a latest-only subscription. Its messages are LatestMessage frames, and its other frames are

@@ -82,13 +82,13 @@ type Heartbeat struct {
 	// EchoDelay is the time from the receipt of Echo to Clock.
 	EchoDelay time.Duration
 	Health    HealthReport
-	// ClusterTime is the zero Time before Version6. WallClockOffset is the sender's wall clock minus that time.
+	// WallClockOffset is the sender's wall clock minus ClusterTime.
 	ClusterTime     clustertime.Time
 	WallClockOffset time.Duration
 	// AllowsSlowRate is set if the sender needs only infrequent heartbeats, and HasSlowRate if its own next one is
-	// such. Both need Version6.
+	// such.
 	AllowsSlowRate, HasSlowRate bool
-	// AllowsIdle is set if nothing at the sender waits for a failure of this session. It needs Version6.
+	// AllowsIdle is set if nothing at the sender waits for a failure of this session.
 	AllowsIdle bool
 }
 

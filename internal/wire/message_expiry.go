@@ -14,7 +14,7 @@ import (
 const (
 	// MessageExpiryHeader holds MQTT's Message Expiry Interval, in decimal seconds.
 	MessageExpiryHeader = "$message_expiry"
-	// ExpiryStartHeader holds the cluster time at which that interval began, in hexadecimal. From Version6 on, a
+	// ExpiryStartHeader holds the cluster time at which that interval began, in hexadecimal. A
 	// gateway adds it to each message with a MessageExpiryHeader.
 	ExpiryStartHeader = "$expiry_start"
 
@@ -97,8 +97,8 @@ func (h Headers) OverwriteExpiryStart(start clustertime.Time) {
 
 // StartExpiry lets the expiry interval of c begin at now, if it has one. It is for a message that does not pass
 // ingress, such as a will. It leaves the bytes of the previous Headers unchanged.
-func (c *Content) StartExpiry(now clustertime.Time, finalizedVersion int) {
-	if finalizedVersion < Version6 || c.Headers.findValue(MessageExpiryHeader) == nil {
+func (c *Content) StartExpiry(now clustertime.Time) {
+	if c.Headers.findValue(MessageExpiryHeader) == nil {
 		return
 	}
 	c.Headers = slices.Clone(c.Headers)
@@ -110,7 +110,7 @@ func (c *Content) StartExpiry(now clustertime.Time, finalizedVersion int) {
 }
 
 // ComputeExpiryAge returns how much of a message's expiry interval has passed at now. unixMicro, the caller's wall
-// clock, counts only for a message from before Version6, or if now is zero.
+// clock, counts only for a message of peer protocol 5, or if now is zero.
 func (c *Content) ComputeExpiryAge(now clustertime.Time, unixMicro int64) time.Duration {
 	switch start := c.Headers.GetExpiryStart(); {
 	case start.IsZero() || now.IsZero():

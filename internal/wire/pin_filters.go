@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// CommandPinFilters needs Version6. It has a uint32, the number of pins up to which the shard may add one, and then
+// CommandPinFilters has a uint32, the number of pins up to which the shard may add one, and then
 // any number of FilterPins. A gateway proposes 0 as that limit, and the leader sets it.
 const CommandPinFilters CommandKind = 80
 

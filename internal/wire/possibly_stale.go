@@ -4,7 +4,7 @@ package wire
 // readers of what it has inherited. A record has InheritedVersionFlag.
 
 // MarkPossiblyStale sets Content.IsPossiblyStale in the valid encoded content of a retained message, whose replacement
-// or removal may have been acknowledged and lost. It needs Version6.
+// or removal may have been acknowledged and lost.
 func MarkPossiblyStale(encoded []byte) {
 	const flagsOffset = 8
 	encoded[flagsOffset] |= contentIsPossiblyStale

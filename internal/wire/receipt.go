@@ -1,6 +1,6 @@
 package wire
 
-// TypeReceipt is a frame between brokers, from Version6 on.
+// TypeReceipt is a frame between brokers.
 const TypeReceipt Type = 224
 
 // Receipt answers the oldest unanswered appends of a session that have AppendReceipt, whatever their groups.

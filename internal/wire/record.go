@@ -152,7 +152,7 @@ type RecordCommand struct {
 	// keeps its first filter, whose gaps are exact for as long as the record exists. With RecordGetOrStart, the start
 	// follows what rules have expired of the filter, and the value with StatusUnknown is its GapReceipt.
 	Filter []byte
-	// Hold, which needs Version6, defers the time to live of a written or renewed record until that hold ends.
+	// Hold defers the time to live of a written or renewed record until that hold ends.
 	Hold  Hold
 	Value []byte
 }
@@ -220,7 +220,7 @@ type RetainedList struct {
 	// page can have no messages.
 	ContinueAfter []byte
 	Messages      []RetainedMessage
-	// SkippedCount is the number of topics that the shard has compared and not listed. It is 0 before Version6.
+	// SkippedCount is the number of topics that the shard has compared and not listed.
 	SkippedCount uint16
 }
 

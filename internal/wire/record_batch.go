@@ -5,7 +5,7 @@ import (
 	"iter"
 )
 
-// CommandRecordBatch needs Version6. It has any number of RecordSwap commands and PinCommands of topics, which are
+// CommandRecordBatch has any number of RecordSwap commands and PinCommands of topics, which are
 // applied in order. The Value of its Result has a RecordVersion for each: a swap's new one, SettledPinVersion, or zero
 // if the command has failed for any reason.
 const CommandRecordBatch CommandKind = 35

@@ -2,7 +2,7 @@ package wire
 
 import "crypto/sha256"
 
-// RecordListRetainedByHash encodes a ListRetainedCommand with IsInHashOrder. It needs Version6.
+// RecordListRetainedByHash encodes a ListRetainedCommand with IsInHashOrder.
 const RecordListRetainedByHash RecordOperation = 32
 
 // RetainedHashBytes is the size of a RetainedHash.

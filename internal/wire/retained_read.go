@@ -1,7 +1,7 @@
 package wire
 
 // RecordReadRetained reads the retained message of the topic Key. The Result has its position and its encoded Content,
-// or the zero Position if there is none. Unlike RecordGetRetained, it creates no state. It needs Version6.
+// or the zero Position if there is none. Unlike RecordGetRetained, it creates no state.
 const RecordReadRetained RecordOperation = 120
 
 // The client frames of the reads through a log. A gateway announces them with Welcome.AcceptsRetainedReads.

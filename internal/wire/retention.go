@@ -18,8 +18,7 @@ const (
 type RetentionRule struct {
 	Filter    string        `json:"filter"`
 	Retention time.Duration `json:"retention"`
-	// IsMQTTLatestOnly makes the topics latest-only for MQTT subscriptions, apart from shared ones and those at QoS 2. It
-	// needs Version6.
+	// IsMQTTLatestOnly makes the topics latest-only for MQTT subscriptions, apart from shared ones and those at QoS 2.
 	IsMQTTLatestOnly bool `json:"mqtt_latest_only,omitzero"`
 }
 

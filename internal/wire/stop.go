@@ -1,4 +1,4 @@
 package wire
 
-// CommandStop ends a generation for a shutdown of the cluster. It has no body, and needs Version6.
+// CommandStop ends a generation for a shutdown of the cluster. It has no body.
 const CommandStop CommandKind = 96

@@ -19,7 +19,7 @@ type GetRetainedCommand struct {
 	Owner []byte
 	// PinLifetime adds a PinCommand for Topic unless it is 0.
 	PinLifetime time.Duration
-	// OmitsMessage asks for the head alone. A shard ignores it before Version6.
+	// OmitsMessage asks for the head alone.
 	OmitsMessage bool
 }
 
@@ -38,7 +38,7 @@ func (c *RecordCommand) ConvertToGetRetained() GetRetainedCommand {
 }
 
 // PinCommand makes the gaps of a topic or a filter exact for Lifetime: a cursor from before the retention window then
-// has a gap only if a matching message has expired after it. From Version6 on, gateways send a FilterPin for a filter.
+// has a gap only if a matching message has expired after it. Gateways send a FilterPin for a filter.
 type PinCommand struct {
 	Filter []byte
 	// Owner is as in RecordCommand.

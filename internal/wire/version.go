@@ -8,24 +8,25 @@ import "fmt"
 // A cluster's finalized version is the one that its catalog has recorded for every node. Nodes refuse
 // earlier versions, and this build refuses a cluster that is not finalized at MinPeerProtocolVersion.
 const (
-	MinPeerProtocolVersion = 5
-	PeerProtocolVersion    = 6
+	MinPeerProtocolVersion = 6
+	PeerProtocolVersion    = 7
 )
+
+// MinSavedVersion is the lowest shard version of a snapshot or a saved file that this build reads. It is never raised,
+// since a backup can be of any earlier release.
+const MinSavedVersion = 6
 
 // InitialShardVersion is the version at which each generation of a shard starts, as in the previous release.
 // Its leader raises it to the finalized version before it appends a command that stores anything.
 const InitialShardVersion = 2
 
-// Version6 gates every frame, command, record, snapshot section and result that the previous release lacks.
+// Version7 gates every frame, command, record, snapshot section and result that the previous release lacks.
 // Code compares it, never PeerProtocolVersion, with one of three versions:
 //
 //   - link.Session.GetVersion, before it sends a new frame or field;
 //   - the GetFinalizedVersion of link.Manager, route.Table or control.State, before it proposes a new
 //     command or stores a new field;
 //   - topic.Shard.GetVersion, wherever the result of applying a command or a snapshot changes.
-const Version6 = 6
-
-// Version7 gates what 9bf675b9 lacks, by the same rules as Version6.
 const Version7 = 7
 
 // NegotiateVersion returns the highest version that both this node, which accepts ownMinVersion and

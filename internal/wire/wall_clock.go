@@ -2,7 +2,7 @@ package wire
 
 import "github.com/hivelane/hivelane/internal/base/clustertime"
 
-// AppendWallClockCommand appends a CommandSetWallClock. clusterTime is the zero Time before Version6.
+// AppendWallClockCommand appends a CommandSetWallClock.
 func AppendWallClockCommand(buffer []byte, unixMicro int64, clusterTime clustertime.Time) []byte {
 	buffer = AppendUint64(append(buffer, byte(CommandSetWallClock)), uint64(unixMicro))
 	if clusterTime.IsZero() {

@@ -1,6 +1,6 @@
 package wire
 
-// TypeWideFilterLimit needs Version6.
+// TypeWideFilterLimit is a frame from a broker to egress.
 const TypeWideFilterLimit Type = 166
 
 // WideFilterLimit tells a gateway which of a broker's limits on wide filters are reached. A session starts with none,

@@ -25,7 +25,7 @@ var (
 		&SubscribeLatest{}, &LatestAcknowledgment{}, &LatestScan{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
-		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &PurgeList{}, &Receipt{},
+		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &Receipt{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{}, &GroupRunningCalls{},

@@ -1,7 +1,7 @@
 # CLI-3: after an interrupted MQTT creation, a group skips everything up to the next join
 
 - **State:** fixed
-- **Test:** `TestInterruptedCreationSkipsNoMessage` in `internal/gateway/group`
+- **Test:** `TestCreationIsStoredWholeOrNotAtAll` in `internal/gateway/group`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** An SDK or `sub` member that finds a group whose creation was interrupted starts with the oldest stored messages, as in a new group. It needs no `finalize`.
 
 Found by an independent model tester. An MQTT client disconnected before its SUBACK. A later `sub --group` got none of 400 messages, and no notice.

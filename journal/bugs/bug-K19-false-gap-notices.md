@@ -1,7 +1,7 @@
 # K19: a session without a pin gets a false gap
 
 - **State:** documented, and no fault of the server: a notice beyond the window says that messages may have been missed.
-- **Test:** `TestSessionWithoutAPinGetsAGap` in `internal/gateway/mqtt`; the fixed cases are the other tests of its `missing_pin_test.go`, and `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` in `internal/broker/topic`
+- **Test:** `TestSessionAmongManyPinsHasNoFalseGap` and the other tests of `missing_pin_test.go` in `internal/gateway/mqtt`. The test for peer protocol 5 was deleted with that mechanism.
 - **Behavior:** An MQTT session that has no pin is ended after an absence longer than the window even if it has missed nothing. That takes a broker that stays full or out of reach for about a window, a gateway that dies before it could write the pin or already repeats the pins of 4,096 sessions, or a shard that is at its limit of pins and has had over 4,096 topics meanwhile.
 
 From the project's earlier records. The cases were reproduced in the deterministic harness, and not on real processes.

@@ -1,7 +1,7 @@
 # K32: a whole group pauses while the shard of its heartbeats is unavailable
 
 - **State:** fixed
-- **Test:** `TestGroupContinuesWithoutTheShardOfItsHeartbeats` in `internal/testing/sim`, and `TestMemberKeepsItsLeasesWithOneHeartbeatRecord` in `internal/gateway/group`
+- **Test:** `TestGroupContinuesWithoutTheShardOfItsHeartbeats` in `internal/testing/sim`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** After `finalize`, no single shard's outage pauses a whole consumer group. A group uses two heartbeat records, of at most 16 per gateway as before, and the removal of a dead gateway's members needs both of their shards.
 
 From the project's earlier records. The test stops each of four shards in turn for 8 s, and publishes to the others after 4 s. In one case the group handled those messages after 4.5 s; now it takes at most 25 ms.

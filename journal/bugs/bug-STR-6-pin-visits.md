@@ -1,7 +1,7 @@
 # STR-6: 1,000 wildcard sessions among 400,000 topics stalled brokers for 13 s
 
 - **State:** fixed
-- **Test:** `TestNewPinsVisitALimitedNumberOfTopicsAtOnce` in `internal/broker`, `TestSessionsShareTheCommandsThatPinTheirFilters` in `internal/gateway/mqtt`
+- **Test:** `TestSessionsShareTheCommandsThatPinTheirFilters` in `internal/gateway/mqtt`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** New pins of wildcard sessions are paced, so they no longer pause other topics. Among 400,000 topics, three brokers admit about 15 new filters per second; no SUBACK or delivery waits for that.
 
 Found by an independent model tester at 8b2de0e.

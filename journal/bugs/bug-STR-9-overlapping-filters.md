@@ -1,7 +1,7 @@
 # STR-9: one subject's overlapping filters stalled brokers for everyone
 
 - **State:** fixed
-- **Test:** `TestOverlappingFiltersOfOnePrincipalAreLimited` in `internal/broker`, `TestOverlappingPinsOfOneOwnerAreLimitedAlsoAfterASnapshot` in `internal/broker/topic`
+- **Test:** `TestOverlappingFiltersOfOnePrincipalAreLimited` in `internal/broker`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** One principal's distinct patterns of `+` in filters of more than 6 levels may have 2,048 levels in total, and a further filter is refused. A service with more must use several subjects. For pins and stored filters, the limit needs `finalize`.
 
 Found by an independent model tester at 8b2de0e. 8,192 filters with all combinations of `a` and `+` made each publish compare 4 million levels.

@@ -1,7 +1,7 @@
 # YCO-3: before a re-creation, a lagging replica served purged messages
 
 - **State:** fixed
-- **Test:** `TestLaggingReplicaServesNoPurgedMessageBeforeTheRecreation` in `internal/broker`
+- **Test:** `TestIsolatedReplicaServesNoPurgedMessage` in `internal/broker`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** A replica that has missed a purge and has no leader learns of it from the other members, and leaves the affected reads to them. It needs upgraded brokers and no `finalize`.
 
 What remained of [COP-5](bug-COP-5-lagging-survivor-undoes-a-purge.md), found by an independent model tester with five replicas, of which three had crashed.

@@ -1,7 +1,7 @@
 # ZCO-1: a replica without a leader did not learn of a later purge
 
 - **State:** fixed
-- **Test:** `TestReplicaLearnsOfAPurgeThatFollowsItsRequest` in `internal/broker`
+- **Test:** `TestIsolatedReplicaServesNoPurgedMessage` in `internal/broker`. The test for peer protocol 5 was deleted with that mechanism.
 - **Change:** A replica without a leader also learns of the purges that follow its loss of the leader.
 
 Found by an independent model tester, against the fix of [YCO-3](bug-YCO-3-purged-messages-during-an-outage.md). The replica asked each member only once per session.

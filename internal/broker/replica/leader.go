@@ -188,7 +188,7 @@ func (g *Group) sendToChain(c *chain, afterIndex, throughIndex uint64, flags wir
 	for isFirst := true; isFirst || afterIndex < throughIndex; isFirst = false {
 		endIndex := g.log.findBatchEnd(afterIndex, throughIndex, maxBatchBytes)
 		frameFlags := flags | c.flags
-		if flags&wire.AppendReportNow != 0 && len(c.tail) == 0 && c.link.sendsReceipts {
+		if flags&wire.AppendReportNow != 0 && len(c.tail) == 0 {
 			frameFlags |= wire.AppendReceipt
 			c.link.awaitReceipt(g, c.head.ID, endIndex)
 		}

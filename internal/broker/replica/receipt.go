@@ -22,8 +22,6 @@ const receiptBatchCount = 24
 // session is a Link with the state of its receipts.
 type session struct {
 	Link
-	// sendsReceipts is set if the peer's version has them.
-	sendsReceipts bool
 	// awaited[answeredCount:] is no longer than the appends that the Link has queued or in flight. A ring buffer would
 	// cycle through all of the memory that its largest backlog took.
 	awaited       []awaitedAppend

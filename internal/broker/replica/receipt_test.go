@@ -9,9 +9,8 @@ import (
 )
 
 // newClusterWithReaders returns three members whose appends all ask for a report at once.
-func newClusterWithReaders(t *testing.T, version int) *testCluster {
+func newClusterWithReaders(t *testing.T) *testCluster {
 	c := newTestCluster(t, 1, 3)
-	c.linkVersions = map[[2]int]int{{1, 2}: version}
 	c.disconnect(1, 2)
 	c.heal()
 	c.run(2 * bypassDuration)
@@ -23,28 +22,23 @@ func newClusterWithReaders(t *testing.T, version int) *testCluster {
 }
 
 func TestOneReceiptAnswersSeveralAppends(t *testing.T) {
-	for version, expected := range map[int]string{
-		wire.Version6:               "2->1 receipt accepted=2 skips-next=false\n",
-		wire.MinPeerProtocolVersion: "2->1 term=1 progress match=3 has-readers\n2->1 term=1 progress match=4 has-readers\n",
-	} {
-		c := newClusterWithReaders(t, version)
-		c.propose(1, "a")
-		c.propose(1, "b")
-		c.deliverFrame(1, 2)
-		c.deliverFrame(1, 2)
-		c.getNode(2).set.Poll()
-		c.trace = new(strings.Builder)
-		for c.deliverFrame(2, 1) {
-		}
-		if actual := c.trace.String(); actual != expected {
-			t.Errorf("version %d: frames = %q, expected %q", version, actual, expected)
-		}
-		c.expectApplied("a b", 1)
+	c := newClusterWithReaders(t)
+	c.propose(1, "a")
+	c.propose(1, "b")
+	c.deliverFrame(1, 2)
+	c.deliverFrame(1, 2)
+	c.getNode(2).set.Poll()
+	c.trace = new(strings.Builder)
+	for c.deliverFrame(2, 1) {
 	}
+	if actual, expected := c.trace.String(), "2->1 receipt accepted=2 skips-next=false\n"; actual != expected {
+		t.Errorf("frames = %q, expected %q", actual, expected)
+	}
+	c.expectApplied("a b", 1)
 }
 
 func TestSkippedAppendCommitsNothing(t *testing.T) {
-	c := newClusterWithReaders(t, wire.Version6)
+	c := newClusterWithReaders(t)
 	c.links[[2]int{1, 3}].isStalled = true
 	c.propose(1, "a")
 	c.deliverFrame(1, 2)
@@ -65,7 +59,7 @@ func TestReceiptForOtherAppendsIsRefused(t *testing.T) {
 	skipsTooMany.SkipsNext = true
 	tooMany.Accept(0, 4)
 	for _, receipt := range []wire.Receipt{otherIndex, tooMany, skipsTooMany} {
-		c := newClusterWithReaders(t, wire.Version6)
+		c := newClusterWithReaders(t)
 		c.propose(1, "a")
 		err := c.getNode(1).set.HandleFrame(2, wire.TypeReceipt, receipt.Append(nil)[wire.HeaderBytes:])
 		if !errors.Is(err, wire.ErrMalformed) {

@@ -135,7 +135,7 @@ func (s *Set) RemoveGroup(g *Group) {
 
 // HandlePeerUp starts to use a new session with a broker.
 func (s *Set) HandlePeerUp(node wire.NodeID, link Link) {
-	opened := &session{Link: link, sendsReceipts: link.GetVersion() >= wire.Version6}
+	opened := &session{Link: link}
 	s.links[node], s.warmUntil[node] = opened, s.clock.Now+linkWarmUp
 	s.notifyGroups(node, opened)
 }

@@ -62,7 +62,7 @@ func TestHolesMatchAByteModel(t *testing.T) {
 	)
 	random, pool := rand.New(rand.NewPCG(2, 2)), NewPool(false)
 	source := NewStore(pool, time.Minute)
-	source.UpdateTimeMark(0, false)
+	source.UpdateTimeMark(0)
 	source.Append(&Chain{}, 0, make([]byte, 96))
 	for range 200 {
 		store, r := NewStore(pool, time.Minute), wire.NewReader(source.AppendSnapshotHeader(nil))

@@ -127,19 +127,17 @@ func (s *Store) PrefetchTail(messageBytes int) {
 	}
 }
 
-// UpdateTimeMark precedes each Append. With isStaggered, a new mark is up to a quarter shorter, by a hash of now.
+// UpdateTimeMark precedes each Append. A new mark is up to a quarter shorter, by a hash of now.
 // Shards that got their first messages together would otherwise expire each later mark together, and stall the broker.
-func (s *Store) UpdateTimeMark(now time.Duration, isStaggered bool) {
+func (s *Store) UpdateTimeMark(now time.Duration) {
 	if now >= s.markEndsAt {
-		s.addTimeMark(now, isStaggered)
+		s.addTimeMark(now)
 	}
 }
 
-func (s *Store) addTimeMark(now time.Duration, isStaggered bool) {
+func (s *Store) addTimeMark(now time.Duration) {
 	length := s.window/25 + 1
-	if isStaggered {
-		length -= time.Duration(rendezvous.MixBits(uint64(now)) % uint64(length/4+1))
-	}
+	length -= time.Duration(rendezvous.MixBits(uint64(now)) % uint64(length/4+1))
 	s.markEndsAt = now + length
 	s.marks = append(s.marks, timeMark{s.markEndsAt + s.window + s.window/100, s.messages.end, s.index.end})
 }

@@ -1,7 +1,6 @@
 package topic
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -39,42 +38,6 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()
 	s.clearProducers()
-}
-
-// ListPurges returns the purges whose messages have yet to expire.
-func (s *Shard) ListPurges() (purges []wire.PurgeRule) {
-	for _, rule := range s.removals.rules {
-		if rule.reason == wire.GapPurged {
-			purges = append(purges, wire.PurgeRule{Filter: rule.filter, EndOffset: rule.endOffset})
-		}
-	}
-	return purges
-}
-
-// LacksPurge reports whether this replica may serve a message that purge has removed on another one.
-func (s *Shard) LacksPurge(purge wire.PurgeRule) bool {
-	endOffset := min(purge.EndOffset, s.GetEndOffset())
-	coversPurge := func(rule *removalRule) bool {
-		return rule.endOffset >= endOffset && (rule.filter == purge.Filter || filter.Match([]byte(rule.filter), []byte(purge.Filter)))
-	}
-	return endOffset > s.GetStartOffset() && filter.Validate(purge.Filter) == nil && !slices.ContainsFunc(s.removals.rules, coversPurge)
-}
-
-// MergePurges removes the stored messages of an archived shard that another replica's ListPurges covers. The retained
-// messages stay, since an inheritance may be copying them.
-func (s *Shard) MergePurges(purges []wire.PurgeRule) {
-	for _, purge := range purges {
-		if !s.LacksPurge(purge) {
-			continue
-		}
-		endOffset, pattern := min(purge.EndOffset, s.GetEndOffset()), []byte(purge.Filter)
-		rule := &removalRule{filter: purge.Filter, reason: wire.GapPurged}
-		s.removals.add(rule)
-		s.removals.advance(rule, endOffset)
-		s.releaseStreamCharges(func(charge streamCharge) bool {
-			return charge.offset < endOffset && filter.Match(pattern, s.findChargedTopic(charge))
-		})
-	}
 }
 
 // FindStoredTopic returns the first slot from firstSlot on whose topic is visible to clients, and has a message that has

@@ -88,23 +88,16 @@ func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
 	// docs/group-operations.md states maxExactGroupCount. Beyond it, every group gets the notice.
 	const pattern, maxExactGroupCount = "job/+", 32
 	formatGroupID := func(index int) string { return fmt.Sprintf("%0*x", wire.GroupIDBytes, index) }
-	for _, version := range []int{wire.MinPeerProtocolVersion, wire.Version6} {
+	for _, version := range []int{wire.MinPeerProtocolVersion, wire.PeerProtocolVersion} {
 		for _, redeliveredCount := range []int{0, 2, maxExactGroupCount, maxExactGroupCount + 1, 100} {
 			f := newFixtureOfVersion(t, topic.Config{}, version)
-			if version == wire.Version6 {
-				f.pinFilter(pattern, "service", 1)
-			}
+			f.pinFilter(pattern, "service", 1)
 			const absentIndex = 100
-			for index := 0; index <= absentIndex && version < wire.Version6; index++ {
-				key := []byte(wire.GroupLeasePrefix + formatGroupID(index))
-				f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: key, Filter: []byte(pattern)}, wire.StatusAcknowledged)
-			}
 			for index := range redeliveredCount {
 				f.publish(string(wire.FormatRedeliveryTopic(formatGroupID(index), []byte("job/1"))), encodeContent("x"))
 			}
 			f.publish("other", encodeContent("x"))
 			f.advance(30 * time.Minute)
-			f.Apply(f.now, wire.AppendVersionCommand(nil, wire.Version6))
 			checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
 			f.Apply(f.now, []byte{byte(wire.CommandStop)})
 
@@ -118,12 +111,10 @@ func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
 			for index := range absentIndex + 1 {
 				isMissed := index < redeliveredCount
 				expectsGap := isMissed || redeliveredCount > maxExactGroupCount
-				// Until a restart, the leases of version 5 have an exact answer.
-				expectsGapBeforeRestart := isMissed || (expectsGap && version == wire.Version6)
 				name := fmt.Sprintf("gap of group %d at version %d with %d redeliveries", index, version, redeliveredCount)
 				selector := topic.Selector{Filter: []byte(pattern), GroupID: []byte(formatGroupID(index))}
 				reason, _ := f.FindExpiredMatch(selector, 0, wire.RemovalCheck{})
-				checkEqual(t, name, reason == wire.GapExpired, expectsGapBeforeRestart)
+				checkEqual(t, name, reason == wire.GapExpired, expectsGap)
 				reason = heir.ExplainScanGap(selector, wire.ShardCursor{Generation: testGeneration})
 				checkEqual(t, name+" after a restart", reason == wire.GapExpired, expectsGap)
 			}

@@ -149,7 +149,7 @@ func (s *Shard) appendRedelivery(letter *wire.DeadLetter, command *wire.DeadLett
 	var content wire.Content
 	_ = content.Decode(letter.Content) // deadletter.IsValid has decoded it.
 	content.UnixMicro = command.UnixMicro
-	content.StartExpiry(command.ClusterTime, s.GetVersion())
+	content.StartExpiry(command.ClusterTime)
 	publish := wire.PublishCommand{
 		Topic: wire.FormatRedeliveryTopic(letter.Group.ID, []byte(letter.Topic)), Content: content.Append(nil),
 	}
@@ -199,7 +199,7 @@ func (s *Shard) estimateDeadLetterDemand(encoded []byte) Demand {
 // again.
 func (s *Shard) applyUnprovenDeadLetter(encoded []byte) {
 	var command wire.DeadLetterCommand
-	if s.version >= wire.Version6 && command.Decode(encoded) == nil && command.Operation != wire.DeadLetterRedeliver {
+	if command.Decode(encoded) == nil && command.Operation != wire.DeadLetterRedeliver {
 		s.runDeadLetterCommand(&command)
 	}
 }

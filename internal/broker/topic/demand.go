@@ -6,7 +6,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/wire"
-	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // recordGrowthStepBytes is the unit in which the growth of a record counts, so that a principal at its
@@ -39,10 +38,6 @@ type Demand struct {
 	IsRetry bool
 	// IsTakeoverNotice means that a publish closes a replaced MQTT connection.
 	IsTakeoverNotice bool
-	// IsNewLease means that the command would create a consumer group's lease record.
-	IsNewLease bool
-	// OwnedLeaseCount is set with IsNewLease. It counts the lease records that the command's owner has on the shard.
-	OwnedLeaseCount int
 }
 
 // EstimateDemand examines a publish or a record command before it is appended.
@@ -152,11 +147,6 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if demand.IsConnectionState && isSession && s.records.byOwner[string(command.Owner)].count < exemptSessionCount {
 		demand.ByteCount, demand.ExemptBytes = 0, demand.ByteCount
 	}
-	isLease := bytes.HasPrefix(command.Key, []byte(wire.GroupLeasePrefix))
-	demand.IsNewLease = isLease && demand.ByteCount > 0 && s.records.byKey[string(command.Key)] == nil
-	if demand.IsNewLease {
-		demand.OwnedLeaseCount = int(s.records.byOwner[string(command.Owner)].count)
-	}
 	return demand
 }
 
@@ -177,11 +167,6 @@ func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {
 		}
 	case wire.RecordGetRetained:
 		return s.EstimateTouchBytes(command.Key)
-	case wire.RecordPin:
-		pattern := string(command.Key)
-		if _, found := s.filterPins.find(pattern); !found && filter.HasWildcard(pattern) {
-			return countPinBytes(pattern)
-		}
 	}
 	return 0
 }

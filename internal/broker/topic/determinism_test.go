@@ -13,6 +13,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 var determinismSeedCount = flag.Uint64("determinism-seeds", 24, "number of seeds of TestRestoredReplicasApplyIdentically")
@@ -77,7 +78,7 @@ func (g *commandGenerator) drawRecordCommand() []byte {
 			command.WillFlags, command.Value = command.WillFlags|wire.WillFenced, fence.Append(command.Value)
 		}
 	}
-	if g.reference.version >= wire.Version6 && g.random.IntN(2) == 0 {
+	if g.random.IntN(2) == 0 {
 		command.Hold = wire.Hold{Node: wire.NodeID(1 + g.random.IntN(2)), Serial: 1 + g.random.Uint64N(6)}
 	}
 	return command.Append(nil)
@@ -212,11 +213,12 @@ func (g *commandGenerator) drawPublish() []byte {
 func (g *commandGenerator) drawPinCommand() []byte {
 	pin := wire.PinCommand{Filter: g.drawText(determinismFilters)}
 	pin.Lifetime = time.Duration(1+g.random.IntN(20)) * time.Second
-	if g.reference.version < wire.Version6 || g.random.IntN(4) == 0 {
+	if g.random.IntN(4) == 0 {
 		return pin.Append(nil)
 	}
-	pin.Owner = fmt.Append(nil, "mqtt/", g.random.IntN(3))
-	command := wire.PinFiltersCommand(nil).Add(convertPinCommand(pin))
+	command := wire.PinFiltersCommand(nil).Add(wire.FilterPin{
+		Key: uint64(filter.ComputePinKey(pin.Filter)), Lifetime: pin.Lifetime, Principal: fmt.Append(nil, g.random.IntN(3)),
+	})
 	command.SetLimit(g.random.IntN(4))
 	return command
 }
@@ -241,7 +243,7 @@ func (g *commandGenerator) drawCommand() []byte {
 		before := g.reference.getStreamEnd()
 		before.Offset = g.random.Uint64N(before.Offset + 1)
 		command := wire.ListRetainedCommand{Filter: g.drawText(determinismFilters), Before: before}
-		command.IsInHashOrder = g.reference.version >= wire.Version6 && before.Offset%2 == 0
+		command.IsInHashOrder = before.Offset%2 == 0
 		return command.Append(nil)
 	case draw < 83:
 		return (&wire.RecordCommand{Operation: wire.RecordGetRetained, Key: g.drawText(determinismTopics)}).Append(nil)
@@ -260,7 +262,7 @@ func (g *commandGenerator) drawCommand() []byte {
 		return g.drawDeadLetterCommand()
 	case draw < 110:
 		return g.drawGroupCommand()
-	case draw < 122 && g.reference.version >= wire.Version6:
+	case draw < 122:
 		return g.drawHoldCommand()
 	case draw < 126:
 		return g.drawBlockingReport()

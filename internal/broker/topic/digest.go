@@ -43,7 +43,7 @@ func (s *Shard) ComputeDigest() uint64 {
 	digest.add(uint64(s.creationCount), s.records.lastVersion)
 	digest.add(uint64(s.store.CountIndexBytes()), uint64(s.store.GetNextDeadline()))
 	digest.add(uint64(s.records.total.bytes), uint64(s.retained.total.bytes))
-	if s.version >= wire.Version6 {
+	if !s.isInitialVersion() {
 		digest.add(uint64(s.deadLetters.CountBytes()), uint64(s.deadLetters.GetDeadline()))
 		digest.add(uint64(s.groups.CountBytes()), s.groups.GetRevision())
 	}

@@ -124,9 +124,8 @@ func (s *Shard) FindRemovedMatch(selector Selector, offset uint64, firstSlot int
 // FindExpiredMatch is FindRemovedMatch for an offset before the retention window. It continues previous if that is
 // a result of its own, and check is zero unless it is pending.
 func (s *Shard) FindExpiredMatch(selector Selector, offset uint64, previous wire.RemovalCheck) (reason wire.GapReason, check wire.RemovalCheck) {
-	canHaveRedeliveries := len(selector.GroupID) > 0
-	switch {
-	case !canHaveRedeliveries && !s.MayHaveExpiredMatch(selector.Filter, offset):
+	switch canHaveRedeliveries := len(selector.GroupID) > 0; {
+	case !canHaveRedeliveries && offset >= s.GetStartOffset():
 		return wire.GapNone, check
 	case s.mayHaveForgottenMatch(selector, offset):
 		return wire.GapExpired, check

@@ -56,7 +56,4 @@ func TestHistoryBounds(t *testing.T) {
 		wire.HistoryBounds{RecreatedGeneration: testGeneration, WindowStartUnixMicro: -1e6})
 	recreated.advance(testRetention + time.Minute)
 	checkEqual(t, "generation after the window", recreated.findHistory("b", 0).RecreatedGeneration, 0)
-
-	newFixtureOfVersion(t, topic.Config{}, wire.Version6-1).
-		operate(wire.RecordCommand{Operation: wire.RecordFindHistory, Key: []byte("a")}, wire.StatusInvalid)
 }

@@ -54,7 +54,7 @@ func (s *Shard) isValidHold(command *wire.RecordCommand) bool {
 		return true
 	}
 	held := s.records.findHeld(command.Hold)
-	return s.version >= wire.Version6 && (held == nil || held.key == string(command.Key))
+	return held == nil || held.key == string(command.Key)
 }
 
 func (s *recordSet) findHeld(hold wire.Hold) *keyedRecord {

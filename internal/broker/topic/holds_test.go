@@ -78,8 +78,7 @@ func TestReclaimRestoresListedHoldsAndEndsEarlierOnes(t *testing.T) {
 	checkEqual(t, "version", current, version)
 }
 
-func TestHoldNeedsVersion6AndItsOwnSerial(t *testing.T) {
-	newFixtureOfVersion(t, topic.Config{}, wire.MinPeerProtocolVersion).operate(makeHeldWrite(1), wire.StatusInvalid)
+func TestHoldNeedsItsOwnSerial(t *testing.T) {
 	f, other := newFixture(t, topic.Config{}), makeHeldWrite(1)
 	f.operate(other, wire.StatusAcknowledged)
 	other.Key = []byte("other")

@@ -26,7 +26,6 @@ const (
 	inheritedRetainedHead
 	// inheritedRetainedWithSuccessor is inheritedRetained for a message that certainly had one. It needs the same version.
 	inheritedRetainedWithSuccessor
-	// inheritedDeadLetter needs wire.Version6, as its source has.
 	inheritedDeadLetter
 	// inheritedGroupHeader and inheritedGroup need that version too.
 	inheritedGroupHeader
@@ -166,13 +165,13 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	if kind == inheritedProducer {
 		return s.inheritProducer(r)
 	}
-	if kind == inheritedDeadLetter && s.version >= wire.Version6 {
+	if kind == inheritedDeadLetter {
 		return s.deadLetters.InheritEntry(r, s.now) == nil
 	}
-	if (kind == inheritedGroupHeader || kind == inheritedGroup) && s.version >= wire.Version6 {
+	if kind == inheritedGroupHeader || kind == inheritedGroup {
 		return s.inheritGroupEntry(r, kind)
 	}
-	if kind >= inheritedRestart && kind <= inheritedTopic && s.version >= wire.Version6 {
+	if kind >= inheritedRestart && kind <= inheritedTopic {
 		return s.inheritRestartEntry(r, kind)
 	}
 	if kind == inheritedMarks {

@@ -23,10 +23,6 @@ const (
 type Ledger struct {
 	// TableBytes is the part of the charges that is not for messages.
 	TableBytes int64
-	// LeaseBytes is the part of TableBytes for the lease records of consumer groups.
-	LeaseBytes int64
-	// MembershipBytes is the part for their membership and name records.
-	MembershipBytes int64
 	// GroupBytes is the part for the groups that have a coordinator.
 	GroupBytes int64
 	// DeadLetterBytes is the part for their dead letters.
@@ -147,7 +143,7 @@ func (s *Shard) clearRecordsAndRetained() {
 
 // CountChargedTableBytes returns the shard's part of Ledger.TableBytes. MemoryBytes includes it.
 func (s *Shard) CountChargedTableBytes() int64 {
-	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
+	return s.recordChargeBytes + s.records.total.bytes + s.retained.total.bytes +
 		s.deadLetters.CountBytes() + s.groups.CountChargedBytes()
 }
 

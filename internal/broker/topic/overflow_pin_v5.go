@@ -10,20 +10,12 @@ import (
 // as much memory as the filter pins.
 const maxOverflowTopicCount = 4096
 
-// overflowPin stands for all filters whose pins had no room. It keeps the record of every topic whose messages have
+// overflowPin stands for all filters whose pins had no room under peer protocol 5, and lasts until its end.
+// It keeps the record of every topic whose messages have
 // expired, and those tell any filter whether it has missed one (erased_range.go).
 type overflowPin struct {
 	// lifetime is the longest of the refused pins, and expiresAt the end of the last.
 	lifetime, expiresAt time.Duration
-}
-
-// extendOverflowPin follows the refusal of a filter's pin that would last until expiresAt.
-func (s *Shard) extendOverflowPin(expiresAt time.Duration) {
-	pin := &s.overflowPin
-	if pin.expiresAt <= s.now {
-		pin.lifetime = 0
-	}
-	pin.lifetime, pin.expiresAt = max(pin.lifetime, expiresAt-s.now), max(pin.expiresAt, expiresAt)
 }
 
 // getTopicExpiry returns the log time from which a sweep removes the topic in slot.

@@ -231,18 +231,16 @@ func (s *Shard) removePin(slot int) {
 }
 
 func (s *Shard) expirePins() {
-	s.filterPins.expire(s.now)
 	getExpiry := func(slot int) time.Duration { return s.pins.get(slot).expiresAt }
 	s.sweepTable(&s.pins.sweep, &s.pins.used, s.topicLifetime, getExpiry, s.removePin)
 }
 
 func (s *Shard) getPinDeadline() time.Duration {
-	return min(s.filterPins.deadline, s.pins.sweep.deadline)
+	return s.pins.sweep.deadline
 }
 
 // releasePins precedes the release of the whole state.
 func (s *Shard) releasePins() {
-	s.releaseVersion5Pins()
 	for slot := s.pins.used.FindNext(0); slot >= 0; slot = s.pins.used.FindNext(slot + 1) {
 		s.chargeRecord(fairshare.Principal{Key: s.pins.get(slot).principal}, -PinBytes)
 	}

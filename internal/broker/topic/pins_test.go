@@ -26,7 +26,7 @@ func (f *fixture) hasExpiredMatch(pattern string, offset uint64) bool {
 	return reason != wire.GapNone
 }
 
-// The pins of the previous release are converted after upgradeStep of the steps.
+// The shard is upgraded after upgradeStep of the steps.
 func TestPinsKnowExactlyWhetherAMatchHasExpired(t *testing.T) {
 	patterns := []string{"trip/+", "trip/1/#", "+/2", "trip/+/fare", "#", "none/+"}
 	names := []string{"other", "other/2", "trip", "trip/1", "trip/2", "trip/1/fare", "trip/3/fare/tip", "$reserved/2"}
@@ -38,7 +38,7 @@ func TestPinsKnowExactlyWhetherAMatchHasExpired(t *testing.T) {
 		}
 		for step := range 120 {
 			if step == upgradeStep {
-				f.Apply(f.now, wire.AppendVersionCommand(nil, wire.Version6))
+				f.Apply(f.now, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 			}
 			f.publish(names[random.IntN(len(names))], encodeContent("value"))
 			f.advance(time.Duration(random.ExpFloat64() * float64(testRetention/2)))

@@ -9,7 +9,7 @@ import "github.com/hivelane/hivelane/internal/wire"
 // markPossiblyStale marks every retained message of an earlier generation. It follows any start from state that may
 // lack acknowledged writes.
 func (s *Shard) markPossiblyStale() {
-	if s.version < wire.Version6 || s.followsRestart() {
+	if s.followsRestart() {
 		return
 	}
 	for _, message := range s.retained.messages {

@@ -18,14 +18,14 @@ func (f *fixture) isRetainedMarked(name string) bool {
 	return content.IsPossiblyStale
 }
 
-func TestInheritedRetainedMessageIsMarkedFromVersion6UntilItIsReplaced(t *testing.T) {
-	for version, expected := range map[int]bool{wire.MinPeerProtocolVersion: false, wire.Version6: true} {
+func TestInheritedRetainedMessageIsMarkedUntilItIsReplaced(t *testing.T) {
+	for _, version := range []int{wire.MinPeerProtocolVersion, wire.PeerProtocolVersion} {
 		survivor := newFixtureOfVersion(t, topic.Config{}, version)
 		survivor.retain("state", "")
 		f := newFixtureOfVersion(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true}, version)
 		f.applyAll(survivor.listInheritCommands(), wire.StatusAcknowledged)
 		f.advance(3 * testRetention)
-		checkEqual(t, "mark after the retention window", f.isRetainedMarked("state"), expected)
+		checkEqual(t, "mark after the retention window", f.isRetainedMarked("state"), true)
 		f.counter = survivor.counter
 		f.retain("state", "")
 		checkEqual(t, "mark after a write", f.isRetainedMarked("state"), false)

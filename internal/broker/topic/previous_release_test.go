@@ -17,7 +17,7 @@ import (
 
 // TestShardEqualsThePreviousReleaseUntilItIsUpgraded compares digests of everything that a replica
 // computes. The expected ones come from this file, run unchanged in a checkout of the previous release
-// (commit d4d5e483). A failure means that a mixed group would diverge: make the change depend on
+// (commit 9bf675b9). A failure means that a mixed group would diverge: make the change depend on
 // Shard.GetVersion, and never take the digests from this build.
 func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 	for _, test := range []struct {
@@ -28,19 +28,19 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 	}{
 		{
 			"short window", topic.Config{Generation: 7, Retention: 2 * time.Second},
-			(*transcript).runRandomCommands, "96b216880fe455d0", "1601e1f30c431942",
+			(*transcript).runRandomCommands, "73621a61335c6f50", "94dd8d2b7fb87009",
 		},
 		{
 			"long window", topic.Config{Generation: 8, Retention: 10 * time.Minute},
-			(*transcript).runRandomCommands, "d5d9eacb1f82e5ec", "4f5c58d64483075f",
+			(*transcript).runRandomCommands, "68afc11a50de199b", "0828a4bea2c3506d",
 		},
 		{
 			"re-created", topic.Config{Generation: 9, Retention: time.Minute, Recreated: true},
-			(*transcript).runRandomCommands, "54c6a3838abd8c8e", "99edb5e62460ef46",
+			(*transcript).runRandomCommands, "a406b89746f0cf11", "e50018fc63d76033",
 		},
 		{
 			"limits", topic.Config{Generation: 10, Retention: time.Minute},
-			(*transcript).runIntoLimits, "9a24fa028994c5e4", "8189baefafc689cf",
+			(*transcript).runIntoLimits, "b7e81cfc8869b83f", "41655c0f1d0e3c68",
 		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -50,7 +50,7 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 			// Each generation starts with a leader's tick, which a snapshot can follow, and then this command.
 			tr.apply(wire.TickCommand)
 			tr.cycleSnapshot()
-			tr.apply(wire.AppendVersionCommand(nil, 5))
+			tr.apply(wire.AppendVersionCommand(nil, 6))
 			test.run(tr)
 			results, snapshots := fmt.Sprintf("%.8x", tr.results.Sum(nil)), fmt.Sprintf("%.8x", tr.snapshots.Sum(nil))
 			if results != test.expectedResults || snapshots != test.expectedSnapshots {
@@ -88,6 +88,7 @@ func (tr *transcript) apply(command []byte) (wire.Status, wire.Position) {
 	fmt.Fprintln(tr.results, uint8(status), position.Epoch, position.Sequence, int64(tr.shard.NextDeadline()), tr.shard.StartOffset())
 	fmt.Fprintln(tr.results, tr.shard.ComputeDigest())
 	tr.results.Write(value)
+	tr.shard.ForgetStop() // A malformed command can have the kind wire.CommandStop.
 	return status, position
 }
 

@@ -77,9 +77,6 @@ func isFenced(fence wire.ConnectionFence, topicKey producerKey, getLastCounter f
 }
 
 func (s *Shard) isValidPublish(publish *wire.PublishCommand) bool {
-	if publish.IsConditional() && s.version < wire.Version6 {
-		return false
-	}
 	return isValidName(publish.Topic) && len(publish.Content) <= wire.MaxClientBodyBytes && publish.PreviousCounter < publish.Counter
 }
 
@@ -191,7 +188,7 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 }
 
 func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.PublishCommand) wire.Position {
-	s.store.UpdateTimeMark(s.now, s.version >= wire.Version6)
+	s.store.UpdateTimeMark(s.now)
 	offset := s.store.Append(&record.chain, slot, publish.Content)
 	s.history.add(offset^uint64(slot)<<40, uint64(s.now))
 	if offset == s.store.GetStartOffset() {
@@ -212,9 +209,6 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	if publish.Flags&wire.PublishRetain != 0 {
 		s.retained.put(s.makeRetainedEntry(publish, position))
 		s.deadline = min(s.deadline, s.retained.deadline)
-	}
-	if s.version < wire.Version6 && len(s.filterPins.pins) > 0 {
-		s.recordPinMatches(publish.Topic, offset)
 	}
 	if s.config.Observer != nil {
 		// A copy of the whole structure would wait for the stores above, which miss the cache.

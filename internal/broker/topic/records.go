@@ -79,7 +79,6 @@ type recordSet struct {
 	byKey       map[string]*keyedRecord
 	queue       expiryQueue
 	lastVersion uint64
-	leaseCount  int
 	filters     consumerFilterSet
 	// willsBySession has the pending wills with a wire.WillFence, in no order.
 	willsBySession map[uint64][]*keyedRecord
@@ -93,7 +92,6 @@ func (s *recordSet) add(record *keyedRecord) {
 	}
 	s.byKey[record.key] = record
 	heap.Push(&s.queue, record)
-	s.countGroupRecord(record, 1)
 	s.ledger.countWideSession(record, 1)
 	s.indexWill(record)
 	s.indexHold(record)
@@ -107,7 +105,6 @@ func (s *recordSet) remove(record *keyedRecord) {
 	}
 	delete(s.byKey, record.key)
 	heap.Remove(&s.queue, record.queueIndex)
-	s.countGroupRecord(record, -1)
 	s.ledger.countWideSession(record, -1)
 	s.unindexWill(record)
 	s.unindexHold(record)
@@ -158,7 +155,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 			// A subscription without its pin only has less exact gaps.
 			s.applyPin(command.ConvertToPin())
 		}
-		if read.OmitsMessage && s.version >= wire.Version6 {
+		if read.OmitsMessage {
 			return status, head, nil
 		}
 		readStatus, _, value := s.retained.encodeResult(head, s.retained.listOne(read.Topic))

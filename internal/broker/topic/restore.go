@@ -59,7 +59,7 @@ func (sr *SnapshotReader) ReadPart(part []byte) error {
 			return err
 		}
 		if remainingCount > 0 && sr.restored.isInitialVersion() {
-			return newSnapshotError("it has entries, and its shard has yet to be upgraded to version %d", wire.MinPeerProtocolVersion)
+			return newSnapshotError("it has entries, and its shard has yet to be upgraded to version %d", wire.MinSavedVersion)
 		}
 		sr.nextSection, sr.remainingCount = nextSection, remainingCount
 	}
@@ -102,10 +102,10 @@ func readEntryCount(_ *Shard, r *wire.Reader) (uint64, error) { return uint64(r.
 
 func (s *Shard) readHeader(r *wire.Reader) (indexEntryCount uint64, err error) {
 	version, generation := int(r.ReadUint8())-snapshotFormatOffset, wire.Generation(r.ReadUint32())
-	isSupported := version >= wire.MinPeerProtocolVersion && version <= wire.PeerProtocolVersion
+	isSupported := version >= wire.MinSavedVersion && version <= wire.PeerProtocolVersion
 	if !isSupported && version != wire.InitialShardVersion {
 		return 0, newSnapshotError("version is %d, expected %d, or %d to %d",
-			version, wire.InitialShardVersion, wire.MinPeerProtocolVersion, wire.PeerProtocolVersion)
+			version, wire.InitialShardVersion, wire.MinSavedVersion, wire.PeerProtocolVersion)
 	}
 	if generation != s.config.Generation {
 		return 0, newSnapshotError("generation is %d, expected %d", generation, s.config.Generation)

@@ -91,7 +91,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 	if command.IsInHashOrder {
 		list = s.retained.listMatchesByHash(command.Filter, command.AfterTopic)
 	} else {
-		list = s.retained.listMatches(command.Filter, command.AfterTopic, s.version >= wire.Version6)
+		list = s.retained.listMatches(command.Filter, command.AfterTopic, true)
 	}
 	preceding := list.Messages[:0]
 	for _, message := range list.Messages {

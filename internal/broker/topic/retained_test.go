@@ -2,7 +2,6 @@ package topic_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -94,30 +93,6 @@ func TestPinnedTopicKeepsItsEpoch(t *testing.T) {
 	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
 }
 
-func TestPinnedFilterKnowsWhetherAMatchHasExpired(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	f, pattern := newFixtureOfVersion(t, topic.Config{}, wire.MinPeerProtocolVersion), []byte("trip/+")
-	f.publish("trip/0", encodeContent("before the pin"))
-	cursors := []uint64{f.GetEndOffset()}
-	f.publish("other", encodeContent("before the pin"))
-	f.operate(wire.RecordCommand{Operation: wire.RecordPin, Key: pattern, TimeToLiveMillis: 3_600_000}, wire.StatusAcknowledged)
-	for range 300 {
-		f.publish([]string{"other", "other", "other", "trip/1"}[random.IntN(4)], encodeContent("value"))
-		cursors = append(cursors, f.GetEndOffset())
-		f.advance(time.Duration(random.ExpFloat64() * float64(testRetention/10)))
-		checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
-		for _, cursor := range cursors {
-			expected := slices.ContainsFunc(f.messages, func(message topic.Message) bool {
-				return message.Offset >= cursor && message.Offset < f.GetStartOffset() && string(message.Topic) != "other"
-			})
-			checkEqual(t, "MayHaveExpiredMatch", f.MayHaveExpiredMatch(pattern, cursor), expected)
-		}
-	}
-	checkEqual(t, "MayHaveExpiredMatch without a pin", f.MayHaveExpiredMatch([]byte("none/+"), 0), true)
-	f.advance(time.Hour)
-	checkEqual(t, "CountMemoryBytes()", f.CountMemoryBytes(), 0)
-}
-
 func TestRetainedPagesSkipTheSubtreesThatTheFilterExcludes(t *testing.T) {
 	f := newFixture(t, topic.Config{})
 	var names []string
@@ -161,12 +136,12 @@ func TestRetainedPagesSkipTheSubtreesThatTheFilterExcludes(t *testing.T) {
 }
 
 func TestHeadLookupOmitsTheRetainedMessage(t *testing.T) {
-	for version, expectsValue := range map[int]bool{wire.MinPeerProtocolVersion: true, wire.Version6: false} {
+	for _, version := range []int{wire.MinPeerProtocolVersion, wire.PeerProtocolVersion} {
 		f := newFixtureOfVersion(t, topic.Config{}, version)
 		f.retain("zones", "")
 		status, head, value := f.Apply(f.now, wire.GetRetainedCommand{Topic: []byte("zones"), OmitsMessage: true}.Append(nil))
 		checkEqual(t, "status", status, wire.StatusAcknowledged)
 		checkEqual(t, "head sequence", head.Sequence, 1)
-		checkEqual(t, fmt.Sprint("value at version ", version), len(value) > 0, expectsValue)
+		checkEqual(t, fmt.Sprint("value at version ", version), len(value) > 0, false)
 	}
 }

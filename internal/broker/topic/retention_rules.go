@@ -136,8 +136,7 @@ func (s *Shard) applySetRetention(command []byte) wire.Status {
 	return wire.StatusAcknowledged
 }
 
-// setRule returns false if the shard has too many rules, or has yet to reach the version that requested needs. Under a
-// new rule, the age of existing messages counts from now.
+// setRule returns false if the shard has too many rules. Under a new rule, the age of existing messages counts from now.
 func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	set := &s.removals
 	rule := set.findRetentionRule(requested.Filter)
@@ -148,13 +147,13 @@ func (s *Shard) setRule(requested wire.RetentionRule) bool {
 		rule = &removalRule{filter: requested.Filter, reason: wire.GapExpired}
 		set.add(rule)
 	}
-	rule.schedule.isLatestOnly = requested.IsMQTTLatestOnly && s.version >= wire.Version6
+	rule.schedule.isLatestOnly = requested.IsMQTTLatestOnly
 	if rule.schedule.retention != requested.Retention {
 		rule.schedule.retention = requested.Retention
 		rule.addSample(s.now, s.GetEndOffset())
 		rule.schedule.scheduleSample(s.now)
 	}
-	return rule.schedule.isLatestOnly == requested.IsMQTTLatestOnly
+	return true
 }
 
 // restartSampling follows the first append to an empty stream, which took no samples.
@@ -237,10 +236,7 @@ func (s *Shard) appendRetentionRule(buffer []byte, index int) []byte {
 	for _, sample := range schedule.samples {
 		buffer = wire.AppendUint64(appendTime(buffer, sample.takenAt), sample.endOffset)
 	}
-	if s.version >= wire.Version6 {
-		buffer = wire.AppendBool(buffer, schedule.isLatestOnly)
-	}
-	return buffer
+	return wire.AppendBool(buffer, schedule.isLatestOnly)
 }
 
 func (s *Shard) readRetentionRule(r *wire.Reader) error {
@@ -253,7 +249,7 @@ func (s *Shard) readRetentionRule(r *wire.Reader) error {
 		lastOffset, isInOrder = sample.endOffset, isInOrder && sample.endOffset > lastOffset
 		rule.schedule.samples = append(rule.schedule.samples, sample)
 	}
-	rule.schedule.isLatestOnly = s.version >= wire.Version6 && r.ReadBool()
+	rule.schedule.isLatestOnly = r.ReadBool()
 	set := &s.removals
 	isNew := set.countRules(wire.GapExpired) < wire.MaxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
 	if isTruncated(r) || !isInOrder || lastOffset > s.GetEndOffset() || !isNew || filter.Validate(rule.filter) != nil {

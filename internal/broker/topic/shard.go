@@ -99,7 +99,6 @@ type Shard struct {
 	forgotten         forgottenTopics
 	redeliveries      recentRedeliveries
 	pins              pinTable
-	filterPins        filterPinSet
 	overflowPin       overflowPin
 	deletions         deletionMarks
 	restarts          restartHistory
@@ -136,7 +135,6 @@ func New(config Config) *Shard {
 		records:       recordSet{usageAccount: account},
 		deadLetters:   deadletter.NewStore(config.Generation, config.Ledger),
 		groups:        coordinator.NewStore(config.Generation, config.Ledger),
-		filterPins:    filterPinSet{deadline: stream.Never, usageAccount: account},
 	}
 }
 
@@ -158,7 +156,7 @@ func (s *Shard) Release() {
 // CountMemoryBytes returns the size of the shard's tables. Pool.UsedBytes counts its messages.
 func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
-		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes + s.filterPins.total.bytes +
+		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
 		s.restarts.countMemoryBytes() + s.groups.CountBytes()

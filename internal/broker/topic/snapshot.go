@@ -22,22 +22,16 @@ type snapshotSection struct {
 	readEntry   func(s *Shard, r *wire.Reader) error
 }
 
-// version6SnapshotSections is the format of wire.Version6: that of version 5, and then one section per line.
-var version6SnapshotSections = slices.Concat(version5SnapshotSections, []snapshotSection{
-	deadLetterSnapshotSection,
-	clusterTimeSnapshotSection,
-	pinSnapshotSection,
-	groupSnapshotSection,
-	restartSnapshotSection,
-	topicHeadSnapshotSection,
-})
+// version7SnapshotSections is the format of wire.Version7: that of version 6, and then one section per line.
+var version7SnapshotSections = slices.Concat(version6SnapshotSections, []snapshotSection{})
 
-// version5SnapshotSections is the format of wire.MinPeerProtocolVersion.
-var version5SnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
+// version6SnapshotSections is the format of wire.MinSavedVersion. Saved files have it, so it never changes.
+var version6SnapshotSections = slices.Concat(initialSnapshotSections, []snapshotSection{
 	filterPinSnapshotSection, inheritanceSnapshotSection, streamChargeSnapshotSection, purgeSnapshotSection,
 	retentionRuleSnapshotSection, consumerFilterSnapshotSection, historyDigestSnapshotSection,
 	inheritedGenerationSnapshotSection, wallClockSnapshotSection, expiryMarkSnapshotSection, overflowPinSnapshotSection,
-	deletionMarkSnapshotSection, forgottenEpochSnapshotSection,
+	deletionMarkSnapshotSection, forgottenEpochSnapshotSection, deadLetterSnapshotSection, clusterTimeSnapshotSection,
+	pinSnapshotSection, groupSnapshotSection, restartSnapshotSection, topicHeadSnapshotSection,
 })
 
 // initialSnapshotSections is the format of wire.InitialShardVersion, at which they have no entries.
@@ -75,12 +69,12 @@ var initialSnapshotSections = []snapshotSection{{
 
 func (s *Shard) getSnapshotSections() []snapshotSection {
 	switch {
-	case s.version >= wire.Version6:
-		return version6SnapshotSections
+	case s.version >= wire.Version7:
+		return version7SnapshotSections
 	case s.isInitialVersion():
 		return initialSnapshotSections
 	}
-	return version5SnapshotSections
+	return version6SnapshotSections
 }
 
 func findBelow(index, count int) int {

@@ -27,7 +27,7 @@ func (u *UnprovenWrites) ApplyCommand(encoded []byte) {
 	case s.isInheriting || s.isStopped || s.version == wire.InitialShardVersion:
 	case kind == wire.CommandRecord:
 		s.applyUnprovenRecord(encoded)
-	case kind == wire.CommandRecordBatch && s.version >= wire.Version6:
+	case kind == wire.CommandRecordBatch:
 		for command := range wire.RecordBatch(encoded).All() {
 			s.applyUnprovenRecord(command)
 		}

@@ -11,23 +11,27 @@ import (
 // and every byte of a snapshot must equal that release's.
 func (s *Shard) GetVersion() int { return int(s.version) }
 
-// isKnownKind is false for the kinds of wire.Version6 below that version, since the previous release rejects them.
+// version7CommandKinds and version7RecordOperations list what wire.Version7 adds, one per line. Below that version a
+// shard rejects them, as the previous release does.
+var (
+	version7CommandKinds = []wire.CommandKind{}
+
+	version7RecordOperations = []wire.RecordOperation{}
+)
+
 func (s *Shard) isKnownKind(kind wire.CommandKind) bool {
-	return kind <= wire.CommandExpireOverdue || s.version >= wire.Version6
+	return s.version >= wire.Version7 || !slices.Contains(version7CommandKinds, kind)
 }
 
-// version6RecordOperations lists the record operations that wire.Version6 adds, one per line.
+// version6RecordOperations lists the record operations of version 6 above wire.RecordSettlePublishes.
 var version6RecordOperations = []wire.RecordOperation{
-	wire.RecordListRetainedByHash,
-	wire.RecordGetOrLoss,
-	wire.RecordChangeCheckpoint,
-	wire.RecordReadRetained,
+	wire.RecordListRetainedByHash, wire.RecordGetOrLoss, wire.RecordChangeCheckpoint, wire.RecordReadRetained,
 	wire.RecordFindHistory,
 }
 
 func (s *Shard) isKnownOperation(operation wire.RecordOperation) bool {
-	return operation <= wire.RecordSettlePublishes ||
-		(s.version >= wire.Version6 && slices.Contains(version6RecordOperations, operation))
+	return operation <= wire.RecordSettlePublishes || slices.Contains(version6RecordOperations, operation) ||
+		(s.version >= wire.Version7 && slices.Contains(version7RecordOperations, operation))
 }
 
 // isInitialVersion is true until the first wire.CommandSetVersion of the generation. The shard is then empty.
@@ -41,9 +45,6 @@ func (s *Shard) applyVersion(command []byte) wire.Status {
 	}
 	if s.isInitialVersion() {
 		s.startHistoryDigest()
-	}
-	if s.version < wire.Version6 && version >= wire.Version6 {
-		s.convertVersion5Pins()
 	}
 	s.version = max(s.version, uint16(version))
 	return wire.StatusAcknowledged

@@ -76,8 +76,4 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 	})
 	sampleEntries(s.groups.CountGroups(), s.sampleGroup)
 	sampleEntries(s.pins.used.Limit(), s.samplePin)
-	sampleEntries(len(s.filterPins.pins), func(index int) UsageSample {
-		pin := s.filterPins.pins[index]
-		return UsageSample{UsageRecords, decodeOwner([]byte(pin.owner)), nil, countPinBytes(pin.filter)}
-	})
 }

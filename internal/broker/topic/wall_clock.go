@@ -23,7 +23,7 @@ func (s *Shard) applyWallClock(command []byte) wire.Status {
 		return wire.StatusInvalid
 	}
 	s.startUnixMicro = unixMicro - s.now.Microseconds()
-	if s.GetVersion() >= wire.Version6 && !clusterTime.IsZero() {
+	if !clusterTime.IsZero() {
 		s.startClusterTime = clusterTime.Add(-s.now)
 	}
 	return wire.StatusAcknowledged
@@ -38,7 +38,7 @@ func (s *Shard) restartWillExpiry(content *wire.Content, storedFor time.Duration
 		now = byLeader
 	}
 	if !now.IsZero() {
-		content.StartExpiry(now, s.GetVersion())
+		content.StartExpiry(now)
 	}
 }
 

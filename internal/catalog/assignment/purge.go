@@ -8,7 +8,7 @@ import (
 )
 
 // Purge is the catalog's record of a purge that the shards have committed. It tells the replicas and archives that
-// never get the log entry. It needs wire.Version6.
+// never get the log entry.
 type Purge struct {
 	// Version is that of the first Table with the record.
 	Version uint64 `json:"version"`

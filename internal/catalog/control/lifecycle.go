@@ -94,7 +94,7 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 		}
 		change.Predecessors = append(change.Predecessors, predecessor)
 	}
-	if exists && !previous.Lost && state.GetFinalizedVersion() >= wire.Version6 {
+	if exists && !previous.Lost {
 		state.replaceSurvivor(previous.Info.ID, info.ID, c.unixSeconds, change)
 	}
 	c.recordContact(now, info.ID)

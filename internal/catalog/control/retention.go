@@ -1,7 +1,6 @@
 package control
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,9 +9,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
-
-// ErrMQTTDeliveryNotFinalized refuses a rule with IsMQTTLatestOnly before wire.Version6.
-var ErrMQTTDeliveryNotFinalized = errors.New("--mqtt-delivery latest needs `hivelane upgrade finalize`")
 
 // UnsetRule is a retention rule that the shards store until the messages from before its removal have expired.
 type UnsetRule struct {
@@ -55,8 +51,6 @@ func (s *State) checkRetentionRule(rule wire.RetentionRule, rules []wire.Retenti
 		return err
 	case rule.Retention < wire.MinRuleRetention || rule.Retention > s.Cluster.Retention:
 		return fmt.Errorf("retention is %s, expected %s to %s, the cluster's --retention", rule.Retention, wire.MinRuleRetention, s.Cluster.Retention)
-	case rule.IsMQTTLatestOnly && s.GetFinalizedVersion() < wire.Version6:
-		return ErrMQTTDeliveryNotFinalized
 	case len(rules) > wire.MaxRetentionRuleCount:
 		return fmt.Errorf("the cluster has %d retention rules, which is the limit", wire.MaxRetentionRuleCount)
 	}

@@ -26,13 +26,3 @@ func TestRuleThatTheShardsCannotStoreIsRefused(t *testing.T) {
 	checkEqual(t, "a stored rule is accepted", setRule("topic/0", time.Minute, 61), true)
 	checkEqual(t, "a further rule is accepted later", setRule("new", time.Minute, 76), true)
 }
-
-func TestLatestOnlyRuleNeedsTheFinalization(t *testing.T) {
-	rule := wire.RetentionRule{Filter: "trip/+/location", Retention: time.Minute, IsMQTTLatestOnly: true}
-	for version, isAccepted := range map[int]bool{wire.MinPeerProtocolVersion: false, wire.Version6: true} {
-		state := &State{Cluster: wire.Cluster{Retention: time.Minute}, FinalizedVersion: version}
-		if _, err := state.SetRetention(rule, 1); (err == nil) != isAccepted {
-			t.Errorf("at version %d the error is %v, expected isAccepted=%t", version, err, isAccepted)
-		}
-	}
-}

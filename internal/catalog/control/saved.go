@@ -18,7 +18,7 @@ const returnTimeout = 5 * time.Second
 // findSuccessor returns the current process of a gone member's broker, or 0 if that is lost or has no files yet.
 func (v *View) findSuccessor(node wire.NodeID) wire.NodeID {
 	view, exists := v.nodes[node]
-	if !exists || !view.isGone || v.state.GetFinalizedVersion() < wire.Version6 {
+	if !exists || !view.isGone {
 		return 0
 	}
 	if broker := &v.state.Brokers[view.brokerIndex]; !broker.Lost {
@@ -77,7 +77,7 @@ func (v *View) listSuccessors(id wire.ShardID) (successors []wire.NodeID) {
 		}
 	}
 	// A catalog that was rebuilt from a summary does not know the members.
-	if len(members) == 0 && v.state.GetFinalizedVersion() >= wire.Version6 {
+	if len(members) == 0 {
 		for _, broker := range v.state.Brokers {
 			if !broker.Lost {
 				successors = append(successors, broker.Info.ID)

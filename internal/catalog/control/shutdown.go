@@ -1,11 +1,8 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // ShutdownPhase is a broker process's part in a shutdown of the cluster. Its successor starts with ShutdownNone.
@@ -22,10 +19,6 @@ const (
 
 // AdvanceShutdown returns the change that moves every broker to phase, or nil if all have reached it.
 func (s *State) AdvanceShutdown(phase ShutdownPhase) (*Change, error) {
-	if version := s.GetFinalizedVersion(); version < wire.Version6 {
-		return nil, fmt.Errorf("the cluster is finalized at peer protocol version %d, and saves nothing before %d; "+
-			"run `hivelane upgrade finalize` first", version, wire.Version6)
-	}
 	change := s.newChange()
 	for _, broker := range s.Brokers {
 		if broker.Shutdown < phase {

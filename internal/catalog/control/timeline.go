@@ -15,7 +15,7 @@ import (
 // maxTimelineCount bounds State.Timelines. On overflow the oldest is dropped, and its revisions pass unchecked.
 const maxTimelineCount = 256
 
-// Timeline is the run of changes that one leader has committed. It needs wire.Version6.
+// Timeline is the run of changes that one leader has committed.
 type Timeline struct {
 	ID           uint64
 	FirstVersion uint64
@@ -53,7 +53,7 @@ func (s *State) Includes(revision Revision) bool {
 
 // SetTimeline makes change, which follows s, part of the timeline timelineID.
 func (s *State) SetTimeline(change *Change, timelineID uint64) {
-	if s.GetFinalizedVersion() >= wire.Version6 && s.GetRevision().TimelineID != timelineID {
+	if s.GetRevision().TimelineID != timelineID {
 		change.NewTimelineID = timelineID
 	}
 }
@@ -74,7 +74,7 @@ func (s *State) IsRollbackProvedBy(registration *Registration) bool {
 	broker, _ := s.FindBroker(registration.Info.Name)
 	isDeclaredLost := broker.Info.ID == registration.Info.ID && broker.Lost
 	isSameEpoch := GetEpoch(registration.Revision.Version) == GetEpoch(s.Version)
-	return s.GetFinalizedVersion() >= wire.Version6 && isSameEpoch && !isDeclaredLost && !s.Includes(registration.Revision)
+	return isSameEpoch && !isDeclaredLost && !s.Includes(registration.Revision)
 }
 
 // RecordRollback returns the change that sets State.RollbackWitness, or nil if that is set.

@@ -49,11 +49,8 @@ func TestOnlyALostChangeProvesARollback(t *testing.T) {
 	}
 }
 
-func TestTimelinesAreBoundedAndStartAtTheFinalization(t *testing.T) {
+func TestTimelinesAreBounded(t *testing.T) {
 	state := NewState(wire.Cluster{}, 1)
-	state.FinalizedVersion = wire.MinPeerProtocolVersion
-	checkEqual(t, "timelines before the finalization", len(extendTimeline(t, state, 1, 1).Timelines), 0)
-	state.FinalizedVersion = wire.Version6
 	oldest := extendTimeline(t, state, 1, 1)
 	state = oldest
 	for index := range uint64(2 * maxTimelineCount) {

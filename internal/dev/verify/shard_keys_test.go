@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -38,23 +37,3 @@ func TestClusterWithShardKeysServesThePreviousSDKAndRefusesItsNodes(t *testing.T
 }
 
 func isShardKeyFlag(argument string) bool { return strings.HasPrefix(argument, "--shard-key=") }
-
-func TestFounderOfThePreviousReleasePreventsAClusterWithShardKeys(t *testing.T) {
-	previousBinary := devclustertest.BuildPreviousRelease(t)
-	options := devcluster.Options{Binary: devclustertest.BuildBinary(t), Brokers: 3, Gateways: 1, ShardKeys: ShardKeys}
-	options.ConfigureNode = func(node *devcluster.Node) {
-		// The founder with the lowest address creates the cluster.
-		if index := slices.Index(node.Command, "--bootstrap"); index >= 0 &&
-			node.PeerAddress == slices.Max(strings.Split(node.Command[index+1], ",")) {
-			node.Command = slices.DeleteFunc(node.Command, isShardKeyFlag)
-			node.Command[0] = previousBinary
-		}
-	}
-	cluster, err := devcluster.Start(t.Context(), options)
-	if err == nil {
-		cluster.Close()
-	}
-	if err == nil || !strings.Contains(err.Error(), "--shard-key needs this release on every founder") {
-		t.Errorf("the start ended with %v, expected a refusal of the founder", err)
-	}
-}

@@ -161,7 +161,7 @@ func (f *upgradeFixture) finalize(name string) {
 		for {
 			identity, err := os.ReadFile(filepath.Join(broker.DataDirectory, "identity.json"))
 			f.check(err)
-			if strings.Contains(string(identity), `"format_version":5`) {
+			if strings.Contains(string(identity), `"format_version":6`) {
 				break
 			}
 			f.check(Sleep(f.ctx, pollInterval))
@@ -226,9 +226,9 @@ func TestRollingUpgradeFromThePreviousReleaseLosesNothing(t *testing.T) {
 	clients.checkStoredState("finalized")
 
 	// Afterwards every replica has come from a snapshot in the new format.
-	f.expectRollbackRefused("gateway-0", "speaks protocol versions 6 to 6")
+	f.expectRollbackRefused("gateway-0", "speaks protocol versions 7 to 7")
 	for _, broker := range f.cluster.FindNodes(devcluster.RoleBroker) {
-		f.expectRollbackRefused(broker.Name, "has format version 5")
+		f.expectRollbackRefused(broker.Name, "has format version 6")
 	}
 	f.expectFinalized("broker-0", true)
 	clients.checkStoredState("restarts after finalizing")

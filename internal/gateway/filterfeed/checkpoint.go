@@ -27,7 +27,7 @@ func (feeds *Feeds) proposeRecord(sink ingress.Sink, shard wire.ShardID, command
 }
 
 // checkpointLoad reads the stored cursors of a subscription. A shard for which no home has one is asked itself, for its
-// oldest message or its cursor from before wire.Version6. After the confirmation, each starts when it has answered.
+// oldest message or its cursor of peer protocol 5. After the confirmation, each starts when it has answered.
 type checkpointLoad struct {
 	subscription *Subscription
 	id           checkpointID

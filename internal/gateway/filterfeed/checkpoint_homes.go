@@ -25,10 +25,6 @@ func computeCheckpointID(principal, filter, name []byte) checkpointID {
 
 func (id checkpointID) makeKey(prefix string) []byte { return append([]byte(prefix), id[:]...) }
 
-func (feeds *Feeds) hasCheckpointHomes() bool {
-	return feeds.routes.GetFinalizedVersion() >= wire.Version6
-}
-
 // listCheckpointHomes returns only the filter's own shard if it is confined to one, so that no other affects it.
 func (feeds *Feeds) listCheckpointHomes(id checkpointID, filter []byte) (homes []wire.ShardID) {
 	partition := feeds.routes.GetCluster().NarrowPartition(filter, wire.AllShards)
@@ -55,10 +51,6 @@ type homeRead struct {
 // readHomes does not call done if the subscription is closed first.
 func (l *checkpointLoad) readHomes(done func(cursors map[wire.ShardID]wire.Span)) {
 	f := l.subscription.feed
-	if !f.tier.hasCheckpointHomes() {
-		done(nil)
-		return
-	}
 	homes := f.tier.listCheckpointHomes(l.id, []byte(f.filter))
 	r := &homeRead{load: l, cursors: make(map[wire.ShardID]wire.Span), homeCount: len(homes), done: done}
 	f.tier.schedule(maxHomeDelay, func() {

@@ -86,11 +86,7 @@ func (feeds *Feeds) SaveCheckpoint(
 			Subject: string(fairshare.DecodePrincipal(principal).Subject),
 		},
 	}
-	if feeds.hasCheckpointHomes() {
-		s.changeHomes(request.Cursors)
-	} else {
-		s.changeShardRecords(cursors)
-	}
+	s.changeHomes(request.Cursors)
 	return nil
 }
 

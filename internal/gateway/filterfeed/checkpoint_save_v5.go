@@ -1,30 +1,14 @@
 package filterfeed
 
 import (
-	"math"
 	"slices"
-	"time"
 
-	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Before wire.Version6, each shard has a record with its own cursor, and one shard a record with the checkpoint's name.
-// A save reads each record first, and writes it only in a version that the connection knows. The version of an absent
-// record is a fence; see wire.RecordVersion.IsFence.
-//
-// Afterwards those records stay until they expire. They apply to the shards for which no home has a cursor, so a
-// conversion can fail at any step.
-
-// maxConflictDelay limits the random delay of the answer to a conflict, which separates simultaneous clients.
-const maxConflictDelay = 100 * time.Millisecond
-
-// shardRecordSave is a checkpointSave before wire.Version6.
-type shardRecordSave struct {
-	*checkpointSave
-	beginStep   func() (endStep func())
-	hasConflict bool
-}
+// Under peer protocol 5, each shard had a record with its own cursor, and one shard a record with the checkpoint's
+// name. Those records stay until they expire, also in a backup. They apply to the shards for which no home has a
+// cursor, so a conversion can fail at any step.
 
 // listDeletedShards returns those that can have a record of the checkpoint.
 func (s *checkpointSave) listDeletedShards() (shards wire.Spans) {
@@ -33,129 +17,6 @@ func (s *checkpointSave) listDeletedShards() (shards wire.Spans) {
 		shards = shards.Add(wire.Span{Shard: partition.GetShard(index)})
 	}
 	return shards
-}
-
-// changeShardRecords takes no cursors for a deletion.
-func (s *checkpointSave) changeShardRecords(cursors wire.Spans) {
-	save, t := &shardRecordSave{checkpointSave: s}, s.tier
-	if s.mode == wire.CheckpointDelete {
-		cursors = s.listDeletedShards()
-	}
-	waitForAll(func(beginStep func() func()) {
-		save.beginStep = beginStep
-		endReads := beginStep()
-		waitForAll(func(beginRead func() func()) {
-			for cursor := range cursors.All() {
-				save.readRecord(cursor, beginRead())
-			}
-		}, func() {
-			if len(s.deferred) == 0 {
-				s.writeName(beginStep)
-			}
-			endReads()
-		})
-	}, func() {
-		if !save.hasConflict {
-			s.sendAnswer()
-			return
-		}
-		t.saveConflictCount++
-		random := rendezvous.MixBits(uint64(t.clock.Now) + t.saveConflictCount)
-		t.schedule(time.Duration(random%uint64(maxConflictDelay)), s.sendAnswer)
-	})
-}
-
-func (s *shardRecordSave) getSlot(shard wire.ShardID) cursorSlot {
-	return cursorSlot{shard: shard, isForDeletion: s.mode == wire.CheckpointDelete}
-}
-
-func (s *shardRecordSave) readRecord(cursor wire.Span, done func()) {
-	known := s.history.findVersion(s.id, s.getSlot(cursor.Shard))
-	if known.attempt == s.attempt && known.changeCount == settledChangeCount {
-		done()
-		return
-	}
-	read := wire.RecordCommand{Operation: wire.RecordGetOrFence, Key: s.id.makeKey(wire.CheckpointPrefix)}
-	if read.Expected = known.version; s.mode == wire.CheckpointDelete {
-		// A deletion reads no fence, since concurrent deletions would keep invalidating each other's.
-		read.Operation = wire.RecordGet
-	}
-	s.tier.proposeRecord(resultHandler(func(status wire.Status, position wire.Position, value []byte) {
-		if status == wire.StatusAcknowledged {
-			s.handleRecord(cursor, wire.RecordVersion(position), value)
-		} else {
-			s.recordStatus(status, value)
-		}
-		done()
-	}), cursor.Shard, &read)
-}
-
-func (s *shardRecordSave) handleRecord(cursor wire.Span, version wire.RecordVersion, storedCursors wire.Spans) {
-	slot := s.getSlot(cursor.Shard)
-	known := s.history.findVersion(s.id, slot)
-	next := knownVersion{version: version, attempt: s.attempt}
-	// A re-creation of the shard changes a version without a write, and so does the expiry of a fence.
-	areFences := known.version.IsFence() && version.IsFence()
-	if known.attempt == s.attempt {
-		next.changeCount = known.changeCount
-		if known.version != version && known.version.Epoch == version.Epoch && !areFences {
-			next.changeCount++
-		}
-	}
-	switch {
-	case next.changeCount == settledChangeCount:
-		// No request may write in this version without a repetition.
-		next.answerNumber = math.MaxUint64
-		s.history.recordVersion(s.id, slot, next, 0)
-	case known.attempt == nil || known.version != version || known.answerNumber > s.priorAnswerCount:
-		s.deferred[slot] = next
-	default:
-		s.writeRecord(cursor, version, storedCursors)
-	}
-}
-
-func (s *shardRecordSave) writeRecord(cursor wire.Span, version wire.RecordVersion, storedCursors wire.Spans) {
-	for stored := range storedCursors.All() {
-		if s.mode == wire.CheckpointAdvance && stored.GetEnd().Compare(cursor.GetEnd()) > 0 {
-			// The write remains necessary, since it invalidates late ones.
-			cursor = stored
-		}
-	}
-	write := wire.RecordCommand{
-		Operation: wire.RecordSwap, Value: wire.Spans(nil).Add(cursor), Filter: []byte(s.name.Filter),
-		TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
-		Owner:            append([]byte(wire.CheckpointPrefix), s.principal...), MaxOwnedCount: maxCheckpointCount,
-	}
-	if s.mode == wire.CheckpointDelete {
-		write = wire.RecordCommand{Operation: wire.RecordDeleteFenced}
-	}
-	write.Key, write.Expected = s.id.makeKey(wire.CheckpointPrefix), version
-	endStep := s.beginStep()
-	s.tier.proposeRecord(resultHandler(func(status wire.Status, position wire.Position, value []byte) {
-		if status == wire.StatusAcknowledged && s.mode != wire.CheckpointDelete {
-			written := knownVersion{version: wire.RecordVersion(position), attempt: s.attempt, changeCount: settledChangeCount}
-			s.history.recordVersion(s.id, s.getSlot(cursor.Shard), written, 0)
-		}
-		s.hasConflict = s.hasConflict || status == wire.StatusConflict
-		s.recordStatus(status, value)
-		endStep()
-	}), cursor.Shard, &write)
-}
-
-// writeName updates the record by which operators find a checkpoint. Only a deletion waits for it, since the
-// record's shard may be outside the subscriber's partition. The next save repeats it.
-func (s *checkpointSave) writeName(beginStep func() func()) {
-	key := s.id.makeKey(wire.CheckpointNamePrefix)
-	shard := wire.HashToShard(key, s.tier.shardCount)
-	if s.mode == wire.CheckpointDelete {
-		s.deleteRecord(shard, key, beginStep())
-		return
-	}
-	s.tier.proposeRecord(resultHandler(func(wire.Status, wire.Position, []byte) {}), shard, &wire.RecordCommand{
-		Operation: wire.RecordPut, Key: key, Value: s.name.Append(nil),
-		TimeToLiveMillis: uint64(checkpointLifetime.Milliseconds()),
-		Owner:            append([]byte(wire.CheckpointNamePrefix), s.principal...), MaxOwnedCount: maxCheckpointCount,
-	})
 }
 
 func (s *checkpointSave) deleteRecord(shard wire.ShardID, key []byte, done func()) {
@@ -173,7 +34,8 @@ func (s *checkpointSave) migrateShardRecords(homes []*homeSave, done func()) {
 		s.convertShardRecords(homes, done)
 	case s.mode == wire.CheckpointDelete && len(s.deferred) == 0 && s.status == wire.StatusAcknowledged:
 		waitForAll(func(beginStep func() func()) {
-			s.writeName(beginStep)
+			nameKey := s.id.makeKey(wire.CheckpointNamePrefix)
+			s.deleteRecord(wire.HashToShard(nameKey, s.tier.shardCount), nameKey, beginStep())
 			for span := range s.listDeletedShards().All() {
 				s.deleteRecord(span.Shard, s.id.makeKey(wire.CheckpointPrefix), beginStep())
 			}

@@ -73,8 +73,6 @@ type Feeds struct {
 	lastFeedID      uint32
 	lastSelectionID uint64
 	cursorCount     int
-	// saveConflictCount counts the checkpoint saves that had a conflict.
-	saveConflictCount uint64
 	// lowestGeneration is 0 until estimateGeneration has needed it.
 	lowestGeneration wire.Generation
 	// pageBytes is the size of the pages of retained messages that wait for their sinks.

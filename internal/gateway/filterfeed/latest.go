@@ -24,7 +24,7 @@ type latestSelection struct {
 
 // SkipSuperseded makes the topics that match filters latest-only: a catch-up delivers only the newest message of each,
 // and reports no expiry or purge of them. Live messages are all delivered. The call retains filters, and replaces
-// those of an earlier one. Unless they are nil, it needs a cluster that is finalized at wire.Version6.
+// those of an earlier one.
 //
 // acknowledgedEnds, which it retains too, has the shards in which the sink has had the other topics' messages up to a
 // later cursor than the subscription's. Their expiry or purge is not reported either.

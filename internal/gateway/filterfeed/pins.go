@@ -46,9 +46,7 @@ type pinBatch struct {
 	tier      *Feeds
 	partition wire.Partition
 	command   wire.PinFiltersCommand
-	// version5Command, if set, replaces command.
-	version5Command *wire.PinCommand
-	callbacks       []func(isComplete bool)
+	callbacks []func(isComplete bool)
 	// startAt is the time until which the batch stays open, unless it is full.
 	startAt time.Duration
 	// nextIndex is the first shard of the partition that has not been asked. remainingCount have no final result.
@@ -83,12 +81,8 @@ func (feeds *Feeds) Pin(request *PinRequest) {
 	pattern := []byte(request.Filter)
 	partition := feeds.routes.GetCluster().NarrowPartition(pattern, wire.AllShards)
 	batch := feeds.findOpenPinBatch(partition)
-	if feeds.routes.GetFinalizedVersion() < wire.Version6 {
-		batch.setVersion5Command(request)
-	} else {
-		key := uint64(filter.ComputePinKey(pattern))
-		batch.command = batch.command.Add(wire.FilterPin{Key: key, Lifetime: request.Lifetime, Principal: request.Principal})
-	}
+	key := uint64(filter.ComputePinKey(pattern))
+	batch.command = batch.command.Add(wire.FilterPin{Key: key, Lifetime: request.Lifetime, Principal: request.Principal})
 	batch.callbacks = append(batch.callbacks, request.HandleCompletion)
 	switch {
 	case !batch.isQueued() && (request.IsAwaited || !batch.isOpen()):
@@ -136,7 +130,7 @@ func (b *pinBatch) proposeConfined() {
 }
 
 func (b *pinBatch) isOpen() bool {
-	return b.nextIndex == 0 && len(b.command) < maxPinBatchBytes && b.version5Command == nil
+	return b.nextIndex == 0 && len(b.command) < maxPinBatchBytes
 }
 
 // continuePins proposes what is due, and returns the next deadline.
@@ -166,26 +160,23 @@ func (b *pinBatch) proposeNext() {
 }
 
 func (b *pinBatch) propose(shard wire.ShardID) {
-	switch t := b.tier; {
-	case t.routes.GetLeader(shard) == nil:
+	if b.tier.routes.GetLeader(shard) == nil {
 		// Waiting for it would delay the pins of the other shards.
 		b.finishShard(false)
-	case b.version5Command != nil:
-		t.proposeRecord(b, shard, b.version5Command)
-	default:
-		t.proposeRecord(b, shard, b.command)
+		return
 	}
+	b.tier.proposeRecord(b, shard, b.command)
 }
 
 // HandleResult implements ingress.Sink.
-func (b *pinBatch) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, value []byte) {
+func (b *pinBatch) HandleResult(tag ingress.Tag, status wire.Status, _ wire.Position, _ []byte) {
 	// The retries of a few shards would fill the small window of renewals, so those are left to the caller.
 	canRetry := (b.isAwaited || !b.isQueued()) && b.tier.clock.Now < b.retryDeadline
 	if t := b.tier; canRetry && (status == wire.StatusRetry || status.IsTransient()) {
 		t.schedule(pinRetryDelay, func() { b.propose(wire.ShardID(tag.Counter)) })
 		return
 	}
-	b.finishShard(status == wire.StatusAcknowledged || (b.version5Command != nil && isVersion5PinLimit(status, value)))
+	b.finishShard(status == wire.StatusAcknowledged)
 }
 
 // ResumeProposals implements ingress.Sink.

@@ -5,9 +5,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// CanRead reports whether every replica knows the commands of ReadRetained and FindHistory.
-func (feeds *Feeds) CanRead() bool { return feeds.routes.GetFinalizedVersion() >= wire.Version6 }
-
 // FindHistory proposes command. The sink gets one result, possibly before the call returns.
 func (feeds *Feeds) FindHistory(sink ingress.Sink, command wire.FindHistoryCommand) {
 	feeds.proposeRecord(sink, feeds.routes.FindShard(command.Topic), command)

@@ -202,7 +202,7 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 }
 
 // ReadInHashOrder lists each shard's retained messages by wire.RetainedHash, and takes the names of the request's
-// progress for such hashes. The call must directly follow Subscribe, in a cluster that is finalized at wire.Version6.
+// progress for such hashes. The call must directly follow Subscribe.
 func (s *Subscription) ReadInHashOrder() {
 	if s.startup != nil {
 		s.startup.readsInHashOrder = true

@@ -18,7 +18,7 @@ const (
 	knownVersionBytes = 96
 )
 
-// SaveHistory has the revisions, or before wire.Version6 the record versions, that one connection knows. The zero value
+// SaveHistory has the revisions that one connection knows. The zero value
 // is empty.
 type SaveHistory struct {
 	// CursorCount is that of the connection's subscriptions.
@@ -30,7 +30,7 @@ type SaveHistory struct {
 	answerCount    uint64
 }
 
-// cursorSlot names one shard's cursor in one home. homeNumber is 0 before wire.Version6.
+// cursorSlot names one shard's cursor in one home.
 type cursorSlot struct {
 	homeNumber    uint8
 	isForDeletion bool

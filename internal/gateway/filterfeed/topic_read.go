@@ -55,7 +55,7 @@ type TopicRead struct {
 	isDelayed bool
 }
 
-// ReadTopic needs a result of SubscribeSelected that is not closed, and wire.Version6. The read ends with s.
+// ReadTopic needs a result of SubscribeSelected that is not closed. The read ends with s.
 func (s *Subscription) ReadTopic(request TopicRequest, sink TopicSink) *TopicRead {
 	t, end := s.feed.tier, request.End
 	partition := wire.Partition{Index: uint32(request.Shard), Count: uint32(t.shardCount)}

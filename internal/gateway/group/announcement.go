@@ -18,7 +18,6 @@ const maxCallerRequestCount = 4096
 type RunningCallBudget struct {
 	announcers   map[announcerKey]*announcer
 	pendingCount int
-	version5     runningWriteBudget
 }
 
 type announcerKey struct {
@@ -35,11 +34,9 @@ type announcer struct {
 // KeepMemberAlive is a sign of life of the worker with the JoinRequest.Client client. The caller has checked the
 // permission.
 func (t *Groups) KeepMemberAlive(budget *RunningCallBudget, filter, name string, client uint64) {
-	if t.HasCoordinators() {
-		t.sendWithoutMember(budget, &wire.GroupCommand{
-			Operation: wire.GroupKeepAlive, GroupID: ComputeID(filter, name), Worker: client, Timeout: workerLiveness,
-		})
-	}
+	t.sendWithoutMember(budget, &wire.GroupCommand{
+		Operation: wire.GroupKeepAlive, GroupID: ComputeID(filter, name), Worker: client, Timeout: workerLiveness,
+	})
 }
 
 // sendWithoutMember does not repeat the command, since the worker does.
@@ -56,15 +53,9 @@ func (t *Groups) sendWithoutMember(budget *RunningCallBudget, command *wire.Grou
 	})
 }
 
-// RecordRunningCalls keeps other members from the shards of calls, for an encoded principal whose permission the
-// caller has checked. client is the worker's JoinRequest.Client.
-func (t *Groups) RecordRunningCalls(
-	budget *RunningCallBudget, principal string, client uint64, calls *wire.GroupRunningCalls,
-) {
-	if !t.HasCoordinators() {
-		t.writeRunningRecords(&budget.version5, principal, client, calls)
-		return
-	}
+// RecordRunningCalls keeps other members from the shards of calls. client is the worker's JoinRequest.Client. The
+// caller has checked the permission.
+func (t *Groups) RecordRunningCalls(budget *RunningCallBudget, client uint64, calls *wire.GroupRunningCalls) {
 	key := announcerKey{ComputeID(calls.Filter, calls.Name), client}
 	a := budget.announcers[key]
 	if a == nil {

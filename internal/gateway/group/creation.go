@@ -9,7 +9,7 @@ import (
 // groupCreation reads where a group starts on each shard, and stores all of that with one command. The reads change
 // nothing, so a creation can fail at any step, and several gateways can try at once.
 //
-// A group of the previous release starts at the cursors of its leases. They are read once it has no members, and the
+// A group of peer protocol 5 starts at the cursors of its leases. They are read once it has no members, and the
 // home shard accepts the command only if none has joined since. The leases stay until they expire.
 type groupCreation struct {
 	*operation

@@ -25,7 +25,7 @@ func (h *harness) startJoinAtEnd(name string, isResumed bool) *joinRecorder {
 func TestCreationIsStoredWholeOrNotAtAll(t *testing.T) {
 	for delay := time.Duration(0); delay < 3*time.Millisecond; delay += 100 * time.Microsecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			h := newHarness(t, 0, wire.Version6)
+			h := newHarness(t, 0, 0)
 			first := h.addGateway()
 			for shard := range shardCount {
 				h.publish(shard, "before")
@@ -53,40 +53,9 @@ func TestResumedMemberOfAnExpiredGroupGetsItsBacklog(t *testing.T) {
 	w.expectBatch("backlog#1")
 }
 
-// The gateway that converts the group dies at each step, while a member of another gateway still has a call.
-func TestConversionKeepsThePositions(t *testing.T) {
-	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 200 * time.Microsecond {
-		t.Run(fmt.Sprint(delay), func(t *testing.T) {
-			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
-			converter, old := h.addGateway(), h.startWorker()
-			h.publish(0, "handled", "running")
-			batch := old.takeBatch()
-			old.finishBatch(wire.GroupAcknowledged, batch[0])
-			old.mayFail = true
-			h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
-			h.publish(1, "backlog")
-			early := h.startRecordedJoin()
-			h.runFor(10 * time.Second)
-			h.checkEqual("result of a join during the call", early.result, "")
-			early.closeMember(group.Left)
-			old.finishBatch(wire.GroupAcknowledged, batch[1])
-
-			converter.startJoinAtEnd("work", true).killGatewayAfter(delay)
-			w := h.startWorker()
-			h.runFor(4 * time.Second)
-			h.checkEqual("the token rises", batch[0].Token.Before(w.expectBatch("backlog#1")[0].Token), true)
-		})
-	}
-}
-
-func (r *joinRecorder) killGatewayAfter(delay time.Duration) {
-	r.runFor(delay)
-	r.process.Kill()
-}
-
 func TestAbandonedCoordinatedGroupsMakeRoomOnceTheirMessagesHaveExpired(t *testing.T) {
 	const retention = 2 * time.Minute
-	h := newHarnessWithMemoryLimit(t, retention, wire.Version6, 1<<20)
+	h := newHarnessWithMemoryLimit(t, retention, 0, 1<<20)
 	w := h.startWorker()
 	h.publish(0, "handled")
 	w.acknowledgeAll()
@@ -113,7 +82,7 @@ func TestAbandonedCoordinatedGroupsMakeRoomOnceTheirMessagesHaveExpired(t *testi
 
 func TestCreationsOfOnePrincipalDelayNoOther(t *testing.T) {
 	const groupCount = 900
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	h.world.Conditions.Latency = time.Millisecond
 	h.startJoins("heavy", groupCount)
 	light := h.startRecordedJoin()
@@ -123,13 +92,4 @@ func TestCreationsOfOnePrincipalDelayNoOther(t *testing.T) {
 	}
 	h.runFor(2 * time.Second)
 	h.checkEqual("groups", h.countCoordinatedGroups(), groupCount+1)
-}
-
-func TestEvictedGroupGetsANoticeAlthoughItsLeasesRemain(t *testing.T) {
-	h := newHarness(t, 0, wire.MinPeerProtocolVersion)
-	h.startWorker().closeMember(group.Left)
-	h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
-	h.startWorker().closeMember(group.Left)
-	h.runOnGateway(func() { h.proposeToCoordinator(wire.GroupEvict) })
-	h.startWorker().expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")
 }

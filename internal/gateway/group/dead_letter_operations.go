@@ -1,7 +1,6 @@
 package group
 
 import (
-	"errors"
 	"time"
 	"unicode/utf8"
 
@@ -13,8 +12,6 @@ import (
 
 // deadLetterPageBytes ends a DeadLetterPage.
 const deadLetterPageBytes = 1 << 20
-
-func (t *Groups) storesDeadLetters() bool { return t.HasCoordinators() }
 
 // Redeliver gives a group each of its dead letters again, and calls done once with their number.
 func (t *Groups) Redeliver(pattern, name string, done func(count int, err error)) {
@@ -61,10 +58,6 @@ func (o *operation) finishIfKnown(hasDeadLetters bool) {
 // removeShardDeadLetters redelivers or discards the dead letters that a shard has now, and passes their number. Later
 // ones stay, or a redelivery that fails again would be repeated without end.
 func (o *operation) removeShardDeadLetters(shard wire.ShardID, removal wire.DeadLetterOperation, done func(count int)) {
-	if !o.tier.storesDeadLetters() {
-		done(0)
-		return
-	}
 	count := wire.DeadLetterCommand{Operation: wire.DeadLetterCount, GroupID: o.id, Bound: wire.MaxDeadLetterID}
 	o.propose(shard, count.Append(nil), func(answer result) {
 		initial := wire.DecodeDeadLetterProgress(answer.value)
@@ -136,10 +129,6 @@ func describeDeadLetter(letter *wire.DeadLetter) DeadLetterInfo {
 // ListDeadLetters calls done once, with the page from cursor on of the group with the ID id.
 func (t *Groups) ListDeadLetters(id string, cursor DeadLetterCursor, done func(page DeadLetterPage, err error)) {
 	var page DeadLetterPage
-	if !t.storesDeadLetters() {
-		done(page, errors.New("dead letters are stored only in a finalized cluster"))
-		return
-	}
 	o, pageBytes := t.startOperation(id, func(err error) { done(page, err) }), 0
 	isFirstPage := cursor == DeadLetterCursor{}
 	var readNext func()

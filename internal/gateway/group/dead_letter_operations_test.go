@@ -33,7 +33,7 @@ func (h *harness) countStoredDeadLetters() (count int) {
 
 func TestValidMessageOutlastsALongOutage(t *testing.T) {
 	const retention = 10 * time.Minute
-	h := newHarness(t, retention, wire.Version6)
+	h := newHarness(t, retention, 0)
 	reader, w := h.startDeadLetterReader(), h.startWorker()
 	reader.isValid, w.isValid = func(string) bool { return true }, func(string) bool { return false }
 	h.publish(0, "valid")
@@ -48,7 +48,7 @@ func TestValidMessageOutlastsALongOutage(t *testing.T) {
 }
 
 func TestDiscardAndDeletionRemoveDeadLetters(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	w := h.startFailingWorker()
 	h.causeDeadLetter()
 	for _, expected := range []string{"[1 <nil>]", "[0 <nil>]"} {
@@ -68,7 +68,7 @@ func TestDiscardAndDeletionRemoveDeadLetters(t *testing.T) {
 }
 
 func TestGroupKeepsANotificationOnWhichItFails(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	reader, _ := h.startDeadLetterReader(), h.startFailingWorker()
 	reader.isValid = func(string) bool { return false }
 	h.causeDeadLetter()
@@ -104,7 +104,7 @@ func TestShardWaitsAtTheQuotaOfDeadLetters(t *testing.T) {
 		{"part of the memory", 50 << 20, wire.MaxPayloadBytes / 2, 10},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h := newHarnessWithMemoryLimit(t, 0, wire.Version6, test.limitBytes)
+			h := newHarnessWithMemoryLimit(t, 0, 0, test.limitBytes)
 			w := h.startWorker()
 			numbers := w.fillShardWithDeadLetters(test.expectedCount+2, test.payloadBytes)
 			letters, pageCount := h.listDeadLetters()
@@ -130,34 +130,6 @@ func TestShardWaitsAtTheQuotaOfDeadLetters(t *testing.T) {
 			h.checkEqual("count and error", []any{count, err}, []any{test.expectedCount, nil})
 			h.runFor(time.Second)
 			h.checkEqual("handled messages", handled, slices.Concat(numbers[test.expectedCount:], numbers[:count]))
-		})
-	}
-}
-
-func TestDeadLetterFromBeforeTheFinalizationIsStillRedeliveredOrDiscarded(t *testing.T) {
-	for _, isDiscarded := range []bool{false, true} {
-		t.Run(fmt.Sprint("isDiscarded=", isDiscarded), func(t *testing.T) {
-			h := newHarness(t, 0, wire.MinPeerProtocolVersion)
-			w := h.startFailingWorker()
-			h.causeDeadLetter()
-			h.checkEqual("stored dead letters before the finalization", h.countStoredDeadLetters(), 0)
-			w.mayFail = true
-			h.runOnGateway(func() { h.gateway.Links.Finalize(wire.Version6) })
-			h.runFor(time.Second)
-			w = h.startFailingWorker()
-			h.causeDeadLetter()
-			h.checkEqual("stored dead letters", h.countStoredDeadLetters(), 1)
-			w.takeBatch()
-			w.isValid = func(string) bool { return true }
-			remove, expected := h.redeliverDeadLetters, "poison#1 poison#1"
-			if isDiscarded {
-				remove, expected = h.discardDeadLetters, ""
-			}
-			count, err := remove()
-			h.checkEqual("count and error", []any{count, err}, "[2 <nil>]")
-			count, err = h.redeliverDeadLetters()
-			h.checkEqual("count and error of a later redelivery", []any{count, err}, "[0 <nil>]")
-			w.expectBatch(expected)
 		})
 	}
 }

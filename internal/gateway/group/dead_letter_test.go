@@ -93,8 +93,7 @@ func (h *harness) startSharedSubscription() *worker {
 	return w
 }
 
-// A lease is evicted within the window, and leaves its cursor. A coordinator refuses new groups instead, until the
-// messages before the group's cursors have expired.
+// A coordinator refuses new groups until the messages before the abandoned group's cursors have expired.
 func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
 	const retention = time.Hour
 	for name, idleDuration := range map[string]time.Duration{"within the window": 0, "after it": 2 * retention} {
@@ -103,16 +102,15 @@ func TestEvictedGroupThatStartedAtTheEndGetsNoOlderMessage(t *testing.T) {
 			h.publish(0, "older")
 			h.startSharedSubscription().closeMember(group.Left)
 			h.runFor(idleDuration)
-			isStored := func() bool { return h.countRecords(wire.GroupLeasePrefix+workGroupID) > 0 || h.hasCoordinator() }
 			isRefused := false
-			for count := 0; count < 10_000 && isStored() && !isRefused; count++ {
+			for count := 0; count < 10_000 && h.hasCoordinator() && !isRefused; count++ {
 				r := h.startJoinAtEnd(fmt.Sprint("abandoned", count), false)
 				r.runFor(settleDuration)
 				r.closeMember(group.Left)
-				isRefused = r.result == wire.StatusSubjectQuota.String() && h.gateway.Groups.HasCoordinators()
+				isRefused = r.result == wire.StatusSubjectQuota.String()
 			}
 			h.runFor(10 * time.Second)
-			h.checkEqual("the group is stored", isStored(), h.gateway.Groups.HasCoordinators() && idleDuration == 0)
+			h.checkEqual("the group is stored", h.hasCoordinator(), idleDuration == 0)
 			h.publish(0, "next")
 			w := h.startWorker()
 			h.runFor(time.Second)

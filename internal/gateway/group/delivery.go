@@ -69,8 +69,6 @@ type failureReport struct {
 	startedSequence uint64
 	// isSingle means that only one message can be the cause. isCrash means that the member has ended without a result.
 	isSingle, isCrash bool
-	// worker is set for the reason Moved.
-	worker movedWorker
 }
 
 // deliveries tracks a member's deliveries from the sink to their results.
@@ -340,12 +338,8 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 	case interrupted:
 		m.delayRunningCalls()
 	case Moved, ClosedInDrain:
-		report := new(failureReport)
-		if reason == Moved && m.leaseHolder != nil {
-			report.worker = movedWorker{client: m.request.Client, memberID: m.id}
-		}
 		if m.CanAnnounceCalls() {
-			m.resolveDeliveries(1, lastSequence, deliveryInterrupted, report)
+			m.resolveDeliveries(1, lastSequence, deliveryInterrupted, new(failureReport))
 		}
 	case Left:
 	}

@@ -94,7 +94,7 @@ func (m *Member) canDeliver() bool {
 		return false
 	}
 	// A free call may take a topic beyond the limits, since the deliveries that wait for slow calls can fill them.
-	hasFreeCall := m.leaseHolder == nil && m.busyStrandCount < m.credit.concurrency
+	hasFreeCall := m.busyStrandCount < m.credit.concurrency
 	return hasFreeCall || m.isWithinLimits()
 }
 

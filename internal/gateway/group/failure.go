@@ -87,8 +87,7 @@ type failure struct {
 	sizeRefusalCount uint16
 	// deadLetterEnd is the cursor after the message once it is to become a dead letter.
 	deadLetterEnd wire.ShardCursor
-	// startUnixMicro tells this series of failures from one of the same message before a seek or a deletion. A gateway
-	// of the previous release resets it to 0.
+	// startUnixMicro tells this series of failures from one of the same message before a seek or a deletion.
 	startUnixMicro int64
 	// interrupted, unless its token is zero, is the call for which delay waits (interruption.go).
 	interrupted interruptedCall

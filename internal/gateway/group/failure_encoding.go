@@ -6,6 +6,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// unusedWorkerBytes follow an interrupted call. Only a lease record has had a value there.
+const unusedWorkerBytes = 16
+
 // encode returns a wire.BlockedTopic.Failure. It accepts a nil receiver.
 func (f *failure) encode() []byte {
 	if f == nil {
@@ -39,7 +42,7 @@ func (f *failure) appendHistory(buffer []byte, isOffered bool) []byte {
 	if call := f.interrupted; !call.token.IsZero() {
 		buffer = wire.AppendPosition(wire.AppendPosition(buffer, call.token), call.end.ConvertToPosition())
 		buffer = wire.AppendUint64(buffer, call.digestSum)
-		buffer = wire.AppendUint64(wire.AppendUint64(buffer, call.worker.client), call.worker.memberID)
+		buffer = append(buffer, make([]byte, unusedWorkerBytes)...)
 	}
 	return buffer
 }
@@ -59,6 +62,6 @@ func (f *failure) readHistory(r *wire.Reader) (isOffered bool) {
 	f.startUnixMicro = int64(r.ReadUint64())
 	f.interrupted = interruptedCall{token: r.ReadPosition(), end: wire.ConvertToShardCursor(r.ReadPosition())}
 	f.interrupted.digestSum = r.ReadUint64()
-	f.interrupted.worker = movedWorker{client: r.ReadUint64(), memberID: r.ReadUint64()}
+	r.ReadBytes(unusedWorkerBytes)
 	return isOffered
 }

@@ -58,7 +58,7 @@ func TestPausedGatewayDoesNotUndoADeletion(t *testing.T) {
 // deleteGroupOfLaterJoin follows a deletion. A join that a coordinator has confirmed only since is ordered after it,
 // so it must be the working member of a new group.
 func (r *joinRecorder) deleteGroupOfLaterJoin(wasConfirmed bool) {
-	if !wasConfirmed && r.result == "confirmed" && r.gateway.Groups.HasCoordinators() {
+	if !wasConfirmed && r.result == "confirmed" {
 		r.checkEqual("records of the new group", r.countGroupRecords(), 1)
 		r.checkEqual("a deletion finds the member", strings.Contains(fmt.Sprint(r.deleteGroup()), "connected members"), true)
 		r.expectBatch("")
@@ -130,23 +130,11 @@ func TestCreationOutlastsAConcurrentDeletion(t *testing.T) {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			h := newHarness(t, 0, 0)
 			h.publish(3, "stored")
-			sendDeletion, expectedRecordCount := h.sendLeaseDeletions, shardCount+2
-			if h.gateway.Groups.HasCoordinators() {
-				sendDeletion, expectedRecordCount = func() { h.proposeToCoordinator(wire.GroupDelete) }, 1
-			}
+			sendDeletion := func() { h.proposeToCoordinator(wire.GroupDelete) }
 			h.world.Schedule(delay, func() { h.process.Call(sendDeletion) })
 			h.startWorker().expectBatch("stored#1")
-			h.checkEqual("records", h.countGroupRecords(), expectedRecordCount)
+			h.checkEqual("records", h.countGroupRecords(), 1)
 		})
-	}
-}
-
-func (h *harness) sendLeaseDeletions() {
-	for shard := range wire.ShardID(shardCount) {
-		for _, prefix := range []string{wire.GroupLeasePrefix, wire.GroupNamePrefix} {
-			deletion := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Key: []byte(prefix + workGroupID)}
-			h.gateway.Ingress.Propose(h, ingress.Tag{}, shard, deletion.Append(nil))
-		}
 	}
 }
 

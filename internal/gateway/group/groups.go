@@ -3,7 +3,7 @@
 //
 // The coordinator in the group's home shard (package coordinator) decides which member owns a shard, and stores the
 // progress. A member (member.go) reaches it through an attachment (attachment.go), which sends heartbeats
-// (heartbeat.go). The first join creates the group, or converts it from the leases of the previous release
+// (heartbeat.go). The first join creates the group, or converts it from the leases of peer protocol 5
 // (creation.go).
 //
 // An owned shard (owned_shard.go) divides its stream (shard_stream.go) into one strand per topic (strand.go). A message
@@ -70,11 +70,8 @@ type Statistics struct {
 type Groups struct {
 	config     Config
 	shardCount int
-	// links has the groups with a member on this node, by ID. memberships has those from before wire.Version6.
-	links       map[string]*coordinatorLink
-	memberships map[string]*membership
-	// heartbeats is indexed by shard, and has nil where no membership needs one.
-	heartbeats [heartbeatShardCount]*heartbeat
+	// links has the groups with a member on this node, by ID.
+	links map[string]*coordinatorLink
 	// timers has nil for each of immediateTasks.
 	timers         timer.Queue[func()]
 	immediateTasks fifo.Queue[func()]
@@ -88,16 +85,14 @@ type Groups struct {
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.
 	phase time.Duration
 	// message and receivedMessage are scratch space; a value on the stack would escape through an interface.
-	message              wire.GroupMessage
-	receivedMessage      wire.FilterMessage
-	hasEndedLeaseMembers bool
+	message         wire.GroupMessage
+	receivedMessage wire.FilterMessage
 }
 
 // New returns a Groups.
 func New(config Config) *Groups {
 	return &Groups{
-		config: config, shardCount: config.Routes.GetCluster().ShardCount, memberships: make(map[string]*membership),
-		links: make(map[string]*coordinatorLink),
+		config: config, shardCount: config.Routes.GetCluster().ShardCount, links: make(map[string]*coordinatorLink),
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
 		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
@@ -106,10 +101,6 @@ func New(config Config) *Groups {
 // Poll runs the due tasks and returns the next deadline. They call the tiers that were polled before this
 // one, so it asks for another Poll after running any.
 func (t *Groups) Poll() time.Duration {
-	if !t.hasEndedLeaseMembers && t.HasCoordinators() {
-		t.hasEndedLeaseMembers = true
-		t.endLeaseMembers()
-	}
 	deadline := min(t.timers.GetDeadline(), t.pacer.getDeadline(t.getTime()), t.heartbeatPacer.getDeadline(t.getTime()))
 	t.appliedGrantCount = 0
 	for count := 0; count < tasksPerPoll && t.appliedGrantCount < grantsPerPoll; count++ {
@@ -130,11 +121,6 @@ func (t *Groups) Poll() time.Duration {
 		t.pacer.continueVisits(t.getTime())
 	}
 	return deadline
-}
-
-// HasCoordinators reports whether new members join a coordinator.
-func (t *Groups) HasCoordinators() bool {
-	return t.config.Routes.GetFinalizedVersion() >= wire.Version6
 }
 
 func (t *Groups) getTime() time.Duration { return t.config.Clock.Now }

@@ -39,7 +39,7 @@ type harness struct {
 	addedGatewayCount uint64
 }
 
-// newHarness takes 0 for the default retention and for defaultVersion.
+// newHarness takes 0 for the default retention and for wire.PeerProtocolVersion.
 func newHarness(t *testing.T, retention time.Duration, finalizedVersion int) *harness {
 	return newHarnessWithMemoryLimit(t, retention, finalizedVersion, 0)
 }
@@ -56,7 +56,7 @@ func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedV
 	for _, info := range []wire.NodeInfo{brokerInfo, {ID: 2, Name: "gateway", Address: "gateway", Roles: wire.RoleIngress | wire.RoleEgress}} {
 		h.config = engine.Config{
 			Self: info, Directory: table.Directory, Logger: slog.New(slog.DiscardHandler),
-			FinalizedVersion: cmp.Or(finalizedVersion, defaultVersion),
+			FinalizedVersion: finalizedVersion,
 			Cluster: wire.Cluster{
 				ID: 1, ShardCount: shardCount, ReplicaCount: 1, Retention: cmp.Or(retention, 10*time.Minute),
 			},

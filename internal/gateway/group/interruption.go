@@ -22,12 +22,7 @@ type interruptedCall struct {
 	// end is the cursor after them, or zero if that is unknown. digestSum is the sum of their digests.
 	end       wire.ShardCursor
 	digestSum uint64
-	// worker is zero unless the member was Moved.
-	worker movedWorker
 }
-
-// movedWorker has the JoinRequest.Client and the ID of a member that has ended.
-type movedWorker struct{ client, memberID uint64 }
 
 func (s *strand) getInterruptedToken() wire.Position {
 	if s.failure == nil {
@@ -38,7 +33,7 @@ func (s *strand) getInterruptedToken() wire.Position {
 
 // describeInterruptedCall covers first, which follows the cursor, and the pending deliveries directly after it.
 func (s *strand) describeInterruptedCall(first *delivery) interruptedCall {
-	call := interruptedCall{token: s.token, end: first.end, digestSum: first.digest, worker: first.report.worker}
+	call := interruptedCall{token: s.token, end: first.end, digestSum: first.digest}
 	for last, count := first, int32(0); count < s.inFlightCount; count++ {
 		if last = s.member.getDelivery(last.nextSequence); last.state != deliveryPending {
 			break

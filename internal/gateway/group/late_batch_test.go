@@ -15,7 +15,7 @@ import (
 func TestLateAcknowledgmentOfABatchSkipsNoOtherTopic(t *testing.T) {
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
-			h, topics := newHarness(t, 0, wire.Version6), findTopics(shard, 2)
+			h, topics := newHarness(t, 0, 0), findTopics(shard, 2)
 			first := h.joinTopicWorker(1)
 			first.grantCredit(10, 1)
 			h.publishTo(topics[1], "b0")
@@ -70,7 +70,7 @@ func (h *harness) startCallsAndKillGateway(topic string, payloads ...string) []r
 func TestLateAcknowledgmentOutlastsAMoveAfterAnotherDelivery(t *testing.T) {
 	for name, reason := range map[string]group.CloseReason{"leave": group.Left, "reconnect": group.Moved} {
 		t.Run(name, func(t *testing.T) {
-			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+			h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 			batch := h.startCallsAndKillGateway(topics[0], "handled")
 			w := h.joinTopicWorker(1, wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)})
 			w.reportLateBatch(batch)
@@ -88,7 +88,7 @@ func TestLateAcknowledgmentOutlastsAMoveAfterAnotherDelivery(t *testing.T) {
 
 // A worker that has had "a" again must also get "b" again, or the topic would end with an older message.
 func TestLateAcknowledgmentPassesNoMessageAfterARepeatedOneOfAnEarlierOwner(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
 	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
 	w := h.joinTopicWorker(1, call)
@@ -102,7 +102,7 @@ func TestLateAcknowledgmentPassesNoMessageAfterARepeatedOneOfAnEarlierOwner(t *t
 
 // The first report names a message that the cursor has passed, so its digest stays unread.
 func TestLateAcknowledgmentAppliesAfterAnEarlierOneAndADelivery(t *testing.T) {
-	h, topic := newHarness(t, 0, wire.Version6), findTopic(0)
+	h, topic := newHarness(t, 0, 0), findTopic(0)
 	w := h.joinTopicWorker(1)
 	h.publishTo(topic, "first")
 	batch := w.takeBatch()
@@ -119,7 +119,7 @@ func TestLateAcknowledgmentAppliesAfterAnEarlierOneAndADelivery(t *testing.T) {
 
 func TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 	const retention = 10 * time.Second
-	h := newHarness(t, retention, wire.Version6)
+	h := newHarness(t, retention, 0)
 	batch := h.startCallsAndKillGateway(findTopic(0), "handled")
 	h.runFor(2 * retention)
 	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
@@ -143,7 +143,7 @@ func TestLateAcknowledgmentHidesNoOtherExpiredMessage(t *testing.T) {
 		"later message of the same topic":  {[]string{topics[0], topics[0]}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, retention, wire.Version6)
+			h := newHarness(t, retention, 0)
 			killed := h.addGateway()
 			w := killed.joinTopicWorker(1)
 			w.grantCredit(2, 2)
@@ -166,7 +166,7 @@ func TestLateAcknowledgmentHidesNoOtherExpiredMessage(t *testing.T) {
 // The worker dies with its gateway, so nobody knows whether its call has succeeded.
 func TestExpiredMessageWithAnUnknownResultGivesANotice(t *testing.T) {
 	const retention = 10 * time.Second
-	h := newHarness(t, retention, wire.Version6)
+	h := newHarness(t, retention, 0)
 	h.startCallsAndKillGateway(findTopic(0), "unknown")
 	h.runFor(2 * retention)
 	w := h.joinTopicWorker(2)
@@ -194,7 +194,7 @@ func TestLateAcknowledgmentOfALongCallDecidesTheNotice(t *testing.T) {
 		{"fails after an expiry before the join", retention + 2*time.Second, time.Second, false, "expired[0]"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+			h, topics := newHarness(t, retention, 0), findTopics(0, 2)
 			batch := h.startCallsAndKillGateway(topics[0], "handled")
 			h.runFor(test.joinDelay)
 			call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
@@ -217,7 +217,7 @@ func TestLateAcknowledgmentOfALongCallDecidesTheNotice(t *testing.T) {
 // The shard forgets more topics than it can list. The earliest of them has the unhandled message.
 func TestLateAcknowledgmentHidesNoMessageOfAnUnlistedTopic(t *testing.T) {
 	const retention = 10 * time.Second
-	h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, retention, 0), findTopics(0, 2)
 	killed := h.addGateway()
 	w := killed.joinTopicWorker(1)
 	w.grantCredit(2, 2)
@@ -245,7 +245,7 @@ func TestLateAcknowledgmentHidesNoMessageOfAnUnlistedTopic(t *testing.T) {
 func TestLateAcknowledgmentDecidesTheNoticeOfAPurgeBehindAStoredMessage(t *testing.T) {
 	for expected, hasSucceeded := range map[string]bool{"": true, "purged[0]": false} {
 		t.Run(fmt.Sprint("hasSucceeded=", hasSucceeded), func(t *testing.T) {
-			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 3)
+			h, topics := newHarness(t, 0, 0), findTopics(0, 3)
 			// Passing these takes the erasure about 100 ms.
 			for number, count := 0, 0; count < 100; number++ {
 				if topic := fmt.Sprint("other/", number); wire.HashToShard([]byte(topic), shardCount) == 0 {
@@ -281,7 +281,7 @@ func TestLateAcknowledgmentsOfManyTopicsDecideTheNotice(t *testing.T) {
 	const topicCount = 300
 	for expected, reportedCount := range map[string]int{"": topicCount, "purged[0]": topicCount - 1} {
 		t.Run(fmt.Sprint(reportedCount), func(t *testing.T) {
-			h := newHarness(t, 0, wire.Version6)
+			h := newHarness(t, 0, 0)
 			killed := h.addGateway()
 			w := killed.joinTopicWorker(1)
 			w.grantCredit(1, topicCount)
@@ -301,7 +301,7 @@ func TestLateAcknowledgmentsOfManyTopicsDecideTheNotice(t *testing.T) {
 }
 
 func TestResultsAreConfirmedOnlyOnceTheyAreStored(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	killed := h.addGateway()
 	w := killed.joinTopicWorker(1)
 	h.publishTo(findTopic(0), "handled")
@@ -323,7 +323,7 @@ func TestResultsAreConfirmedOnlyOnceTheyAreStored(t *testing.T) {
 // The same inputs follow a call that has succeeded, if its worker reports nothing.
 func TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 	const retention = 10 * time.Second
-	h := newHarness(t, retention, wire.Version6)
+	h := newHarness(t, retention, 0)
 	killed := h.addGateway()
 	w := killed.joinTopicWorker(1)
 	h.publishTo(findTopic(0), "handled")
@@ -338,7 +338,7 @@ func TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice(t *testing.T) {
 }
 
 func TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	first, second := h.addGateway(), h.addGateway()
 	w := first.joinTopicWorker(1)
 	h.publishTo(topics[0], "handled")
@@ -363,7 +363,7 @@ func TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure(t *testing.T) 
 
 // The first report lacks "a", as it does once the worker has more successes than the SDK keeps.
 func TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
 	call := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}
 	second := h.addGateway()

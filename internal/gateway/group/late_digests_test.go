@@ -132,7 +132,7 @@ func (w *reconnectingWorker) replaceGateway() {
 
 // runFailingGateways purges only topics whose messages have all been in a call.
 func runFailingGateways(t *testing.T, seed uint64, lossRatio float64, hasPurges bool) *reconnectingWorker {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	w := &reconnectingWorker{
 		topicWorker: h.addGateway().joinTopicWorker(1), base: h, random: rand.New(rand.NewPCG(seed, 0)),
 		lossRatio: lossRatio,
@@ -225,7 +225,7 @@ func TestUnkeyedReportPassesNoMessageAfterARepeatedOne(t *testing.T) {
 		{"stopped gateway, and the next is killed", true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h := newHarness(t, 0, wire.Version6)
+			h := newHarness(t, 0, 0)
 			first, second := h.addGateway(), h.addGateway()
 			late := first.startWorker()
 			h.publish(0, "a", "b")
@@ -263,7 +263,7 @@ func TestUnkeyedReportPassesNoMessageAfterARepeatedOne(t *testing.T) {
 func TestRemovedMessageAfterARepeatedOneGivesANotice(t *testing.T) {
 	for _, hasKeys := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasKeys=", hasKeys), func(t *testing.T) {
-			h := newHarness(t, 0, wire.Version6)
+			h := newHarness(t, 0, 0)
 			batch := h.startCallsAndKillGateway(findTopic(0), "a", "b")
 			call, second := wire.GroupCall{Key: wire.ComputeTopicKey(batch[0].Topic)}, h.addGateway()
 			w := second.joinTopicWorker(1, call)

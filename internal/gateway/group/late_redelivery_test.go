@@ -24,7 +24,7 @@ func TestLateAcknowledgmentsOfRemovedRedeliveriesDecideTheNotice(t *testing.T) {
 		// A report without the first redelivery can stem from a call for the second one's original.
 		for _, reportedIndexes := range [][]int{{0, 1, 2}, {1, 2}, {0, 2}, {0, 1}, {2}} {
 			t.Run(fmt.Sprint(removal, reportedIndexes), func(t *testing.T) {
-				h, topic := newHarness(t, retention, wire.Version6), findTopic(0)
+				h, topic := newHarness(t, retention, 0), findTopic(0)
 				failing := h.startFailingWorker()
 				h.causeDeadLetter()
 				h.causeDeadLetter()

@@ -26,7 +26,7 @@ type leaseOwnership struct {
 	isOffered bool
 }
 
-// encode ends with the fields that the previous release ignores, and omits those that are zero.
+// encode ends with the fields that peer protocol 4 lacks, and omits those that are zero.
 func (r *leaseRecord) encode() []byte {
 	var f failure
 	if r.failure != nil {
@@ -34,7 +34,7 @@ func (r *leaseRecord) encode() []byte {
 	}
 	buffer := wire.AppendPosition(wire.AppendUint64(nil, r.holder), r.revision)
 	buffer = wire.AppendPosition(wire.AppendPosition(buffer, r.cursor.ConvertToPosition()), f.retryEnd.ConvertToPosition())
-	// The previous release makes a dead letter from this count alone, so the true one is in a later field.
+	// The true count is in a later field.
 	buffer = wire.AppendBool(wire.AppendUint16(buffer, min(f.count, 1)), r.isGapPending)
 	if r.heldDuration > 0 || r.isUnused || r.gapReceipt != 0 || r.failure != nil {
 		buffer = wire.AppendBool(wire.AppendUint64(buffer, uint64(r.heldDuration)), r.isUnused)
@@ -68,3 +68,9 @@ func decodeLease(value []byte) leaseRecord {
 
 // DecodeLeaseCursor returns the committed cursor in the value of a lease record, or the zero cursor for no value.
 func DecodeLeaseCursor(value []byte) wire.ShardCursor { return decodeLease(value).cursor }
+
+// isUnreadLease reports whether the answer to a read is a lease record as a creation has written it.
+func isUnreadLease(answer result) bool {
+	stored := decodeLease(answer.value)
+	return answer.status == wire.StatusAcknowledged && stored.isUnused && stored.revision.IsZero()
+}

@@ -8,9 +8,6 @@ import (
 
 // listMembers returns the members on this node, in an order that does not depend on a map's.
 func (t *Groups) listMembers() (members []*Member) {
-	for _, id := range slices.Sorted(maps.Keys(t.memberships)) {
-		members = append(members, t.memberships[id].members...)
-	}
 	for _, id := range slices.Sorted(maps.Keys(t.links)) {
 		members = append(members, t.links[id].members...)
 	}

@@ -112,8 +112,7 @@ type JoinRequest struct {
 	Concurrency int
 	// NeedsNoticePerShard means that the worker would take a gap notice for that of its first shard alone.
 	NeedsNoticePerShard bool
-	// TopicWorker is nil unless the worker orders its calls by topic. It needs Groups.HasCoordinators.
-	// RunningCalls are then those of its earlier joins.
+	// TopicWorker is nil unless the worker orders its calls by topic. RunningCalls are then those of its earlier joins.
 	TopicWorker  TopicWorker
 	RunningCalls []wire.GroupCall
 }
@@ -131,7 +130,7 @@ type TopicWorker interface {
 	MeasureSilence() time.Duration
 }
 
-// coordination decides which shards a member has, and stores its progress. It is an attachment, or else a leaseHolder.
+// coordination decides which shards a member has, and stores its progress. It is an attachment.
 type coordination interface {
 	// isValid reports whether no other member can have taken the shards. isListed adds that the group has admitted it.
 	isValid() bool
@@ -163,10 +162,8 @@ type Member struct {
 	tier         *Groups
 	group        *localGroup
 	coordination coordination
-	// leaseHolder is the coordination before wire.Version6, and otherwise nil.
-	*leaseHolder
-	request JoinRequest
-	state   memberState
+	request      JoinRequest
+	state        memberState
 	// sink is nil from memberClosed on.
 	sink            Sink
 	subscription    *filterfeed.Subscription
@@ -218,11 +215,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 		return nil, err
 	}
 	m.subscription = subscription
-	if t.HasCoordinators() {
-		m.attachToCoordinator()
-	} else {
-		m.joinByLeases()
-	}
+	m.attachToCoordinator()
 	subscription.AcceptRedeliveries(m.group.id)
 	subscription.SendGapReceipts()
 	m.warnIfCallsOutlastADrain()

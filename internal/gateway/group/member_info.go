@@ -65,7 +65,7 @@ func (m *Member) DescribeDeliveries() MemberInfo {
 }
 
 // HasGroups reports whether the node has a member, or has yet to store the leave of one.
-func (t *Groups) HasGroups() bool { return len(t.memberships)+len(t.links) > 0 }
+func (t *Groups) HasGroups() bool { return len(t.links) > 0 }
 
 // HasPendingDeliveries reports whether a worker has yet to report the result of a delivery.
 func (t *Groups) HasPendingDeliveries() bool {

@@ -132,7 +132,7 @@ func (m *Member) finishNotice(resolved delivery) {
 			// The report's delay is omitted, since no late acknowledgment would end it.
 			s.ensureFailure(s.cursor)
 			s.setDelay(0)
-			s.failure.interrupted = interruptedCall{token: s.token, worker: resolved.report.worker}
+			s.failure.interrupted = interruptedCall{token: s.token}
 		}
 		s.applyResults()
 	}

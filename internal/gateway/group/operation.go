@@ -112,10 +112,6 @@ func (o *operation) changeShards(changeShard func(shard wire.ShardID, shardDone 
 // runWhenVacant sends an operator's command to the coordinator, and passes errNoGroup if that has no such group. It
 // fails if the group keeps a live member.
 func (o *operation) runWhenVacant(command *wire.GroupCommand, done func(outcome error)) {
-	if !o.tier.HasCoordinators() {
-		done(errNoGroup)
-		return
-	}
 	command.GroupID = o.id
 	o.propose(o.shard, command.Append(nil), func(answer result) {
 		switch {
@@ -141,10 +137,6 @@ func (o *operation) finishIfEitherFound(first, second error) {
 
 // requireGroup calls done if the group exists or was evicted, and fails otherwise.
 func (o *operation) requireGroup(done func()) {
-	if !o.tier.HasCoordinators() {
-		o.requireLeaseGroup(done)
-		return
-	}
 	inspection := wire.GroupCommand{Operation: wire.GroupInspect, GroupID: o.id}
 	o.propose(o.shard, inspection.Append(nil), func(answer result) {
 		if answer.status != wire.StatusUnknown || answer.getAbsence() == wire.GroupWasEvicted {

@@ -52,11 +52,7 @@ func TestWaitingShardsBacklogDelaysNoOtherShard(t *testing.T) {
 }
 
 func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
-	causes := []string{"calls"}
-	if defaultVersion >= wire.Version6 {
-		causes = append(causes, "notices")
-	}
-	for _, stalledBy := range causes {
+	for _, stalledBy := range []string{"calls", "notices"} {
 		t.Run(stalledBy, func(t *testing.T) {
 			h := newHarness(t, 0, 0)
 			h.runOnGateway(func() { h.gateway.Gateway.SetMemoryLimit(32 << 20) })
@@ -71,7 +67,7 @@ func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
 				h.runFor(time.Second)
 			}
 			expectedMiB := []int{4, 3}
-			if stalledBy == "calls" && h.gateway.Groups.HasCoordinators() {
+			if stalledBy == "calls" {
 				expectedMiB = []int{0, 0} // Each topic reads its messages again after its call.
 			}
 			totalBytes := first.member.CountBufferedBytes() + second.member.CountBufferedBytes()
@@ -88,7 +84,7 @@ func TestStalledQueuesShareAPartOfTheGatewaysMemory(t *testing.T) {
 }
 
 func TestSlowCallsWithLargeMessagesDelayNoOtherShard(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	w := h.startWorker()
 	w.grantCredit(4, shardCount)
 	for _, shard := range []int{0, 0, 0, 1, 2, 3, 4, 5} {

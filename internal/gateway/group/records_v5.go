@@ -4,15 +4,19 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
+
+// Under peer protocol 5, a group had no coordinator: it had a lease record on every shard, and a membership record and
+// a name record on one. Such a group is converted at its first join, which can follow any number of upgrades, so the
+// files *_v5.go of this package read those records for as long as a cluster or a backup can have them.
 
 const (
 	// maxOwnedRecordCount limits the groups that one principal creates. Each has a record on every shard.
 	maxOwnedRecordCount = 1024
-	// maxMemberCount bounds the membership record to 15 KB.
-	maxMemberCount = wire.MaxGroupMemberCount
+	// A gateway with members had a heartbeat record on heartbeatsPerGroup of the first heartbeatShardCount shards.
+	heartbeatShardCount = 16
+	heartbeatsPerGroup  = 2
 )
 
 // groupKeys names the records of the group with the ID id.
@@ -102,56 +106,18 @@ func decodeMembership(value []byte) membershipRecord {
 	return record
 }
 
-func (r *membershipRecord) hasMember(id uint64) bool {
-	return slices.ContainsFunc(r.entries, func(entry memberEntry) bool { return entry.id == id })
-}
-
 func (r *membershipRecord) removeGateway(node wire.NodeID) {
 	r.entries = slices.DeleteFunc(r.entries, func(entry memberEntry) bool { return entry.node == node })
 }
 
-// hasSameMembers ignores the write counts.
-func (r *membershipRecord) hasSameMembers(other *membershipRecord) bool {
-	return r.isInitialized == other.isInitialized &&
-		slices.EqualFunc(r.entries, other.entries, func(a, b memberEntry) bool { return a.id == b.id && a.isLeaving == b.isLeaving })
+func makeHeartbeatKey(node wire.NodeID) []byte {
+	return wire.AppendUint64([]byte(wire.GroupHeartbeatPrefix), uint64(node))
 }
 
-// assignShards returns the member ID for each shard, or nil without a member. It is rendezvous hashing with
-// bounded loads: the shares differ by one shard at most, and a change of members moves few other shards.
-func (r *membershipRecord) assignShards(shardCount int) []uint64 {
-	candidates := slices.DeleteFunc(slices.Clone(r.entries), func(entry memberEntry) bool { return entry.isLeaving })
-	if len(candidates) == 0 || !r.isInitialized {
-		return nil
+// listHeartbeatShards repeats the shard of a cluster that has only one.
+func (t *Groups) listHeartbeatShards(keys *groupKeys) (shards [heartbeatsPerGroup]wire.ShardID) {
+	for index := range shards {
+		shards[index] = wire.ShardID((int(keys.shard) + index) % min(heartbeatShardCount, t.shardCount))
 	}
-	assignment, quotient := make([]uint64, shardCount), shardCount/len(candidates)
-	// The shards of the remainder go to different members, once each has the quotient.
-	remainderStart := quotient * len(candidates)
-	assignShardRange(assignment[:remainderStart], 0, candidates, quotient)
-	assignShardRange(assignment, remainderStart, candidates, 1)
-	return assignment
-}
-
-// assignShardRange sets assignment from firstShard on, and gives each of entries up to limit of those shards.
-func assignShardRange(assignment []uint64, firstShard int, entries []memberEntry, limit int) {
-	// Each gateway of a group runs this at every change of its members, so full members leave the inner loop.
-	candidates, counts := slices.Clone(entries), make([]int, len(entries))
-	for shard := firstShard; shard < len(assignment); shard++ {
-		bestIndex, bestScore := 0, uint64(0)
-		for index := range candidates {
-			if score := computeScore(candidates[index].client, shard); score >= bestScore {
-				bestIndex, bestScore = index, score
-			}
-		}
-		assignment[shard] = candidates[bestIndex].id
-		counts[bestIndex]++
-		if counts[bestIndex] == limit {
-			candidates, counts = slices.Delete(candidates, bestIndex, bestIndex+1), slices.Delete(counts, bestIndex, bestIndex+1)
-		}
-	}
-}
-
-// computeScore must not change: gateways of different releases derive one assignment from it.
-func computeScore(client uint64, shard int) uint64 {
-	score := rendezvous.MixBits(client + uint64(shard))
-	return (score ^ score>>29) * rendezvous.Multiplier
+	return shards
 }

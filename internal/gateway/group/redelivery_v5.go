@@ -15,7 +15,7 @@ import (
 // maxRedeliveryBytes limits the copies that wait for their proposal. On overflow, the feed stops.
 const maxRedeliveryBytes = 1 << 20
 
-// redelivery handles the dead letters from before wire.Version6, which are only messages below dead-letter/ and expire
+// redelivery handles the dead letters of peer protocol 5, which are only messages below dead-letter/ and expire
 // with the retention window. It copies them into the streams of their original shards; see
 // wire.FormatRedeliveryTopic. A record on each shard with dead letters has the cursor up to which that is done.
 // One command is in flight at a time, which keeps each topic's copies in order and the cursor behind them.
@@ -156,7 +156,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 	}
 	content.UnixMicro = r.tier.config.Clock.UnixMicro
 	content.Headers = headers.Add(wire.OriginalPositionHeader, string(added["position"]))
-	content.StartExpiry(r.tier.config.Clock.GetClusterTime(), r.tier.config.Routes.GetFinalizedVersion())
+	content.StartExpiry(r.tier.config.Clock.GetClusterTime())
 	if publisher, found := added["publisher"]; found {
 		content.Publisher = publisher
 	}

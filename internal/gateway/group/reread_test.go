@@ -13,7 +13,7 @@ import (
 
 func TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics(t *testing.T) {
 	const retryDelay = 10 * time.Second
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	h.publishTo(topics[0], "first")
 	w.requestRetry(w.takeBatch()[0], retryDelay)
@@ -72,7 +72,7 @@ func (w *topicWorker) measureDeliveryDelay(topic string) time.Duration {
 }
 
 func TestRunningRetryDelaysNoOtherTopic(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	w.startRetryBeforeHandledMessages(topics)
 	delay := w.measureDeliveryDelay(topics[1])
@@ -80,7 +80,7 @@ func TestRunningRetryDelaysNoOtherTopic(t *testing.T) {
 }
 
 func TestSuccessfulRetryDelaysNoOtherTopic(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	retry := w.startRetryBeforeHandledMessages(topics)
 	h.runFor(5 * time.Second)
@@ -101,7 +101,7 @@ func TestLossOfABlockedTopicGetsItsNoticeBeforeItsNextMessage(t *testing.T) {
 	const retryDelay = 10 * time.Second
 	for _, handover := range []string{"none", "before the retry", "during the notice"} {
 		t.Run("handover "+handover, func(t *testing.T) {
-			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+			h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 			w := h.joinTopicWorker(1)
 			h.publishTo(topics[0], "first")
 			w.requestRetry(w.takeBatch()[0], retryDelay)
@@ -133,7 +133,7 @@ func TestLossOfABlockedTopicGetsItsNoticeBeforeItsNextMessage(t *testing.T) {
 
 func TestRereadGivesNoNoticeForExpiredMessagesOfOtherTopics(t *testing.T) {
 	const retention = 10 * time.Second
-	h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, retention, 0), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	h.publishTo(topics[0], "slow")
 	running := w.takeBatch()
@@ -150,7 +150,7 @@ func TestRereadGivesNoNoticeForExpiredMessagesOfOtherTopics(t *testing.T) {
 
 func TestManyBlockedTopicsOfACrowdedShardAreReadInOrder(t *testing.T) {
 	const blockedCount, messageCount = 40, 30
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 400)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 400)
 	w := h.joinTopicWorker(1)
 	for index, topic := range topics {
 		if h.publishTo(topic, "first"); index < blockedCount {
@@ -185,7 +185,7 @@ func TestRereadDuringFullQueuesDoesNotStallTheFeed(t *testing.T) {
 	const expectedCount = 2 * topicsPerShard * messagesPerTopic
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			h, random := newHarness(t, 0, wire.Version6), rand.New(rand.NewPCG(seed, 0))
+			h, random := newHarness(t, 0, 0), rand.New(rand.NewPCG(seed, 0))
 			topics := append(findTopics(0, topicsPerShard), findTopics(1, topicsPerShard)...)
 			for range messagesPerTopic {
 				for _, topic := range topics {
@@ -226,7 +226,7 @@ func TestCallThatOutlastsTheRetentionWindowGivesNoNeedlessNotice(t *testing.T) {
 		{"move after a later acknowledgment", []string{"move", "publish", "other", "move", "finish"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+			h, topics := newHarness(t, retention, 0), findTopics(0, 2)
 			caller := h.joinTopicWorker(1)
 			caller.grantCredit(1, 1)
 			h.publishTo(topics[0], "slow")
@@ -257,7 +257,7 @@ func TestCallThatOutlastsTheRetentionWindowGivesNoNeedlessNotice(t *testing.T) {
 
 func TestMessageThatExpiresDuringACallGetsItsNotice(t *testing.T) {
 	const retention = 10 * time.Second
-	h, topic := newHarness(t, retention, wire.Version6), findTopic(0)
+	h, topic := newHarness(t, retention, 0), findTopic(0)
 	caller := h.joinTopicWorker(1)
 	h.publishTo(topic, "slow")
 	running := caller.takeBatch()

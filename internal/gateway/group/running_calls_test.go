@@ -21,7 +21,7 @@ func (h *harness) announceCalls(otherGroupCount int, duration time.Duration) {
 			if calls.Name = fmt.Sprint(index); index == otherGroupCount {
 				calls.Name = "work"
 			}
-			h.gateway.Groups.RecordRunningCalls(budget, "service", 1, &calls)
+			h.gateway.Groups.RecordRunningCalls(budget, 1, &calls)
 		}
 	}
 	for delay := time.Duration(0); delay < duration; delay += 300 * time.Millisecond {

@@ -20,23 +20,20 @@ const (
 	strandRewinding
 	// strandRevoked waits for the results too, and then passes its progress to the next member.
 	strandRevoked
-	// strandLost is strandRevoked for a lease that the member can no longer write.
-	strandLost
 	strandEnded
 )
 
 // strandTransitions has the states that may follow each state.
 var strandTransitions = [...][]strandState{
 	strandStarting:  {strandDelayed, strandActive, strandRevoked, strandEnded},
-	strandDelayed:   {strandDelayed, strandActive, strandRevoked, strandLost},
-	strandActive:    {strandRewinding, strandRevoked, strandLost, strandEnded},
-	strandRewinding: {strandDelayed, strandRevoked, strandLost},
-	strandRevoked:   {strandLost, strandEnded},
-	strandLost:      {strandEnded},
+	strandDelayed:   {strandDelayed, strandActive, strandRevoked},
+	strandActive:    {strandRewinding, strandRevoked, strandEnded},
+	strandRewinding: {strandDelayed, strandRevoked},
+	strandRevoked:   {strandEnded},
 	strandEnded:     {},
 }
 
-// strandSource supplies a strand's messages and stores its progress. It is an ownedShard, or else a lease.
+// strandSource supplies a strand's messages and stores its progress. It is an ownedShard.
 type strandSource interface {
 	// openStream passes the messages after receivedEnd to the strand, until closeStream. isContinuation means that
 	// the strand has kept everything that it had received.
@@ -82,7 +79,7 @@ type progress struct {
 }
 
 // strand is a sequence of messages that a member delivers in order, and repeats from the first that has not succeeded:
-// those of one topic, or the gap notices of one shard. Before wire.Version6 it is a whole shard.
+// those of one topic, or the gap notices of one shard.
 type strand struct {
 	member *Member
 	source strandSource

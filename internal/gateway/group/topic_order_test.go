@@ -92,7 +92,7 @@ func listNumbers(count, paddingBytes int) (numbers []string) {
 func TestBlockedTopicDelaysNoOtherOfItsShard(t *testing.T) {
 	for name, isRetry := range map[string]bool{"slow call": false, "retry": true} {
 		t.Run(name, func(t *testing.T) {
-			h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+			h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 			w, backlog := h.joinTopicWorker(1), listNumbers(1500, 1000)
 			h.publishTo(topics[0], backlog[0])
 			blocked := w.takeBatch()
@@ -116,7 +116,7 @@ func TestBlockedTopicDelaysNoOtherOfItsShard(t *testing.T) {
 }
 
 func TestNextOwnerRepeatsOnlyTheBlockedTopics(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 3)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 3)
 	w := h.joinTopicWorker(1)
 	for index, payload := range []string{"delayed", "unfinished", "finished"} {
 		h.publishTo(topics[index], payload)
@@ -135,7 +135,7 @@ func TestNextOwnerRepeatsOnlyTheBlockedTopics(t *testing.T) {
 }
 
 func TestHandoverWaitsOnlyForRunningTopics(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 3)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 3)
 	leaving, successor := h.joinTopicWorker(1), h.addGateway()
 	h.publishTo(topics[0], "succeeds", "queued")
 	h.publishTo(topics[1], "fails")
@@ -159,7 +159,7 @@ func TestHandoverWaitsOnlyForRunningTopics(t *testing.T) {
 }
 
 func TestWorkerKeepsItsShardsAndCallsThroughAnotherGateway(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	dead := h.addGateway()
 	before := dead.joinTopicWorker(1)
 	h.publishTo(topics[0], "running")
@@ -178,7 +178,7 @@ func TestWorkerKeepsItsShardsAndCallsThroughAnotherGateway(t *testing.T) {
 
 // Such a worker returns the deliveries of all topics of a shard after a failure, until it gets the recall.
 func TestWorkerWithOneCallPerShardGetsEachTopicInOrder(t *testing.T) {
-	h, topics := newHarness(t, 0, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, 0, 0), findTopics(0, 2)
 	w := h.startWorker()
 	h.publishTo(topics[0], "fails")
 	h.publishTo(topics[1], "a")
@@ -204,7 +204,7 @@ func TestManyTopicsOfOneShardLeaveCreditForTheCallsOfOtherShards(t *testing.T) {
 
 func TestNoticeFollowsTheMessagesBeforeItsGap(t *testing.T) {
 	const retention = 10 * time.Second
-	h, topics := newHarness(t, retention, wire.Version6), findTopics(0, 2)
+	h, topics := newHarness(t, retention, 0), findTopics(0, 2)
 	w := h.joinTopicWorker(1)
 	h.publishTo(topics[0], "expires")
 	w.requestRetry(w.takeBatch()[0], 3*retention)
@@ -222,7 +222,7 @@ func TestNoticeFollowsTheMessagesBeforeItsGap(t *testing.T) {
 }
 
 func TestDeliveriesBeforeTheCreditLeaveNoCallIdle(t *testing.T) {
-	h := newHarness(t, 0, wire.Version6)
+	h := newHarness(t, 0, 0)
 	w := h.joinTopicWorker(1)
 	w.grantCredit(1, 1)
 	h.publish(0, repeatPayload(8)...)

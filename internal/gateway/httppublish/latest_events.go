@@ -32,10 +32,6 @@ type latestEvents struct {
 }
 
 func (c *connection) startLatestEvents() {
-	if refusal := c.CheckLatestOnly(); refusal != nil {
-		c.sendFailure(convertRefusal(refusal.Status, refusal.Detail))
-		return
-	}
 	g := c.server.Gateway
 	request := latest.TopicRequest{Topic: []byte(c.request.topic), After: c.request.events.After}
 	readHead := func(sink ingress.Sink) { g.Filters.ReadTopicHead(sink, request.Topic, c.AppendPrincipal(nil)) }

@@ -9,12 +9,8 @@ import (
 
 // cutCondition returns the wire.PublishCommand.ExpectedRetained of a conditional publish, and its other headers.
 func (i *Ingress) cutCondition(publish *Publish) (expected wire.Position, headers wire.Headers, err error) {
-	switch {
-	case publish.Flags&wire.PublishRetain == 0:
+	if publish.Flags&wire.PublishRetain == 0 {
 		return expected, nil, errors.New("a conditional publish must be retained")
-	case i.routes.GetFinalizedVersion() < wire.Version6:
-		// A replica of the previous release would not check the condition.
-		return expected, nil, errors.New("a conditional publish needs `hivelane upgrade finalize`")
 	}
 	expected, headers, err = publish.Headers.CutCondition()
 	return cmp.Or(expected, wire.AbsentRetained), headers, err

@@ -84,7 +84,7 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 		return false
 	}
 	i.statistics.PublishCount++
-	if hasExpiry && i.routes.GetFinalizedVersion() >= wire.Version6 {
+	if hasExpiry {
 		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime())
 		headers = i.stampedHeaders
 	}

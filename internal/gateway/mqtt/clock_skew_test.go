@@ -162,31 +162,6 @@ func TestRepetitionHasTheDUPFlagAfterASecondResumeWithTheGatewaysClockBehind(t *
 	}
 }
 
-func TestRepetitionHasTheDUPFlagUnderClockSkewBeforeFinalization(t *testing.T) {
-	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
-	c.gateways[1].StepWallClock(20 * time.Second)
-	rider, driver := c.connect(0, "rider", withSession(60)), c.connect(1, "driver")
-	rider.subscribe("trip/+")
-	driver.publish("trip/42", "first", "second")
-	rider.expectPayloads("first", "second")
-	c.gateways[0].Kill()
-	c.gateways[1].StepWallClock(-time.Minute)
-	// The second connection repeats only one of the two.
-	rider = c.resume(1, "rider", withSession(60), withReceiveMaximum(1))
-	checkEqual(t, "DUP of the second attempt", expect[*packets.Publish](rider).Duplicate, true)
-	c.run(10 * time.Second)
-	rider.closeSocket()
-	c.run(2 * time.Second)
-	rider = c.resume(1, "rider", withSession(60))
-	for _, repeated := range rider.expectPayloads("first", "second") {
-		checkEqual(t, "DUP of "+string(repeated.Payload), repeated.Duplicate, true)
-	}
-	c.run(5 * time.Second)
-	c.gateways[1].StepWallClock(time.Minute)
-	driver.publish("trip/42", "new")
-	checkEqual(t, "DUP after the catch-up", rider.expectPayloads("new")[0].Duplicate, false)
-}
-
 func TestGatewaysAgreeOnTheExpiryOfAMessageFromBeforeAStopOfAllNodes(t *testing.T) {
 	runWithEachClockError(t, func(t *testing.T, c *cluster, stepClock func()) {
 		stepClock()

@@ -7,7 +7,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func makeConditional(payload, condition string, otherProperties ...string) packets.Publish {
@@ -126,16 +125,5 @@ func TestConditionThatCannotBeCheckedIsRefused(t *testing.T) {
 		connect.WillProperties = request.Properties
 	})
 	checkEqual(t, "CONNACK reason", answer.ReasonCode, packets.ConnackImplementationSpecificError)
-	rider.expectPayloads()
-}
-
-func TestConditionIsRefusedBeforeFinalization(t *testing.T) {
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, wire.MaxRetryAge, func(c *cluster) {
-		c.finalizedVersion = wire.MinPeerProtocolVersion
-	})
-	rider := c.connect(0, "rider")
-	rider.subscribe("trip")
-	answer := c.connect(1, "ann").tryPublish(makeConditional("x", "none"))
-	checkEqual(t, "PUBACK reason", answer.ReasonCode, packets.PubackImplementationSpecificError)
 	rider.expectPayloads()
 }

@@ -151,7 +151,6 @@ func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
 	c.pins.start(min(c.outbox.window.sentUntilUnixMicro, cmp.Or(savedAtUnixMicro, c.client.server.clock.UnixMicro)))
 	stream.SetInputPostponable(c.client.Conn, !c.client.hasPublished)
 	c.scheduleMaintenance()
-	c.will.scheduleRenewal()
 	c.client.ResumeProposals()
 }
 

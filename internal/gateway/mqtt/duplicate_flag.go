@@ -61,7 +61,7 @@ func (w *window) awaitsTimestampLead(next *delivery, unixMicro int64) bool {
 		return false
 	}
 	leadMicro := w.client.server.measureTimestampLead(unixMicro)
-	if !w.isSavingLead && leadMicro > w.timestampLeadMicro+leadTolerance.Microseconds() && w.session.writesVersion6() {
+	if !w.isSavingLead && leadMicro > w.timestampLeadMicro+leadTolerance.Microseconds() {
 		w.timestampLeadMicro, w.isSavingLead = leadMicro, true
 		w.saveTimestampLead()
 	}

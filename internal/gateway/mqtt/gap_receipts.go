@@ -16,8 +16,7 @@ type gapReceipt struct {
 	notice, end wire.ShardCursor
 }
 
-// receiptIndexFlag marks a receipt among the arrivals of a session record. No shard number has it, and there are
-// no receipts until an upgrade is finalized.
+// receiptIndexFlag marks a receipt among the arrivals of a session record. No shard number has it.
 const receiptIndexFlag = wire.MaxFilterShardCount
 
 // savedArrivalBytes is an index and a position.

@@ -229,12 +229,12 @@ func (h *handshake) storeWill() {
 		content.Headers = h.session.appendOriginHeader(content.Headers)
 	}
 	content.UnixMicro, content.Publisher = s.clock.UnixMicro, h.client.GetPublisher()
-	content.StartExpiry(s.clock.GetClusterTime(), s.gateway.Routes.GetFinalizedVersion())
+	content.StartExpiry(s.clock.GetClusterTime())
 	h.will.hold = h.client.requestHold(h.will.shard)
 	startedAt := s.clock.Now
 	command := wire.RecordCommand{
 		Operation: wire.RecordSwap, Key: formatWillKey(h.client.token), Owner: h.client.getRecordOwner(),
-		TimeToLiveMillis: uint64(h.will.getTimeToLive().Milliseconds()), Hold: h.will.hold.getID(),
+		TimeToLiveMillis: uint64(h.will.getPostponedDelay().Milliseconds()), Hold: h.will.hold.getID(),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}
 	// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.

@@ -82,15 +82,9 @@ const (
 
 var keepaliveCommand = []byte{byte(wire.CommandHolderKeepalive)}
 
-// canHold is false until the cluster is finalized at peer protocol 6 (renewal_v5.go).
-func (s *Server) canHold() bool { return s.gateway.Routes.GetFinalizedVersion() >= wire.Version6 }
-
-// requestHold returns a new hold on shard, or nil unless canHold.
+// requestHold returns a new hold on shard.
 func (c *client) requestHold(shard wire.ShardID) *hold {
 	s, table := c.server, &c.server.holds
-	if !s.canHold() {
-		return nil
-	}
 	if table.sets == nil {
 		table.sets = make([]holdSet, s.gateway.Cluster.ShardCount)
 		s.scheduleKeepalives()

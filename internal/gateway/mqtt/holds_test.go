@@ -235,33 +235,6 @@ func TestRecordsEndAlthoughTheirReleaseHasFailed(t *testing.T) {
 	checkEqual(t, "wills", len(c.dispatch.received), 1)
 }
 
-func TestOpenConnectionsConvertAtTheFinalization(t *testing.T) {
-	t.Parallel()
-	// The gateway dies before, during and after the conversion.
-	for _, uptime := range []time.Duration{0, 5 * time.Second, 9 * time.Second, 5 * time.Minute} {
-		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, func(c *cluster) {
-			c.finalizedVersion = wire.MinPeerProtocolVersion
-		})
-		const phoneCount = 20
-		dispatch, phones := c.subscribeToWills(), c.connectPhones(phoneCount, 0)
-		c.run(30 * time.Second)
-		c.brokers[0].Call(func() { c.brokers[0].engine.Links.Finalize(wire.Version6) })
-		c.run(uptime)
-		checkEqual(t, "wills of open connections", len(dispatch.received), 0)
-		if uptime > time.Minute {
-			if count := c.countEntriesDuring(func() { c.run(time.Minute) }); count >= 2*phoneCount {
-				t.Errorf("%d converted sessions cause %d entries in a minute", phoneCount, count)
-			}
-		}
-		for _, phone := range phones {
-			checkEqual(t, "whether a phone is closed", phone.isClosed, false)
-		}
-		c.gateways[0].Kill()
-		c.run(15 * time.Second)
-		checkEqual(t, "wills", len(dispatch.received), phoneCount)
-	}
-}
-
 func TestStormPostponesDelayedWills(t *testing.T) {
 	t.Parallel()
 	const phoneCount, willDelay = 150, 5 * time.Second

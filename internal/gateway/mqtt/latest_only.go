@@ -79,9 +79,6 @@ func (e *entry) checkDelivery(c *client, modes []string, index, entryCount int) 
 		return packet.NewError(packet.ReasonImplementationError,
 			"subscription %.256q is shared or has QoS 2, so it never skips a message and cannot have delivery=latest", e.Text)
 	}
-	if refusal := c.CheckLatestOnly(); refusal != nil {
-		return &packet.Error{Reason: packet.ReasonImplementationError, Detail: refusal.Detail}
-	}
 	return nil
 }
 

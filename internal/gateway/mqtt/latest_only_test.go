@@ -266,17 +266,14 @@ func TestInvalidDeliveryPropertyIsRefusedWithItsReason(t *testing.T) {
 		filter         string
 		qos            byte
 		modes          []string
-		version        int
 		expectedDetail string
 	}{
-		{"a", 1, []string{"newest"}, wire.Version6, `is "newest", expected all or latest`},
-		{"a", 1, []string{"latest", "all"}, wire.Version6, "one for each of the 1 filters"},
-		{"a", 2, []string{"latest"}, wire.Version6, "never skips"},
-		{"$share/group/a", 1, []string{"latest"}, wire.Version6, "never skips"},
-		{"a", 1, []string{"latest"}, wire.MinPeerProtocolVersion, "upgrade finalize"},
+		{"a", 1, []string{"newest"}, `is "newest", expected all or latest`},
+		{"a", 1, []string{"latest", "all"}, "one for each of the 1 filters"},
+		{"a", 2, []string{"latest"}, "never skips"},
+		{"$share/group/a", 1, []string{"latest"}, "never skips"},
 	} {
-		setVersion := func(c *cluster) { c.finalizedVersion = test.version }
-		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, setVersion)
+		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention)
 		reason, detail := c.connect(0, "rider").subscribeWithDelivery(test.filter, test.qos, test.modes...)
 		checkEqual(t, fmt.Sprint("reason for ", test), reason, packets.SubackImplementationspecificerror)
 		checkEqual(t, "explanation "+detail, strings.Contains(detail, test.expectedDetail), true)

@@ -67,11 +67,9 @@ func TestSessionIsPinnedIfItsGatewayDiesJustAfterTheResume(t *testing.T) {
 
 // resumeAmongManyPins reports whether a session that has missed nothing is ended, after topicCount other topics of
 // one shard have expired.
-func resumeAmongManyPins(t *testing.T, version, topicCount int) (isEnded bool) {
-	// At peer protocol 5, a shard has room for fewer than 1,365 filter pins.
+func resumeAmongManyPins(t *testing.T, topicCount int) (isEnded bool) {
 	const ownerCount, filterCount = 12, 128
-	setVersion := func(c *cluster) { c.finalizedVersion = version }
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention, setVersion)
+	c := newClusterWithRetention(t, 1, gateway.Config{}, 3, testRetention)
 	for owner := range ownerCount {
 		filler := c.connect(0, fmt.Sprint("filler-", owner), withSession(pinnedSessionSeconds))
 		for index := range filterCount {
@@ -99,21 +97,9 @@ func resumeAmongManyPins(t *testing.T, version, topicCount int) (isEnded bool) {
 	return isEnded
 }
 
-func TestSessionAtTheLimitOfPinsHasNoFalseGap(t *testing.T) {
-	t.Parallel()
-	checkEqual(t, "the session is ended", resumeAmongManyPins(t, wire.MinPeerProtocolVersion, 1), false)
-}
-
-// Without a pin, the shard cannot prove that no expired message matched.
-func TestSessionWithoutAPinGetsAGap(t *testing.T) {
-	t.Parallel()
-	isEnded := resumeAmongManyPins(t, wire.MinPeerProtocolVersion, 5000)
-	checkEqual(t, "the session is ended", isEnded, true)
-}
-
 func TestSessionAmongManyPinsHasNoFalseGap(t *testing.T) {
 	t.Parallel()
-	checkEqual(t, "the session is ended", resumeAmongManyPins(t, wire.PeerProtocolVersion, 5000), false)
+	checkEqual(t, "the session is ended", resumeAmongManyPins(t, 5000), false)
 }
 
 // The session cannot be offline for longer than the window, but it is idle for longer than its first pin lasts.

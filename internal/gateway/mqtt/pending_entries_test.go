@@ -8,7 +8,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const subscribeOutageDuration = 20 * time.Second
@@ -76,21 +75,6 @@ func TestPendingUnsubscribeFollowsItsSubscribe(t *testing.T) {
 	c.run(10 * time.Second)
 	c.connect(1, "publisher").publish(c.topic, "one copy")
 	driver.expectPayloads("one copy")
-}
-
-// Before the finalization, a record has no pending entries.
-func TestSessionWithAnUnsavedSubscribeIsEmpty(t *testing.T) {
-	c := newClusterWithRetention(t, 1, gateway.Config{}, 6, testRetention, func(c *cluster) {
-		c.finalizedVersion = wire.MinPeerProtocolVersion
-	})
-	outage := &willCluster{cluster: c, clientID: findClientID(0, ""), topic: findTopic("trip/", 3)}
-	driver, topic := outage.subscribeBesideOutage(time.Second)
-	checkEqual(t, "payload", string(expect[*packets.Publish](driver).Payload), "once")
-	driver.send(new(packets.Pingreq))
-	driver.closeSocket()
-	driver = c.connect(1, outage.clientID, withSession(600))
-	driver.subscribe(topic)
-	driver.expectPayloads()
 }
 
 func TestRefusalOfAPendingEntryEndsTheSession(t *testing.T) {

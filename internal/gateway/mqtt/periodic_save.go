@@ -51,7 +51,7 @@ func (s *session) needsPeriodicSave() bool {
 		return true
 	}
 	if s.hold == nil {
-		return s.isRenewalDue()
+		return true
 	}
 	// An inherited record may lack its last writes, and a resume would end its session.
 	isInherited := s.version.GetGeneration() != server.gateway.Routes.GetRoute(s.shard).Generation

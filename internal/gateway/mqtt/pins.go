@@ -94,9 +94,7 @@ func (p *pinner) needsPin(target *subscription) bool {
 	if target == nil || target.isRemoved || isShared(target.filter) {
 		return false
 	}
-	// The pins of peer protocol 5 are too large for every session.
-	hasSmallPins := p.set.client.server.gateway.Routes.GetFinalizedVersion() >= wire.Version6
-	return p.canOutlastWindow() || (p.set.session.isPersistent() && hasSmallPins && filter.HasWildcard(target.filter))
+	return p.canOutlastWindow() || (p.set.session.isPersistent() && filter.HasWildcard(target.filter))
 }
 
 // resetPins makes the next writeMissingPins write every pin.
@@ -272,10 +270,5 @@ func (p *pinner) writePin(target *subscription, done func(isComplete bool)) {
 		s.schedule(0, func() { done(false) })
 		return
 	}
-	handleAnswer := func(answer result) { done(!answer.isOutage() && !answer.isMemoryRefusal()) }
-	if s.gateway.Routes.GetFinalizedVersion() >= wire.Version6 {
-		s.addToBatch(shard, command, handleAnswer)
-	} else {
-		s.propose(shard, command.Append(nil), handleAnswer)
-	}
+	s.addToBatch(shard, command, func(answer result) { done(!answer.isOutage() && !answer.isMemoryRefusal()) })
 }

@@ -132,7 +132,7 @@ func decodeRetainedProgress(lastTopics, arrivedTopics wire.RetainedProgress) *re
 
 // readsInHashOrder applies to a new scan. Only a persistent session stores its progress, and a shard's pages are
 // cheaper in order of name.
-func (s *session) readsInHashOrder() bool { return s.isPersistent() && s.writesVersion6() }
+func (s *session) readsInHashOrder() bool { return s.isPersistent() }
 
 func (s *subscription) makeRetainedKey(topic []byte) string {
 	return string(wire.MakeRetainedKey(topic, s.isInHashOrder))

@@ -293,7 +293,7 @@ func TestRetainedMessagesContinueAcrossTheFinalization(t *testing.T) {
 	t.Parallel()
 	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.finalizedVersion = wire.MinPeerProtocolVersion })
 	c.receiveRetainedInParts(400, func() {
-		c.brokers[0].Call(func() { c.brokers[0].engine.Links.Finalize(wire.Version6) })
+		c.brokers[0].Call(func() { c.brokers[0].engine.Links.Finalize(wire.PeerProtocolVersion) })
 		c.run(time.Second)
 	})
 }

@@ -87,7 +87,7 @@ type session struct {
 	fencedUntil time.Duration
 	// writtenAt is the start of the last successful write. If that had transient state, another is due at followUpAt.
 	writtenAt, followUpAt time.Duration
-	// hold is nil before the first write, and until the cluster is finalized.
+	// hold is nil before the first write.
 	hold *hold
 	// startUnixMicro is getCursorTime at a monotonic time of 0, or 0 before its first call.
 	startUnixMicro int64
@@ -103,8 +103,6 @@ type session struct {
 	isWriting, hasMetOutage bool
 	// wasPersistent means that the CONNECT had an expiry, and hasFinalExpiry that a DISCONNECT has set one.
 	wasPersistent, hasFinalExpiry bool
-	// hasReadVersion6 means that the claimed record had version6SessionFormat.
-	hasReadVersion6 bool
 }
 
 func (s *session) isPersistent() bool { return s.expiry > 0 }
@@ -303,7 +301,7 @@ func (s *session) buildRecord(isReleased, hasSubscriptions bool) *sessionRecord 
 	hasEnded := s.continuity != sessionIntact || omitsSubscriptions
 	record := &server.recordScratch.record
 	*record = sessionRecord{
-		isExtended: true, isVersion6: s.writesVersion6(), producer: s.producer, lastCounter: s.lastCounter,
+		isExtended: true, isVersion6: true, producer: s.producer, lastCounter: s.lastCounter,
 		connectionAge: s.client.getAge(), fenceDuration: max(s.fencedUntil-server.clock.Now, 0),
 		openedAt: s.readOpeningClock(), writtenAtUnixMicro: server.clock.UnixMicro,
 		clusterEpoch: server.clock.GetClusterTime().Epoch, isResumable: s.isPersistent() && !isPending,

@@ -113,7 +113,7 @@ func TestQoS2SessionResumesAtBrokersWithoutAReserve(t *testing.T) {
 	}
 }
 
-// removeReservation rewrites the record of an offline session as the previous release stores it.
+// removeReservation rewrites the record of an offline session without a reservation, as earlier releases stored it.
 func (c *cluster) removeReservation(clientID string) {
 	command := wire.RecordCommand{
 		Operation: wire.RecordPut, Key: []byte(wire.SessionKeyPrefix + "\x00\x00" + clientID), TimeToLiveMillis: 600_000,

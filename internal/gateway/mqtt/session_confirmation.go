@@ -119,5 +119,5 @@ func (s *session) canSaveEntries(entries []*entry) bool {
 	for _, next := range entries {
 		byteCount += savedEntryBytes + len(next.Text)
 	}
-	return len(entries) == 0 || (byteCount <= maxPendingEntryBytes && s.writesVersion6())
+	return byteCount <= maxPendingEntryBytes
 }

@@ -123,7 +123,7 @@ func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 	}
 	buffer = r.appendDeliveryExtension(buffer)
 	buffer = wire.AppendUint32(buffer, uint32(len(r.subscriptions)))
-	for index, saved := range r.subscriptions {
+	for _, saved := range r.subscriptions {
 		buffer = wire.AppendUint32(append(wire.AppendBytes16(buffer, saved.filter), byte(saved.options)), saved.identifier)
 		buffer = wire.AppendUint32(wire.AppendBool(wire.AppendUint16(buffer, saved.idBase), saved.lacksRetained),
 			uint32(len(saved.cursors)))
@@ -135,9 +135,6 @@ func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 		}
 		buffer = wire.AppendBytes32(buffer, saved.retainedProgress.encodeLastTopics())
 		arrivedTopics := saved.retainedProgress.encodeArrivedTopics()
-		if index == 0 && !r.isVersion6 {
-			arrivedTopics = padTopicList(arrivedTopics, r.paddingBytes)
-		}
 		buffer = saved.appendOmittedMessages(wire.AppendBytes32(buffer, arrivedTopics))
 		buffer = saved.gapReceipts.appendAsArrivals(wire.AppendUint32(buffer,
 			uint32(len(saved.gapReceipts)+len(saved.acknowledgedEnds)+len(saved.arrivedUntil))))

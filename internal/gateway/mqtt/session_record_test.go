@@ -54,11 +54,6 @@ func TestSessionFormat4IsRead(t *testing.T) {
 }
 
 func TestResizedRecordHasTheExactSizeAndItsQoS2Deliveries(t *testing.T) {
-	t.Run("format 5", func(t *testing.T) { testResizedRecord(t, false) })
-	t.Run("format 6", func(t *testing.T) { testResizedRecord(t, true) })
-}
-
-func testResizedRecord(t *testing.T, isVersion6 bool) {
 	makeRecord := func() *sessionRecord {
 		saved := &subscription{filter: "+", cursors: make([]wire.Position, 2)}
 		saved.gapReceipts = gapReceipts{1: {value: wire.MakeGapReceipt(7)}}
@@ -66,7 +61,7 @@ func testResizedRecord(t *testing.T, isVersion6 bool) {
 		saved.ensureOmittedMessages(0)[wire.Position{Epoch: 1, Sequence: 2}] = wire.ShardCursor{}
 		saved.retainedProgress = decodeRetainedProgress(
 			wire.RetainedProgress(nil).Add(0, "a"), wire.RetainedProgress(nil).Add(1, "b"))
-		return &sessionRecord{isVersion6: isVersion6, subscriptions: []*subscription{saved}, packetIDs: []savedPacketID{
+		return &sessionRecord{isVersion6: true, subscriptions: []*subscription{saved}, packetIDs: []savedPacketID{
 			{key: 1, packetID: 1}, {key: 2, packetID: 2, stage: stageAwaitsPubrec, source: new(deliverySource)},
 			{key: 3, packetID: 3},
 		}}

@@ -39,7 +39,7 @@ const (
 // The first attempt assumes that there is no record; a conflict returns the current one.
 func (h *handshake) claimSession(current result, stored *sessionRecord) {
 	version := current.getVersion()
-	if h.session.hasReadVersion6 = stored != nil && stored.isVersion6; stored != nil && !stored.isVersion6 {
+	if stored != nil && !stored.isVersion6 {
 		stored.convertFromVersion5(h.client.server.gateway.Cluster.ShardCount)
 	}
 	if stored != nil && version.IsInherited() {

@@ -66,7 +66,7 @@ type will struct {
 	earlier *[]willReference
 	version wire.RecordVersion
 	delay   time.Duration
-	// hold is nil until the cluster is finalized. Until then, the will is renewed periodically.
+	// hold is nil before the first write.
 	hold *hold
 }
 
@@ -145,19 +145,8 @@ func (w *will) checkPermission() *packet.Error {
 // A session that the gateway has ended keeps its delay, since its client is expected to reconnect at once.
 func (w *will) getDelay() time.Duration { return min(w.delay, w.session.getStateLifetime()) }
 
-// getTimeToLive returns the value for the writes of an open connection.
-func (w *will) getTimeToLive() time.Duration {
-	if w.hold == nil {
-		return w.getRenewedLease()
-	}
-	return w.getPostponedDelay()
-}
-
 // getLease returns the time after which a will is published if the gateway does nothing more for it.
 func (w *will) getLease() time.Duration {
-	if w.hold == nil {
-		return w.getRenewedLease()
-	}
 	return wire.HolderTimeout + willLeaseSlack + w.getPostponedDelay()
 }
 

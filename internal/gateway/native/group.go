@@ -65,7 +65,7 @@ func (c *connection) handleJoinGroup(body []byte) error {
 		Timeout: time.Duration(request.TimeoutMillis) * time.Millisecond, MaxAttemptCount: request.MaxAttemptCount,
 		NeedsNoticePerShard: !request.AcceptsShardLists,
 	}
-	if sink.isCoordinated = request.OrdersByTopic && c.gateway.Groups.HasCoordinators(); sink.isCoordinated {
+	if sink.isCoordinated = request.OrdersByTopic; sink.isCoordinated {
 		join.TopicWorker, join.RunningCalls = sink, request.RunningCalls
 	}
 	sink.member, refusal = c.JoinGroup(sink, join)
@@ -152,7 +152,7 @@ func (c *connection) handleGroupRunningCalls(body []byte) error {
 	}
 	c.Yield()
 	if c.gateway.Groups != nil && c.CheckGroup(frame.Filter, frame.Name, 0, 0) == nil {
-		c.gateway.Groups.RecordRunningCalls(&c.getFilters().runningCalls, string(c.AppendPrincipal(nil)), c.computeWorkerID(frame.Slot), &frame)
+		c.gateway.Groups.RecordRunningCalls(&c.getFilters().runningCalls, c.computeWorkerID(frame.Slot), &frame)
 	}
 	return nil
 }

@@ -62,13 +62,10 @@ func (c *connection) handleSubscribeLatest(body []byte) error {
 	if c.isIDInUse(id) {
 		return fmt.Errorf("subscription ID %d is in use", id)
 	}
-	switch refusal := c.CheckLatestOnly(); {
-	case refusal != nil:
-		c.sendSubscribeFailure(id, refusal.Status, refusal.Detail)
-		return nil
-	case frame.Request.Type == wire.TypeSubscribe:
+	switch frame.Request.Type {
+	case wire.TypeSubscribe:
 		return c.subscribeLatestTopic(frame.Request.Body)
-	case frame.Request.Type == wire.TypeSubscribeFilter:
+	case wire.TypeSubscribeFilter:
 		return c.subscribeLatestFilter(frame.Request.Body)
 	}
 	return fmt.Errorf("a latest-only subscribe has a request of type %d, expected %d or %d",

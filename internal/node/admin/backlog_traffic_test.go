@@ -15,7 +15,7 @@ import (
 )
 
 // Each cursor goes only to the hosts with a replica of its shard, so the bytes sent do not grow with the hosts. A host
-// with a broker that does not name its replicas, as in d4d5e483, gets all cursors.
+// with a broker that does not name its replicas gets all cursors.
 func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
 	for _, brokersPerHost := range []int{1, 2} {
 		t.Run(fmt.Sprint("brokersPerHost=", brokersPerHost), func(t *testing.T) { checkSentCursors(t, brokersPerHost) })

@@ -115,10 +115,9 @@ type ConsumerList struct {
 	// The answer covers AnsweredShardCount shards. A cluster's answer lacks MissingShardCount.
 	AnsweredShardCount int `json:"answered_shard_count"`
 	MissingShardCount  int `json:"missing_shard_count"`
-	// LedShards has the shards that one broker has read as their leader. d4d5e483 and a cluster's answer omit it.
+	// LedShards has the shards that one broker has read as their leader. A cluster's answer omits it.
 	LedShards []wire.ShardID `json:"led_shards,omitempty"`
-	// ReplicaShards has the shards of which one broker has a replica. Only its list of names has it, unless it runs
-	// d4d5e483.
+	// ReplicaShards has the shards of which one broker has a replica. Only its list of names has it.
 	ReplicaShards []wire.ShardID `json:"replica_shards,omitzero"`
 	// replicaShardsByAddress collects ReplicaShards in a cluster's answer.
 	replicaShardsByAddress map[string][]wire.ShardID

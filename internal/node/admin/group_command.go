@@ -122,9 +122,6 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 			return nil, err
 		}
 	}
-	if err := c.checkActionVersion(ctx, command.Action); err != nil {
-		return nil, err
-	}
 	gateway, err := c.waitForGateway(ctx)
 	if err != nil {
 		return nil, err
@@ -138,18 +135,6 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 		return nil, fmt.Errorf("%s group %q: %s", command.Action, command.Name, result.Error)
 	}
 	return result, nil
-}
-
-// checkActionVersion refuses an action that a gateway of the previous release would not know.
-func (c *Consumers) checkActionVersion(ctx context.Context, action GroupAction) error {
-	if action != GroupDiscard && action != GroupListDeadLetters {
-		return nil
-	}
-	status, err := c.Topology.getStatus(ctx)
-	if err == nil && status.FinalizedVersion < wire.Version6 {
-		return fmt.Errorf("`group %s` needs a finalized cluster; see `hivelane upgrade status`", action)
-	}
-	return err
 }
 
 // waitForGateway repeats findGateway, whose cached status may not list a gateway that has just restarted.

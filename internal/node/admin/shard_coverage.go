@@ -13,7 +13,7 @@ type shardCoverage struct {
 	ledShards     []wire.ShardID
 }
 
-// addAnswer takes a broker's number of completely read shards, and the shards that it led, which d4d5e483 omits.
+// addAnswer takes a broker's number of completely read shards, and the shards that it led.
 func (c *shardCoverage) addAnswer(answeredCount int, ledShards []wire.ShardID) {
 	c.answeredCount += answeredCount
 	c.ledShards = append(c.ledShards, ledShards...)
@@ -22,7 +22,6 @@ func (c *shardCoverage) addAnswer(answeredCount int, ledShards []wire.ShardID) {
 // countShards returns how many of shardCount shards have at least one answer, and how many have exactly one.
 func (c *shardCoverage) countShards(shardCount int) (coveredCount, singleCount int) {
 	distinctCount := len(slices.Compact(slices.Sorted(slices.Values(c.ledShards))))
-	// Without ledShards, only a surplus shows a duplicate.
-	duplicateCount := max(len(c.ledShards)-distinctCount, c.answeredCount-shardCount)
+	duplicateCount := len(c.ledShards) - distinctCount
 	return max(c.answeredCount-duplicateCount, 0), max(c.answeredCount-2*duplicateCount, 0)
 }

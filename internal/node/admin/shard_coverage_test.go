@@ -9,21 +9,18 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const mockShardCount = 3
 
-// startMockBrokers starts a broker for each element of ledShards. With isRelease, they answer as d4d5e483 does.
-func startMockBrokers(t *testing.T, ledShards [][]wire.ShardID, isRelease bool) *Topology {
+// startMockBrokers starts a broker for each element of ledShards.
+func startMockBrokers(t *testing.T, ledShards [][]wire.ShardID) *Topology {
 	status := &control.Status{ShardCount: mockShardCount}
 	for _, ids := range ledShards {
 		list := ConsumerList{Consumers: []Consumer{{ID: "1", Name: "work", Filter: "#"}}, AnsweredShardCount: len(ids)}
 		usage := Usage{SampledShardCount: len(ids)}
-		if !isRelease {
-			list.LedShards, usage.LedShards = ids, ids
-		}
+		list.LedShards, usage.LedShards = ids, ids
 		answers := map[string]any{ConsumersPath: list, backlogsPath: list, UsagePath: usage}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_ = json.NewEncoder(writer).Encode(answers[request.URL.Path])
@@ -54,16 +51,13 @@ func TestBacklogThatTwoLeadersReportIsIncomplete(t *testing.T) {
 	for _, test := range []struct {
 		name                 string
 		ledShards            [][]wire.ShardID
-		isRelease            bool
 		expectedMissingCount int
 	}{
-		{"one leader each", [][]wire.ShardID{{0, 2}, {1}}, false, 0},
-		{"one leader each, d4d5e483", [][]wire.ShardID{{0, 2}, {1}}, true, 0},
-		{"duplicate shard", [][]wire.ShardID{{0, 2}, {0, 1}}, false, 1},
-		{"duplicate shard, d4d5e483", [][]wire.ShardID{{0, 2}, {0, 1}}, true, 1},
-		{"duplicate and missing shard", [][]wire.ShardID{{0, 2}, {0}}, false, 2},
+		{"one leader each", [][]wire.ShardID{{0, 2}, {1}}, 0},
+		{"duplicate shard", [][]wire.ShardID{{0, 2}, {0, 1}}, 1},
+		{"duplicate and missing shard", [][]wire.ShardID{{0, 2}, {0}}, 2},
 	} {
-		topology := startMockBrokers(t, test.ledShards, test.isRelease)
+		topology := startMockBrokers(t, test.ledShards)
 		list := mustListConsumers(t, topology)
 		err := list.CheckComplete()
 		if list.MissingShardCount != test.expectedMissingCount || (err == nil) != (test.expectedMissingCount == 0) {
@@ -76,9 +70,4 @@ func TestBacklogThatTwoLeadersReportIsIncomplete(t *testing.T) {
 			t.Errorf("%s: readClusterUsage() = %+v, %v, expected SampledShardCount=%d", test.name, usage, err, expectedCount)
 		}
 	}
-}
-
-func TestDuplicateAndMissingShardOfThePreviousReleaseAreReported(t *testing.T) {
-	err := mustListConsumers(t, startMockBrokers(t, [][]wire.ShardID{{0, 2}, {0}}, true)).CheckComplete()
-	knownbug.Expect(t, "UPG-4b", err == nil, "CheckComplete() = %v with shard 0 twice and without shard 1", err)
 }

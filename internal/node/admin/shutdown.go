@@ -252,8 +252,6 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 	}
 	switch index := slices.IndexFunc(c.status.Nodes, isRunning); {
 	case isRepeated:
-	case c.status.FinalizedVersion < wire.Version6:
-		return errors.New("the cluster saves nothing before `hivelane upgrade finalize`")
 	case !c.status.Catalog.Available || c.status.UnavailableShardCount > 0:
 		return errors.New("the catalog and every shard must be available; see `hivelane status`")
 	case index >= 0:

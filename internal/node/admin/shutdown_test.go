@@ -37,7 +37,7 @@ func newShutdownFixture(t *testing.T) *shutdownFixture {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	f.status = control.Status{
-		FinalizedVersion: wire.Version6, ShardCount: 1, Catalog: control.CatalogStatus{Available: true},
+		FinalizedVersion: wire.PeerProtocolVersion, ShardCount: 1, Catalog: control.CatalogStatus{Available: true},
 		Nodes: []control.NodeStatus{
 			control.NewNodeStatus(wire.NodeInfo{Name: "broker", Address: server.Listener.Addr().String()}),
 		},

@@ -247,9 +247,6 @@ func (t *Topics) fetchContent(ctx context.Context, leaderName string, request To
 	if err != nil {
 		return nil, err
 	}
-	if status.FinalizedVersion < wire.Version6 {
-		request.SuffixStarts = nil // The previous release refuses the field.
-	}
 	isLeader := func(node control.NodeStatus) bool { return node.Name == leaderName }
 	contents, _ := collectAnswers[TopicContent](ctx, t.Topology, status, isLeader, newNodeCall(topicContentPath, request, clientsTimeout))
 	if len(contents) == 0 || contents[0].Messages == nil {

@@ -70,7 +70,7 @@ type Usage struct {
 	Total             UsageRow   `json:"total"`
 	Prefixes          []UsageRow `json:"prefixes"`
 	Principals        []UsageRow `json:"principals"`
-	// LedShards has the shards that one broker has sampled as their leader. d4d5e483 and a cluster's answer omit it.
+	// LedShards has the shards that one broker has sampled as their leader. A cluster's answer omits it.
 	LedShards []wire.ShardID `json:"led_shards,omitempty"`
 }
 

@@ -256,10 +256,8 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat := wire.Heartbeat{Clock: m.clock.Now, Echo: peer.liveness.peerClock, DirectoryVersion: m.directory.Version}
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
-	if peer.version >= wire.Version6 {
-		heartbeat.ClusterTime, heartbeat.WallClockOffset = m.clock.GetClusterTime(), m.getWallClockOffset()
-		peer.announceRate(&heartbeat)
-	}
+	heartbeat.ClusterTime, heartbeat.WallClockOffset = m.clock.GetClusterTime(), m.getWallClockOffset()
+	peer.announceRate(&heartbeat)
 	peer.liveness.wasReportedAsOutlier = heartbeat.Health.IsReceiverOutlier
 	if peer.tunnel != nil {
 		peer.tunnel.CommitHeartbeat(heartbeat.Append(peer.tunnel.Buffer(0)))

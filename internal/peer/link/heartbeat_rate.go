@@ -77,7 +77,7 @@ func selectOffset(hash uint64) time.Duration {
 func (p *Peer) allowsSlowRate() bool {
 	m := p.manager
 	isWatched := p.rate.isWatched || m.clock.Now < p.rate.watchedUntil
-	return !isWatched && m.isClusterLarge() && p.liveness.host != nil && p.version >= wire.Version6
+	return !isWatched && m.isClusterLarge() && p.liveness.host != nil
 }
 
 // isHeartbeatDue reports whether a new period has started since the last heartbeat.

@@ -90,7 +90,7 @@ func (p *Peer) IsIdle() bool { return p.idle.isAllowedBySelf && p.idle.isAllowed
 
 func (p *Peer) allowsIdle() bool {
 	m := p.manager
-	if !m.IsIdle() || p.version < wire.Version6 || p.isLocal || m.clock.Now < p.rate.watchedUntil {
+	if !m.IsIdle() || p.isLocal || m.clock.Now < p.rate.watchedUntil {
 		return false
 	}
 	if (m.config.Self.Roles & p.Info.Roles).Has(wire.RoleBroker) {

@@ -15,7 +15,7 @@ var errNoHistory = errors.New("the Git history lacks an earlier release; run `gi
 
 var (
 	buildPreviousReleaseOnce = sync.OnceValues(func() (string, error) {
-		return buildCommit("d4d5e483e16a1356832a185f104c91a3918945b6")
+		return buildCommit("9bf675b94a5ca4cef1ccbcebc0b403a984373808")
 	})
 	buildThirdReleaseOnce = sync.OnceValues(func() (string, error) {
 		return buildCommit("4feb3439c7bd672fa60ca5f0a665e9db48802bcd")

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -51,19 +53,40 @@ func (c *checkpointClient) expectUnreadCount(when string, expectedCount int) {
 	}
 }
 
+// ignoredResults is an ingress.Sink.
+type ignoredResults struct{}
+
+func (ignoredResults) HandleResult(ingress.Tag, wire.Status, wire.Position, []byte) {}
+func (ignoredResults) ResumeProposals()                                             {}
+
+// storeVersion5Checkpoint writes each cursor to a record on its own shard, as peer protocol 5 did.
+func (s *Simulation) storeVersion5Checkpoint(spans wire.Spans) {
+	noSubject := wire.AppendBytes16(nil, "")
+	id := sha256.Sum256(wire.AppendBytes16(wire.AppendBytes16(noSubject, checkpointFilter), checkpointName))
+	gateway := s.getGateway(0)
+	for span := range spans.All() {
+		write := wire.RecordCommand{
+			Operation: wire.RecordPut, Key: append([]byte(wire.CheckpointPrefix), id[:]...), Value: wire.Spans(nil).Add(span),
+		}
+		gateway.process.Call(func() {
+			gateway.engine.Ingress.Propose(ignoredResults{}, ingress.Tag{}, span.Shard, write.Append(nil))
+		})
+	}
+	s.runFor(100 * time.Millisecond)
+}
+
 // A slower instance converts the checkpoint by its save. Its gateway, or the leader of a shard, dies at each step.
 func TestCheckpointKeepsItsCursorsThroughAFaultInItsConversion(t *testing.T) {
 	t.Parallel()
 	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 250 * time.Microsecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			testScenario(t, func(config *Config) {
-				config.ShardCount, config.IsUpgrading, config.Retention = checkpointShardCount, true, time.Hour
+				config.ShardCount, config.Retention = checkpointShardCount, time.Hour
 			}, func(s *Simulation) {
 				c, slower := s.addCheckpointClient(s.getGateway(1)), s.addCheckpointClient(s.getGateway(0))
 				rounds := c.publishCheckpointRounds(3)
-				c.mustWrite(rounds[1])
-				s.finalize()
-				c.expectUnreadCount("after the finalization", checkpointShardCount)
+				s.storeVersion5Checkpoint(rounds[1])
+				c.expectUnreadCount("before the conversion", checkpointShardCount)
 
 				victim := chooseOne(s.random, s.getGateway(0), s.findLeader(wire.ShardID(s.random.IntN(checkpointShardCount))))
 				slower.startForwardSave(rounds[0])

@@ -12,27 +12,6 @@ import (
 
 const checkpointFilter, checkpointName = "trip/#", "dispatch"
 
-// testWithBothCheckpointFormats runs scenario with homes, and with the previous release's record on each shard.
-func testWithBothCheckpointFormats(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) {
-	t.Parallel()
-	t.Run("homes", func(t *testing.T) { testScenario(t, configure, scenario) })
-	t.Run("version 5", func(t *testing.T) {
-		testScenario(t, func(config *Config) {
-			if config.IsUpgrading = true; configure != nil {
-				configure(config)
-			}
-		}, func(s *Simulation) {
-			scenario(s)
-			s.finalize()
-		})
-	})
-}
-
-func (s *Simulation) finalize() {
-	s.scheduleFinalization(0)
-	s.waitUntilUpgraded()
-}
-
 // checkpointClient uses the checkpoint through one gateway.
 type checkpointClient struct {
 	*client
@@ -98,7 +77,7 @@ func (c *client) saveCheckpoint(state *clientcore.Subscription, cursor *cursors.
 }
 
 func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
-	testWithBothCheckpointFormats(t, nil, func(s *Simulation) {
+	testScenario(t, nil, func(s *Simulation) {
 		const messageCount = 4
 		for range messageCount {
 			s.mustPublish(s.clients[0], "trip/1")
@@ -138,7 +117,7 @@ func TestLateCheckpointWriteUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint(t *testing.T) {
-	testWithBothCheckpointFormats(t, nil, func(s *Simulation) {
+	testScenario(t, nil, func(s *Simulation) {
 		s.mustPublish(s.clients[0], "trip/1")
 		pausedGateway := s.getGateway(0)
 		earlier, current := s.addCheckpointClient(pausedGateway), s.addCheckpointClient(s.getGateway(1))
@@ -161,7 +140,7 @@ func TestLateRepetitionOfAFirstSaveRestoresNoDeletedCheckpoint(t *testing.T) {
 }
 
 func TestSaveHistoryIsChargedUntilItsConnectionCloses(t *testing.T) {
-	testWithBothCheckpointFormats(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
+	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
 		gateway := s.getGateway(0)
 		initialBytes := gateway.engine.Gateway.GetMemoryBytes()
 		c := s.addCheckpointClient(gateway)
@@ -180,7 +159,7 @@ func TestSaveHistoryIsChargedUntilItsConnectionCloses(t *testing.T) {
 
 func TestSimultaneousSavesOfOneCheckpointAllSucceed(t *testing.T) {
 	const clientCount, maxAttemptCount = 6, 25
-	testWithBothCheckpointFormats(t, func(config *Config) { config.ShardCount = 64 }, func(s *Simulation) {
+	testScenario(t, func(config *Config) { config.ShardCount = 64 }, func(s *Simulation) {
 		var clients []*checkpointClient
 		for index := range clientCount {
 			clients = append(clients, s.addCheckpointClient(s.getGateway(index%2)))
@@ -201,7 +180,7 @@ func TestSimultaneousSavesOfOneCheckpointAllSucceed(t *testing.T) {
 }
 
 func TestDeletionOfTheConnectionsOwnCheckpointNeedsARepetition(t *testing.T) {
-	testWithBothCheckpointFormats(t, nil, func(s *Simulation) {
+	testScenario(t, nil, func(s *Simulation) {
 		s.mustPublish(s.clients[0], "trip/1")
 		c := s.addCheckpointClient(s.getGateway(0))
 		c.mustWrite(c.readMessageEnds()[0])
@@ -222,7 +201,7 @@ func makeCheckpointCursors(offset int, shards ...wire.ShardID) (spans wire.Spans
 }
 
 func TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip(t *testing.T) {
-	testWithBothCheckpointFormats(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
+	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
 		slow, fast := s.addCheckpointClient(s.getGateway(0)), s.addCheckpointClient(s.getGateway(1))
 		for offset := range 3 {
 			fast.mustWrite(makeCheckpointCursors(offset, 0))
@@ -235,7 +214,7 @@ func TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip(t *testing.T) {
 }
 
 func TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas(t *testing.T) {
-	testWithBothCheckpointFormats(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
+	testScenario(t, func(config *Config) { config.ShardCount = 2 }, func(s *Simulation) {
 		for range 4 {
 			s.mustPublish(s.clients[0], "trip/1")
 		}
@@ -252,7 +231,7 @@ func TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas(t *testing.T) {
 }
 
 func TestLateSaveBetweenTwoAttemptsDoesNotSettleThem(t *testing.T) {
-	testWithBothCheckpointFormats(t, nil, func(s *Simulation) {
+	testScenario(t, nil, func(s *Simulation) {
 		for range 3 {
 			s.mustPublish(s.clients[0], "trip/1")
 		}

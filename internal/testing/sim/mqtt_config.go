@@ -63,9 +63,6 @@ func DrawMQTTConfig(seed uint64) Config {
 	if seed%4 != 0 {
 		drawMQTTFaults(random, &c)
 	}
-	if c.IsUpgrading && slices.Contains(c.FaultKinds, FaultClockStep) {
-		c.MQTT.ExpiryProbability = 0 // Before the finalization, wall clocks decide a message's expiry.
-	}
 	return c
 }
 

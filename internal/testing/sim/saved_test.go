@@ -776,7 +776,7 @@ func TestRestartedBrokerCopiesItsMessagesFromItsFiles(t *testing.T) {
 	})
 }
 
-func TestNoFileIsWrittenBeforeFinalizationOrWithSaveOff(t *testing.T) {
+func TestFilesAreWrittenAroundTheFinalizationButNotWithSaveOff(t *testing.T) {
 	configure := func(config *Config) {
 		configureSaves(broker.SaveAll)(config)
 		config.IsUpgrading = true
@@ -789,7 +789,7 @@ func TestNoFileIsWrittenBeforeFinalizationOrWithSaveOff(t *testing.T) {
 				s.abortf("the disk has %d files %s; expected any: %t", len(n.disk.files), when, expected)
 			}
 		}
-		expectFiles("before the finalization", false)
+		expectFiles("before the finalization", true)
 		s.scheduleFinalization(0)
 		s.waitUntilUpgraded()
 		expectFiles("after it", true)
