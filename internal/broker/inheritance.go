@@ -12,6 +12,10 @@ import (
 const (
 	// inheritancePartBytes take well under a millisecond to encode or to apply.
 	inheritancePartBytes = 64 << 10
+	// inheritanceFragmentBytes is the size of a largest message. A part that one entry takes above it is split.
+	inheritanceFragmentBytes = 1 << 20
+	// oversizedPartRetryInterval is below the lifetime that each request gives to the source's archive.
+	oversizedPartRetryInterval = 10 * time.Second
 	// maxPendingInheritanceBytes bounds the parts that one leader has requested and not yet applied, so
 	// that they do not delay the other shards on its links. A part counts as minPendingPartBytes at least.
 	maxPendingInheritanceBytes = 2 << 20
@@ -40,6 +44,10 @@ type inheritance struct {
 	// source is the most advanced survivor so far, and offer its last answer without the entries.
 	source wire.NodeID
 	offer  wire.InheritanceReply
+	// fragmentOffset is the size of the appended fragments of the part that starts at offer.NextEntry.
+	fragmentOffset uint32
+	// retryAt delays the next request for a part that the shard's version cannot take.
+	retryAt time.Duration
 
 	// peer is set while the request with requestID awaits its reply.
 	peer      link.Session
@@ -61,6 +69,8 @@ type inheritances struct {
 	heirs []*shard
 	// deferred has the requests that await the table which decides on a pending state.
 	deferred []deferredRequest
+	// splitParts has, for each shard at most, the part that this broker is sending in fragments.
+	splitParts []*splitPart
 }
 
 // startInheritance starts an attempt if this replica leads a shard that needs one.
@@ -89,6 +99,10 @@ func (b *Broker) continueInheritances() {
 	if len(b.inheritances.heirs) > 0 {
 		b.inheritances.heirs = slices.DeleteFunc(b.inheritances.heirs, (*shard).releaseInheritedState)
 	}
+	if len(b.inheritances.splitParts) > 0 {
+		isAbandoned := func(part *splitPart) bool { return part.expiresAt <= b.clock.Now }
+		b.inheritances.splitParts = slices.DeleteFunc(b.inheritances.splitParts, isAbandoned)
+	}
 	if len(b.inheritances.attempts) == 0 {
 		return
 	}
@@ -108,7 +122,7 @@ func (b *Broker) continueInheritances() {
 	for _, attempt := range b.inheritances.attempts {
 		switch {
 		case attempt.pendingBytes > 0 || attempt.shard.state.GetVersion() == wire.InitialShardVersion:
-		case pendingBytes >= maxPendingInheritanceBytes || isSerial && hasEarlierCopy:
+		case pendingBytes >= maxPendingInheritanceBytes || (isSerial && hasEarlierCopy) || b.clock.Now < attempt.retryAt:
 			// The survivor is not the cause of this wait.
 			attempt.timeoutAt = b.clock.Now + survivorTimeout
 		default:
@@ -163,8 +177,17 @@ func (a *inheritance) sendRequest(peer link.Session, firstEntry, maxBytes uint32
 	s := a.shard
 	s.broker.inheritances.lastRequestID++
 	a.peer, a.requestID, a.pendingBytes = peer, s.broker.inheritances.lastRequestID, max(int(maxBytes), minPendingPartBytes)
-	peer.Send(&wire.InheritanceRequest{ID: a.requestID, Shard: s.id, Generation: s.generation, FirstEntry: firstEntry, MaxBytes: maxBytes})
+	request := wire.InheritanceRequest{
+		ID: a.requestID, Shard: s.id, Generation: s.generation, FirstEntry: firstEntry, MaxBytes: maxBytes,
+		FragmentOffset: a.fragmentOffset, MaxFragmentBytes: wire.MaxInheritedFragmentBytes,
+	}
+	if a.acceptsFragments() {
+		request.MaxFragmentBytes = inheritanceFragmentBytes
+	}
+	peer.Send(&request)
 }
+
+func (a *inheritance) acceptsFragments() bool { return a.shard.state.GetVersion() >= wire.Version7 }
 
 func (a *inheritance) proposePart(part *wire.InheritCommand) {
 	s := a.shard
@@ -199,8 +222,16 @@ func (b *Broker) handleInheritanceReply(peer link.Session, body []byte) error {
 	case order != 0:
 		// The source's archive has expired.
 		a.restart()
+	case len(part.Entries) > wire.MaxInheritedFragmentBytes || (part.IsContinued && !a.acceptsFragments()):
+		// To skip the entry would lose a group's progress or a producer's positions.
+		b.logger.Error("the shard is unavailable until `hivelane upgrade finalize`, since it inherits an oversized entry",
+			"shard", a.shard.id, "limit_bytes", wire.MaxInheritedFragmentBytes)
+		a.retryAt = b.clock.Now + oversizedPartRetryInterval
 	default:
 		a.offer, a.timeoutAt = reply, b.clock.Now+survivorTimeout
+		if a.fragmentOffset += uint32(len(part.Entries)); !part.IsContinued {
+			a.fragmentOffset = 0
+		}
 		a.proposePart(&part)
 	}
 	return nil
@@ -237,10 +268,63 @@ func (b *Broker) answerInheritanceRequest(peer link.Session, request wire.Inheri
 	if source := b.findInheritanceSource(request.Shard, request.Generation); source != nil {
 		// A copy can take longer than the archive's lifetime.
 		source.expiresAt = max(source.expiresAt, b.clock.Now+minUnreplicatedArchiveLifetime)
-		part, nextEntry := source.state.BuildInheritance(int(request.FirstEntry), min(int(request.MaxBytes), inheritancePartBytes))
-		reply.Generation, reply.CommitIndex, reply.NextEntry, reply.Part = source.generation, source.commitIndex, uint32(nextEntry), part
+		reply.Generation, reply.CommitIndex = source.generation, source.commitIndex
+		reply.Part, reply.NextEntry = b.buildInheritedFragment(source, &request)
+	}
+	if reply.Part.IsContinued && request.MaxFragmentBytes == 0 {
+		// A leader of the previous release would take a fragment for the last part, and any other reply for a loss.
+		b.logger.Error("the shard is unavailable until its leader is upgraded, since it inherits an oversized entry",
+			"shard", request.Shard, "leader", peer.GetInfo().Name, "limit_bytes", wire.MaxInheritedFragmentBytes)
+		return
 	}
 	peer.Send(&reply)
+}
+
+// splitPart keeps a part between the requests for its fragments, since to encode it for each would take quadratic time.
+type splitPart struct {
+	shard     wire.ShardID
+	key       splitPartKey
+	part      wire.InheritCommand
+	nextEntry int
+	expiresAt time.Duration
+}
+
+// splitPartKey determines the bytes of a shard's part.
+type splitPartKey struct {
+	generation           wire.Generation
+	commitIndex          uint64
+	firstEntry, maxBytes int
+}
+
+// buildInheritedFragment returns the fields Part and NextEntry of the reply to request.
+func (b *Broker) buildInheritedFragment(
+	source *archive, request *wire.InheritanceRequest,
+) (fragment wire.InheritCommand, nextEntry uint32) {
+	maxBytes := min(int(request.MaxBytes), inheritancePartBytes)
+	key := splitPartKey{source.generation, source.commitIndex, int(request.FirstEntry), maxBytes}
+	parts, split := b.inheritances.splitParts, (*splitPart)(nil)
+	if index := slices.IndexFunc(parts, func(part *splitPart) bool { return part.shard == source.id }); index >= 0 {
+		split = parts[index]
+		b.inheritances.splitParts = slices.Delete(parts, index, index+1)
+	}
+	if split == nil || split.key != key {
+		split = &splitPart{shard: source.id, key: key}
+		split.part, split.nextEntry = source.state.BuildInheritance(key.firstEntry, maxBytes)
+	}
+	fragment = split.part
+	fragment.IsFirst = fragment.IsFirst && request.FragmentOffset == 0
+	fragment.Entries = fragment.Entries[min(int(request.FragmentOffset), len(fragment.Entries)):]
+	limitBytes := wire.MaxInheritedFragmentBytes
+	if request.MaxFragmentBytes > 0 {
+		limitBytes = min(limitBytes, int(request.MaxFragmentBytes))
+	}
+	if len(fragment.Entries) <= limitBytes {
+		return fragment, uint32(split.nextEntry)
+	}
+	split.expiresAt = b.clock.Now + survivorTimeout
+	b.inheritances.splitParts = append(b.inheritances.splitParts, split)
+	fragment.Entries, fragment.IsContinued, fragment.IsLast = fragment.Entries[:limitBytes], true, false
+	return fragment, request.FirstEntry
 }
 
 // findInheritanceSource returns the latest complete state from before generation, or nil.

@@ -22,18 +22,27 @@ const (
 	MaxClientBodyBytes = MaxPayloadBytes + 64<<10
 	// MaxPeerBodyBytes admits a batch that one largest message took past its size target.
 	MaxPeerBodyBytes = 4 << 20
+	// MaxEncodableBodyBytes is the largest size that a header can state.
+	MaxEncodableBodyBytes = 1<<24 - 1
 )
+
+// TypeOversized replaces a frame with a body above MaxPeerBodyBytes. Its body is the type of that frame.
+const TypeOversized Type = 79
 
 // BeginFrame appends a header whose size EndFrame fills in, and returns the header's offset.
 func BeginFrame(buffer []byte, frameType Type) (extended []byte, start int) {
 	return append(buffer, byte(frameType), 0, 0, 0), len(buffer)
 }
 
-// EndFrame records that the frame at start ends at the end of buffer.
+// EndFrame records that the frame at start ends at the end of buffer. A body above MaxPeerBodyBytes is a fault of its
+// encoder. The frame then becomes one of TypeOversized, so that only its own request or shard fails, and not the link.
 func EndFrame(buffer []byte, start int) []byte {
-	bodyBytes := uint32(len(buffer) - start - HeaderBytes)
-	size := buffer[start+1 : start+HeaderBytes]
-	size[0], size[1], size[2] = byte(bodyBytes), byte(bodyBytes>>8), byte(bodyBytes>>16)
+	frame := buffer[start:]
+	bodyBytes := len(frame) - HeaderBytes
+	if bodyBytes > MaxPeerBodyBytes {
+		return append(buffer[:start], byte(TypeOversized), 1, 0, 0, frame[0])
+	}
+	frame[3], frame[2], frame[1] = byte(bodyBytes>>16), byte(bodyBytes>>8), byte(bodyBytes)
 	return buffer
 }
 

@@ -15,6 +15,8 @@ import (
 //
 // The inherited entries are the retained messages, the records, the dead letters, the expiry marks and then the
 // producers. Their times are relative to the state's log time, since each generation's log time starts at 0.
+//
+// A part has whole entries, which have no size limit. A large part arrives in fragments, and takes effect with the last.
 
 // The first byte of an inherited entry. Files store these values, so a new one goes last.
 const (
@@ -132,7 +134,7 @@ func (r *keyedRecord) shiftTimes(offset time.Duration) {
 
 func (s *Shard) applyInherit(command []byte) wire.Status {
 	var part wire.InheritCommand
-	if part.Decode(command) != nil {
+	if part.Decode(command) != nil || (part.IsContinued && s.version < wire.Version7) {
 		return wire.StatusInvalid
 	}
 	if !s.isInheriting {
@@ -143,6 +145,13 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 		s.clearRecordsAndRetained()
 		s.expiryMarks, s.restarts = nil, restartHistory{}
 		s.clearProducers()
+		s.unfinishedPart = nil
+	}
+	switch {
+	case part.IsContinued:
+		part.Entries, s.unfinishedPart = nil, append(s.unfinishedPart, part.Entries...)
+	case len(s.unfinishedPart) > 0:
+		part.Entries, s.unfinishedPart = append(s.unfinishedPart, part.Entries...), nil
 	}
 	status := wire.StatusAcknowledged
 	for r := wire.NewReader(part.Entries); r.HasMore() && status == wire.StatusAcknowledged; {
@@ -220,4 +229,27 @@ var inheritanceSnapshotSection = snapshotSection{
 		return 0, nil
 	},
 	findEntry: func(*Shard, int) int { return -1 },
+}
+
+// unfinishedPartChunkBytes is the size of an entry of unfinishedPartSnapshotSection.
+const unfinishedPartChunkBytes = 64 << 10
+
+func (s *Shard) countUnfinishedPartChunks() int {
+	return (len(s.unfinishedPart) + unfinishedPartChunkBytes - 1) / unfinishedPartChunkBytes
+}
+
+var unfinishedPartSnapshotSection = snapshotSection{
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		return wire.AppendUint32(buffer, uint32(s.countUnfinishedPartChunks()))
+	},
+	readHeader: readEntryCount,
+	findEntry:  func(s *Shard, index int) int { return findBelow(index, s.countUnfinishedPartChunks()) },
+	appendEntry: func(s *Shard, buffer []byte, index int) []byte {
+		rest := s.unfinishedPart[index*unfinishedPartChunkBytes:]
+		return wire.AppendBytes32(buffer, rest[:min(len(rest), unfinishedPartChunkBytes)])
+	},
+	readEntry: func(s *Shard, r *wire.Reader) error {
+		s.unfinishedPart = append(s.unfinishedPart, r.ReadBytes32()...)
+		return nil
+	},
 }

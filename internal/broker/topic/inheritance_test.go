@@ -115,3 +115,21 @@ func TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations(t *testing.T)
 	source.advance(time.Hour)
 	checkEqual(t, "CountChargedTableBytes()", source.CountChargedTableBytes(), 0)
 }
+
+func TestFragmentsOfAPartContinueThroughASnapshotAndRestartWithTheFirst(t *testing.T) {
+	source := newFixture(t, topic.Config{})
+	value := bytes.Repeat([]byte("0123456"), 30_000)
+	source.operate(wire.RecordCommand{Operation: wire.RecordPut, Value: value}, wire.StatusAcknowledged)
+	whole, _ := source.BuildInheritance(0, 1)
+	first := wire.InheritCommand{IsFirst: true, IsContinued: true, Entries: whole.Entries[:150_000]}
+	last := wire.InheritCommand{IsLast: true, Entries: whole.Entries[150_000:]}
+
+	leader, learner := newInheritingFixture(t), newInheritingFixture(t)
+	leader.applyAll([][]byte{first.Append(nil), first.Append(nil)}, wire.StatusAcknowledged)
+	checkEqual(t, "error of Restore", learner.Restore(leader.AppendSnapshot(nil)), nil)
+	for _, f := range []*fixture{leader, learner} {
+		f.applyAll([][]byte{last.Append(nil)}, wire.StatusAcknowledged)
+		_, inherited := f.operate(wire.RecordCommand{}, wire.StatusAcknowledged)
+		checkEqual(t, "the value is complete", inherited == string(value), true)
+	}
+}

@@ -104,6 +104,8 @@ type Shard struct {
 	restarts          restartHistory
 	deadLetters       deadletter.Store
 	groups            coordinator.Store
+	// unfinishedPart has the fragments of an inherited part that awaits its last one.
+	unfinishedPart []byte
 	// archiveAge is the last argument of AgeArchive.
 	archiveAge time.Duration
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
@@ -159,7 +161,7 @@ func (s *Shard) CountMemoryBytes() int64 {
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
-		s.restarts.countMemoryBytes() + s.groups.CountBytes()
+		s.restarts.countMemoryBytes() + s.groups.CountBytes() + int64(len(s.unfinishedPart))
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.

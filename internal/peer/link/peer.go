@@ -159,11 +159,7 @@ func (p *Peer) dispatchFrames(data []byte) int {
 		if len(data)-consumedBytes <= unprefetchedBytes {
 			unprefetchedBytes = p.manager.prefetchFrames(data[consumedBytes:])
 		}
-		limitBytes := wire.MaxPeerBodyBytes
-		if p.state == sessionHandshaking {
-			limitBytes = maxHandshakeBytes
-		}
-		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], limitBytes)
+		frameType, body, frameBytes, err := wire.SplitFrame(data[consumedBytes:], p.getMaxBodyBytes())
 		if err == nil && frameBytes == 0 {
 			return consumedBytes
 		}
@@ -178,12 +174,27 @@ func (p *Peer) dispatchFrames(data []byte) int {
 	return len(data)
 }
 
+func (p *Peer) getMaxBodyBytes() int {
+	switch {
+	case p.state == sessionHandshaking:
+		return maxHandshakeBytes
+	case p.version < wire.Version7:
+		// The previous release sends an inherited entry of any size in one frame.
+		return wire.MaxEncodableBodyBytes
+	}
+	return wire.MaxPeerBodyBytes
+}
+
 func (p *Peer) dispatchFrame(frameType wire.Type, body []byte) error {
 	if p.state == sessionHandshaking {
 		return p.handleHandshake(frameType, body)
 	}
 	if handler := p.manager.handlers[frameType]; handler != nil {
 		return handler(p, body)
+	}
+	if frameType == wire.TypeOversized && len(body) > 0 {
+		p.manager.config.Logger.Error("peer dropped a frame above the size limit",
+			"peer", p.Info.Name, "frame_type", body[0], "limit_bytes", wire.MaxPeerBodyBytes)
 	}
 	return nil
 }
