@@ -91,14 +91,15 @@ func TestInheritanceSurvivesTheDeathOfItsLeaderWithinAnEntry(t *testing.T) {
 }
 
 func TestLargestWholeEntryIsInheritedBeforeFinalization(t *testing.T) {
-	f, expected := newLargeProducerFixture(t, wire.MaxInheritedFragmentBytes-2*inheritedRunBytes, wire.Version6)
+	const entryBytes = wire.MaxInheritedFragmentBytes - 2*inheritedRunBytes
+	f, expected := newLargeProducerFixture(t, entryBytes, wire.MinPeerProtocolVersion)
 	f.recreateShard([]wire.NodeID{2}, 4, 1, 3)
 	f.publishTable()
 	f.checkInheritedProducer(expected, 4, 1, 3)
 }
 
 func TestOversizedEntryMakesOnlyItsShardWaitForFinalization(t *testing.T) {
-	f, expected := newLargeProducerFixture(t, wire.MaxPeerBodyBytes+1<<10, wire.Version6)
+	f, expected := newLargeProducerFixture(t, wire.MaxPeerBodyBytes+1<<10, wire.MinPeerProtocolVersion)
 	f.recreateShard([]wire.NodeID{2}, 4, 1, 3)
 	f.publishTable()
 	f.run(3 * f.brokers[1].broker.getMaxArchiveLifetime())
@@ -119,7 +120,8 @@ func (f *rawFrame) Append(buffer []byte) []byte {
 
 func TestOversizedReplyOfThePreviousReleaseEndsNoLink(t *testing.T) {
 	f := newFixture(t, 1, Config{}, func(f *fixture) {
-		f.finalizedVersion, f.maxVersions = wire.Version6, map[int]int{2: wire.Version6}
+		f.finalizedVersion = wire.MinPeerProtocolVersion
+		f.maxVersions = map[int]int{2: wire.MinPeerProtocolVersion}
 	})
 	f.addBroker()
 	f.putRecord("session", 1)

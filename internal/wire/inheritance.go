@@ -21,7 +21,7 @@ type InheritanceRequest struct {
 	// The reply's part starts with the entry FirstEntry, and ends once it has MaxBytes, which may be 0.
 	FirstEntry, MaxBytes uint32
 	// An entry has no size limit, so the reply has only the part's bytes from FragmentOffset on, and at most
-	// MaxFragmentBytes of them. A request of Version6 has neither field, and needs the whole part.
+	// MaxFragmentBytes of them. A request before Version7 has neither field, and needs the whole part.
 	FragmentOffset, MaxFragmentBytes uint32
 }
 

@@ -34,10 +34,11 @@ func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {
 	return s.releasePurged(pattern)
 }
 
-// ReleaseInheritance frees the retained messages, the records and the producers of an archived shard.
+// ReleaseInheritance frees the retained messages, records, producers and inherited heads of an archived shard.
 func (s *Shard) ReleaseInheritance() {
 	s.clearRecordsAndRetained()
 	s.clearProducers()
+	s.clearInheritedHeads()
 }
 
 // FindStoredTopic returns the first slot from firstSlot on whose topic is visible to clients, and has a message that has

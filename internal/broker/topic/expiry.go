@@ -48,6 +48,7 @@ func (s *Shard) expire() {
 		s.expireProducer) {
 		s.producers.releaseSpareHistories()
 	}
+	s.expireInheritedHeads()
 	s.retained.expire(s.now)
 	s.expirePins()
 	s.expireRecords()
@@ -69,7 +70,7 @@ func (s *Shard) updateDeadline() {
 		return
 	}
 	s.deadline = min(s.computeReplicatedDeadline(), s.retained.deadline, s.getPinDeadline(), s.getDeadLetterDeadline(),
-		s.getGroupDeadline())
+		s.getGroupDeadline(), s.earlierHeads.sweep.deadline)
 }
 
 // computeReplicatedDeadline returns the earliest of the deadlines that are never stale.

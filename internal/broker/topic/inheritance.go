@@ -16,7 +16,7 @@ import (
 // The inherited entries are the retained messages, the records, the dead letters, the expiry marks and then the
 // producers. Their times are relative to the state's log time, since each generation's log time starts at 0.
 //
-// A part has whole entries, which have no size limit. A large part arrives in fragments, and takes effect with the last.
+// A part has whole entries, which have no size limit. A large one arrives in fragments, and applies with the last.
 
 // The first byte of an inherited entry. Files store these values, so a new one goes last.
 const (
@@ -36,6 +36,8 @@ const (
 	inheritedRestart
 	inheritedPin
 	inheritedTopic
+	// inheritedTopicHead is inheritedTopic for a topic without a record (inherited_heads.go). It needs wire.Version7.
+	inheritedTopicHead
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -145,6 +147,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 		s.clearRecordsAndRetained()
 		s.expiryMarks, s.restarts = nil, restartHistory{}
 		s.clearProducers()
+		s.clearInheritedHeads()
 		s.unfinishedPart = nil
 	}
 	switch {
@@ -161,6 +164,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsLast {
 		s.isInheriting = false
+		s.moveHeadsOfTouchedTopics()
 		s.markPossiblyStale()
 		s.groups.DetachMembers()
 		s.records.extendWills(s.now + minInheritedWillLease)
@@ -181,6 +185,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 		return s.inheritGroupEntry(r, kind)
 	}
 	if kind >= inheritedRestart && kind <= inheritedTopic {
+		return s.inheritRestartEntry(r, kind)
+	}
+	if kind == inheritedTopicHead && s.version >= wire.Version7 {
 		return s.inheritRestartEntry(r, kind)
 	}
 	if kind == inheritedMarks {

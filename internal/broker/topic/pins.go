@@ -176,6 +176,7 @@ func (s *Shard) applyPin(command wire.PinCommand) wire.Status {
 	if filter.HasWildcard(string(command.Filter)) {
 		return s.applyVersion5Pin(command)
 	}
+	s.restoreInheritedTopic(command.Filter)
 	// A record that was created now would have a new epoch, and so prove nothing about an earlier cursor.
 	_, record := s.topics.find(command.Filter)
 	switch {

@@ -166,6 +166,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	case wire.RecordReadRetained:
 		return s.applyRetainedRead(command.Key)
 	case wire.RecordFindHistory:
+		s.restoreInheritedTopic(command.Key)
 		// The broker adds the result of FindHistory.
 		return wire.StatusAcknowledged, wire.Position{}, nil
 	case wire.RecordListRetained:

@@ -140,8 +140,7 @@ func (s *Shard) explainGap(generation, missedGeneration wire.Generation) wire.Ga
 
 // ExplainTopicGap returns the reason of the gap from a position of an earlier generation to the start of this one.
 func (s *Shard) ExplainTopicGap(name []byte, after wire.Position) wire.GapReason {
-	slot, _ := s.topics.find(name)
-	head, isKnown := s.restarts.topicHeads[slot]
+	head, isKnown := s.findEarlierHead(name)
 	generation := wire.GetGeneration(after)
 	startsAtOldest := generation == wire.FirstGeneration
 	if head.Sequence > 0 && after.Before(head) {
@@ -254,19 +253,22 @@ func (s *Shard) appendInheritedRestart(buffer []byte) []byte {
 	return next.appendHeader(append(buffer, inheritedRestart))
 }
 
-// countRestartEntries returns the number of the last entries of an inheritance: the pins, the filters of the records
-// and then the topics, which raise the ends of the others.
+// countRestartEntries returns the number of the last entries of an inheritance: the pins, the filters of the records,
+// the topics, which raise the ends of the others, and the inherited heads.
 func (s *Shard) countRestartEntries() int {
 	if !s.isStopped {
 		return 0
 	}
-	return s.pins.used.Limit() + len(s.records.filters.filters) + s.topics.used.Limit()
+	return s.pins.used.Limit() + len(s.records.filters.filters) + s.topics.used.Limit() + s.earlierHeads.used.Limit()
 }
 
 func (s *Shard) appendRestartEntry(buffer []byte, index int) []byte {
 	filters := s.records.filters.filters
 	filterIndex := index - s.pins.used.Limit()
-	switch slot := filterIndex - len(filters); {
+	slot := filterIndex - len(filters)
+	switch headSlot := slot - s.topics.used.Limit(); {
+	case headSlot >= 0 && s.earlierHeads.used.Contains(headSlot):
+		return s.earlierHeads.get(headSlot).append(append(buffer, inheritedTopicHead), s.now)
 	case filterIndex < 0 && s.pins.used.Contains(index):
 		return s.appendInheritedPin(buffer, *s.pins.get(index))
 	case filterIndex >= 0 && slot < 0:
@@ -324,6 +326,10 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 		if s.followsRestart() && !isTruncated(r) {
 			s.inheritPin(pinRecord{key: key, expiresAt: s.now + lifetime, principal: principal}, end)
 		}
+	case inheritedTopicHead:
+		if head := readInheritedHead(r, s.now); s.followsRestart() && !isTruncated(r) {
+			s.inheritHead(head)
+		}
 	default:
 		name, scopeCount := r.ReadBytes16(), min(pinScope(r.ReadUint8()), pinScopeCount)
 		head, end := r.ReadPosition(), readCursor(r)
@@ -331,12 +337,18 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 		if !s.followsRestart() || isTruncated(r) || !isValidName(name) {
 			break
 		}
-		if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
-			record.expiresAt, s.restarts.topicHeads[slot] = max(record.expiresAt, s.now+lifetime), head
-		}
+		s.inheritTopic(name, head, s.now+lifetime, principal)
 		s.raiseMatchEnds(name, scopeCount, end)
 	}
 	return !isTruncated(r)
+}
+
+func (s *Shard) inheritTopic(name []byte, head wire.Position, expiresAt time.Duration, principal fairshare.Key) {
+	if s.version >= wire.Version7 {
+		s.inheritHead(inheritedHead{hashMarkedKey(name), head, convertToExpirySeconds(expiresAt), principal})
+	} else if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
+		record.expiresAt, s.restarts.topicHeads[slot] = max(record.expiresAt, expiresAt), head
+	}
 }
 
 func (s *Shard) inheritPin(pin pinRecord, end pinEnd) {

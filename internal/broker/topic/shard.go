@@ -102,6 +102,7 @@ type Shard struct {
 	overflowPin       overflowPin
 	deletions         deletionMarks
 	restarts          restartHistory
+	earlierHeads      inheritedHeadTable
 	deadLetters       deadletter.Store
 	groups            coordinator.Store
 	// unfinishedPart has the fragments of an inherited part that awaits its last one.
@@ -132,6 +133,7 @@ func New(config Config) *Shard {
 		topics:        topicTable{sweep: sweep{deadline: stream.Never}},
 		producers:     producerTable{sweep: sweep{deadline: stream.Never}},
 		pins:          pinTable{sweep: sweep{deadline: stream.Never}},
+		earlierHeads:  inheritedHeadTable{sweep: sweep{deadline: stream.Never}},
 		store:         retention.NewStore(config.Pool, config.Retention),
 		retained:      retainedSet{deadline: stream.Never, usageAccount: account},
 		records:       recordSet{usageAccount: account},
@@ -149,6 +151,7 @@ func GetRefreshInterval(retention time.Duration) time.Duration {
 // Release returns the shard's memory to the pool and leaves the shard as New does.
 func (s *Shard) Release() {
 	s.releaseCharges()
+	s.clearInheritedHeads()
 	s.topics.release(s.config.Pool)
 	s.producers.release(s.config.Pool)
 	s.store.Release()
@@ -161,7 +164,8 @@ func (s *Shard) CountMemoryBytes() int64 {
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
-		s.restarts.countMemoryBytes() + s.groups.CountBytes() + int64(len(s.unfinishedPart))
+		s.restarts.countMemoryBytes() + s.groups.CountBytes() + int64(len(s.unfinishedPart)) +
+		s.earlierHeads.getMemoryBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.

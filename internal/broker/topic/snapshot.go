@@ -25,6 +25,7 @@ type snapshotSection struct {
 // version7SnapshotSections is the format of wire.Version7: that of version 6, and then one section per line.
 var version7SnapshotSections = slices.Concat(version6SnapshotSections, []snapshotSection{
 	unfinishedPartSnapshotSection,
+	inheritedHeadSnapshotSection,
 })
 
 // version6SnapshotSections is the format of wire.MinSavedVersion. Saved files have it, so it never changes.

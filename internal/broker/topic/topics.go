@@ -137,6 +137,7 @@ func (s *Shard) findOrCreateTopic(name []byte, principal fairshare.Principal) (s
 	record.creation, record.principal = s.creationCount, principal.Key
 	s.chargeRecord(principal, countTopicBytes(len(name)))
 	s.scheduleSweep(&s.topics.sweep, s.topicLifetime, getTopicHash(name, record))
+	s.moveInheritedHead(name, slot, record)
 	return slot, record
 }
 

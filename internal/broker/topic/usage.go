@@ -76,4 +76,5 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 	})
 	sampleEntries(s.groups.CountGroups(), s.sampleGroup)
 	sampleEntries(s.pins.used.Limit(), s.samplePin)
+	sampleEntries(s.earlierHeads.used.Limit(), s.sampleInheritedHead)
 }
