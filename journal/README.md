@@ -23,6 +23,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [recovery](recovery.md) | Re-creating a shard or the catalog after the loss of a majority | inheritance: the shard no longer starts empty |
 | [inheritance](inheritance.md) | The state that a re-created shard takes from its survivors | |
 | [saved-state](saved-state.md) | Files that outlast a shutdown and a power cut | |
+| [restore](restore.md) | One command checks a backup, and awaits its brokers | |
 
 ## Catalog, placement and repair
 

@@ -98,6 +98,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DUR-9](bugs/bug-DUR-9-second-shutdown-does-not-end.md) | fixed | A second shutdown within a window did not end | `TestFinalSaveOfAnArchiveIsNotRepeated`, `TestShutdownEndsWhateverOneBrokerDoes` |
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
+| [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
@@ -271,6 +272,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [MQTT-14](bugs/bug-MQTT-14-wildcard-starves-subscriptions.md) | fixed | A wildcard's backlog starved the connection's other subscriptions | `TestBacklogOfOneSubscriptionStarvesNoOther` |
 | [MQTT-14b](bugs/bug-MQTT-14b-quiet-topic-waits-its-turn.md) | fixed | A quiet topic waits for the busy subscriptions of its connection | `TestQuietTopicWaitsOneTurnOfEachBusyTopic` |
 | [MQTT-15](bugs/bug-MQTT-15-will-above-a-quota-has-no-fence.md) | fixed | A late publish could follow a will that exceeded a quota | `TestWillAboveTheTopicsQuotaFencesItsConnection` |
+| [OPE-1](bugs/bug-OPE-1-restore-skips-late-brokers.md) | fixed | A restore re-created shards before their brokers had registered | `TestRestoreWaitsForEveryBrokerThatItHasInspected` |
+| [OPE-2](bugs/bug-OPE-2-short-restored-start-leaves-no-mark.md) | fixed | A short start with `--restored` left no mark | `TestShortStartWithRestoredIsALoss`, `TestRestoredOnOneBrokerIsALoss`, `TestCatalogFromASummaryProvesNoCleanStop` |
+| [OPE-3](bugs/bug-OPE-3-restore-mixes-files.md) | fixed | A restore mixed files of different times | `TestRestoreRefusesMixedAndMissingFiles`, `TestRestoreRefusesABackupThatLacksShards`, `TestFoundersWithRestoredCreateNoCluster` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

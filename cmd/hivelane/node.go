@@ -126,6 +126,9 @@ func checkStart(config *node.Config, explicit wire.Cluster, plans ...supervisor.
 		if err := catalog.CheckDataDirectory(plan.DataDirectory, plan.Name); err != nil {
 			return err
 		}
+		if err := config.CheckSavedFiles(plan.DataDirectory); err != nil {
+			return err
+		}
 	}
 	return config.CheckMachine()
 }
@@ -153,8 +156,8 @@ func addMembershipFlags(flags *pflag.FlagSet, config *node.Config) {
 	saveModes := []string{string(broker.SaveState), string(broker.SaveAll), string(broker.SaveOff)}
 	flags.Var(newChoice((*string)(&config.Broker.Save.Mode), saveModes...), "save",
 		"what a broker keeps on disk for a power cut; with off, 'hivelane shutdown' keeps nothing either")
-	flags.BoolVar(&config.Broker.Save.IsRestored, "restored", false,
-		"the data directory is from a backup, so readers are told of a loss; set it for the first start only")
+	flags.BoolVar(&config.IsRestored, "restored", false,
+		"the data directory is from a backup, which 'hivelane recover --catalog' then restores; set it for one start only")
 	flags.StringSliceVar(&config.Bootstrap, "bootstrap", nil, "peer `addresses` of all founding brokers; creates the cluster if none of them has one")
 	flags.StringSliceVar(&config.Join, "join", nil, "peer `addresses` of some brokers; never creates a cluster")
 	flags.StringVar(&config.Machine, "machine", "", "`name` of the physical machine (default the host name; required for a broker in a container)")

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,7 @@ must be named, if there is any.`,
 	isDryRun := command.Flags().Bool("dry-run", false, "only show what would be affected")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	rebuildsCatalog := command.Flags().Bool("catalog", false, "also rebuild a lost or rolled-back catalog")
+	isForced := command.Flags().Bool("force", false, "restore a backup even if it lacks shards or mixes different times")
 	command.Args = func(command *cobra.Command, names []string) error {
 		if *rebuildsCatalog {
 			return nil
@@ -53,7 +55,7 @@ must be named, if there is any.`,
 		}
 		var result catalog.RecoverResponse
 		send := func(dryRun bool) error {
-			request := catalog.RecoverRequest{Nodes: names, DryRun: dryRun, Catalog: *rebuildsCatalog}
+			request := catalog.RecoverRequest{Nodes: names, DryRun: dryRun, Catalog: *rebuildsCatalog, Force: *isForced}
 			ctx, cancel := context.WithTimeout(command.Context(), recoverTimeout)
 			defer cancel()
 			return admin.call(ctx, http.MethodPost, catalog.RecoverPath, request, &result)
@@ -89,6 +91,9 @@ must be named, if there is any.`,
 }
 
 func printLossImpact(output io.Writer, result *catalog.RecoverResponse) {
+	if !result.BackupTime.IsZero() {
+		fmt.Fprintf(output, "The backup is of %s.\n", result.BackupTime.Format(time.RFC3339))
+	}
 	if len(result.Nodes) == 0 {
 		fmt.Fprintln(output, "With no broker declared lost:")
 	} else {

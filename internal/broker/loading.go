@@ -47,7 +47,7 @@ func (b *Broker) loadFiles() {
 	}
 	b.saver.store = saved.Open(saved.Config{
 		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
-		ListingInterval: config.Interval, IsRestored: config.IsRestored,
+		ListingInterval: config.Interval,
 	}, b.restoreState)
 	if config.KnownDamage != nil {
 		b.saver.store.ReportDamage(config.KnownDamage)

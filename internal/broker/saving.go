@@ -50,8 +50,6 @@ type SaveConfig struct {
 	Mode SaveMode
 	// Interval is the time between two saves of a replica. The default is DefaultSaveInterval.
 	Interval time.Duration
-	// IsRestored means that the files may be older than the cluster's last run, even if they are from a shutdown.
-	IsRestored bool
 	// KnownDamage is set if Disk does not have the files that the last process has left.
 	KnownDamage error
 }

@@ -34,6 +34,7 @@ type Config struct {
 	Self wire.NodeInfo
 	// DataDirectory is required on a broker. It is created if necessary, and locked.
 	DataDirectory string
+	Restore       Restore
 	// Bootstrap lists the peer addresses of the founding brokers, and Join those of any brokers.
 	// Exactly one is set. Join never creates a cluster.
 	Bootstrap, Join []string
@@ -84,6 +85,8 @@ type Agent struct {
 	history    atomic.Pointer[control.History]
 	// savedHistory is what an earlier process left on disk, and is immutable too.
 	savedHistory savedHistory
+	// summarySavedAt is the time of savedState, or zero if the previous release has saved that.
+	summarySavedAt time.Time
 
 	projectedMemoryBytes atomic.Int64
 	// refusalCount counts the requests of this node that recordOverload has accepted.
@@ -221,12 +224,13 @@ func (a *Agent) open() (err error) {
 	if !a.isBroker {
 		return nil
 	}
-	if a.dataDirectory, a.identity, err = openDataDirectory(a.config.DataDirectory, a.config.Self.Name); err != nil {
+	a.dataDirectory, a.identity, err = openDataDirectory(a.config.DataDirectory, a.config.Self.Name, a.config.Restore)
+	if err != nil {
 		return err
 	}
 	a.finalizedVersion.Store(int64(a.identity.FormatVersion + directoryFormatOffset))
 	a.savedHistory = a.loadHistory()
-	if a.savedState, err = a.dataDirectory.loadState(); err != nil {
+	if a.savedState, a.summarySavedAt, err = a.dataDirectory.loadState(); err != nil {
 		// The summary only helps to find peers and to rebuild the catalog.
 		a.logger.Warn("ignoring the saved cluster state", "error", err)
 	}
@@ -238,7 +242,7 @@ func (a *Agent) open() (err error) {
 		a.adoptProvisionalPolicy(&a.savedState.RetentionPolicy)
 	}
 	if a.dataDirectory.isCopy {
-		a.logger.Warn("the data directory is a copy; discarding its catalog data, as if it were empty", "data_directory", a.dataDirectory.path)
+		a.logger.Warn("the data directory is a copy or a backup; discarding its catalog data, as if it were empty", "data_directory", a.dataDirectory.path)
 		a.store = raftstore.New()
 	}
 	return a.checkOriginalStopped()
@@ -285,7 +289,7 @@ func (a *Agent) syncBroker(ctx context.Context) (assignment.Report, error) {
 	if node := a.getRaftNode(); node != nil {
 		report.HasSlowDisk = node.store.IsSlow()
 	}
-	report.IsStopping = a.isStopping()
+	report.IsStopping, report.IsRestored = a.isStopping(), a.config.Restore.IsRequested
 	return report, err
 }
 

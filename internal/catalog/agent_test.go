@@ -328,7 +328,7 @@ func TestRebuildFromTheSavedSummaryAfterEveryProcessHasStopped(t *testing.T) {
 	c := startTestCluster(t, 3)
 	survivor := c.brokers[2]
 	waitUntil(t, func() error {
-		if state, err := survivor.dataDirectory.loadState(); err != nil || state == nil || len(state.Shards) == 0 {
+		if state, _, err := survivor.dataDirectory.loadState(); err != nil || state == nil || len(state.Shards) == 0 {
 			return errors.Join(errors.New("the placement has not been saved"), err)
 		}
 		return nil
@@ -371,15 +371,15 @@ func TestVoterLearnsOfALaterEpochFromItsRaftDial(t *testing.T) {
 
 func TestDataDirectoryChecks(t *testing.T) {
 	path := t.TempDir()
-	directory, first, err := openDataDirectory(path, "broker-0")
+	directory, first, err := openDataDirectory(path, "broker-0", Restore{})
 	checkNoError(t, err)
-	_, _, err = openDataDirectory(path, "broker-0")
+	_, _, err = openDataDirectory(path, "broker-0", Restore{})
 	checkError(t, err, "in use by another process")
 	directory.close()
-	_, _, err = openDataDirectory(path, "broker-1")
+	_, _, err = openDataDirectory(path, "broker-1", Restore{})
 	checkError(t, err, `belongs to node "broker-0"`)
 
-	directory, second, err := openDataDirectory(path, "broker-0")
+	directory, second, err := openDataDirectory(path, "broker-0", Restore{})
 	checkNoError(t, err)
 	if second.DirectoryID != first.DirectoryID || second.StartCount != first.StartCount+1 {
 		t.Errorf("identity %+v follows %+v", second, first)
@@ -387,6 +387,6 @@ func TestDataDirectoryChecks(t *testing.T) {
 	second.FormatVersion = maxDirectoryFormat + 1
 	checkNoError(t, directory.saveIdentity(second))
 	directory.close()
-	_, _, err = openDataDirectory(path, "broker-0")
+	_, _, err = openDataDirectory(path, "broker-0", Restore{})
 	checkError(t, err, fmt.Sprint("format version ", maxDirectoryFormat+1))
 }

@@ -69,7 +69,8 @@ type dataDirectory struct {
 	lock *flock.Flock
 	// disk runs every write.
 	disk *raftstore.Disk
-	// isCopy is set if this process has found the identity in a copy of its directory, and so has a new DirectoryID.
+	// isCopy is set if this process has found the identity in a copy or a backup of its directory, and so has a new
+	// DirectoryID.
 	isCopy bool
 	// savedIdentity is the one that the next process would load.
 	savedIdentity atomic.Pointer[identity]
@@ -80,7 +81,7 @@ func newID() uint64 { return 1 + rand.Uint64N(math.MaxUint64) }
 
 // openDataDirectory locks the directory and counts this process start. A member of a cluster starts even
 // if it cannot save the count: it does not vote until saveVoter has done so.
-func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
+func openDataDirectory(path, name string, restore Restore) (*dataDirectory, identity, error) {
 	if path == "" {
 		return nil, identity{}, errors.New("a broker needs --data-dir")
 	}
@@ -100,9 +101,13 @@ func openDataDirectory(path, name string) (*dataDirectory, identity, error) {
 	if err == nil {
 		fingerprint, err = readLockFingerprint(directory.lock.Path())
 	}
+	directory.isCopy = err == nil && (fingerprint.isCopyOf(loaded.Lock) || (restore.IsRequested && loaded.Cluster.ID != 0))
+	// Once the identity has the new fingerprint, nothing else shows that the files are old.
+	if directory.isCopy && restore.MarkFiles != nil {
+		err = restore.MarkFiles()
+	}
 	if err == nil {
 		directory.savedIdentity.Store(new(loaded))
-		directory.isCopy = fingerprint.isCopyOf(loaded.Lock)
 		if directory.isCopy {
 			loaded.DirectoryID, loaded.FormerDirectoryID = newID(), 0
 		}
@@ -190,10 +195,11 @@ type stateSummary struct {
 	State control.State `json:"state"`
 	// Generation is the highest of any shard, or zero before the first placement.
 	Generation wire.Generation `json:"generation"`
+	SavedAt    time.Time       `json:"saved_at,omitzero"`
 }
 
 func (d *dataDirectory) saveState(state *control.State) error {
-	summary := stateSummary{State: *state, Generation: findHighestGeneration(state)}
+	summary := stateSummary{State: *state, Generation: findHighestGeneration(state), SavedAt: time.Now().UTC()}
 	summary.State.Shards, summary.State.Predecessors = nil, nil
 	return d.writeFile(stateFileName, summary)
 }
@@ -206,17 +212,17 @@ func findHighestGeneration(state *control.State) (highest wire.Generation) {
 }
 
 // loadState returns nil if no state has been saved.
-func (d *dataDirectory) loadState() (*control.State, error) {
+func (d *dataDirectory) loadState() (state *control.State, savedAt time.Time, err error) {
 	var summary stateSummary
 	if err := d.readFile(stateFileName, &summary); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, time.Time{}, nil
 	} else if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
 	if summary.Generation != 0 {
 		summary.State.Shards = slices.Repeat([]assignment.Shard{{Generation: summary.Generation}}, summary.State.Cluster.ShardCount)
 	}
-	return &summary.State, nil
+	return &summary.State, summary.SavedAt, nil
 }
 
 // removeRaftExcept deletes the Raft storage of earlier epochs and voters.

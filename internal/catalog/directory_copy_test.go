@@ -88,7 +88,7 @@ func TestCopyOfARunningBrokersDirectoryDoesNotStart(t *testing.T) {
 	// Without its fingerprint, the identity is that of a block device's copy.
 	own := original.getIdentity()
 	own.Lock = lockFingerprint{}
-	directory, _, err := openDataDirectory(config.DataDirectory, own.Name)
+	directory, _, err := openDataDirectory(config.DataDirectory, own.Name, Restore{})
 	checkNoError(t, err)
 	checkNoError(t, directory.saveIdentity(own))
 	checkNoError(t, directory.saveState(original.getState()))

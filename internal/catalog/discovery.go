@@ -25,8 +25,10 @@ type description struct {
 	// Cluster holds the settings for a new cluster while its ID is zero.
 	Cluster wire.Cluster `json:"cluster"`
 	// Founders is the sorted --bootstrap list of a broker that has no cluster yet.
-	Founders      []string `json:"founders,omitempty"`
-	LeaderAddress string   `json:"leader_address,omitempty"`
+	Founders []string `json:"founders,omitempty"`
+	// IsRestored is set by such a broker if it has --restored.
+	IsRestored    bool   `json:"is_restored,omitempty"`
+	LeaderAddress string `json:"leader_address,omitempty"`
 	// Directory is set if it is more recent than the requester's.
 	Directory *wire.Directory `json:"directory,omitempty"`
 	// PeerAddresses is set for a restarted broker while there is no leader.
@@ -51,7 +53,7 @@ func (a *Agent) buildDescription(message *request) description {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.identity.Cluster.ID == 0 {
-		answer := description{Cluster: a.config.Cluster}
+		answer := description{Cluster: a.config.Cluster, IsRestored: a.config.Restore.IsRequested}
 		answer.Cluster.ID = 0
 		if len(a.config.Bootstrap) > 0 {
 			answer.Founders = a.seeds
@@ -318,6 +320,9 @@ func (a *Agent) createCluster(replies []reply[description], hasListened bool) er
 			return fatalError{result.err}
 		case result.err != nil:
 			return fmt.Errorf("a new cluster needs every founder, and %s has not answered: %w", result.address, result.err)
+		case result.body.IsRestored:
+			return fatalError{fmt.Errorf("founder %q has --restored, but no founder's --data-dir holds a cluster; "+
+				"check where the backup was put", result.sender.Node.Name)}
 		case !slices.Equal(result.body.Founders, a.seeds):
 			return fatalError{fmt.Errorf("founder %q has --bootstrap %v, but this node has %v", result.sender.Node.Name, result.body.Founders, a.seeds)}
 		case result.body.Cluster != settings:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -44,6 +45,8 @@ type RecoverRequest struct {
 	DryRun bool     `json:"dry_run"`
 	// Catalog also rebuilds a catalog that has lost the majority of its voters.
 	Catalog bool `json:"catalog"`
+	// Force restores a backup even if its data directories are of different times, or lack some shards.
+	Force bool `json:"force,omitempty"`
 }
 
 // RecoverResponse says what a RecoverRequest affects.
@@ -53,6 +56,8 @@ type RecoverResponse struct {
 	control.LossImpact
 	// Policies is set for a rebuild of the catalog.
 	Policies *PolicyCounts `json:"policies,omitempty"`
+	// BackupTime is set for a restore, unless the previous release has made the backup.
+	BackupTime time.Time `json:"backup_time,omitzero"`
 }
 
 // PolicyCounts describes the bans and retention rules with which a rebuilt catalog starts.
@@ -164,7 +169,7 @@ func (a *Agent) serveRecover(r *http.Request) (any, error) {
 
 func (a *Agent) recoverBrokers(ctx context.Context, body RecoverRequest) (*RecoverResponse, error) {
 	result := &RecoverResponse{}
-	q := query{Operation: operationRecover, Names: body.Nodes, DryRun: body.DryRun}
+	q := query{Operation: operationRecover, Names: body.Nodes, DryRun: body.DryRun, IsForced: body.Force}
 	if body.Catalog {
 		q.Operation = operationRebuild
 		return result, retryQuery(ctx, func() error { return a.queryWithoutLeader(ctx, q, result) }, control.ErrRetry)

@@ -19,7 +19,7 @@ func InspectDataDirectory(path string) (DirectoryOwner, error) {
 	}
 	owner := DirectoryOwner{Name: saved.Name, ReplicaCount: saved.Cluster.ReplicaCount}
 	// Only a broker that opens the directory can judge a damaged state.
-	if state, _ := directory.loadState(); state != nil {
+	if state, _, _ := directory.loadState(); state != nil {
 		broker, _ := state.FindBroker(saved.Name)
 		owner.Machine, owner.IsDraining = broker.Info.Machine, broker.Draining
 	}

@@ -40,6 +40,8 @@ type inspection struct {
 	// Policies is set if the request has NeedsPolicies. IsStarting is set until the broker has run for offerDelay.
 	Policies   policies `json:"policies,omitzero"`
 	IsStarting bool     `json:"is_starting,omitempty"`
+	// Directory is set if the request has NeedsPolicies.
+	Directory directoryOrigin `json:"directory,omitzero"`
 }
 
 func (a *Agent) buildInspection(message *request) (*inspection, error) {
@@ -63,6 +65,9 @@ func (a *Agent) buildInspection(message *request) (*inspection, error) {
 		answer.Policies = a.getNewestPolicies()
 	}
 	a.mutex.Unlock()
+	if message.NeedsPolicies {
+		answer.Directory = a.describeDirectory()
+	}
 	answer.IsStarting = a.getNow() < offerDelay
 	answer.NodeReport = a.nodeReport.Load()
 	if currentLeader != nil {
@@ -327,6 +332,12 @@ func (a *Agent) rebuildCatalog(ctx context.Context, q query, result *clusterInsp
 		return nil, err
 	}
 	answer := &RecoverResponse{Nodes: q.Names, LossImpact: impact, Policies: countPolicies(state)}
+	if result.isRestore() {
+		if err := result.checkBackup(impact); err != nil && !q.IsForced {
+			return nil, err
+		}
+		answer.BackupTime = result.findBackupTime()
+	}
 	if q.DryRun {
 		return answer, nil
 	}
@@ -394,6 +405,9 @@ func (s *clusterInspection) planRebuild(epoch uint64, lostNames []string) (*cont
 		newest.adoptNewer(s.policies)
 	}
 	base.Bans, base.RetentionPolicy = newest.Bans, newest.Retention
+	if s.isSummary {
+		lostNames = s.admitRunningBrokers(&base, lostNames)
+	}
 	return base.Rebuild(epoch, lostNames)
 }
 

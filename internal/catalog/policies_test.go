@@ -62,7 +62,7 @@ func TestGatewayThatStartsWithoutALeaderKnowsTheLatestOnlyRules(t *testing.T) {
 	c.brokers[0].runQuery(query{Operation: operationRetention, RetentionRule: rule})
 	survivor := c.brokers[1]
 	waitUntil(t, func() error {
-		if saved, err := survivor.dataDirectory.loadState(); saved == nil || len(saved.RetentionPolicy.Rules) == 0 {
+		if saved, _, err := survivor.dataDirectory.loadState(); saved == nil || len(saved.RetentionPolicy.Rules) == 0 {
 			return fmt.Errorf("the saved state is %+v: %w", saved, err)
 		}
 		return nil
@@ -82,7 +82,7 @@ func TestConfirmationWaitsForTheBrokersSummaries(t *testing.T) {
 		rule := wire.RetentionRule{Filter: testRule.Filter, Retention: testRule.Retention + time.Duration(index)*time.Millisecond}
 		startedAt, current := time.Now(), broker.getSession()
 		broker.runQuery(query{Operation: operationRetention, RetentionRule: rule})
-		saved, err := broker.dataDirectory.loadState()
+		saved, _, err := broker.dataDirectory.loadState()
 		checkNoError(t, err)
 		// The leader does not wait for a broker that is slow or has no session, as on a busy machine.
 		if time.Since(startedAt) >= saveTimeout || broker.getSession() != current {

@@ -57,6 +57,7 @@ type query struct {
 	Subject       string                `json:"subject,omitempty"`
 	Node          wire.NodeID           `json:"node,omitempty"`
 	DryRun        bool                  `json:"dry_run,omitempty"`
+	IsForced      bool                  `json:"forced,omitempty"`
 	RetentionRule wire.RetentionRule    `json:"retention_rule,omitzero"`
 	Purge         assignment.Purge      `json:"purge,omitzero"`
 	ShutdownPhase control.ShutdownPhase `json:"shutdown_phase,omitempty"`

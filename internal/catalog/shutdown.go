@@ -22,9 +22,6 @@ func (a *Agent) GetShutdownPhase() control.ShutdownPhase {
 	return control.ShutdownNone
 }
 
-// HasCopiedDirectory reports whether this is the first process in a copy of a broker's data directory.
-func (a *Agent) HasCopiedDirectory() bool { return a.dataDirectory != nil && a.dataDirectory.isCopy }
-
 // HasOldDirectory reports whether this process has found its data directory rolled back to before the broker's last
 // start.
 func (a *Agent) HasOldDirectory() bool { return a.hasOldDirectory.Load() }

@@ -82,7 +82,7 @@ func ReserveStopWithoutAgent(ctx context.Context, config Config, setClaim ClaimF
 	a.identity.DirectoryID = 0
 	addresses := sampleValues(a.seeds, sampleCount)
 	// The seeds suffice unless they have been replaced.
-	if state, _ := directory.loadState(); state != nil {
+	if state, _, _ := directory.loadState(); state != nil {
 		a.directory = state.BuildDirectory()
 		addresses = removeDuplicates(append(addresses, sampleValues(a.listPeerAddresses(), sampleCount)...))
 	}

@@ -9,12 +9,12 @@ import (
 
 func TestDataDirectoryOfAClusterThatIsNotFinalizedIsRefused(t *testing.T) {
 	path := t.TempDir()
-	directory, saved, err := openDataDirectory(path, "broker-0")
+	directory, saved, err := openDataDirectory(path, "broker-0", Restore{})
 	checkNoError(t, err)
 	saved.Cluster.ID = 1
 	checkNoError(t, directory.saveIdentity(saved))
 	directory.close()
-	_, _, err = openDataDirectory(path, "broker-0")
+	_, _, err = openDataDirectory(path, "broker-0", Restore{})
 	checkError(t, err, "hivelane upgrade finalize")
 }
 

@@ -52,7 +52,9 @@ type Config struct {
 	Name, Machine, Zone string
 	Roles               wire.Roles
 	DataDirectory       string
-	Bootstrap, Join     []string
+	// IsRestored means that DataDirectory is from a backup.
+	IsRestored      bool
+	Bootstrap, Join []string
 	// Cluster takes effect only when this node is a founder of a new cluster.
 	Cluster wire.Cluster
 	// ExplicitSettings has those fields of Cluster that the operator has set; the others are zero.

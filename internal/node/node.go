@@ -104,6 +104,9 @@ func Run(ctx context.Context, config Config) error {
 	defer cancelJoin()
 	context.AfterFunc(n.shutdown.exitContext, cancelJoin)
 	cluster, directory, err := n.agent.WaitForCluster(joinContext)
+	if err == nil && config.isBroker() {
+		err = n.waitForReadableFiles(joinContext)
+	}
 	switch {
 	case n.shutdown.exitContext.Err() != nil:
 		n.finishShutdown(lifetime)
@@ -192,7 +195,7 @@ func (n *node) startAgent() (err error) {
 		ExplicitSettings: config.ExplicitSettings, HostServesClients: n.hostServesClients(), IsStopping: n.isAboutToExit, Logger: n.logger,
 	}
 	if config.isBroker() {
-		agentConfig.DataDirectory = config.DataDirectory
+		agentConfig.DataDirectory, agentConfig.Restore = config.DataDirectory, config.describeRestore()
 		agentConfig.RPCListener = n.peerPort.GetListener(eventloop.ServiceCatalogRPC)
 		agentConfig.RaftListener = n.peerPort.GetListener(eventloop.ServiceCatalogRaft)
 	}

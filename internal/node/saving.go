@@ -19,9 +19,9 @@ const exitSaveTimeout = 5 * time.Second
 func (n *node) startSaveDirectory(ctx context.Context) {
 	n.saveDirectory = savedir.New(n.config.DataDirectory, n.loop.Post)
 	config := &n.config.Broker.Save
-	config.Disk, config.IsRestored = n.saveDirectory, config.IsRestored || n.agent.HasCopiedDirectory()
+	config.Disk = n.saveDirectory
 	config.KnownDamage = n.saveDirectory.CheckInventory()
-	if n.agent.HasOldDirectory() && !config.IsRestored && config.Mode != broker.SaveOff {
+	if n.agent.HasOldDirectory() && !n.saveDirectory.HasRestoreMark() && config.Mode != broker.SaveOff {
 		config.KnownDamage = errors.New("the disk was rolled back to before the broker's last start")
 	}
 	var hostCPUs []int

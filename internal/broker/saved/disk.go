@@ -49,3 +49,9 @@ func parseFileName(name string) (number uint64, suffix string) {
 	}
 	return number, suffix
 }
+
+// IsRecordFile reports whether name is that of a Store's file with records, and whether those are states.
+func IsRecordFile(name string) (isRecordFile, hasStates bool) {
+	_, suffix := parseFileName(name)
+	return suffix == stateSuffix || suffix == messageSuffix, suffix == stateSuffix
+}

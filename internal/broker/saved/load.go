@@ -24,7 +24,7 @@ func Open(config Config, restore func(state *State) error) *Store {
 		s.ReportDamage(err)
 	}
 	var messageFiles []*file
-	hasSnapshot, isRestored := false, config.IsRestored
+	hasSnapshot, isRestored := false, false
 	for _, name := range slices.Backward(names) {
 		number, suffix := parseFileName(name)
 		s.lastNumber = max(s.lastNumber, number)
@@ -44,24 +44,12 @@ func Open(config Config, restore func(state *State) error) *Store {
 		}
 	}
 	slices.Reverse(s.files)
-	if config.IsRestored && s.lastNumber > 0 {
-		s.markRestored()
-	}
 	if hasSnapshot {
 		for _, f := range slices.Backward(messageFiles) {
 			f.isUnread, s.loader.unread = true, append(s.loader.unread, f)
 		}
 	}
 	return s
-}
-
-func (s *Store) markRestored() {
-	s.lastNumber++
-	mark := &file{name: formatFileName(s.lastNumber, restoreSuffix), isRestoreMark: true}
-	if err := s.config.Disk.WriteFile(mark.name, nil); err != nil {
-		s.ReportDamage(fmt.Errorf("the restore is not recorded, so the next start needs --restored too: %w", err))
-	}
-	s.files = append(s.files, mark)
 }
 
 func (s *Store) readFile(name string) (content, error) {

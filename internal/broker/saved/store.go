@@ -31,8 +31,6 @@ type Config struct {
 	FlushInterval time.Duration
 	// ListingInterval is the time between two searches for files that have disappeared.
 	ListingInterval time.Duration
-	// IsRestored means that the present files are from a backup. Open records that for later processes.
-	IsRestored bool
 }
 
 // batch is the content of a file that is not durable yet.

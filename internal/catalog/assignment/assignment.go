@@ -128,6 +128,8 @@ type Report struct {
 	HasSlowDisk bool `json:"slow_disk,omitempty"`
 	// IsStopping is set from before the admission of the broker's stop until its exit.
 	IsStopping bool `json:"stopping,omitempty"`
+	// IsRestored is set if the operator has declared the files of SavedShards a backup.
+	IsRestored bool `json:"restored,omitempty"`
 	// Replicas is sorted by shard and omits those of earlier generations.
 	Replicas []ReplicaReport `json:"replicas"`
 	// Archives is sorted by shard. Every broker sets ListsArchives, so its absence means that there is no report.

@@ -21,6 +21,8 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 		switch {
 		case view.IsRolledBack() && (view.isTerminated(id) || view.isQuorumImpossible(id)):
 			// The record can omit the members that the lost changes have added, and those may be running.
+		case view.awaitsRestoredFiles(id):
+			c.hasNewEvidence = true
 		case view.isTerminated(id) && (view.awaitsAbsentBrokers(id) || view.awaitsFiles(id)):
 			c.hasNewEvidence = true
 		case view.isStopped(id) && c.awaitsReturn(view, id):

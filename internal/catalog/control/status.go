@@ -168,6 +168,7 @@ func (v *View) BuildStatus() *Status {
 	v.describeRollback(status)
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	v.describeAwaitedBrokers(status)
+	v.describeAwaitedRestore(status)
 	v.describeDivergence(status)
 	v.describeLostMessages(status)
 	if len(linkedNames) > 0 {

@@ -34,23 +34,31 @@ func (d *Directory) writeInventory() error {
 // precede every operation.
 func (d *Directory) CheckInventory() error {
 	_ = os.Remove(d.path + memorySuffix) // The start has passed CheckMemoryLimit.
-	path := d.path + inventorySuffix
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	names, err := d.readInventory()
+	if names == nil && err == nil {
 		return nil
 	}
+	path := d.path + inventorySuffix
 	if err := errors.Join(err, os.Remove(path), raftstore.SyncPath(filepath.Dir(path))); err != nil {
 		return err
 	}
-	fileCount, missingCount := 0, 0
-	for line := range strings.Lines(string(content)) {
-		fileCount++
-		if _, err := os.Lstat(filepath.Join(d.path, strings.TrimSuffix(line, "\n"))); err != nil {
+	missingCount := 0
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(d.path, name)); err != nil {
 			missingCount++
 		}
 	}
 	if missingCount > 0 {
-		return fmt.Errorf("%d of the %d files of the last shutdown are missing", missingCount, fileCount)
+		return fmt.Errorf("%d of the %d files of the last shutdown are missing", missingCount, len(names))
 	}
 	return nil
+}
+
+// readInventory returns the sorted names, or nil if there is no inventory.
+func (d *Directory) readInventory() ([]string, error) {
+	content, err := os.ReadFile(d.path + inventorySuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Split(strings.TrimSuffix(string(content), "\n"), "\n"), err
 }

@@ -186,6 +186,10 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	}
 	s.noteJoinedNodes()
 	n := s.nodes[index]
+	if n.entry.Loop.GetIterationCount() != 0 {
+		// The node has recorded the restore, and would give up its new catalog vote too.
+		n.arguments = slices.DeleteFunc(n.arguments, func(argument string) bool { return argument == "--restored=true" })
+	}
 	n.progress = progress{}
 	n.entry.Loop.Reset()
 	n.entry.WasReady.Store(false)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/dev/history"
@@ -656,12 +657,13 @@ func TestRestoredBackupIsALoss(t *testing.T) {
 		s.saveCluster(true)
 		s.stopAllNodes(false)
 		// The first processes end before the catalog has done anything, and their successors lack the flag.
-		s.config.Broker.Save.IsRestored = true
 		for _, n := range s.selectNodes(wire.RoleBroker) {
+			if err := saved.MarkRestored(n.disk); err != nil {
+				s.abortf("mark the files of %s: %v", n.info.Name, err)
+			}
 			n.start()
 			n.crash(true)
 		}
-		s.config.Broker.Save.IsRestored = false
 		s.startAndWait()
 		s.expectRetained("config", "backup", true)
 		s.expectResume(first, 2, wire.GapLost)
