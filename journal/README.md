@@ -24,6 +24,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [inheritance](inheritance.md) | The state that a re-created shard takes from its survivors | |
 | [saved-state](saved-state.md) | Files that outlast a shutdown and a power cut | |
 | [restore](restore.md) | One command checks a backup, and awaits its brokers | |
+| [stopped-archives](stopped-archives.md) | Why a start keeps the stopped shard as an archive, and how members copy it | |
 
 ## Catalog, placement and repair
 

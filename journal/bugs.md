@@ -96,6 +96,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DUR-7](bugs/bug-DUR-7-many-purges-make-an-archive-unloadable.md) | fixed | Over 256 purges around a shutdown made an archive unloadable | `TestArchiveWithThePurgesOfSeveralGenerationsLoads` |
 | [DUR-8](bugs/bug-DUR-8-late-host-applies-a-removed-rule.md) | fixed | A late host expired its saved messages by a rule that was unset | `TestLateBrokerAppliesNoOutdatedRule` |
 | [DUR-9](bugs/bug-DUR-9-second-shutdown-does-not-end.md) | fixed | A second shutdown within a window did not end | `TestFinalSaveOfAnArchiveIsNotRepeated`, `TestShutdownEndsWhateverOneBrokerDoes` |
+| [DUR-10](bugs/bug-DUR-10-power-cut-after-a-move.md) | fixed | A move deleted the saved messages before the new replicas had saved them | `TestPowerCutAfterAMoveKeepsTheSavedState`, `TestFailingDiskDoesNotBlockAMove` |
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
@@ -275,6 +276,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPE-1](bugs/bug-OPE-1-restore-skips-late-brokers.md) | fixed | A restore re-created shards before their brokers had registered | `TestRestoreWaitsForEveryBrokerThatItHasInspected` |
 | [OPE-2](bugs/bug-OPE-2-short-restored-start-leaves-no-mark.md) | fixed | A short start with `--restored` left no mark | `TestShortStartWithRestoredIsALoss`, `TestRestoredOnOneBrokerIsALoss`, `TestCatalogFromASummaryProvesNoCleanStop` |
 | [OPE-3](bugs/bug-OPE-3-restore-mixes-files.md) | fixed | A restore mixed files of different times | `TestRestoreRefusesMixedAndMissingFiles`, `TestRestoreRefusesABackupThatLacksShards`, `TestFoundersWithRestoredCreateNoCluster` |
+| [OPE-5](bugs/bug-OPE-5-crash-after-growth-blocks-readers.md) | fixed | After a shutdown and growth, one crash blocked readers for a minute | `TestCrashOfAHolderAfterAMoveDelaysNoReader` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
@@ -379,6 +381,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RCD-4](bugs/bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bugs/bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
 | [RCD-5b](bugs/bug-RCD-5b-final-save-fails-in-an-outage.md) | fixed | A close during an outage of the session's shard acted like a gateway's death | `TestFinalSaveFollowsAnOutageOfTheSessionsShard`, `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
+| [RCK-2](bugs/bug-RCK-2-history-hides-the-loss-of-saved-messages.md) | fixed | Saved messages vanished, and neither a history nor `status` said so | `TestLossOfSavedMessagesIsReported` |
 | [RCK-4](bugs/bug-RCK-4-shutdown-misses-a-starting-gateway.md) | fixed | `shutdown` did not drain a gateway that had just started | `TestShutdownDrainsAGatewayThatTheCatalogDoesNotList`, `TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
@@ -477,6 +480,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |

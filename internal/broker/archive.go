@@ -7,6 +7,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -32,6 +33,10 @@ type archive struct {
 	// isAgeUnknown is set from the end of that until the archive knows what it has missed (archive_age.go).
 	isAgeUnknown     bool
 	nextAgeRequestAt time.Duration
+	// outgoing has the running transfers of the state, by member (archive_transfer.go).
+	outgoing map[link.Session]*outgoingState
+	// releaseAt is set while the record does not name this broker, whose archives the members have copied.
+	releaseAt time.Duration
 	// hasSkippedRange is set if the load had no memory for a part of the messages.
 	hasSkippedRange bool
 }
@@ -50,7 +55,7 @@ func (b *Broker) getMaxArchiveLifetime() time.Duration {
 func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 	s.applyMissedPurges()
 	archived := s.buildArchive()
-	s.archive = archived
+	s.archive, s.saving.copied = archived, unsavedCopy{}
 	archived.expiresAt, archived.survivors = b.clock.Now+b.cluster.Retention, next.Survivors
 	if next.Inherits && !isMember {
 		archived.expiresAt = b.clock.Now + b.getMaxArchiveLifetime()
@@ -74,7 +79,7 @@ func (a *archive) getAge() time.Duration {
 func (a *archive) expireMessages() {
 	// The fault that has halted the replica could recur here, and would end the process of every survivor.
 	// After a stop, no client can read the messages, and a change would need another final save.
-	if a.isHalted() || a.broker.isShuttingDown {
+	if a.isHalted() || a.broker.isShuttingDown || a.isBeingSent() {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
@@ -97,6 +102,7 @@ func (a *archive) hasStoredMessages() (found bool) {
 
 // maintainArchives expires the messages of a shard's archives, and releases those archives whose lifetime has ended.
 func (b *Broker) maintainArchives(id int) {
+	b.releaseArchives(wire.ShardID(id), func(a *archive) bool { return a.releaseAt != 0 && a.releaseAt <= b.clock.Now })
 	for _, archived := range b.archives[id] {
 		archived.updateAge()
 		archived.expireMessages()
@@ -147,8 +153,7 @@ func (b *Broker) findState(id wire.ShardID, generation wire.Generation) *topic.S
 // lacks. A reader then need not wait for the others, which may be unreachable.
 func (b *Broker) hasAllArchives(id wire.ShardID) bool {
 	return b.shards[id] != nil && b.shards[id].state.IsCoveredBy(func(generation wire.Generation) bool {
-		state := b.findState(id, generation)
-		return state != nil && state.IsStopped() && state.CountMissingBytes() == 0 && !state.HasLostMessages()
+		return b.findStoppedArchive(id, generation).isComplete()
 	})
 }
 
@@ -243,6 +248,7 @@ func (b *Broker) buildArchiveReports() (reports []assignment.ArchiveReport) {
 // PurgeArchives removes the matches of pattern from what this broker has of a shard's generations before generation. That
 // one must have applied the purge, which proves that it no longer inherits from them.
 func (b *Broker) PurgeArchives(id wire.ShardID, generation wire.Generation, pattern []byte) (purgedBytes int64) {
+	b.endTransfers(func(t *stateTransfer) bool { return t.heir.id == id })
 	for _, archived := range b.listEndedReplicas(id) {
 		if archived.generation < generation {
 			purgedBytes += archived.state.PurgeArchive(pattern)

@@ -33,13 +33,7 @@ func (a *archive) updateAge() {
 		return
 	}
 	a.nextAgeRequestAt = b.clock.Now + ageRequestInterval
-	record := &b.memory.absent.records[a.id]
-	nodes := record.ListArchiveHolders()
-	for _, member := range record.Members {
-		nodes = append(nodes, member.Node)
-	}
-	slices.Sort(nodes)
-	for _, node := range slices.Compact(nodes) {
+	for _, node := range listHoldersAndMembers(&b.memory.absent.records[a.id]) {
 		if peer := b.links.GetPeer(node); peer != nil && node != b.self {
 			peer.Send(&own)
 		}

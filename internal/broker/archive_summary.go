@@ -19,7 +19,7 @@ func (b *Broker) updateSurvivors(id wire.ShardID, record *assignment.Shard) {
 		survivors := record.ListArchiveHolders()
 		// A catalog that was rebuilt or rolled back can omit a broker that still has its archive.
 		for _, node := range archived.survivors {
-			if !slices.Contains(survivors, node) {
+			if !slices.Contains(survivors, node) && !record.HasMovedArchives {
 				survivors = append(survivors, node)
 			}
 		}
@@ -72,6 +72,9 @@ func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 func (a *archive) isCounted() bool {
 	b := a.broker
 	own, ownIndex := a.completeness[b.self], slices.Index(a.survivors, b.self)
+	if ownIndex < 0 {
+		return false // It is a copy that the record has yet to name, or is about to be released.
+	}
 	for index, node := range a.survivors {
 		peer := b.links.GetPeer(node)
 		if node == b.self || peer == nil {

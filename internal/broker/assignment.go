@@ -18,6 +18,8 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	}
 	b.setRetentionPolicy(table.RetentionPolicy)
 	b.discardUnpurged(table)
+	b.releaseUnpurged(table)
+	b.copies.setUpBrokers(table)
 	b.distributePurges(table)
 	b.tableVersion = table.Version
 	b.updateShutdown(table)
@@ -70,6 +72,7 @@ func (b *Broker) applyRecord(id wire.ShardID, record *assignment.Shard) {
 	}
 	b.resolvePending(id, record)
 	b.updateSurvivors(id, record)
+	b.scheduleRelease(id, record)
 	if member.ID == 0 {
 		return
 	}
@@ -153,9 +156,10 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 			return false
 		}
 		replica := s.group.BuildReport()
-		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.state.CountMissingBytes()
+		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.countUncopiedBytes()
 		replica.IsDiverged, replica.IsInheriting = s.comparison.isDiverged, s.state.IsInheriting()
 		replica.HasLostMessages = s.state.HasLostMessages()
+		s.reportArchives(&replica)
 		report.Replicas, report.PurgedVersion = append(report.Replicas, replica), s.limitPurgedVersion(report.PurgedVersion)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -69,9 +70,14 @@ func (t *backfillTask) findMissingRange() wire.RetentionRange {
 	return wire.RetentionRange{Shard: s.id, Generation: s.generation, Offset: startOffset, Length: uint32(endOffset - startOffset)}
 }
 
-// findMissingRange returns the newest missing range before endOffset. A destroyed shard has none.
+// needsBackfill is false for a destroyed replica, and for an archive that no member of this broker needs.
+func (s *shard) needsBackfill() bool {
+	return s.broker.shards[s.id] == s || (s.archive != nil && s.archive.isBackfillTarget())
+}
+
+// findMissingRange returns the newest missing range before endOffset.
 func (s *shard) findMissingRange(endOffset uint64) (offset uint64, length int64) {
-	if s.broker.shards[s.id] != s {
+	if !s.needsBackfill() {
 		return 0, 0
 	}
 	return s.state.FindMissingRange(endOffset)
@@ -194,14 +200,17 @@ func (b *Broker) continueBackfill() time.Duration {
 func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bool {
 	s := task.shard
 	// A member that lacked the range may have copied it from one that has since left the record.
-	members, isLost := s.group.GetRecord().Members, true
+	members, isLost := s.listBackfillSources(), true
 	if missing != task.request.RetentionRange || !slices.Equal(members, task.members) {
 		task.request.RetentionRange, task.members, task.lacking, task.deferred = missing, members, nil, nil
 	}
 	task.source, task.heldReply = nil, nil
 	var source link.Session
-	lowestLoad, start := stream.Never, b.random.IntN(len(members))
-	trusted := s.listTrustedSources(members, missing.Offset, task.lacking)
+	lowestLoad, start := stream.Never, b.random.IntN(max(len(members), 1))
+	trusted := members
+	if s.archive == nil {
+		trusted = s.listTrustedSources(members, missing.Offset, task.lacking)
+	}
 	for step := range members {
 		member := members[(start+step)%len(members)]
 		node := member.Node
@@ -229,18 +238,31 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 	return isLost
 }
 
+// listBackfillSources needs needsBackfill. An archive's sources have no member ID.
+func (s *shard) listBackfillSources() (sources []wire.Member) {
+	if s.archive == nil {
+		return s.group.GetRecord().Members
+	}
+	for _, node := range s.broker.findCopy(s.id, s.generation).sources {
+		sources = append(sources, wire.Member{Node: node})
+	}
+	return sources
+}
+
 func (b *Broker) sendBackfillRequest(task *backfillTask, source link.Session) {
-	f := &b.backfill
-	task.source, task.sentAt = source, b.clock.Now
+	task.source, task.sentAt, task.isProbe = source, b.clock.Now, isBackfillProbing(b.clock)
+	b.backfill.window.recordRequest(int64(task.request.Length))
 	s := task.shard
+	if s.archive != nil {
+		s.archive.requestRange(source, task.request.RetentionRange)
+		return
+	}
 	task.request = wire.BackfillRequest{RetentionRange: task.request.RetentionRange, PurgeCount: s.state.CountRemovals()}
 	task.request.CanHoldReply = s.isLive()
 	isSnapshotSource := source.GetInfo().ID == s.comparison.snapshotSource.Node && slices.Contains(task.members, s.comparison.snapshotSource)
 	if !isSnapshotSource {
 		task.request.Digest, task.request.RequiresDigest = s.comparison.latest, s.isLive()
 	}
-	task.isProbe = isBackfillProbing(b.clock)
-	f.window.recordRequest(int64(task.request.Length))
 	source.Send(&task.request)
 }
 
@@ -250,8 +272,8 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 		return err
 	}
 	reply := wire.BackfillReply{RetentionRange: request.RetentionRange, IsLagging: true}
-	s, heldBytes := b.findShard(request.Shard, request.Generation), int64(0)
-	if s != nil && !s.mayDifferFrom(&request) {
+	var source *topic.Shard
+	if s := b.findShard(request.Shard, request.Generation); s != nil && !s.mayDifferFrom(&request) {
 		// An expired range is not lost: the requester has yet to apply the entry that expired it.
 		isApplyPending := request.Offset < s.state.GetStartOffset() || s.state.GetEndOffset() < request.Offset+uint64(request.Length)
 		// The requester would serve the erased contents of a purge that it has not applied.
@@ -259,18 +281,27 @@ func (b *Broker) handleBackfillRequest(peer link.Session, body []byte) error {
 		isPurgePending := request.PurgeCount < reply.PurgeCount && !request.CanHoldReply
 		reply.IsLagging = (isApplyPending || isPurgePending) && !s.group.GetRecord().Fenced
 		if !isPurgePending {
-			reply.DataOffset, heldBytes = s.state.FindHeldRange(request.Offset, min(int64(request.Length), maxBackfillRequestBytes))
+			source = &s.state
 		}
 	}
+	sendBackfillReply(peer, &reply, source)
+	return nil
+}
+
+// sendBackfillReply adds what source holds of the reply's range. source may be nil.
+func sendBackfillReply(peer link.Session, reply *wire.BackfillReply, source *topic.Shard) {
+	heldBytes := int64(0)
+	if source != nil {
+		reply.DataOffset, heldBytes = source.FindHeldRange(reply.Offset, min(int64(reply.Length), maxBackfillRequestBytes))
+	}
 	if heldBytes > 0 {
-		reply.ZeroBytesBefore, reply.ZeroBytesAfter = s.state.CountAdjoiningZeros(reply.DataOffset, heldBytes)
+		reply.ZeroBytesBefore, reply.ZeroBytesAfter = source.CountAdjoiningZeros(reply.DataOffset, heldBytes)
 	}
 	buffer, start := reply.Begin(peer.Buffer(int(heldBytes)))
 	if heldBytes > 0 {
-		buffer, _ = s.state.AppendRaw(buffer, reply.DataOffset, int(heldBytes))
+		buffer, _ = source.AppendRaw(buffer, reply.DataOffset, int(heldBytes))
 	}
 	peer.Commit(wire.EndFrame(buffer, start), stream.Immediate)
-	return nil
 }
 
 func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
@@ -300,10 +331,13 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 // Retention rules can advance more often than once per round trip, so another request would find the same.
 func (b *Broker) storeReply(task *backfillTask, reply *wire.BackfillReply) {
 	switch s := task.shard; {
-	case b.shards[s.id] != s:
+	case !s.needsBackfill():
 	case reply.PurgeCount <= s.state.CountRemovals():
 		s.state.WriteRaw(reply.DataOffset, reply.Data, reply.ZeroBytesBefore, reply.ZeroBytesAfter)
 		b.statistics.BackfilledBytes += uint64(len(reply.Data))
+		if s.archive != nil {
+			s.markCopyUnsaved(reply.DataOffset - reply.ZeroBytesBefore)
+		}
 	case b.clock.Now < task.heldUntil:
 		if task.heldReply == nil {
 			held := *reply

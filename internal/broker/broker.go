@@ -107,6 +107,7 @@ type Broker struct {
 	erasure       erasure
 	backlog       backlogAccount
 	backfill      backfill
+	copies        archiveCopies
 	inheritances  inheritances
 	saver         saver
 	loading       loading
@@ -173,6 +174,10 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeRelayedCredit, b.handleRelayedCredit)
 	links.Handle(wire.TypeArchiveSummary, b.handleArchiveSummary)
 	links.Handle(wire.TypeArchiveAge, b.handleArchiveAge)
+	links.Handle(wire.TypeArchiveStateRequest, b.handleArchiveStateRequest)
+	links.Handle(wire.TypeArchiveStateReply, b.handleArchiveStateReply)
+	links.Handle(wire.TypeArchiveRangeRequest, b.handleArchiveRangeRequest)
+	links.Handle(wire.TypeArchiveRemovals, b.handleArchiveRemovals)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
@@ -232,6 +237,7 @@ func (b *Broker) Poll() time.Duration {
 	b.updateHeapLimit()
 	sweepDeadline := b.continueSweep()
 	b.continueInheritances()
+	b.continueTransfers()
 	deadline := min(sweepDeadline, b.continueLoading(), b.continueSaving())
 	deadline = min(deadline, b.startWatermarks(), b.continueBackfill(), b.continueErasure(), b.groups.Poll())
 	if len(b.changedShards) == 0 {

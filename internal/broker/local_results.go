@@ -15,6 +15,7 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 		result.Position = wire.ShardCursor{Generation: s.generation, Offset: offset}.ConvertToPosition()
 	case record.Operation == wire.RecordFindHistory && result.Status == wire.StatusAcknowledged:
 		bounds := s.state.FindHistory(record.ConvertToFindHistory(), clock.UnixMicro)
+		s.limitHistoryWindow(&bounds)
 		result.Value = bounds.Append(nil)
 	}
 }

@@ -76,6 +76,7 @@ type shardSaving struct {
 	upToDateAt time.Duration
 	isQueued   bool
 	queuedAt   time.Duration
+	copied     unsavedCopy
 }
 
 // stateEncoder encodes a state in parts, between which that must not change.
@@ -144,17 +145,25 @@ func (s *shard) buildSaveSummary() saved.Summary {
 		// A shutdown saves each archive again, or the messages that have expired since its last save would return.
 		summary.Kind, summary.IsFinal = saved.KindSnapshot, b.isShuttingDown && (s.archive != nil || s.state.IsStopped())
 	}
-	if s.archive != nil {
-		summary.CommitIndex, summary.Age = s.archive.commitIndex, s.archive.getAge()
-	} else {
-		summary.CommitIndex = s.group.GetCommitIndex()
+	if summary.CommitIndex = s.getSavedCommitIndex(); s.archive != nil {
+		summary.Age = s.archive.getAge()
 	}
-	// An ended state also changes outside its log.
-	summary.Revision = s.state.ComputeDigest()
-	for _, field := range [...]uint64{summary.CommitIndex, uint64(s.state.CountRemovals()), uint64(summary.Kind)} {
-		summary.Revision = rendezvous.MixBits(summary.Revision ^ field)
-	}
+	summary.Revision = rendezvous.MixBits(s.computeRevision() ^ uint64(summary.Kind))
 	return summary
+}
+
+// getSavedCommitIndex returns saved.Header.CommitIndex.
+func (s *shard) getSavedCommitIndex() uint64 {
+	if s.archive != nil {
+		return s.archive.commitIndex
+	}
+	return s.group.GetCommitIndex()
+}
+
+// computeRevision identifies the state, which also changes outside its log once it has ended.
+func (s *shard) computeRevision() uint64 {
+	revision := rendezvous.MixBits(s.state.ComputeDigest() ^ s.getSavedCommitIndex())
+	return rendezvous.MixBits(revision ^ uint64(s.state.CountRemovals()))
 }
 
 // maintainFiles queues the holders of a shard whose save is due, and drops the records of those that are gone.
@@ -200,7 +209,7 @@ func (s *shard) checkSaveDue(entry *saved.Entry) bool {
 	switch {
 	case entry.Queued != nil:
 		return false
-	case last == nil || isRewriteUrgent || last.IsFinal != current.IsFinal:
+	case s.isCopySaveDue() || last == nil || isRewriteUrgent || last.IsFinal != current.IsFinal:
 		return true
 	case isChanged && (b.saver.exitRequestedAt > 0 || (b.isShuttingDown && lacksMessages)):
 		return true
@@ -284,6 +293,7 @@ func (b *Broker) runSaveStep() (byteCount int) {
 			}
 		}
 		v.encoder = &stateEncoder{summary: new(summary)}
+		s.recordCopySave(entry, v.encoder.summary)
 		if summary.Kind == saved.KindSnapshot {
 			v.encoder.snapshot = s.state.NewSnapshotWriter()
 		}
@@ -322,6 +332,10 @@ func (e *stateEncoder) encodePart(state *topic.Shard, scratch *[]byte) (partByte
 // saveMessages appends the next range of the stream, and returns its size. That is 0 at the end, and before a range
 // that awaits its backfill.
 func (s *shard) saveMessages(entry *saved.Entry) (byteCount int) {
+	// An archive's backfill starts at the end, and each range makes the later ones due again.
+	if s.archive != nil && s.archive.isBackfillTarget() && s.state.CountMissingBytes() > 0 {
+		return 0
+	}
 	isFinal := s.archive != nil && !s.isLoading()
 	offset, length := s.state.FindNextHeldRange(entry.MessageEnd, saveStepBytes, isFinal)
 	if length == 0 {

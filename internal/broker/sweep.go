@@ -97,6 +97,7 @@ func (s *shard) maintain() {
 	s.accountMemory(s.state.CountMemoryBytes()-s.state.CountChargedTableBytes(), int64(s.group.TrimLog()))
 	s.expireLocalProposers()
 	s.requestErasure()
+	s.maintainCopies()
 
 	if s.group.GetLeader().ID == 0 {
 		// The replica may have stopped being live.

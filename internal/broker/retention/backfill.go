@@ -104,6 +104,11 @@ func (s *Store) AbandonRange(offset uint64, length int64) {
 	})
 }
 
+// RetryAbandonedRanges makes backfill wait for the abandoned ranges again.
+func (s *Store) RetryAbandonedRanges() {
+	s.replaceHoles(0, s.messages.end, func(part hole) (hole, bool) { return hole{part.start, part.end, false}, true })
+}
+
 // getRangeEnd treats a negative length, or a range that overflows, as empty.
 func getRangeEnd(offset uint64, length int64) uint64 {
 	return max(offset, offset+uint64(max(length, 0)))

@@ -23,7 +23,7 @@ func (s *Shard) findLaggingRule(rule wire.RetentionRule, endOffset uint64) *remo
 
 // IsAtRuleLimit reports whether a new retention rule must wait until the window has ended an unset one.
 func (s *Shard) IsAtRuleLimit() bool {
-	return s.removals.countRules(wire.GapExpired) == wire.MaxStoredRuleCount
+	return s.removals.countRules(wire.GapExpired) >= wire.MaxStoredRuleCount
 }
 
 func (s *Shard) applyExpireOverdue(encoded []byte) wire.Status {

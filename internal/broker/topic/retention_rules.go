@@ -251,7 +251,8 @@ func (s *Shard) readRetentionRule(r *wire.Reader) error {
 	}
 	rule.schedule.isLatestOnly = r.ReadBool()
 	set := &s.removals
-	isNew := set.countRules(wire.GapExpired) < wire.MaxStoredRuleCount && set.findRetentionRule(rule.filter) == nil
+	// wire.MaxStoredRuleCount does not apply, since an archive also has the rules of its sources.
+	isNew := set.findRetentionRule(rule.filter) == nil
 	if isTruncated(r) || !isInOrder || lastOffset > s.GetEndOffset() || !isNew || filter.Validate(rule.filter) != nil {
 		return newSnapshotError("retention rule %q with endOffset=%d is invalid, a duplicate or out of order",
 			rule.filter, rule.endOffset)

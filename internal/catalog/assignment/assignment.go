@@ -73,8 +73,8 @@ type Shard struct {
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
 	// StateOnlySurvivors are those of Survivors whose files have no messages, so that no reader waits for them.
 	StateOnlySurvivors []wire.NodeID `json:"state_only_survivors,omitempty"`
-	// EarlierSurvivors may still serve messages of the generations before the previous one. Nothing is inherited from
-	// them.
+	// EarlierSurvivors may still serve messages of the generations before the previous one, or have copied a stopped
+	// generation as members. Nothing is inherited from them.
 	EarlierSurvivors []wire.NodeID `json:"earlier_survivors,omitempty"`
 	// AbsentMembers had not returned from a shutdown when a later generation started. Their successors join
 	// EarlierSurvivors, since their files are further copies of the messages.
@@ -84,6 +84,9 @@ type Shard struct {
 	Inherits bool `json:"inherits,omitempty"`
 	// HasInherited records the end of that inheritance, which the members' reports show only while they live.
 	HasInherited bool `json:"has_inherited,omitempty"`
+	// HasMovedArchives is set once a holder was dropped because the target had all archives. A broker that is neither a
+	// holder nor a member then releases its own. It needs wire.Version7.
+	HasMovedArchives bool `json:"moved_archives,omitempty"`
 }
 
 // EpochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
@@ -190,7 +193,12 @@ type ReplicaReport struct {
 	IsInheriting bool `json:"inheriting,omitempty"`
 	// HasLostMessages is set while the retention window has messages that the backfill found on no member.
 	HasLostMessages bool `json:"lost_messages,omitempty"`
-	// RetainedBytes is the size of the retention window, of which MissingBytes await backfill.
+	// HasArchivedMessages is set if the broker has a stopped archive with unexpired messages. HasAllArchives means that
+	// no other broker can have a message of an earlier generation that it lacks. Both need wire.Version7.
+	HasArchivedMessages bool `json:"archived_messages,omitempty"`
+	HasAllArchives      bool `json:"all_archives,omitempty"`
+	// RetainedBytes is the size of the retention window. MissingBytes await backfill, there or in a stopped archive. It
+	// is at least 1 until such a copy has started, and until it is saved.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	MissingBytes  int64 `json:"missing_bytes,omitempty"`
 }

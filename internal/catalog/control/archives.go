@@ -31,7 +31,7 @@ func (s *State) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
 }
 
 // listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from
-// those that satisfy isStopped. Nothing copies an archive, so they are needed until its messages expire.
+// those that satisfy isStopped. They are needed until a member has copied the archive, or its messages expire.
 func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) bool) (lastHolders []wire.NodeID) {
 	holders := v.state.Shards[id].ListArchiveHolders()
 	for _, holder := range holders {
@@ -53,6 +53,41 @@ func (v *View) listLastArchiveHolders(id wire.ShardID, isStopped func(*Broker) b
 		}
 	}
 	return lastHolders
+}
+
+// updateArchiveHolders adds the members that have copied archived messages to the holders of shard, a copy of the
+// record. Once the whole target has all archives, it drops the holders that are no members.
+func (v *View) updateArchiveHolders(id wire.ShardID, shard *assignment.Shard) (isChanged bool) {
+	if !shard.HasInherited {
+		return false
+	}
+	removeNodes := func(isRemoved func(wire.NodeID) bool, lists ...*[]wire.NodeID) {
+		for _, list := range lists {
+			if slices.ContainsFunc(*list, isRemoved) {
+				*list, isChanged = slices.DeleteFunc(slices.Clone(*list), isRemoved), true
+			}
+		}
+	}
+	for _, member := range shard.Members {
+		if replica := v.findLiveReplica(id, member); replica == nil || !replica.HasArchivedMessages {
+			continue
+		}
+		removeNodes(func(node wire.NodeID) bool { return node == member.Node }, &shard.StateOnlySurvivors)
+		if !slices.Contains(shard.Survivors, member.Node) && !slices.Contains(shard.EarlierSurvivors, member.Node) {
+			shard.EarlierSurvivors, isChanged = append(slices.Clip(shard.EarlierSurvivors), member.Node), true
+		}
+	}
+	lacksArchives := func(member wire.Member) bool {
+		return !v.hasAllMessages(id, member) || !v.findReplica(id, member).HasAllArchives
+	}
+	isNoMember := func(node wire.NodeID) bool {
+		return !slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return member.Node == node })
+	}
+	if slices.ContainsFunc(shard.ListArchiveHolders(), isNoMember) && !slices.ContainsFunc(shard.Target, lacksArchives) {
+		removeNodes(isNoMember, &shard.Survivors, &shard.StateOnlySurvivors, &shard.EarlierSurvivors)
+		shard.HasMovedArchives = true
+	}
+	return isChanged
 }
 
 // MayHaveArchives reports whether a survivor of any shard can still have messages at unixSeconds.

@@ -182,6 +182,7 @@ func AreReplicasEquivalent(a, b assignment.ReplicaReport) bool {
 		a.Leader == b.Leader && a.LastTerm == b.LastTerm && a.LastIndex == b.LastIndex && a.FloorTerm == b.FloorTerm && a.FloorIndex == b.FloorIndex &&
 		a.TargetVersion == b.TargetVersion && a.Converged == b.Converged && a.Fenced == b.Fenced && a.MissingBytes == b.MissingBytes &&
 		a.IsDiverged == b.IsDiverged && a.IsInheriting == b.IsInheriting && a.HasLostMessages == b.HasLostMessages && a.LostLeader == b.LostLeader &&
+		a.HasArchivedMessages == b.HasArchivedMessages && a.HasAllArchives == b.HasAllArchives &&
 		a.KeepsLeadership == b.KeepsLeadership && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.OldVoters, b.OldVoters) && slices.Equal(a.InSync, b.InSync)
 }
 

@@ -23,6 +23,8 @@ type oracle struct {
 	isDivergencePermitted bool
 	// isStopPlanned is set while the processes end after a shutdown.
 	isStopPlanned bool
+	// wasAnyBrokerDown is set once the catalog has called one down, after which its archives count for no copy.
+	wasAnyBrokerDown bool
 }
 
 type shardFailures struct {
@@ -159,6 +161,9 @@ func (o *oracle) hasPermittedLoss() bool {
 }
 
 func (o *oracle) checkChange(state *control.State, change *control.Change) {
+	for _, broker := range change.Brokers {
+		o.wasAnyBrokerDown = o.wasAnyBrokerDown || broker.Down
+	}
 	for _, shardChange := range change.Shards {
 		id, shard := shardChange.ID, &shardChange.Shard
 		for _, member := range shard.Members {
@@ -185,6 +190,10 @@ func (o *oracle) checkReplicas(replicas []assignment.ReplicaReport) {
 	for _, replica := range replicas {
 		if replica.IsDiverged && !o.isDivergencePermitted {
 			o.sim.failf("invariant: a replica differs from its leader's: %s", describeReplica(&replica))
+		}
+		mayLackSource := o.wasAnyBrokerDown || o.shards[replica.Shard].isLossPermitted
+		if replica.HasLostMessages && o.sim.config.ShutdownCount > 0 && !mayLackSource {
+			o.sim.failf("invariant: messages are reported lost after at most f crashes: %s", describeReplica(&replica))
 		}
 		if replica.Leader == 0 {
 			o.checkConfiguration(&replica)

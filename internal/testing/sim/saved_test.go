@@ -215,7 +215,10 @@ func (s *Simulation) purgeFilter(pattern string) {
 	leader := s.findLeader(0)
 	leader.process.Call(func() {
 		command := &wire.PurgeCommand{Filter: []byte(pattern)}
-		leader.engine.Broker.ProposePurge(0, command, func(_ wire.Status, result wire.PurgeResult) {
+		leader.engine.Broker.ProposePurge(0, command, func(status wire.Status, result wire.PurgeResult) {
+			if status != wire.StatusAcknowledged {
+				return
+			}
 			entry := assignment.PurgeEntry{Generation: result.Generation, Index: result.Index}
 			change, _ := s.catalog.state.RecordPurge(pattern, []assignment.PurgeEntry{entry})
 			s.catalog.commit(change)
@@ -240,11 +243,14 @@ func TestDiskThatIsRolledBackToBeforeAPurgeServesNothingPurged(t *testing.T) {
 		n.crash(false)
 		n.disk.files = backup
 		n.start()
-		s.runFor(time.Second)
-		s.waitUntilRepaired()
-		archived, _ := n.engine.Broker.FindArchive(0, wire.GetGeneration(first))
-		if archived != nil || !s.hasSaveProblem(n) {
-			s.abortf("%s has the archive from before the purge, or reports no problem", n.info.Name)
+		// The broker discards its file, and copies the archive of another one.
+		hasPurgedMessage := func() bool {
+			archived, _ := n.engine.Broker.FindArchive(0, wire.GetGeneration(first))
+			return archived != nil && len(archived.Read([]byte(savedTopic), wire.Position{}, 1, true, nil).Contents) > 0
+		}
+		hadPurgedMessage := s.runUntil(time.Second, hasPurgedMessage)
+		if s.waitUntilRepaired(); hadPurgedMessage || hasPurgedMessage() || !s.hasSaveProblem(n) {
+			s.abortf("%s has a message from before the purge, or reports no problem", n.info.Name)
 		}
 		s.idleTopics = nil // The checker knows no purges, and would take this one for an early expiry.
 	})

@@ -1,0 +1,74 @@
+package broker
+
+import (
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// The backfill fills the missing ranges of a member's stopped archives as it does those of its replica. Each archive
+// applies purges and retention rules at its own pace, so their counts of removals cannot be compared. The member merges
+// each source's removals instead (archive_copy.go).
+
+// maxFrameRemovalCount removals take 65 KiB at most.
+const maxFrameRemovalCount = 64
+
+// isBackfillTarget reports whether the member needs the missing ranges, and its files have no more of them.
+func (a *archive) isBackfillTarget() bool {
+	b := a.broker
+	c := b.findCopy(a.id, a.generation)
+	return c != nil && !c.isObsolete() && b.findStoppedArchive(a.id, a.generation) == a && !a.isLoading()
+}
+
+func (a *archive) requestRange(source link.Session, missing wire.RetentionRange) {
+	removalCount := a.broker.findCopy(a.id, a.generation).removalCounts[source.GetInfo().ID]
+	source.Send(&wire.ArchiveRangeRequest{RetentionRange: missing, RemovalCount: removalCount})
+}
+
+func (b *Broker) handleArchiveRangeRequest(peer link.Session, body []byte) error {
+	var request wire.ArchiveRangeRequest
+	if err := request.Decode(body); err != nil || int(request.Shard) >= len(b.shards) {
+		return err
+	}
+	reply := wire.BackfillReply{RetentionRange: request.RetentionRange}
+	a := b.findStoppedArchive(request.Shard, request.Generation)
+	if a == nil {
+		reply.IsLagging = b.mayGetArchive(request.Shard, request.Generation)
+		sendBackfillReply(peer, &reply, nil)
+		return nil
+	}
+	if request.RemovalCount != a.state.CountRemovals() {
+		a.sendRemovals(peer)
+	}
+	// An expired range is not lost: it is about to expire on the requester too.
+	reply.IsLagging = request.Offset < a.state.GetStartOffset() || a.isLoading()
+	sendBackfillReply(peer, &reply, &a.state)
+	return nil
+}
+
+func (a *archive) sendRemovals(peer link.Session) {
+	frame, removals := wire.ArchiveRemovals{Shard: a.id, Generation: a.generation}, a.state.ListRemovals()
+	for ; len(removals) > maxFrameRemovalCount; removals = removals[maxFrameRemovalCount:] {
+		frame.Removals = removals[:maxFrameRemovalCount]
+		peer.Send(&frame)
+	}
+	frame.Removals, frame.RemovalCount = removals, a.state.CountRemovals()
+	peer.Send(&frame)
+}
+
+func (b *Broker) handleArchiveRemovals(peer link.Session, body []byte) error {
+	var frame wire.ArchiveRemovals
+	if err := frame.Decode(body); err != nil || int(frame.Shard) >= len(b.shards) {
+		return err
+	}
+	a, c := b.findStoppedArchive(frame.Shard, frame.Generation), b.findCopy(frame.Shard, frame.Generation)
+	if a == nil {
+		return nil
+	}
+	for _, removal := range frame.Removals {
+		a.state.MergeRemoval(removal)
+	}
+	if a.requestErasure(); c != nil {
+		c.removalCounts[peer.GetInfo().ID] = frame.RemovalCount
+	}
+	return nil
+}
