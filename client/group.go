@@ -36,8 +36,9 @@ func WithGroupTimeout(timeout time.Duration) GroupOption {
 }
 
 // WithMaxAttempts sets after how many failed attempts a message becomes a dead letter, provided that other
-// messages succeed meanwhile or that it has failed for two minutes. The default is 5. The minimum is 2, since a
-// member's crash counts for every message that it had received.
+// messages succeed meanwhile or that it has failed for two minutes. The default is 5. From that count on, the message
+// must also have failed for 20 s. The minimum is 2, since a member's crash counts for every message that it had
+// received. A message that has failed also becomes a dead letter shortly before it would expire.
 func WithMaxAttempts(count int) GroupOption {
 	return func(s *groupSettings) { s.maxAttemptCount = count }
 }

@@ -69,7 +69,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [consumer-groups](consumer-groups.md) | Leases and commits per shard | group-coordinator; group-delivery: the delivery window |
 | [checkpoint-homes](checkpoint-homes.md) | All cursors of a checkpoint in one record, on three shards | |
 | [group-coordinator](group-coordinator.md) | A coordinator in one home shard, and order per topic | |
-| [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | |
+| [group-delivery](group-delivery.md) | Batches, retries and dead letters with slow or failing handlers | retries: the rules for retries |
+| [retries](retries.md) | Bisection, concurrent retries and the age of failed messages | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
 | [many-groups](many-groups.md) | A restart costs no scan of each shard, and a recovery gets a fixed share of a saturated loop | |
 | [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |

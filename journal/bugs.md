@@ -53,6 +53,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CLI-13](bugs/bug-CLI-13-subscribe-at-memory-limit.md) | fixed | A full gateway answers a light client's SUBSCRIBE with a final failure code | `TestSubscribeAtAFullGatewayClosesOnlyALightClient` |
 | [CLI-14](bugs/bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
 | [COG-1](bugs/bug-COG-1-shutdown-skips-redeliveries.md) | fixed | A shutdown made a group skip its redelivered dead letters | `TestSelectAllCoversRedeliveriesOfEveryGroup` |
+| [COG-2](bugs/bug-COG-2-serial-retries.md) | fixed | A few failing messages starved the retries of valid ones (also ADO-1) | `TestFewInvalidMessagesDelayNoBatchConsumer` |
+| [COG-5](bugs/bug-COG-5-slow-call-blocks-retries.md) | fixed | A slow call blocked another topic's retry, or all of the member's topics | `TestLastAttemptOfABatchHandlerStopsNoTopicBehindASlowCall` |
 | [CON-1](bugs/bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
 | [CON-2](bugs/bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
 | [CON-3](bugs/bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
@@ -405,6 +407,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RST-4](bugs/bug-RST-4-gateway-ignores-ban-after-restore.md) | fixed | A running gateway ignores a new ban after a restore of all directories | `TestGatewayFollowsTheBansOfARestoredCatalog` |
 | [RST-5](bugs/bug-RST-5-damaged-host-json.md) | fixed | A damaged `host.json` keeps the whole host down | `TestDamagedLayoutIsRebuilt` |
 | [RST-6](bugs/bug-RST-6-renewal-after-new-peer-ca.md) | fixed | `credentials --renew` failed after the documented replacement of the peer CA | `TestRenewalSelectsTheCAOfItsKey` |
+| [RTR-1](bugs/bug-RTR-1-attempt-of-a-later-message.md) | fixed | A message's attempt included the failures of an earlier one | `TestAttemptOmitsTheLaterFailuresOfAnEarlierMessage` |
 | [RTY-1](bugs/bug-RTY-1-reread-gives-a-false-gap-notice.md) | fixed | A topic's reread gave a gap notice for handled messages of other topics | `TestRetryGivesNoNoticeForHandledMessagesOfOtherTopics` |
 | [RTY-2](bugs/bug-RTY-2-reread-delays-other-topics.md) | fixed | A topic's reread delayed the other topics of its shard | `TestSuccessfulRetryDelaysNoOtherTopic` |
 | [RTY-3](bugs/bug-RTY-3-expired-call-of-a-failed-gateway.md) | fixed | A message that expired during its call gave a needless notice after its gateway's failure | `TestLateAcknowledgmentOfAnExpiredMessageGivesNoNotice`, `TestLateAcknowledgmentOfALongCallDecidesTheNotice`, `TestGroupGetsExactNoticesForLongCallsOfFailedGateways` |
@@ -480,8 +483,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
+| [UNL-13](bugs/bug-UNL-13-short-outage-makes-dead-letters.md) | fixed | A short outage of one service made dead letters | `TestShortOutageOfOneServiceMakesNoDeadLetter` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
+| [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |

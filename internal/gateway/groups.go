@@ -24,12 +24,17 @@ func (c *Client) CheckGroup(pattern, name string, filterCount, subscriptionCount
 	return c.CheckFilter([]byte(pattern), filterCount, subscriptionCount)
 }
 
-// JoinGroup adds a member that CheckGroup has allowed. It sets the request's Principal and Label.
+// JoinGroup adds a member that CheckGroup has allowed. It sets the request's Principal and Label, and what follows from
+// the cluster's settings.
 func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.Member, *Refusal) {
 	if c.gateway.isDraining() {
 		return nil, &Refusal{Status: wire.StatusBusy, Detail: "the gateway is shutting down"}
 	}
 	request.Principal, request.Label = string(c.AppendPrincipal(nil)), c.formatLabel()
+	request.ListRetentionRules = c.gateway.ListRetentionRules
+	if request.MaxAttemptCount >= wire.DefaultMaxAttemptCount {
+		request.MinFailureDuration = wire.MinGroupFailureDuration
+	}
 	member, err := c.gateway.Groups.Join(sink, request)
 	if err != nil {
 		return nil, &Refusal{Status: err.Status, Detail: err.Detail}

@@ -36,6 +36,8 @@ const (
 	MaxGroupTimeout = time.Hour
 	// DefaultMaxAttemptCount is the number of failed deliveries after which a message can be a dead letter.
 	DefaultMaxAttemptCount = 5
+	// MinGroupFailureDuration is the time for which it must also have failed, unless the limit is below the default.
+	MinGroupFailureDuration = 20 * time.Second
 	// MinMaxAttemptCount is the lowest limit. A first failure counts for all of a member's messages.
 	MinMaxAttemptCount = 2
 	// MaxMaxAttemptCount is the highest limit.
@@ -102,6 +104,8 @@ type JoinGroup struct {
 	// been reported.
 	OrdersByTopic bool
 	RunningCalls  []GroupCall
+	// AcceptsBatchLimits is absent from the frames of earlier SDKs, which ignore a GroupBatchLimit.
+	AcceptsBatchLimits bool
 }
 
 // IsJoinGroup reports whether the body of a TypeSubscribeFilter frame is a JoinGroup.
@@ -114,7 +118,7 @@ func (f *JoinGroup) Append(buffer []byte) []byte {
 	buffer = AppendUint16(AppendUint16(buffer, f.MaxAttemptCount), f.Slot)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Name)
 	buffer = AppendBool(AppendBool(buffer, f.AcceptsShardLists), f.OrdersByTopic)
-	return EndFrame(AppendGroupCalls(buffer, f.RunningCalls), start)
+	return EndFrame(AppendBool(AppendGroupCalls(buffer, f.RunningCalls), f.AcceptsBatchLimits), start)
 }
 
 // Decode parses the frame's body.
@@ -129,6 +133,7 @@ func (f *JoinGroup) Decode(body []byte) error {
 	if f.RunningCalls = nil; r.HasMore() {
 		f.RunningCalls = r.ReadGroupCalls()
 	}
+	f.AcceptsBatchLimits = r.HasMore() && r.ReadBool()
 	return r.Finish("join group frame")
 }
 
@@ -322,6 +327,10 @@ type GroupResult struct {
 	StartedSequence uint64
 	// IsSingle means that the failed call had one message.
 	IsSingle bool
+	// CallSize is the number of messages in the failed call, whose frames are consecutive. Earlier SDKs omit it.
+	CallSize uint32
+	// HasTimedOut means that the call has exceeded the member's timeout, and is still running.
+	HasTimedOut bool
 }
 
 // Append appends the frame.
@@ -329,7 +338,11 @@ func (f *GroupResult) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeGroupResult)
 	buffer = append(AppendUint32(buffer, f.ID), byte(f.Outcome))
 	buffer = AppendUint64(AppendUint64(buffer, f.FirstSequence), f.LastSequence)
-	return EndFrame(AppendBool(AppendUint64(AppendUint32(buffer, f.DelayMillis), f.StartedSequence), f.IsSingle), start)
+	buffer = AppendBool(AppendUint64(AppendUint32(buffer, f.DelayMillis), f.StartedSequence), f.IsSingle)
+	if f.CallSize != 0 || f.HasTimedOut {
+		buffer = AppendBool(AppendUint32(buffer, f.CallSize), f.HasTimedOut)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -338,6 +351,9 @@ func (f *GroupResult) Decode(body []byte) error {
 	f.ID, f.Outcome = r.ReadUint32(), GroupOutcome(r.ReadUint8())
 	f.FirstSequence, f.LastSequence = r.ReadUint64(), r.ReadUint64()
 	f.DelayMillis, f.StartedSequence, f.IsSingle = r.ReadUint32(), r.ReadUint64(), r.ReadBool()
+	if f.CallSize, f.HasTimedOut = 0, false; r.HasMore() {
+		f.CallSize, f.HasTimedOut = r.ReadUint32(), r.ReadBool()
+	}
 	if err := r.Finish("group result frame"); err != nil || GroupAcknowledged <= f.Outcome && f.Outcome <= GroupFailed {
 		return err
 	}

@@ -17,6 +17,10 @@ const (
 	TypeGroupResultsStored
 	// TypeGroupKeyedLateAcknowledgment is that of a GroupLateAcknowledgment with Keys.
 	TypeGroupKeyedLateAcknowledgment
+	TypeGroupBatchLimit
+	// TypeGroupGatewayDrain is the type of a GroupEvent. The gateway is stopping, and starts no further delivery. It
+	// waits for the running calls, unless the worker takes them to another gateway.
+	TypeGroupGatewayDrain
 )
 
 const (
@@ -86,6 +90,25 @@ func (f *GroupTopicRecall) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Keys = r.ReadUint32(), readList(&r, readNumber[TopicKey])
 	return r.Finish("group topic recall frame")
+}
+
+// GroupBatchLimit applies to the join's messages up to the next such frame. Unless Limit is 0, a call takes at most
+// Limit of them, and none with another limit. A topic's deliveries without a result have the same limit.
+type GroupBatchLimit struct {
+	ID, Limit uint32
+}
+
+// Append appends the frame.
+func (f *GroupBatchLimit) Append(buffer []byte) []byte {
+	buffer, start := BeginFrame(buffer, TypeGroupBatchLimit)
+	return EndFrame(AppendUint32(AppendUint32(buffer, f.ID), f.Limit), start)
+}
+
+// Decode parses the frame's body.
+func (f *GroupBatchLimit) Decode(body []byte) error {
+	r := NewReader(body)
+	f.ID, f.Limit = r.ReadUint32(), r.ReadUint32()
+	return r.Finish("group batch limit frame")
 }
 
 // GroupCallEnd ends some of JoinGroup.RunningCalls. It follows the GroupLateAcknowledgment of those that succeeded.

@@ -27,14 +27,15 @@ var creditPolicy = flow.Policy{MaxSize: maxMeasuredCredit, QueueDelay: creditPer
 // credit limits a member's deliveries in flight. It is the largest of three values: the base credit, the granted
 // credit of two batches for each concurrent call, and the acknowledgments of creditPeriod plus one round trip.
 type credit struct {
-	base, granted, concurrency int
-	measured                   flow.Window
+	base, granted          int
+	batchSize, concurrency int
+	measured               flow.Window
 	// isFixed limits the credit to granted, since the worker starts each delivery at once.
 	isFixed bool
 }
 
 func newCredit(request *JoinRequest) credit {
-	c := credit{base: maxBaseCredit, concurrency: 1, measured: flow.NewWindow(&creditPolicy)}
+	c := credit{base: maxBaseCredit, batchSize: 1, concurrency: 1, measured: flow.NewWindow(&creditPolicy)}
 	if request.LacksRecall {
 		c.base = initialCreditWithoutRecall
 	}
@@ -45,8 +46,8 @@ func newCredit(request *JoinRequest) credit {
 }
 
 func (c *credit) grant(batchSize, concurrency int) {
-	c.granted = min(2*min(batchSize, maxGrantedCredit)*concurrency, maxGrantedCredit)
-	c.concurrency = concurrency
+	c.batchSize, c.concurrency = min(batchSize, maxGrantedCredit), concurrency
+	c.granted = min(2*c.batchSize*concurrency, maxGrantedCredit)
 }
 
 // hasParallelDeliveries reports whether the worker's calls can hold more than one message at a time.

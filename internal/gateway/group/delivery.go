@@ -55,10 +55,13 @@ type delivery struct {
 	contentBytes int32
 	// precedingCount is the number of deliveries that were pending at sentAt.
 	precedingCount int32
-	state          deliveryState
+	// batchLimit is that of a wire.GroupBatchLimit. weight is the result of computeWeight, unless lane is laneOrdinary.
+	batchLimit uint32
+	weight     int32
+	state      deliveryState
 	// evidence is what a failure of a retry gives.
-	evidence      evidence
-	isSerialRetry bool
+	evidence evidence
+	lane     lane
 }
 
 // failureReport describes one failure of a member.
@@ -69,6 +72,10 @@ type failureReport struct {
 	startedSequence uint64
 	// isSingle means that only one message can be the cause. isCrash means that the member has ended without a result.
 	isSingle, isCrash bool
+	// callSize is the number of messages in the failed call, or 0 if the worker would not obey a smaller limit.
+	callSize uint32
+	// hadOneIsolated means that the member had exactly one isolated delivery at its crash.
+	hadOneIsolated, hasTimedOut bool
 }
 
 // deliveries tracks a member's deliveries from the sink to their results.
@@ -78,14 +85,12 @@ type deliveries struct {
 	retiredCount uint64
 	credit       credit
 	// These count the deliveries in deliveryPending.
-	pendingCount, pendingBytes, pendingSerialCount int
-	acknowledgedCount, expiredCount                uint64
+	pendingCount, pendingBytes      int
+	acknowledgedCount, expiredCount uint64
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
 	// busyStrandCount counts the strands with a delivery in flight.
 	busyStrandCount int
-	// failingStrands has up to outageStrandCount of those that have failed since the last success.
-	failingStrands []wire.GroupCall
 	// progressedAt is the time at which the first of sent became the first.
 	progressedAt time.Duration
 	// longestDrainWait is the longest time for which a delivery has been the first of sent in memberDraining.
@@ -93,6 +98,8 @@ type deliveries struct {
 	// recalledShards, or recalledKeys for a TopicWorker, wait for the next sendRecalls.
 	recalledShards wire.ShardList
 	recalledKeys   []wire.TopicKey
+	// sentBatchLimit is the last argument of JoinRequest.SetBatchLimit.
+	sentBatchLimit uint32
 	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
 	isSinkFull         bool
 	areRetriesDisabled bool
@@ -132,6 +139,10 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	m.scheduleTick()
 	message.Sequence = m.getLastSequence() + 1
 	record.precedingCount = int32(m.pendingCount)
+	if record.batchLimit != m.sentBatchLimit && m.request.SetBatchLimit != nil {
+		m.sentBatchLimit = record.batchLimit
+		m.request.SetBatchLimit(record.batchLimit)
+	}
 	outcome := m.sink.DeliverGroupMessage(message)
 	m.isSinkFull = outcome == Refused
 	switch outcome {
@@ -154,11 +165,16 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 func (m *Member) countPending(counted *delivery, sign int) {
 	m.pendingCount += sign
 	m.pendingBytes += sign * int(counted.contentBytes)
-	if counted.isSerialRetry {
-		m.pendingSerialCount += sign
+	switch counted.lane {
+	case laneLimited:
+		m.pendingWeight += sign * int(counted.weight)
+	case laneIsolated:
+		m.pendingIsolatedCount += sign
+	default:
 	}
-	if m.pendingSerialCount < 0 || m.pendingCount < m.pendingSerialCount {
-		invariant.Panicf("pendingSerialCount=%d, expected 0 to pendingCount=%d", m.pendingSerialCount, m.pendingCount)
+	if m.pendingWeight < 0 || m.pendingIsolatedCount < 0 || m.pendingCount < m.pendingIsolatedCount {
+		invariant.Panicf("pendingWeight=%d and pendingIsolatedCount=%d are impossible with pendingCount=%d",
+			m.pendingWeight, m.pendingIsolatedCount, m.pendingCount)
 	}
 }
 
@@ -173,13 +189,14 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 	}
 	record := delivery{strand: s, end: next.end, unixMicro: wire.ReadTimestamp(content), contentBytes: int32(len(content))}
 	record.startOffset = next.startOffset
-	record.isSerialRetry, record.digest = s.isSerialRetry(), wire.ComputeMessageDigest(topic, next.position)
+	record.digest = wire.ComputeMessageDigest(topic, next.position)
+	record.lane, record.batchLimit = s.selectLane(), s.selectBatchLimit()
+	if record.lane != laneOrdinary {
+		record.weight = m.computeWeight(record.batchLimit)
+	}
 	if s.isRetry(next.end) {
 		record.evidence = s.assessAttempt()
-		message.Attempt += s.failure.count
-		if s.inFlightCount > 0 {
-			message.Attempt = min(message.Attempt, m.getSerialRetryThreshold()+1)
-		}
+		message.Attempt += s.failure.countAttempts(next.end)
 	}
 	outcome := m.deliver(message, record)
 	next.isOversize = outcome == TooLarge
@@ -188,6 +205,9 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 	}
 	if s.failure != nil && s.inFlightCount == 0 {
 		s.failure.sizeRefusalCount = 0
+	}
+	if record.lane != laneOrdinary {
+		m.paceRetry(&record)
 	}
 	m.isExclusive = outcome == Sent && s.needsExclusiveAttempt()
 	if s.inFlightCount == 0 {
@@ -217,11 +237,17 @@ func (m *Member) HandleResult(result *wire.GroupResult) {
 	case wire.GroupReturned:
 		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryReturned, nil)
 	case wire.GroupFailed:
-		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryFailed, &failureReport{
+		report := &failureReport{
 			delay:           min(time.Duration(result.DelayMillis)*time.Millisecond, wire.MaxGroupRetryDelay),
 			startedSequence: max(result.StartedSequence, m.lastSuccessSequence),
-			isSingle:        result.IsSingle,
-		})
+			isSingle:        result.IsSingle, hasTimedOut: result.HasTimedOut,
+		}
+		if result.IsSingle {
+			report.callSize = 1
+		} else if m.request.SetBatchLimit != nil {
+			report.callSize = min(result.CallSize, maxGrantedCredit)
+		}
+		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryFailed, report)
 	}
 }
 
@@ -251,18 +277,11 @@ func (m *Member) finishDelivery(sequence uint64, resolved *delivery) {
 	case resolved.state == deliveryAcknowledged:
 		m.acknowledgedCount++
 		m.lastSuccessSequence = max(m.lastSuccessSequence, sequence)
-		m.failingStrands = nil
 		m.credit.recordAcknowledgment(now, resolved)
-		if resolved.isSerialRetry {
-			m.serialSuccessCount++
-		}
+		m.recordSuccess(resolved)
 	case resolved.state == deliveryFailed:
-		s.countAsFailing()
+		m.recordCallFailure(resolved)
 		s.requestRecall()
-		m.serialSuccessCount = 0
-		if resolved.isSerialRetry {
-			m.pauseSerialRetries(serialRetryPause)
-		}
 	}
 	s.applyResults()
 }
@@ -332,6 +351,7 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 	switch reason {
 	case Failed:
 		report := &failureReport{startedSequence: lastSequence, isSingle: m.pendingCount == 1, isCrash: true}
+		report.hadOneIsolated = m.pendingIsolatedCount == 1
 		m.resolveDeliveries(1, lastSequence, deliveryFailed, report)
 	case Disconnected:
 		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)

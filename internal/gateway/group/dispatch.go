@@ -1,25 +1,9 @@
 package group
 
-import (
-	"time"
+import "github.com/hivelane/hivelane/internal/wire"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
-	"github.com/hivelane/hivelane/internal/wire"
-)
-
-const (
-	// A strand sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
-	turnsPerCredit = 32
-	// A member has one serial retry in flight, and one more for each successesPerSerialRetry that it has acknowledged
-	// since its last failure. At one per call, the 20,000 retries of an outage would take a batch handler an hour.
-	successesPerSerialRetry = 8
-	// serialRetryPause follows each failure of a serial retry, so that an outage costs a member at most 100
-	// repeated calls per second, however many strands it has.
-	serialRetryPause = 10 * time.Millisecond
-	// initialSerialRetryPause lets a new member receive other strands' messages first. A retry that crashes each
-	// restarted worker at once would otherwise stop the whole group, and leave no evidence against itself.
-	initialSerialRetryPause = 200 * time.Millisecond
-)
+// A strand sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
+const turnsPerCredit = 32
 
 // headState says what the first entry of a strand's queue waits for.
 type headState uint8
@@ -27,9 +11,8 @@ type headState uint8
 const (
 	// headUnlisted means that there is no entry, or that it waits for the results of earlier ones.
 	headUnlisted headState = iota
-	// headReady and headSerialRetry have a ticket in the dispatcher.
-	headReady
-	headSerialRetry
+	// headListed has a ticket in a turnQueue of the dispatcher.
+	headListed
 	// headAwaitsNotice and headInNotice are a gap before and after its notice is sent.
 	headAwaitsNotice
 	headInNotice
@@ -39,12 +22,13 @@ const (
 	headOffered
 )
 
-// dispatcher selects a member's next delivery. Strands take turns, so no strand waits for another's backlog.
+// dispatcher selects a member's next delivery.
 type dispatcher struct {
-	ready, serialRetries fifo.Queue[ticket]
-	// serialSuccessCount counts the acknowledged serial retries since the last failed one.
-	serialSuccessCount int
-	serialPausedUntil  time.Duration
+	turns [laneCount]turnQueue
+	retryWindows
+	failureSeries
+	// retentionRules are those that can apply to the member's topics.
+	retentionRules []wire.RetentionRule
 	// queuedBytes is the sum over the strands' queues, of which stalledBytes do not count toward maxQueuedBytes.
 	queuedBytes, stalledBytes int
 	spareQueues               queuePool
@@ -54,6 +38,8 @@ type dispatcher struct {
 	topicStrandCount int
 	// isExclusive is set while an exclusive attempt is in flight.
 	isExclusive, isFeedBlocked, isResumeScheduled bool
+	// wasRetryLast means that the last turn was not in laneOrdinary.
+	wasRetryLast bool
 }
 
 // listHead starts the next step of the first queued entry.
@@ -63,6 +49,9 @@ func (s *strand) listHead() {
 		return
 	}
 	m, head := s.member, s.queue.getHead()
+	if head.gap == wire.GapNone && s.isHeadExpiring() {
+		s.failure.deadLetterEnd, s.failure.hasReachedGiveUpAge = head.end, true
+	}
 	isDeadLetter := s.failure != nil && s.failure.deadLetterEnd == head.end
 	isOrdinary := head.gap == wire.GapNone && !isDeadLetter && !head.isOversize
 	switch {
@@ -73,19 +62,26 @@ func (s *strand) listHead() {
 		s.giveUpHead(reasonFailed)
 	case head.isOversize:
 		s.handleOversizeHead()
-	case !s.hasCredit():
-	case !s.isSerialRetry():
-		s.head = headReady
-		m.ready.Push(s.issueTicket())
+	case !s.hasCredit() || s.mustAwaitResults(head.end):
 	default:
 		if otherIndex := s.selectBorrower(); otherIndex >= 0 {
 			s.failure.countAtOffer = s.failure.count
 			s.source.offerShard(s, otherIndex)
 			return
 		}
-		s.head = headSerialRetry
-		m.serialRetries.Push(s.issueTicket())
+		s.addTurn(s.selectLane())
 	}
+}
+
+func (s *strand) addTurn(selected lane) {
+	s.head = headListed
+	s.member.turns[selected].addTurn(s.issueTicket(), s.member.tier.getWallTime(), s.computeUrgentTime())
+}
+
+// unlistHead takes a strand in headListed.
+func (s *strand) unlistHead() {
+	s.head, s.isAwaitingShardCredit = headUnlisted, false
+	s.epoch++
 }
 
 // canDeliver reports whether the member may start a delivery.
@@ -128,35 +124,24 @@ func (s *strand) canContinueTurn() bool {
 	return head.gap == wire.GapNone && !head.isOversize && s.canSendAtOnce(head.end)
 }
 
-func (m *Member) hasWaitingDeliveries() bool {
-	return m.ready.Len() > 0 || m.serialRetries.Len() > 0 || m.notice == noticeDue
+// countTurns includes invalid tickets.
+func (m *Member) countTurns() (count int) {
+	for index := range m.turns {
+		count += m.turns[index].count
+	}
+	return count
 }
 
-// findFirstStrand drops the invalid tickets at the front of tickets. It returns nil if none is left.
-func findFirstStrand(tickets *fifo.Queue[ticket]) *strand {
-	for ; tickets.Len() > 0; tickets.Pop() {
-		if first := tickets.Get(0); first.isValid() {
-			return first.strand
-		}
-	}
-	return nil
-}
+func (m *Member) hasWaitingDeliveries() bool { return m.countTurns() > 0 || m.notice == noticeDue }
 
-// selectTickets returns the queue whose first strand sends next, or nil.
-func (m *Member) selectTickets() *fifo.Queue[ticket] {
-	switch s := findFirstStrand(&m.serialRetries); {
-	case s == nil || m.tier.getTime() < m.serialPausedUntil:
-	case s.lacksEvidence() && m.pendingCount > m.pendingSerialCount:
-		// After a success of those deliveries, a failure of the retry is evidence.
-	case s.needsExclusiveAttempt() && m.pendingCount > 0:
-		return nil
-	case m.pendingSerialCount <= m.serialSuccessCount/successesPerSerialRetry:
-		return &m.serialRetries
+// selectTurns returns the queue whose first strand sends next, or nil.
+func (m *Member) selectTurns() *turnQueue {
+	retries, awaitsIdleMember := m.selectRetryTurns()
+	ordinary := &m.turns[laneOrdinary]
+	if awaitsIdleMember || ordinary.findFirst() == nil || (retries != nil && !m.wasRetryLast) {
+		return retries
 	}
-	if findFirstStrand(&m.ready) == nil {
-		return nil
-	}
-	return &m.ready
+	return ordinary
 }
 
 // sendNext returns false if nothing can be sent now.
@@ -164,25 +149,26 @@ func (m *Member) sendNext() bool {
 	if m.notice == noticeDue {
 		return m.sendNotice()
 	}
-	tickets := m.selectTickets()
-	if tickets == nil {
+	turns := m.selectTurns()
+	if turns == nil {
 		m.isSinkFull = false
 		return false
 	}
-	s := tickets.Get(0).strand
+	s := turns.findFirst()
 	if !s.canTakeTurn(s.queue.getHead().end) {
-		tickets.Pop()
+		turns.removeFirst()
 		s.head = headUnlisted
 		return true
 	}
 	if !s.sendHead() {
 		return false
 	}
+	m.wasRetryLast = turns != &m.turns[laneOrdinary]
 	// Sending several messages of a queue together saves cache misses.
 	for count := 1; count < m.credit.computeLimit(m.tier.getTime())/turnsPerCredit && s.canContinueTurn(); count++ {
 		s.sendHead()
 	}
-	tickets.Pop()
+	turns.removeFirst()
 	s.applyResults()
 	return true
 }
@@ -236,11 +222,4 @@ func (m *Member) GrantCredit(batchSize, concurrency int) {
 		}
 	}
 	m.Resume()
-}
-
-func (m *Member) pauseSerialRetries(duration time.Duration) {
-	if until := m.tier.getTime() + duration; until > m.serialPausedUntil {
-		m.serialPausedUntil = until
-		m.tier.schedule(duration, m.Resume)
-	}
 }

@@ -2,7 +2,6 @@ package group
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -12,15 +11,12 @@ const (
 	// A strand's backoff doubles from minBackoff to maxBackoff, which is also its delay after an outage has ended.
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 2 * time.Second
-	// serialRetryFailureCount is the number of failures from which retries are serial. One failure is usually a
-	// killed process, after which whole batches are much faster.
-	serialRetryFailureCount = 2
+	// repeatedFailureCount is the number of failures from which a message is suspect. One failure is usually a killed
+	// process, or another message of its batch.
+	repeatedFailureCount = 2
 	// maxFailureInterval limits what the time between two failures adds to failure.duration, since the group may
 	// have had no member meanwhile.
 	maxFailureInterval = time.Minute
-	// outageStrandCount is the number of strands whose failures, without a success between them, indicate an outage.
-	// For a member with fewer shards it is their number, but at least 2.
-	outageStrandCount = 8
 	// maxKindChangeCount limits the restarts of a message's evidence. One that crashes a worker, while another returns a
 	// failure for it, changes its failureKind with every attempt.
 	maxKindChangeCount = 4
@@ -53,9 +49,7 @@ const (
 )
 
 // failure is the history of the first message after a strand's cursor. It is stored with that cursor.
-//
-// A retry is a message that a member had when it failed. Serial retries are delivered few at a time
-// (dispatch.go), so that a further failure shows which one is at fault.
+// A retry is a message that a member had when it failed.
 type failure struct {
 	// The messages up to retryEnd are retries, and count is the number of failed attempts of the first.
 	retryEnd wire.ShardCursor
@@ -77,6 +71,8 @@ type failure struct {
 	// changed too, as when an outage follows the kill of a worker, or a kill follows an outage.
 	kind            failureKind
 	kindChangeCount uint8
+	// suspectedDuration is the part of duration in which successes are evidence.
+	suspectedDuration time.Duration
 	// wasReportedSingly means that the last failure was a handler's result for this message alone, and no crash.
 	wasReportedSingly bool
 	// countAtOffer is count at the last offer to another member (offer.go), or 0.
@@ -91,6 +87,24 @@ type failure struct {
 	startUnixMicro int64
 	// interrupted, unless its token is zero, is the call for which delay waits (interruption.go).
 	interrupted interruptedCall
+
+	// batchLimit and isIsolated restrict the next attempts of the messages up to failedEnd (retry.go).
+	batchLimit uint32
+	isIsolated bool
+	// hasFailedInSeries means that many calls had failed before the last attempt, so an outage may have set batchLimit.
+	hasFailedInSeries bool
+	// giveUpAge, unless it is 0, is the age at which a retry becomes a dead letter in any case (retention.go).
+	giveUpAge time.Duration
+	// These describe the last attempt, and are not stored.
+	hasReachedGiveUpAge, hasTimedOut bool
+}
+
+// countAttempts returns the failed attempts of the retry that ends at end. After failedEnd, only the first is certain.
+func (f *failure) countAttempts(end wire.ShardCursor) uint16 {
+	if end.Compare(f.failedEnd) > 0 {
+		return min(f.count, 1)
+	}
+	return f.count
 }
 
 func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
@@ -99,9 +113,9 @@ func (f *failure) hasEvidence() bool { return f.evidence >= evidenceSuccess }
 func (s *strand) updateEvidence(failed *delivery) {
 	f, report, previousKind := s.failure, failed.report, s.failure.kind
 	switch {
-	case !report.isCrash && (report.isSingle || s.isSerialRetry()):
+	case !report.isCrash && (report.isSingle || s.hasFailedRepeatedly()):
 		f.kind = kindReported
-	case s.isSerialRetry():
+	case s.hasFailedRepeatedly():
 		f.kind = kindCrash
 	}
 	hasKindChanged := f.kind != previousKind && f.kindChangeCount < maxKindChangeCount
@@ -112,7 +126,7 @@ func (s *strand) updateEvidence(failed *delivery) {
 	followsRecovery := f.evidence == evidenceOutage && failed.evidence == evidenceSuccess
 	mayHaveNewCause := f.kind == kindShared || hasKindChanged || followsRecovery
 	if mayHaveNewCause {
-		s.sequenceAtFailure = report.startedSequence
+		s.sequenceAtFailure, f.suspectedDuration = report.startedSequence, 0
 	}
 	if followsRecovery {
 		// Many bad messages look like repeated outages, so a restart of reportedCount would keep them below the limit.
@@ -131,19 +145,13 @@ func (s *strand) updateEvidence(failed *delivery) {
 
 // assessAttempt returns the evidence that the failure of a retry would give, if it were sent now.
 func (s *strand) assessAttempt() evidence {
-	switch m := s.member; {
-	case len(m.failingStrands)+m.pendingSerialCount >= min(max(m.coordination.countShards(), 2), outageStrandCount):
+	switch {
+	case s.member.hasEvidentOutage():
 		return evidenceOutage
 	case s.failure.kind != kindShared && s.hasMemberSucceeded():
 		return evidenceSuccess
 	}
 	return evidenceNone
-}
-
-func (s *strand) countAsFailing() {
-	if m := s.member; len(m.failingStrands) < outageStrandCount && !slices.Contains(m.failingStrands, s.getCall()) {
-		m.failingStrands = append(m.failingStrands, s.getCall())
-	}
 }
 
 func (s *strand) ensureFailure(end wire.ShardCursor) *failure {
@@ -157,12 +165,12 @@ func (s *strand) isRetry(end wire.ShardCursor) bool {
 	return s.failure != nil && end.Compare(s.failure.retryEnd) <= 0
 }
 
-func (s *strand) isSerialRetry() bool {
-	return s.failure != nil && s.failure.count >= s.member.getSerialRetryThreshold()
+func (s *strand) hasFailedRepeatedly() bool {
+	return s.failure != nil && s.failure.count >= s.member.getRepetitionThreshold()
 }
 
-func (m *Member) getSerialRetryThreshold() uint16 {
-	return min(serialRetryFailureCount, m.request.MaxAttemptCount-1)
+func (m *Member) getRepetitionThreshold() uint16 {
+	return min(repeatedFailureCount, m.request.MaxAttemptCount-1)
 }
 
 // isAtLastAttempt reports whether one more failure reaches the member's attempt limit.
@@ -173,35 +181,73 @@ func (s *strand) isAtLastAttempt() bool {
 // needsExclusiveAttempt reports whether the next message must be the member's only delivery, because a crash
 // would make it a dead letter.
 func (s *strand) needsExclusiveAttempt() bool {
-	return s.isAtLastAttempt() && s.inFlightCount == 0 && s.failure.hasEvidence() && !s.failure.wasReportedSingly
+	return s.isAtLastAttempt() && s.inFlightCount == 0 && s.failure.isIsolated &&
+		(s.failure.hasEvidence() || s.assessAttempt() == evidenceSuccess) &&
+		s.computeMissingDuration() <= s.measureTimeSinceFailure()
 }
 
-// hasMemberSucceeded reports whether the member has handled a message that it started after the first failure.
-func (s *strand) hasMemberSucceeded() bool { return s.member.lastSuccessSequence > s.sequenceAtFailure }
+// computeMissingDuration returns how much longer the message must have failed to become a dead letter, so that it
+// outlasts a short outage of a service that other messages do not need. A topic with many invalid messages would fall
+// behind without limit, so the rule ends once its backlog is urgent.
+func (s *strand) computeMissingDuration() time.Duration {
+	m, f := s.member, s.failure
+	if s.lastEnd.Compare(f.failedEnd) > 0 && m.tier.measureAge(f.messageUnixMicro) >= s.retention/2 {
+		return 0
+	}
+	return max(min(m.request.MinFailureDuration, s.retention/4)-f.duration, 0)
+}
+
+// hasMemberSucceeded reports whether the member has handled a message that it started after the first failure. Only the
+// times tell that for a failure on another member. With long calls, a shard is lent and returned within one of them.
+func (s *strand) hasMemberSucceeded() bool {
+	m, f := s.member, s.failure
+	if m.lastSuccessSequence == 0 || m.lastSuccessSequence > s.sequenceAtFailure {
+		return m.lastSuccessSequence > 0
+	}
+	return f.lastUnixMicro != 0 &&
+		m.tier.getTime()-m.lastSuccessSentAt < f.suspectedDuration+s.measureTimeSinceFailure()
+}
 
 func (s *strand) lacksEvidence() bool { return !s.failure.hasEvidence() && !s.hasMemberSucceeded() }
 
 // recordFailure counts a failed attempt of the first message after the cursor.
 func (s *strand) recordFailure(failed *delivery) {
 	m, f, report := s.member, s.ensureFailure(failed.end), failed.report
+	if failed.evidence == evidenceNone && m.lastSuccessSentAt <= failed.sentAt && s.assessAttempt() == evidenceSuccess {
+		// An earlier part of a split batch has succeeded while this one waited in the worker.
+		failed.evidence = evidenceSuccess
+	}
 	if f.count > 0 && f.lastUnixMicro != 0 {
-		f.duration += min(s.measureTimeSinceFailure(), maxFailureInterval)
+		interval := min(s.measureTimeSinceFailure(), maxFailureInterval)
+		f.duration, f.suspectedDuration = f.duration+interval, f.suspectedDuration+interval
 	}
 	f.count = min(f.count+1, math.MaxUint16-1)
 	f.messageUnixMicro = failed.unixMicro
 	s.updateEvidence(failed)
 	f.wasReportedSingly = report.isSingle && !report.isCrash
 	f.hasBorrowerFailed = f.hasBorrowerFailed || s.source.isBorrowed()
-	similarCount := f.addSimilarFailure(failed)
+	similarCount := f.addSimilarFailure(failed, m.getRepetitionThreshold())
+	s.restrictRetries(report)
+	f.giveUpAge, f.hasReachedGiveUpAge, f.hasTimedOut = s.computeGiveUpAge(failed), false, report.hasTimedOut
 	hasTriedEnoughMembers := f.hasBorrowerFailed || m.coordination.countOtherMembers() == 0
-	switch {
-	case similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() && hasTriedEnoughMembers:
+	isAtFault := similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() &&
+		hasTriedEnoughMembers
+	switch missing := s.computeMissingDuration(); {
+	case isAtFault && missing == 0:
 		f.deadLetterEnd = failed.end
 		s.setDelay(0)
+	case report.hadOneIsolated && failed.lane == laneIsolated && s.isAtLastAttempt() && f.hasEvidence() && missing > 0:
+		// Each further attempt would crash a worker.
+		s.setDelay(missing)
+	case isAtFault:
+		s.setDelay(max(report.delay, min(max(2*f.delay, minBackoff), missing)))
 	case report.delay > 0:
 		s.setDelay(report.delay)
 	case f.count == 1 && report.isCrash:
 		s.setDelay(0)
+	case report.callSize > 1 && !m.hasOutage():
+		// The next attempt is another batch, and most of its messages are valid.
+		s.setDelay(minBackoff)
 	default:
 		s.increaseBackoff()
 	}
@@ -216,8 +262,9 @@ func (s *strand) extendFailure(end wire.ShardCursor) {
 	}
 }
 
-// addSimilarFailure increments and returns crashCount or reportedCount.
-func (f *failure) addSimilarFailure(failed *delivery) uint16 {
+// addSimilarFailure increments and returns crashCount or reportedCount. The rounds of a bisection raise the latter only
+// to maxSharedCount.
+func (f *failure) addSimilarFailure(failed *delivery, maxSharedCount uint16) uint16 {
 	if failed.end.Compare(f.failedEnd) > 0 {
 		f.crashCount, f.reportedCount = 0, 0
 	}
@@ -226,7 +273,9 @@ func (f *failure) addSimilarFailure(failed *delivery) uint16 {
 	if failed.report.isCrash {
 		count = &f.crashCount
 	}
-	*count = min(*count+1, f.count)
+	if failed.report.callSize <= 1 || *count < maxSharedCount {
+		*count = min(*count+1, f.count)
+	}
 	return *count
 }
 
@@ -248,30 +297,36 @@ func (s *strand) computeRemainingDelay() time.Duration {
 		return 0
 	}
 	m, delay := s.member, max(s.failure.delay-s.measureTimeSinceFailure(), 0)
-	if s.failure.count > m.getSerialRetryThreshold() {
-		// A message that has failed as a serial retry takes its turn after a new member's other retries.
-		return max(delay, m.serialPausedUntil-m.tier.getTime())
+	if s.failure.count > m.getRepetitionThreshold() {
+		// A message that has failed apart from others takes its turn after a new member's other retries.
+		delay = max(delay, m.retriesStartAt-m.tier.getTime())
 	}
-	return delay
+	return s.limitDelay(delay)
 }
 
-// resetFailure follows the acknowledgment of the first retry. The others have shared only its failures before the
-// serial retries.
-func (s *strand) resetFailure() {
+// resetFailure follows the acknowledgment of the first retry, which ends at end.
+func (s *strand) resetFailure(end wire.ShardCursor) {
 	f := s.failure
 	if f == nil {
 		return
 	}
-	next := failure{retryEnd: f.retryEnd, count: f.count, startUnixMicro: f.startUnixMicro}
-	if f.count > s.member.getSerialRetryThreshold() {
-		// The message had failed as a serial retry too, so the cause was temporary, and the others need no serial retry.
-		next.count = 1
-	} else if f.kind == kindReported {
-		// A handler has failed on their batch, so this success is evidence against the others.
-		next.kind = kindReported
+	next := failure{retryEnd: f.retryEnd, startUnixMicro: f.startUnixMicro, giveUpAge: f.giveUpAge}
+	if end.Compare(f.failedEnd) < 0 {
+		// The next message has shared all the failures.
+		next.count, next.crashCount, next.reportedCount = f.count, f.crashCount, f.reportedCount
+		next.failedEnd = f.failedEnd
+		next.batchLimit, next.isIsolated, next.hasFailedInSeries = f.batchLimit, f.isIsolated, f.hasFailedInSeries
+		if f.kind == kindReported {
+			// A handler has failed on their batch, so this success is evidence against the others.
+			next.kind = kindReported
+		}
+	} else {
+		// The passed messages may explain the one failure that the others have certainly had.
+		next.count, next.failedEnd = min(f.count, 1), f.retryEnd
+		if f.batchLimit > 0 {
+			next.batchLimit = maxBatchLimit
+		}
 	}
-	next.failedEnd = f.failedEnd
-	next.crashCount, next.reportedCount = min(f.crashCount, next.count), min(f.reportedCount, next.count)
 	if f.evidence == evidenceOutage {
 		// If the outage resumes, a short backoff would use up the attempts before the other strands fail again.
 		next.evidence, next.delay = f.evidence, min(f.delay, maxBackoff)

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"math"
+	"math/bits"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -9,12 +11,31 @@ import (
 // unusedWorkerBytes follow an interrupted call. Only a lease record has had a value there.
 const unusedWorkerBytes = 16
 
+// An encoded failure has a history, whose length is a multiple of 8, and then restrictionBytes. Peer protocol 6 omits
+// those, and ignores them since they are too short for a further field of the history.
+const (
+	restrictionBytes = 7
+	// The first of them has these flags, and below them the bit length of the batch limit.
+	isolatedFlag, seriesFlag = 1 << 6, 1 << 7
+	suspectedDurationUnit    = 10 * time.Millisecond
+)
+
 // encode returns a wire.BlockedTopic.Failure. It accepts a nil receiver.
 func (f *failure) encode() []byte {
 	if f == nil {
 		return nil
 	}
-	return f.appendHistory(wire.AppendPosition(nil, f.retryEnd.ConvertToPosition()), false)
+	buffer := f.appendHistory(wire.AppendPosition(nil, f.retryEnd.ConvertToPosition()), false)
+	flags := byte(bits.Len32(f.batchLimit))
+	if f.isIsolated {
+		flags |= isolatedFlag
+	}
+	if f.hasFailedInSeries {
+		flags |= seriesFlag
+	}
+	buffer = append(buffer, flags)
+	buffer = wire.AppendUint16(buffer, uint16(min(f.suspectedDuration/suspectedDurationUnit, math.MaxUint16)))
+	return wire.AppendUint32(buffer, uint32(min(f.giveUpAge.Milliseconds(), math.MaxUint32)))
 }
 
 // decodeFailure returns nil for an empty input.
@@ -22,9 +43,19 @@ func decodeFailure(encoded []byte) *failure {
 	if len(encoded) == 0 {
 		return nil
 	}
-	r := wire.NewReader(encoded)
+	historyBytes := len(encoded) - len(encoded)%8
+	r := wire.NewReader(encoded[:historyBytes])
 	f := &failure{retryEnd: wire.ConvertToShardCursor(r.ReadPosition())}
 	f.readHistory(&r)
+	if r = wire.NewReader(encoded[historyBytes:]); !r.HasMore() {
+		f.isIsolated = f.count >= repeatedFailureCount && !f.wasReportedSingly
+		return f
+	}
+	flags := r.ReadUint8()
+	f.batchLimit = 1 << min(int(flags%isolatedFlag), bits.Len32(maxBatchLimit)) >> 1
+	f.isIsolated, f.hasFailedInSeries = flags&isolatedFlag != 0, flags&seriesFlag != 0
+	f.suspectedDuration = time.Duration(r.ReadUint16()) * suspectedDurationUnit
+	f.giveUpAge = time.Duration(r.ReadUint32()) * time.Millisecond
 	return f
 }
 

@@ -34,8 +34,8 @@ func TestBatchesOfRetriesGrowWithTheirSuccesses(t *testing.T) {
 		w.finishBatch(wire.GroupFailed, w.takeBatch()...)
 		h.runFor(time.Second)
 	}
-	if sizes := w.acknowledgeBatches(0); slices.Max(sizes[:8]) != 1 || len(sizes) > 40 {
-		t.Errorf("the batches have the sizes %v, expected 8 of one message and at most 40 in all", sizes)
+	if sizes := w.acknowledgeBatches(0); sizes[0] != 1 || len(sizes) > 10 {
+		t.Errorf("the batches have the sizes %v, expected one message first and at most 10 batches", sizes)
 	}
 }
 

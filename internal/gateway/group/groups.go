@@ -9,7 +9,8 @@
 // An owned shard (owned_shard.go) divides its stream (shard_stream.go) into one strand per topic (strand.go). A message
 // waits in its strand's queue (queue.go) for a turn (dispatch.go) and for credit (credit.go), and the cursor passes it
 // only after its acknowledgment (delivery.go). A failure rewinds one strand (failure.go), which reads its topic again
-// (reread.go). Repeated failures lead to another member (offer.go), and with evidence against an outage to a dead
+// (reread.go), and repeats it so that the message at fault shows (retry.go). Repeated failures lead to another member
+// (offer.go). With evidence against an outage, or before the message expires (retention.go), they lead to a dead
 // letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
 // (dead_letter_operations.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
 //
@@ -70,6 +71,7 @@ type Statistics struct {
 type Groups struct {
 	config     Config
 	shardCount int
+	retention  time.Duration
 	// links has the groups with a member on this node, by ID.
 	links map[string]*coordinatorLink
 	// timers has nil for each of immediateTasks.
@@ -94,7 +96,8 @@ func New(config Config) *Groups {
 	return &Groups{
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, links: make(map[string]*coordinatorLink),
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
-		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+		retention: config.Routes.GetCluster().Retention,
+		phase:     time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
 

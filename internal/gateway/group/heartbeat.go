@@ -92,6 +92,7 @@ func (a *attachment) runTick() {
 	m, t := a.member, a.member.tier
 	t.scheduleAligned(heartbeatInterval, a.runTick)
 	a.link.subscribeToNotices()
+	m.updateRetentionRules()
 	// A cursor also passes other groups' messages. A stale one would cost the next owner a longer scan.
 	if t.getTime()-a.cursorsReportedAt >= min(t.config.Routes.GetCluster().Retention/4, maxCursorAge) {
 		a.cursorsReportedAt = t.getTime()

@@ -99,6 +99,13 @@ type JoinRequest struct {
 	// Timeout limits the time without an acknowledgment while deliveries are in flight.
 	Timeout         time.Duration
 	MaxAttemptCount uint16
+	// MinFailureDuration is the time for which a message must have failed to become a dead letter, besides its
+	// attempts.
+	MinFailureDuration time.Duration
+	// ListRetentionRules may be nil.
+	ListRetentionRules func() []wire.RetentionRule
+	// SetBatchLimit sends a wire.GroupBatchLimit. It is nil unless the worker obeys those.
+	SetBatchLimit func(limit uint32)
 	// FindQueueProgress may be nil. It returns the last time at which the worker finished a delivery of another
 	// subscription that it had to handle before this member's. Timeout counts from then.
 	FindQueueProgress func() time.Duration
@@ -323,7 +330,8 @@ func (m *Member) failForRemoval() {
 // activate confirms the join.
 func (m *Member) activate() {
 	m.setState(memberActive)
-	m.pauseSerialRetries(initialSerialRetryPause)
+	m.retriesStartAt = m.tier.getTime() + initialRetryPause
+	m.updateRetentionRules()
 	m.sink.ConfirmJoin()
 }
 
@@ -370,6 +378,11 @@ func (m *Member) runTick() {
 		return
 	}
 	m.excludeStalledQueues()
+	m.giveUpExpiringRetries()
+	if m.turns[laneExclusive].count > 0 {
+		// The passing of time can end its hold on the other deliveries.
+		m.scheduleResume()
+	}
 	if m.queuedBytes > 0 || m.isAwaitingWorker() {
 		m.scheduleTick()
 	} else {

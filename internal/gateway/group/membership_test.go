@@ -1,6 +1,7 @@
 package group_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,8 @@ func TestFullGroupAdmitsOnlyTheReplacementOfAMember(t *testing.T) {
 		h.process.Call(func() { members[index].member.Close(group.Left, nil) })
 		replacement, surplus := gateway.startRecordedJoin(), gateway.startRecordedJoin()
 		h.runFor(2 * time.Second)
-		h.checkEqual("result of the replacement's join", replacement.result, "confirmed")
-		h.checkEqual("result of a further join", surplus.result, wire.StatusRateLimit.String())
+		// Both joins are repeated at the same tick, in any order.
+		results := slices.Sorted(slices.Values([]string{replacement.result, surplus.result}))
+		h.checkEqual("results of two joins", results, []string{"confirmed", wire.StatusRateLimit.String()})
 	}
 }

@@ -6,16 +6,25 @@ package group
 // maxSizeRefusalCount limits the members that are offered a message that was too large for the previous ones.
 const maxSizeRefusalCount = 16
 
-// selectBorrower returns the index of the other member that gets the next attempt of a serial retry, or -1. Every
-// second attempt is another member's, so that a broken worker neither stops a topic nor causes a dead letter.
+// minBrokenCallCount is the number of failed batches without a success from which their bisection is another member's.
+const minBrokenCallCount = 3
+
+// selectBorrower returns the index of the other member that gets the next attempt, or -1. After repeated failures,
+// every second attempt is another member's, so that a broken worker neither stops a topic nor causes a dead letter.
 func (s *strand) selectBorrower() int {
 	f := s.failure
 	switch {
-	case s.source.isBorrowed() || s.inFlightCount > 0:
+	case f == nil || s.source.isBorrowed() || s.inFlightCount > 0:
+		return -1
+	case f.hasTimedOut:
+		// This worker still has the topic in that call.
+	case !s.hasFailedRepeatedly():
+		return -1
+	case !f.isIsolated && !f.wasReportedSingly && len(s.member.failingCalls) < minBrokenCallCount:
 		return -1
 	case f.countAtOffer > 0 && f.count-f.countAtOffer < 2:
 		return -1
-	case !f.hasEvidence() && s.member.lastSuccessSequence > 0 && len(s.member.failingStrands) == 0:
+	case !f.hasEvidence() && s.member.lastSuccessSequence > 0 && len(s.member.failingCalls) == 0:
 		// The holder's last call has succeeded, and the other member may be the broken one.
 		return -1
 	}

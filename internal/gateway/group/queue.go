@@ -159,7 +159,7 @@ func (m *Member) computeQueuedBytesShare() int {
 func (m *Member) excludeStalledQueues() {
 	m.setStalledBytes(m.stalledBytes)
 	isOnlyCallRunning := m.credit.granted > 0 && m.credit.concurrency == 1 && m.pendingCount > 0
-	if !m.isFeedBlocked || m.isSinkFull || isOnlyCallRunning || findFirstStrand(&m.ready) != nil {
+	if !m.isFeedBlocked || m.isSinkFull || isOnlyCallRunning || m.turns[laneOrdinary].findFirst() != nil {
 		return
 	}
 	for s := range m.coordination.listStrands {
@@ -186,7 +186,7 @@ func (t *Groups) LimitStalledBytes(limitBytes int64) { t.stalledLimitBytes = lim
 func (s *strand) addMessage(message *wire.FilterMessage) (isQueued bool) {
 	m := s.member
 	added := entry{end: message.Span.GetEnd(), startOffset: message.Span.StartOffset, position: message.Position}
-	s.receivedEnd = added.end
+	s.receivedEnd, s.retention = added.end, m.findRetention(message.Topic)
 	if s.canBypassQueue(added.end) {
 		if outcome := s.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {
 			s.applyResults()

@@ -271,7 +271,7 @@ func (a *attachment) dropStalledQueues() {
 	if a.isStallCheckScheduled = false; m.state != memberActive {
 		return
 	}
-	hasFreeCall := !m.isSinkFull && findFirstStrand(&m.ready) == nil && m.canDeliver()
+	hasFreeCall := !m.isSinkFull && m.turns[laneOrdinary].findFirst() == nil && m.canDeliver()
 	for o := range a.listShards {
 		if o.isReading && !m.isFeedBlocked {
 			continue

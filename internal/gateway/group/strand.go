@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -89,6 +90,8 @@ type strand struct {
 	// queue is nil while no entry waits. receivedEnd follows everything that the source has passed.
 	queue       *entryQueue
 	receivedEnd wire.ShardCursor
+	// retention is that of the topic when its last message was received.
+	retention time.Duration
 	// The inFlightCount deliveries from oldestSequence to newestSequence are linked by delivery.nextSequence.
 	oldestSequence, newestSequence uint64
 	// sequenceAtFailure is the member's last delivery that may have started before the first failure.
@@ -189,7 +192,7 @@ func (s *strand) continueIfIdle() {
 // passEntry follows the acknowledgment of the first entry after the cursor.
 func (s *strand) passEntry(end wire.ShardCursor) {
 	if end != s.cursor {
-		s.resetFailure()
+		s.resetFailure(end)
 	}
 	s.moveCursor(end)
 	s.source.handlePass(s)
@@ -204,10 +207,9 @@ func (s *strand) moveCursor(end wire.ShardCursor) {
 	if s.failure == nil || end.Compare(s.failure.retryEnd) < 0 {
 		return
 	}
-	s.failure = nil
-	if s.head == headSerialRetry {
+	wasRestricted := s.selectLane() != laneOrdinary
+	if s.failure = nil; wasRestricted && s.head == headListed {
 		// The head is no retry, so it need not wait behind those of other strands.
-		s.head, s.isAwaitingShardCredit = headUnlisted, false
-		s.epoch++
+		s.unlistHead()
 	}
 }

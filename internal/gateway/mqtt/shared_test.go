@@ -91,6 +91,9 @@ func TestSharedMessageIsRepeatedUntilItIsADeadLetter(t *testing.T) {
 			observer.publish("quote/3", "valid")
 			worker.send(&packets.Puback{PacketID: expect[*packets.Publish](worker).PacketID})
 		}
+		if attempt == wire.DefaultMaxAttemptCount {
+			c.run(wire.MinGroupFailureDuration)
+		}
 		properties := expect[*packets.Publish](worker).Properties
 		checkEqual(t, "attempt", getUser(properties, "attempt"), fmt.Sprint(attempt))
 		token, err := wire.ParsePosition(getUser(properties, "fencing_token"))

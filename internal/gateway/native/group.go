@@ -67,6 +67,9 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	}
 	if sink.isCoordinated = request.OrdersByTopic; sink.isCoordinated {
 		join.TopicWorker, join.RunningCalls = sink, request.RunningCalls
+		if request.AcceptsBatchLimits {
+			join.SetBatchLimit = sink.setBatchLimit
+		}
 	}
 	sink.member, refusal = c.JoinGroup(sink, join)
 	if refusal != nil {
@@ -260,6 +263,12 @@ func (k *memberSink) DeliverGroupMessage(message *wire.GroupMessage) group.Outco
 	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
 	c.CountDelivery(len(content), func() string { return string(message.Topic) })
 	return group.Sent
+}
+
+func (k *memberSink) setBatchLimit(limit uint32) {
+	if c := k.connection; !c.IsClosed() {
+		c.Conn.Commit((&wire.GroupBatchLimit{ID: k.id, Limit: limit}).Append(c.Conn.Buffer(0)), stream.Normal)
+	}
 }
 
 // RecallShards implements group.Sink. The SDK of the previous release ignores the frame.

@@ -19,6 +19,8 @@ const (
 type groupJoin struct {
 	deliveryQueue
 	bodyChunk []byte
+	// batchLimit is that of the last wire.GroupBatchLimit.
+	batchLimit uint32
 	// failedKeys has the keys whose deliveries are returned until the next recall, since they would overtake a failed one.
 	failedKeys      map[wire.TopicKey]bool
 	unstored        unstoredSuccesses
@@ -111,7 +113,7 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 	}
 	j.bodyChunk = append(j.bodyChunk, body...)
 	stored := slices.Clip(j.bodyChunk[len(j.bodyChunk)-len(body):])
-	j.arrivals.Push(waitingDelivery{body: stored, sequence: frame.Sequence, key: key})
+	j.addDelivery(waitingDelivery{body: stored, sequence: frame.Sequence, key: key, batchLimit: j.batchLimit})
 	c.config.HandleEvent(Event{Kind: EventGroupMessage, Context: s.context})
 	return nil
 }
@@ -282,6 +284,7 @@ func (c *Core) reportFailure(s *Subscription, batch *GroupBatch, retryDelay time
 	result := wire.GroupResult{
 		Outcome: wire.GroupFailed, DelayMillis: uint32((retryDelay + time.Millisecond - 1).Milliseconds()),
 		StartedSequence: j.startedSequence, IsSingle: len(batch.Messages) == 1,
+		CallSize: uint32(len(batch.Messages)),
 	}
 	for index := range batch.Messages {
 		c.addResult(s, result, batch.Messages[index].Sequence)

@@ -14,6 +14,8 @@ type waitingDelivery struct {
 	sequence uint64
 	// key is the result of groupJoin.computeKey. Deliveries with one key are in one batch at a time.
 	key wire.TopicKey
+	// batchLimit is that of wire.GroupBatchLimit.
+	batchLimit uint32
 }
 
 // busyKey is a key that is in a running batch, or has deliveries that waited for one.
@@ -26,16 +28,63 @@ type busyKey struct {
 // deliveryQueue hands out a join's deliveries in the order of their arrival, except that those of a key in a running
 // batch wait for it. The gateway bounds their bytes.
 type deliveryQueue struct {
-	arrivals fifo.Queue[waitingDelivery]
+	// arrivals has a queue for each batch limit that has occurred, and arrivalCount is the sum of their lengths.
+	arrivals     []arrivalQueue
+	arrivalCount int
 	// busyKeys is used only by a concurrent member. freedKeys are those whose deferred deliveries come next.
 	busyKeys  map[wire.TopicKey]busyKey
 	freedKeys fifo.Queue[wire.TopicKey]
 }
 
-func (q *deliveryQueue) hasDeliveries() bool { return q.arrivals.Len()+q.freedKeys.Len() > 0 }
+type arrivalQueue struct {
+	fifo.Queue[waitingDelivery]
+	batchLimit uint32
+}
 
-// fillBatch takes up to maxCount deliveries. A gap notice is alone.
+func (q *deliveryQueue) hasDeliveries() bool { return q.arrivalCount+q.freedKeys.Len() > 0 }
+
+func (q *deliveryQueue) findOrAddArrivals(batchLimit uint32) *arrivalQueue {
+	for index := range q.arrivals {
+		if q.arrivals[index].batchLimit == batchLimit {
+			return &q.arrivals[index]
+		}
+	}
+	q.arrivals = append(q.arrivals, arrivalQueue{batchLimit: batchLimit})
+	return &q.arrivals[len(q.arrivals)-1]
+}
+
+func (q *deliveryQueue) addDelivery(added waitingDelivery) {
+	q.findOrAddArrivals(added.batchLimit).Push(added)
+	q.arrivalCount++
+}
+
+// findNextDelivery needs hasDeliveries.
+func (q *deliveryQueue) findNextDelivery() (next *waitingDelivery) {
+	if q.freedKeys.Len() > 0 {
+		return &q.busyKeys[q.freedKeys.Get(0)].deferred[0]
+	}
+	for index := range q.arrivals {
+		if arrivals := &q.arrivals[index]; arrivals.Len() > 0 {
+			if first := arrivals.GetPointer(0); next == nil || first.sequence < next.sequence {
+				next = first
+			}
+		}
+	}
+	return next
+}
+
+// fillBatch takes up to maxCount deliveries with one batch limit. A gap notice is alone.
 func (q *deliveryQueue) fillBatch(batch *GroupBatch, maxCount int, isConcurrent bool) {
+	// All the deliveries with the first limit may have busy keys.
+	for maxCount > 0 && len(batch.Messages) == 0 && q.hasDeliveries() {
+		q.takeDeliveries(batch, q.findOrAddArrivals(q.findNextDelivery().batchLimit), maxCount, isConcurrent)
+	}
+}
+
+func (q *deliveryQueue) takeDeliveries(batch *GroupBatch, arrivals *arrivalQueue, maxCount int, isConcurrent bool) {
+	if arrivals.batchLimit > 0 {
+		maxCount = int(min(int64(maxCount), int64(arrivals.batchLimit)))
+	}
 	batchBytes := 0
 	hasRoom := func(key wire.TopicKey) bool {
 		isAfterNotice := len(batch.keys) > 0 && (key == wire.WholeShardKey || batch.keys[0] == wire.WholeShardKey)
@@ -47,7 +96,7 @@ func (q *deliveryQueue) fillBatch(batch *GroupBatch, maxCount int, isConcurrent 
 		_ = message.Decode(next.body) // handleGroupMessage has validated it.
 		batchBytes += len(message.Content)
 	}
-	for q.freedKeys.Len() > 0 && hasRoom(q.freedKeys.Get(0)) {
+	for q.freedKeys.Len() > 0 && hasRoom(q.freedKeys.Get(0)) && q.findNextDelivery().batchLimit == arrivals.batchLimit {
 		key := q.freedKeys.Pop()
 		deferred := q.busyKeys[key].deferred
 		for ; len(deferred) > 0 && hasRoom(key); deferred = deferred[1:] {
@@ -55,8 +104,9 @@ func (q *deliveryQueue) fillBatch(batch *GroupBatch, maxCount int, isConcurrent 
 		}
 		q.busyKeys[key] = busyKey{batch, deferred}
 	}
-	for q.arrivals.Len() > 0 && hasRoom(q.arrivals.GetPointer(0).key) {
-		next := q.arrivals.Pop()
+	for arrivals.Len() > 0 && hasRoom(arrivals.GetPointer(0).key) {
+		next := arrivals.Pop()
+		q.arrivalCount--
 		if isConcurrent {
 			busy, isBusy := q.busyKeys[next.key]
 			if isBusy && (busy.batch != batch || len(busy.deferred) > 0) {
@@ -85,11 +135,15 @@ func (q *deliveryQueue) freeKeys(batch *GroupBatch) {
 
 // removeDeliveries returns the sequences of the waiting deliveries of keys, in ascending order.
 func (q *deliveryQueue) removeDeliveries(keys map[wire.TopicKey]bool) (sequences []uint64) {
-	for range q.arrivals.Len() {
-		if next := q.arrivals.Pop(); keys[next.key] {
-			sequences = append(sequences, next.sequence)
-		} else {
-			q.arrivals.Push(next)
+	for index := range q.arrivals {
+		arrivals := &q.arrivals[index]
+		for range arrivals.Len() {
+			if next := arrivals.Pop(); keys[next.key] {
+				sequences = append(sequences, next.sequence)
+				q.arrivalCount--
+			} else {
+				arrivals.Push(next)
+			}
 		}
 	}
 	for key := range keys {

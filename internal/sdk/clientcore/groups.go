@@ -61,7 +61,7 @@ func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, er
 	if err := cmp.Or(c.closeErr, filter.Validate(request.Filter), wire.ValidateGroupName(request.Name)); err != nil {
 		return nil, err
 	}
-	request.AcceptsShardLists, request.OrdersByTopic = true, true
+	request.AcceptsShardLists, request.OrdersByTopic, request.AcceptsBatchLimits = true, true, true
 	request.Slot = 0
 	for c.isSlotUsed(&request) {
 		request.Slot++
@@ -156,6 +156,11 @@ func (c *Core) handleGroupFrame(s *Subscription, frameType wire.Type, body []byt
 		c.endSubscription(s, nil)
 	case wire.TypeGroupMessage:
 		return c.handleGroupMessage(s, body)
+	case wire.TypeGroupBatchLimit:
+		var frame wire.GroupBatchLimit
+		err := frame.Decode(body)
+		s.group.join.batchLimit = frame.Limit
+		return err
 	case wire.TypeGroupRecall:
 		return c.handleGroupRecall(s, body)
 	case wire.TypeGroupTopicRecall:

@@ -30,6 +30,11 @@ type groupService struct {
 	// Every call fails that has the first message of poisonTopic, or starts while isDependencyDown.
 	poisonTopic      string
 	isDependencyDown bool
+	// So does a call with the first message of one of invalidTopics, or with one for which needsFailedService is true.
+	invalidTopics      map[string]bool
+	needsFailedService func(key topicPosition) bool
+	// failedTopics have been in a failed call.
+	failedTopics map[string]bool
 
 	acknowledged []topicPosition
 	publishedAt  map[topicPosition]time.Duration
@@ -58,7 +63,7 @@ func newGroupService(s *Simulation) *groupService {
 		sim: s, maxHandlingTime: time.Millisecond, timeout: 2 * time.Second, publishedAt: make(map[topicPosition]time.Duration),
 		startedAt: make(map[topicPosition]time.Duration), finishedAt: make(map[topicPosition]time.Duration),
 		tokenHolders: make(map[shardToken]*groupWorker), gapCounts: make(map[wire.ShardID]int),
-		groupModel: newGroupModel(),
+		groupModel: newGroupModel(), failedTopics: make(map[string]bool),
 	}
 }
 
@@ -67,7 +72,7 @@ func getMessageKey(message *wire.GroupMessage) topicPosition {
 }
 
 func (g *groupService) isPoison(key topicPosition) bool {
-	return key.topic == g.poisonTopic && key.position.Sequence == 1
+	return (key.topic == g.poisonTopic || g.invalidTopics[key.topic]) && key.position.Sequence == 1
 }
 
 // recordStart checks a message that w passes to its handler.
@@ -99,6 +104,7 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 func (g *groupService) recordEnd(message *wire.GroupMessage, hasFailed bool) {
 	switch _, found := g.finishedAt[getMessageKey(message)]; {
 	case hasFailed:
+		g.failedTopics[string(message.Topic)] = true
 	case message.Gap != wire.GapNone:
 		for shard := range message.GetGapShards().All {
 			if g.removals != nil {
@@ -123,6 +129,9 @@ func (g *groupService) checkOrder(key topicPosition, w *groupWorker) {
 	for previous := key; previous.position.Sequence > 1; {
 		previous.position.Sequence--
 		if _, isFinished := g.finishedAt[previous]; isFinished || w.batchKeys[previous] || g.isPoison(previous) {
+			return
+		}
+		if g.wasSavedFromExpiry(previous) {
 			return
 		}
 		if !g.isLossNoticed(previous) {
@@ -161,7 +170,7 @@ func (g *groupService) startPublishing(drawInterval func() time.Duration) {
 func (g *groupService) findUnhandled() (key topicPosition, found bool) {
 	for _, key := range g.acknowledged {
 		_, isFinished := g.finishedAt[key]
-		if !isFinished && !g.isPoison(key) && !g.isLossNoticed(key) {
+		if !isFinished && !g.isPoison(key) && !g.isLossNoticed(key) && !g.wasSavedFromExpiry(key) {
 			return key, true
 		}
 	}

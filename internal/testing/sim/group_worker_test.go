@@ -19,6 +19,8 @@ type groupHandler struct {
 	// A failed call asks for a retry if requestsRetry. Otherwise it kills the worker, which restarts after restartDelay.
 	restartDelay  time.Duration
 	requestsRetry bool
+	// failsAtOnce makes a failed call take a millisecond.
+	failsAtOnce bool
 	// failureProbability is 1 for a broken worker.
 	failureProbability float64
 	// maxFailureCount, unless it is 0, ends the random failures of a message before it becomes a dead letter.
@@ -169,10 +171,15 @@ func (w *groupWorker) startCall(messages []wire.GroupMessage, sendResult func(ha
 	hasFailed := g.isDependencyDown || (mayFail && s.random.Float64() < w.failureProbability)
 	for index := range messages {
 		g.recordStart(w, &messages[index])
-		hasFailed = hasFailed || g.isPoison(getMessageKey(&messages[index]))
+		key := getMessageKey(&messages[index])
+		hasFailed = hasFailed || g.isPoison(key) || (g.needsFailedService != nil && g.needsFailedService(key))
 	}
 	if !w.isHung {
-		s.world.Schedule(w.minHandlingTime+s.world.DrawDuration(g.maxHandlingTime), func() {
+		duration := w.minHandlingTime + s.world.DrawDuration(g.maxHandlingTime)
+		if hasFailed && w.failsAtOnce {
+			duration = time.Millisecond
+		}
+		s.world.Schedule(duration, func() {
 			w.process.Call(func() { w.finishCall(messages, hasFailed, sendResult) })
 		})
 	}
