@@ -174,7 +174,7 @@ func (b *Broker) beginReport() assignment.Report {
 		Replicas:         make([]assignment.ReplicaReport, 0, b.statistics.ReplicaCount),
 		FinalizedVersion: b.links.GetFinalizedVersion(),
 	}
-	report.CompleteBytes -= b.countPendingBytes()
+	b.reportEarlierStates(&report)
 	report.PurgedVersion, report.UnsavedPurgeVersion = b.tableVersion, b.findOldestUnsavedPurge()
 	report.SavedShards = b.listSavedShards()
 	report.UnlinkedBrokers = b.links.ListUnlinkedBrokers()

@@ -218,16 +218,6 @@ func (b *Broker) discardPending(pending *archive) {
 	}
 }
 
-// countPendingBytes returns the memory of the pending states, which the broker's next replicas replace.
-func (b *Broker) countPendingBytes() (byteCount int64) {
-	for _, states := range b.loading.pending {
-		for _, pending := range states {
-			byteCount += pending.state.CountMemoryBytes() + pending.state.CountStreamBytes() - pending.state.CountMissingBytes()
-		}
-	}
-	return byteCount
-}
-
 // listSavedShards returns assignment.Report.SavedShards.
 func (b *Broker) listSavedShards() (shards []assignment.SavedShard) {
 	for id, pending := range b.loading.pending {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -29,6 +30,32 @@ func (b *Broker) EstimateStartBytes() (byteCount int64) {
 		}
 	}
 	return byteCount
+}
+
+// reportEarlierStates sets what the placement needs to know of the pending states and the archives.
+func (b *Broker) reportEarlierStates(report *assignment.Report) {
+	for id, pending := range b.loading.pending {
+		for _, a := range slices.Concat(pending, b.archives[id]) {
+			earlier, chargedBytes := assignment.EarlierState{Shard: a.id}, a.state.CountChargedBytes()
+			earlier.StateBytes = a.state.CountInheritableBytes()
+			if a.file != nil {
+				// The broker's next replica may replace it.
+				earlier.PendingBytes = chargedBytes
+				report.CompleteBytes -= chargedBytes
+			} else if a.isLoading() {
+				report.LoadingBytes += a.state.CountMissingBytes()
+			}
+			if a.state.IsStopped() && a.commitIndex > 0 {
+				earlier.HeadBytes = a.state.EstimateHeadBytes()
+			}
+			if a.state.IsStopped() && b.links.GetFinalizedVersion() >= wire.Version7 {
+				earlier.CopiedBytes = chargedBytes - earlier.StateBytes
+			}
+			if earlier != (assignment.EarlierState{Shard: a.id}) {
+				report.EarlierStates = append(report.EarlierStates, earlier)
+			}
+		}
+	}
 }
 
 // startAccount is a shard's part of what a start has stored without admission.

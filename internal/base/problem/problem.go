@@ -55,6 +55,7 @@ const (
 	ClockSkew             Reason = "clock_skew"
 	DiskFailed            Reason = "disk_failed"
 	DiskSlow              Reason = "disk_slow"
+	Loading               Reason = "loading"
 	SaveFailed            Reason = "save_failed"
 	TooFewMachines        Reason = "too_few_machines"
 	NoRoom                Reason = "no_room"
@@ -77,7 +78,7 @@ var severities = map[Reason]Severity{
 
 	MessagesLost: Warning, BrokerDown: Warning, GatewayDown: Warning, AwaitingGateway: Warning, NodeDegraded: Warning,
 	CrashLoop: Warning, BrokerUnreported: Warning, DiskFailed: Warning, TooFewMachines: Warning, NoRoom: Warning,
-	DiskSlow: Warning, SaveFailed: Warning,
+	DiskSlow: Warning, SaveFailed: Warning, Loading: Warning,
 	MemoryHigh: Warning, HotShard: Warning, ClientLimited: Warning, SubscriberLagging: Warning, ClockSkew: Warning,
 	ConsumerLagging: Warning, GapNotices: Warning, Credentials: Warning, Configuration: Warning,
 }

@@ -117,6 +117,10 @@ type Report struct {
 	UnsavedPurgeVersion uint64 `json:"unsaved_purge_version,omitempty"`
 	// SavedShards is sorted by shard.
 	SavedShards []SavedShard `json:"saved_shards,omitempty"`
+	// EarlierStates is sorted by shard.
+	EarlierStates []EarlierState `json:"earlier_states,omitempty"`
+	// LoadingBytes is the size of the archives' messages that the broker has yet to read from its files.
+	LoadingBytes int64 `json:"loading_bytes,omitempty"`
 	// UnlinkedBrokers are the brokers in the directory with which this one has no session.
 	UnlinkedBrokers []wire.NodeID `json:"unlinked_brokers,omitempty"`
 	// IsNetworkCongested is set while the round trips between most machines are long.
@@ -147,6 +151,19 @@ type SavedShard struct {
 	// IsStopped is set if the state has applied a wire.CommandStop.
 	IsStopped   bool `json:"stopped,omitempty"`
 	HasMessages bool `json:"messages,omitempty"`
+}
+
+// EarlierState has the sizes of an archive, or of a state from a file, for the placement.
+type EarlierState struct {
+	Shard wire.ShardID `json:"shard"`
+	// PendingBytes is the memory of a state that is no archive yet, which Report.CompleteBytes omits. It is 0 for an
+	// archive.
+	PendingBytes int64 `json:"pending,omitempty"`
+	// StateBytes is the part that moves to an heir, and CopiedBytes the part that each member keeps as an archive.
+	StateBytes  int64 `json:"state,omitempty"`
+	CopiedBytes int64 `json:"copied,omitempty"`
+	// HeadBytes is what an heir stores besides StateBytes.
+	HeadBytes int64 `json:"heads,omitempty"`
 }
 
 // ArchiveReport describes a replica of an ended generation that still stores messages.

@@ -58,7 +58,8 @@ type Controller struct {
 	// unixSeconds is the wall clock at the last call of Plan, or at the start.
 	unixSeconds int64
 	// uptime is the time that the controller has been running, without its pauses.
-	uptime, lastCallAt     time.Duration
+	uptime, lastCallAt time.Duration
+	// lastRegistrationUptime is that of the last registration, or of the last end of a broker's loading (loading.go).
 	lastRegistrationUptime time.Duration
 	observations           map[wire.NodeID]*observation
 	// partitionedSince has the uptime from which each broker that lacks links has been a candidate for Down.
@@ -160,6 +161,9 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	}
 	if report.PurgedVersion != o.report.PurgedVersion || report.UnsavedPurgeVersion != o.report.UnsavedPurgeVersion {
 		c.hasNewEvidence = true
+	}
+	if report.ListsArchives && !o.report.ListsArchives {
+		c.lastRegistrationUptime = c.uptime
 	}
 	if !report.HasFastLinks {
 		o.slowLinksUptime = c.uptime

@@ -23,7 +23,7 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 			// The record can omit the members that the lost changes have added, and those may be running.
 		case view.awaitsRestoredFiles(id):
 			c.hasNewEvidence = true
-		case view.isTerminated(id) && (view.awaitsAbsentBrokers(id) || view.awaitsFiles(id)):
+		case view.isTerminated(id) && (view.awaitsAbsentBrokers(id) || c.awaitsFiles(view, id)):
 			c.hasNewEvidence = true
 		case view.isStopped(id) && c.awaitsReturn(view, id):
 			c.hasNewEvidence = true

@@ -12,8 +12,10 @@ import (
 
 // memoryUse is the brokers' memory once all members on record are complete. Brokers are indexed as in State.Brokers.
 type memoryUse struct {
-	// shardBytes is the size of one replica, or 0 if no live member reports it.
+	// shardBytes is the size of one replica with its archives, or 0 if no live broker reports it.
 	shardBytes []int64
+	// heldBytes is the part of that which a broker has in earlier states (start_memory.go).
+	heldBytes map[placement.Replica]int64
 	// holders lists, for each shard, the brokers whose latest incarnation has a member on record.
 	holders [][]int
 	// limitBytes is 0 for a broker that has not reported.
@@ -25,7 +27,9 @@ func (v *View) measureMemory() *memoryUse {
 	m := &memoryUse{
 		shardBytes: make([]int64, len(state.Shards)), holders: make([][]int, len(state.Shards)),
 		usedBytes: make([]int64, len(state.Brokers)), limitBytes: make([]int64, len(state.Brokers)),
+		heldBytes: map[placement.Replica]int64{},
 	}
+	isServed := make([]bool, len(state.Shards))
 	for index, broker := range state.Brokers {
 		node := v.nodes[broker.Info.ID]
 		m.usedBytes[index], m.limitBytes[index] = node.report.CompleteBytes, node.report.MemoryLimitBytes
@@ -35,9 +39,11 @@ func (v *View) measureMemory() *memoryUse {
 			m.usedBytes[index] -= replicaBytes
 			if node.isLive && state.isServing(replica) {
 				m.shardBytes[replica.Shard] = max(m.shardBytes[replica.Shard], replicaBytes)
+				isServed[replica.Shard] = true
 			}
 		}
 	}
+	keepers := m.addEarlierStates(v, isServed)
 	for id := range state.iterateShardIDs() {
 		for _, member := range state.Shards[id].Members {
 			if v.getBrokerOf(member).Info.ID == member.Node {
@@ -45,10 +51,11 @@ func (v *View) measureMemory() *memoryUse {
 			}
 		}
 	}
+	m.addKeepers(keepers)
 	return m
 }
 
-// isServing reports whether a new member of the replica's shard would copy the replica. A new generation starts empty.
+// isServing reports whether a new member of the replica's shard would copy the replica.
 func (s *State) isServing(replica *assignment.ReplicaReport) bool {
 	return int(replica.Shard) < len(s.Shards) &&
 		s.Shards[replica.Shard].Generation == replica.Generation && !s.Shards[replica.Shard].Fenced
@@ -56,7 +63,12 @@ func (s *State) isServing(replica *assignment.ReplicaReport) bool {
 
 func (m *memoryUse) addReplica(id wire.ShardID, broker int) {
 	m.holders[id] = append(m.holders[id], broker)
-	m.usedBytes[broker] += m.shardBytes[id]
+	m.usedBytes[broker] += m.getRequiredBytes(id, broker)
+}
+
+// getRequiredBytes returns the memory that a replica adds to the broker.
+func (m *memoryUse) getRequiredBytes(id wire.ShardID, broker int) int64 {
+	return max(m.shardBytes[id]-m.heldBytes[placement.Replica{Shard: int(id), Broker: broker}], 0)
 }
 
 // getFreeBytes returns the broker's room below a percentage of its limit. A broker that has not reported has any
@@ -83,7 +95,7 @@ func (m *memoryUse) restoreReplicas(state *State, previous placement.Placement) 
 		for _, broker := range previous[id] {
 			if m.limitBytes[broker] > 0 && !slices.Contains(m.holders[id], broker) {
 				shardsByBroker[broker] = append(shardsByBroker[broker], id)
-				missingBytes[broker] += m.shardBytes[id]
+				missingBytes[broker] += m.getRequiredBytes(id, broker)
 			}
 		}
 	}
@@ -100,7 +112,7 @@ func (m *memoryUse) restoreReplicas(state *State, previous placement.Placement) 
 			continue
 		}
 		for _, id := range shards {
-			if m.shardBytes[id] <= m.getFreeBytes(broker, assignment.PlacementPercent) {
+			if m.getRequiredBytes(id, broker) <= m.getFreeBytes(broker, assignment.PlacementPercent) {
 				m.addReplica(id, broker)
 			}
 		}
@@ -131,7 +143,7 @@ func (m *memoryUse) restoreOnHost(state *State, restarted int, shards []wire.Sha
 			continue
 		}
 		emptiest := slices.MaxFunc(siblings, func(a, b *sibling) int { return cmp.Compare(a.freeBytes, b.freeBytes) })
-		if emptiest.freeBytes -= m.shardBytes[id]; emptiest.freeBytes < 0 {
+		if emptiest.freeBytes -= m.getRequiredBytes(id, emptiest.broker); emptiest.freeBytes < 0 {
 			return false
 		}
 		emptiest.shards = append(emptiest.shards, id)
@@ -149,7 +161,7 @@ func (m *memoryUse) buildPlacementMemory() *placement.Memory {
 	for broker := range freeBytes {
 		freeBytes[broker] = m.getFreeBytes(broker, assignment.PlacementPercent)
 	}
-	return &placement.Memory{ShardBytes: m.shardBytes, FreeBytes: freeBytes, Holders: m.holders}
+	return &placement.Memory{ShardBytes: m.shardBytes, FreeBytes: freeBytes, Holders: m.holders, HeldBytes: m.heldBytes}
 }
 
 // isCopyBlocked reports whether the shard has an incomplete member on a broker whose replicas exceed its memory.

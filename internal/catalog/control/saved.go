@@ -87,14 +87,6 @@ func (v *View) listSuccessors(id wire.ShardID) (successors []wire.NodeID) {
 	return successors
 }
 
-// awaitsFiles reports whether a successor is still reading its files.
-func (v *View) awaitsFiles(id wire.ShardID) bool {
-	return slices.ContainsFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {
-		node := v.nodes[successor]
-		return !node.report.ListsArchives && !v.state.Brokers[node.brokerIndex].Down
-	})
-}
-
 // isStopped reports whether a successor has a file in which the shard's generation has applied a stop. No member can
 // have acknowledged anything after that entry, whether it still runs or not.
 func (v *View) isStopped(id wire.ShardID) bool {
@@ -119,10 +111,11 @@ func (v *View) hasSavedState(id wire.ShardID) bool {
 	})
 }
 
-// listSavedSurvivors returns the successors that have a file of the shard, or have yet to tell.
+// listSavedSurvivors returns the successors that have a file of the shard, or have stopped before they could tell.
 func (v *View) listSavedSurvivors(id wire.ShardID) []wire.NodeID {
 	return slices.DeleteFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {
-		return v.nodes[successor].report.ListsArchives && len(v.listSavedStates(id, successor)) == 0
+		hasNoFile := v.nodes[successor].report.ListsArchives && len(v.listSavedStates(id, successor)) == 0
+		return hasNoFile || v.isLoading(successor)
 	})
 }
 

@@ -53,6 +53,7 @@ type CatalogStatus struct {
 // The values of NodeStatus.State.
 const (
 	NodeUp          = "up"
+	NodeLoading     = "loading"
 	NodeDraining    = "draining"
 	NodeDrained     = "drained"
 	NodeUnreachable = "unreachable"
@@ -73,7 +74,7 @@ type NodeStatus struct {
 	// Version and StartedAt are zero if the node is not running, or runs a release that does not report them.
 	Version   string    `json:"version,omitempty"`
 	StartedAt time.Time `json:"started_at,omitzero"`
-	// Reachable is set for the states up, partitioned, draining and drained.
+	// Reachable is set for the states up, loading, partitioned, draining and drained.
 	Reachable bool `json:"reachable"`
 	// IsStopping is set for a running broker whose stop has been admitted or has begun.
 	IsStopping       bool  `json:"stopping,omitempty"`
@@ -85,6 +86,8 @@ type NodeStatus struct {
 	ProjectedMemoryBytes int64 `json:"projected_memory_bytes"`
 	// MissingBytes is the stored data that the broker has yet to copy.
 	MissingBytes int64 `json:"missing_bytes"`
+	// LoadingBytes is the size of the saved messages that the broker has yet to read from its files.
+	LoadingBytes int64 `json:"loading_bytes,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory. It then has no catalog vote.
 	DiskError string `json:"disk_error,omitempty"`
 }
@@ -169,6 +172,7 @@ func (v *View) BuildStatus() *Status {
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	v.describeAwaitedBrokers(status)
 	v.describeAwaitedRestore(status)
+	v.describeLoading(status)
 	v.describeDivergence(status)
 	v.describeLostMessages(status)
 	if len(linkedNames) > 0 {
@@ -240,6 +244,8 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 	switch {
 	case broker.Lost:
 		status.State = NodeLost
+	case node.isSlowToLoad:
+		status.State = NodeLoading
 	case broker.Down && (!node.isLive || node.hasJustReturned):
 		status.State, status.Reachable = NodeDown, false
 	case !node.isLive:
@@ -252,7 +258,7 @@ func (v *View) fillBrokerStatus(broker *Broker, status *NodeStatus) {
 		status.State = NodeDrained
 	}
 	if node.isLive {
-		status.DiskError = node.report.DiskError
+		status.DiskError, status.LoadingBytes = node.report.DiskError, node.report.LoadingBytes
 		status.MemoryBytes, status.MemoryLimitBytes = node.report.MemoryBytes, node.report.MemoryLimitBytes
 		for index := range node.report.Replicas {
 			status.MissingBytes += node.report.Replicas[index].MissingBytes

@@ -40,6 +40,8 @@ type nodeView struct {
 	isLive      bool
 	// hasJustReturned is set while a process that was silent may still be dialing its peers.
 	hasJustReturned bool
+	// isSlowToLoad is set for a live process that has been reading its states for longer than ReportInterval.
+	isSlowToLoad bool
 	// isStopping is set for a live process that is about to exit.
 	isStopping bool
 	// isGone means provably gone or declared lost.
@@ -71,6 +73,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 			node.report, node.voterDigest = o.report, o.voterDigest
 			view.hasSavedShards = view.hasSavedShards || len(o.report.SavedShards) > 0
 			node.isStopping = node.isLive && o.report.IsStopping
+			node.isSlowToLoad = node.isLive && !o.report.ListsArchives && now-o.liveSince > ReportInterval
 			node.hasJustReturned = o.liveSince > 0 && now-o.liveSince < SilenceTimeout
 			if now-o.contactAt > state.Cluster.Retention {
 				node.report.Archives = nil // Their messages have expired since.

@@ -11,17 +11,22 @@ type Memory struct {
 	FreeBytes []int64
 	// Holders lists, for each shard, the brokers whose FreeBytes already allow for a replica of it.
 	Holders [][]int
+	// HeldBytes is the part of ShardBytes that a broker has without a replica. It may be nil.
+	HeldBytes map[Replica]int64
 
 	// HasRefused is a result: Compute sets it if a broker lacked the room for a replica, so that more room could change the placement.
 	HasRefused bool
 }
+
+// Replica has the indexes of a shard and of a broker.
+type Replica struct{ Shard, Broker int }
 
 // getRequiredBytes returns how much of the broker's free memory a replica of shard takes.
 func (p *planner) getRequiredBytes(shard, broker int) int64 {
 	if p.Memory == nil || slices.Contains(p.Memory.Holders[shard], broker) {
 		return 0
 	}
-	return p.Memory.ShardBytes[shard]
+	return max(p.Memory.ShardBytes[shard]-p.Memory.HeldBytes[Replica{shard, broker}], 0)
 }
 
 func (p *planner) hasRoom(shard, broker int) bool {

@@ -111,7 +111,10 @@ func (c *catalog) sendReport(session *catalogSession) {
 	if controller == nil || !session.isRegistered || world.Now() <= session.nextReportAt || !c.canReport(session.node) {
 		return
 	}
-	report, delay := session.node.engine.Broker.BuildReport(), world.DrawDuration(world.DrawDuration(c.maxDelay))
+	report, delay := assignment.Report{Node: session.info.ID}, world.DrawDuration(world.DrawDuration(c.maxDelay))
+	if !session.node.isDead() {
+		report = session.node.engine.Broker.BuildReport()
+	}
 	session.nextReportAt = world.Now() + max(delay, world.DrawDuration(c.maxDelay))
 	isLeaderless := func(replica assignment.ReplicaReport) bool { return replica.Leader == 0 }
 	if probability := c.sim.config.ReportStallProbability; probability > 0 && slices.ContainsFunc(report.Replicas, isLeaderless) && c.sim.random.Float64() < probability {
@@ -161,6 +164,9 @@ func (c *catalog) sendTables() {
 	world := c.sim.world
 	for _, n := range c.sim.nodes {
 		session := n.session
+		if n.isDead() {
+			continue
+		}
 		if session == nil || !session.isRegistered || session.sentVersion == c.state.Version || !c.canSend(n, catalogAddress, n.info.Address) {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/node/engine"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -65,10 +66,25 @@ func (n *node) isBroker() bool { return n.info.Roles.Has(wire.RoleBroker) }
 func (n *node) isDead() bool { return n.engine == nil }
 
 func (n *node) start() {
+	n.startProcess()
+	n.startEngine()
+}
+
+// startProcess starts a node that counts as dead until startEngine. A broker reports to the catalog meanwhile, as it
+// does while it reads its states.
+func (n *node) startProcess() {
 	s := n.sim
 	n.info.ID, n.process = wire.NodeID(s.random.Uint64()|1), s.world.StartProcess(n.info.Address)
+	n.process.Machine = n
 	n.startCount++
 	s.logger.Info("start", "node", n.info.Name, "id", n.info.ID)
+	if n.isBroker() {
+		n.session = &catalogSession{node: n, process: n.process, info: n.info}
+	}
+}
+
+func (n *node) startEngine() {
+	s := n.sim
 	var seeds []string
 	for _, broker := range s.selectNodes(wire.RoleBroker) {
 		if broker != n {
@@ -85,20 +101,20 @@ func (n *node) start() {
 		Logger: s.newLogger(n.info.Name), TrunkCount: s.config.TrunkCount, Broker: brokerConfig,
 		FinalizedVersion: s.catalog.state.GetFinalizedVersion(), ListRetentionRules: s.listMQTTRules,
 	})
-	n.process.Machine, n.process.AcceptPeer = n, n.engine.AcceptPeer
+	n.process.AcceptPeer = n.engine.AcceptPeer
 	if n.engine.Gateway != nil {
 		n.process.AcceptClient = n.engine.AcceptClient
 	}
 	if n.engine.MQTT != nil {
 		n.process.AcceptMQTT = n.engine.MQTT.Accept
 	}
-	if n.isBroker() {
-		n.session = &catalogSession{node: n, process: n.process, info: n.info}
-	}
 }
 
 // Poll implements stream.Machine. It looks for changes of a broker's groups after each iteration.
 func (n *node) Poll() time.Duration {
+	if n.isDead() {
+		return stream.Never
+	}
 	deadline := n.engine.Poll()
 	if !n.isBroker() {
 		return deadline

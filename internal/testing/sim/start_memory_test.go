@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -131,5 +132,40 @@ func TestMessagesThatDoNotFitAfterAPowerCutAreReported(t *testing.T) {
 				resumed.messageCount, resumed.gapReasons)
 		}
 		s.runFor(s.config.Retention)
+	})
+}
+
+func TestStartWithoutABrokerFillsNoOtherOne(t *testing.T) {
+	configure := func(config *Config) {
+		configureSmallBrokers(broker.SaveState)(config)
+		config.BrokerCount, config.ShardCount, config.Retention = 4, 16, 5*time.Second
+	}
+	testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+		// Only the retained copies outlast the window.
+		for s.measureMemoryPercent() < 62 {
+			s.fillBrokers(68, 20_000, wire.PublishRetain)
+			s.runFor(2 * s.config.Retention)
+		}
+		s.shutDown()
+		absent := s.selectNodes(wire.RoleBroker)[0]
+		s.startAllNodes(time.Second, absent)
+		s.runFor(20 * time.Second)
+		if percent := s.measureMemoryPercent(); percent > assignment.PlacementPercent+2 {
+			s.abortf("the memory is at %d%%, expected about %d%% at most", percent, assignment.PlacementPercent)
+		}
+		for index := range 64 {
+			s.mustPublish(s.clients[0], fmt.Sprint("probe/", index))
+		}
+		// The late broker has the old state, which its new replicas replace.
+		absent.start()
+		peakPercent := int64(0)
+		s.pollUntil(20*time.Second, func() bool {
+			peakPercent = max(peakPercent, s.measureMemoryPercent())
+			return false
+		})
+		if !s.catalog.isSettled() || peakPercent >= assignment.RefusalPercent {
+			s.abortf("the memory has reached %d%% after the return, expected a repair below %d%%: %s",
+				peakPercent, assignment.RefusalPercent, s.catalog.describe())
+		}
 	})
 }
