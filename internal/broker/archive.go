@@ -37,6 +37,8 @@ type archive struct {
 	outgoing map[link.Session]*outgoingState
 	// releaseAt is set while the record does not name this broker, whose archives the members have copied.
 	releaseAt time.Duration
+	// The archive does not age while isAgeUnknown is set, which is from the running time adoptedAt until ageKnownAt.
+	adoptedAt, ageKnownAt time.Duration
 	// hasSkippedRange is set if the load had no memory for a part of the messages.
 	hasSkippedRange bool
 }
@@ -70,6 +72,9 @@ func (b *Broker) archiveShard(s *shard, next *assignment.Shard, isMember bool) {
 func (a *archive) getAge() time.Duration {
 	if a.file != nil {
 		return a.file.Age
+	}
+	if a.isAgeUnknown {
+		return a.adoptedAt - a.archivedAt
 	}
 	return max(a.broker.getArchiveTime()-a.archivedAt, 0)
 }
@@ -113,7 +118,9 @@ func (b *Broker) maintainArchives(id int) {
 		return
 	}
 	// A cluster that starts from its files can wait for a broker for longer than any lifetime.
-	isAwaited := func(a *archive) bool { return a.group == nil && !b.memory.absent.records[id].HasInherited }
+	isAwaited := func(a *archive) bool {
+		return a.group == nil && (a.isAgeUnknown || !b.memory.absent.records[id].HasInherited)
+	}
 	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now && !isAwaited(b.archives[id][0]) {
 		b.archives[id][0].state.Release()
 		b.archives[id] = slices.Delete(b.archives[id], 0, 1)
@@ -187,7 +194,7 @@ func (b *Broker) DescribeRecreation(id wire.ShardID) (generation wire.Generation
 	if len(s.group.GetRecord().ListArchiveHolders()) == 0 {
 		return 0, nil
 	}
-	if s.group.GetLogTime() < b.getMaxArchiveLifetime() {
+	if s.getArchiveClock() < b.getMaxArchiveLifetime() {
 		for _, holder := range s.listArchiveHolders() {
 			holderNames = append(holderNames, holder.Name)
 		}
@@ -212,7 +219,7 @@ func (s *shard) listArchiveHolders() (holders []wire.NodeInfo) {
 
 // hasArchives reports whether a survivor of an earlier generation may still store messages within the window.
 func (s *shard) hasArchives() bool {
-	return len(s.listArchiveHolders()) > 0 && s.group.GetLogTime() < s.broker.cluster.Retention
+	return len(s.listArchiveHolders()) > 0 && s.getArchiveClock() < s.broker.cluster.Retention
 }
 
 // CountShardsWithSilentSurvivor returns the number of led shards with a survivor that may store messages and has no

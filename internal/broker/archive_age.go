@@ -33,6 +33,7 @@ func (a *archive) updateAge() {
 		return
 	}
 	a.nextAgeRequestAt = b.clock.Now + ageRequestInterval
+	b.shards[a.id].startArchives()
 	for _, node := range listHoldersAndMembers(&b.memory.absent.records[a.id]) {
 		if peer := b.links.GetPeer(node); peer != nil && node != b.self {
 			peer.Send(&own)
@@ -44,7 +45,7 @@ func (b *Broker) describeArchiveAge(id wire.ShardID, generation wire.Generation)
 	policy := &b.sweep.retentionPolicy
 	bounds := wire.ArchiveAge{Shard: id, Generation: generation, PolicyVersion: policy.Version}
 	if s := b.shards[id]; s != nil && s.generation > generation && !s.state.IsInheriting() {
-		bounds.Age, bounds.IsFromLeader = s.group.GetLogTime(), s.group.IsLeader()
+		bounds.Age, bounds.IsFromLeader = s.getArchiveClock(), s.group.IsLeader() && !s.state.AwaitsArchiveStart()
 	}
 	for _, archived := range slices.Concat(b.loading.pending[id], b.archives[id]) {
 		if archived.generation >= generation {
@@ -63,6 +64,7 @@ func (b *Broker) handleArchiveAge(peer link.Session, body []byte) error {
 		return err
 	}
 	if !bounds.IsReply {
+		b.shards[bounds.Shard].startArchives()
 		reply := b.describeArchiveAge(bounds.Shard, bounds.Generation)
 		reply.IsReply = true
 		peer.Send(&reply)
@@ -88,8 +90,10 @@ func (a *archive) raiseAge(bounds *wire.ArchiveAge) {
 	missedTime := max(bounds.Age-a.getAge(), 0)
 	a.archivedAt, a.expiresAt = a.archivedAt-missedTime, a.expiresAt-missedTime
 	// The rules that this broker knows may have been unset during the missed time.
-	if bounds.IsFromLeader && bounds.PolicyVersion <= a.broker.sweep.retentionPolicy.Version {
-		a.isAgeUnknown = false
+	if a.isAgeUnknown && bounds.IsFromLeader && bounds.PolicyVersion <= a.broker.sweep.retentionPolicy.Version {
+		waitedTime := a.broker.clock.GetRunningTime() - a.adoptedAt
+		a.archivedAt, a.expiresAt = a.archivedAt+waitedTime, a.expiresAt+waitedTime
+		a.isAgeUnknown, a.ageKnownAt = false, a.broker.clock.Now
 	}
 	// A file has no endHistory, by which expireMessages applies a rule from the time when that was set.
 	a.endHistory.latest = endSample{appliedAt: a.broker.clock.Now - a.getAge(), endOffset: a.state.GetEndOffset()}

@@ -12,11 +12,13 @@ import (
 // maxFrameRemovalCount removals take 65 KiB at most.
 const maxFrameRemovalCount = 64
 
-// isBackfillTarget reports whether the member needs the missing ranges, and its files have no more of them.
+// isBackfillTarget reports whether the member needs the missing ranges, and its files have no more of them or do not
+// answer.
 func (a *archive) isBackfillTarget() bool {
 	b := a.broker
 	c := b.findCopy(a.id, a.generation)
-	return c != nil && !c.isObsolete() && b.findStoppedArchive(a.id, a.generation) == a && !a.isLoading()
+	awaitsFiles := a.isLoading() && !b.saver.store.IsLoadStalled()
+	return c != nil && !c.isObsolete() && b.findStoppedArchive(a.id, a.generation) == a && !awaitsFiles
 }
 
 func (a *archive) requestRange(source link.Session, missing wire.RetentionRange) {

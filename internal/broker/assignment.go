@@ -158,6 +158,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		replica := s.group.BuildReport()
 		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.countUncopiedBytes()
 		replica.IsDiverged, replica.IsInheriting = s.comparison.isDiverged, s.state.IsInheriting()
+		replica.ArchiveDelaySeconds = s.getArchiveDelaySeconds()
 		replica.HasLostMessages = s.state.HasLostMessages()
 		s.reportArchives(&replica)
 		report.Replicas, report.PurgedVersion = append(report.Replicas, replica), s.limitPurgedVersion(report.PurgedVersion)

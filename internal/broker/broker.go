@@ -178,6 +178,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeArchiveStateReply, b.handleArchiveStateReply)
 	links.Handle(wire.TypeArchiveRangeRequest, b.handleArchiveRangeRequest)
 	links.Handle(wire.TypeArchiveRemovals, b.handleArchiveRemovals)
+	links.Handle(wire.TypeArchiveLoad, b.handleArchiveLoad)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)

@@ -68,7 +68,7 @@ func (s *shard) evictAbandonedGroups() {
 	}
 	var abandoned []coordinator.GroupInfo
 	for index := 0; limitCount > 0 && index < groups.CountGroups(); index++ {
-		if info := groups.DescribeGroup(index); s.group.GetLogTime()-info.UsedAt > s.getCursorLifetime() {
+		if info := groups.DescribeGroup(index); s.getArchiveClock()-info.UsedAt > s.getCursorLifetime() {
 			abandoned = append(abandoned, info)
 		}
 	}

@@ -107,7 +107,7 @@ func (s *shard) isLoading() bool {
 // mayLoadMessages reports whether a reader of earlier generations must wait for this broker's files.
 func (b *Broker) mayLoadMessages(id wire.ShardID, generation wire.Generation) bool {
 	isPending := func(a *archive) bool { return b.shards[id] == nil && a.hasLoadedMessages && a.generation >= generation }
-	isLoading := func(a *archive) bool { return a.generation >= generation && (a.isLoading() || a.awaitsAge()) }
+	isLoading := func(a *archive) bool { return a.generation >= generation && a.delaysReaders() }
 	return slices.ContainsFunc(b.loading.pending[id], isPending) || slices.ContainsFunc(b.archives[id], isLoading)
 }
 
@@ -203,7 +203,7 @@ func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {
 	a.completeness, a.file = map[wire.NodeID]uint64{b.self: a.state.GetEndOffset()}, nil
 	b.archives[a.id] = append(b.archives[a.id], a)
 	slices.SortFunc(b.archives[a.id], func(x, y *archive) int { return cmp.Compare(x.generation, y.generation) })
-	a.isAgeUnknown = a.hasLoadedMessages
+	a.isAgeUnknown, a.adoptedAt = a.hasLoadedMessages, b.clock.GetRunningTime()
 	a.updateAge()
 	a.requestSummaries()
 }

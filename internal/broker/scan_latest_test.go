@@ -122,6 +122,7 @@ func TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent(t *testing.T) {
 	next.Apply(0, wire.AppendVersionCommand(nil, wire.PeerProtocolVersion))
 	inheritance, _ := stopped.BuildInheritance(0, 1<<20)
 	next.Apply(0, inheritance.Append(nil))
+	next.Apply(0, []byte{byte(wire.CommandStartArchives)})
 	next.advanceTime(10 * time.Minute)
 	for acknowledgedEnd, expected := range map[wire.ShardCursor]wire.GapReason{
 		{}: wire.GapExpired, ends[1]: wire.GapExpired, ends[2]: wire.GapRestart, {Generation: 2}: wire.GapRestart,

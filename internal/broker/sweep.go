@@ -115,6 +115,7 @@ func (s *shard) maintain() {
 		return
 	}
 	s.proposeUpgrade()
+	s.startArchives()
 	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateTopicQuota()

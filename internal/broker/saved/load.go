@@ -4,13 +4,18 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 )
+
+// loadStallTimeout is the duration from which a read counts as stalled. A file has about batchBytes.
+const loadStallTimeout = 30 * time.Second
 
 // loader reads the message files of earlier processes, one at a time.
 type loader struct {
-	// unread is oldest first. Its first file is being read while isReading is set.
-	unread    []*file
-	isReading bool
+	// unread is oldest first. Its first file is being read since readStartedAt while isReading is set.
+	unread        []*file
+	isReading     bool
+	readStartedAt time.Duration
 	// messages are those of the last file that the caller has yet to take.
 	messages []Messages
 }
@@ -99,6 +104,11 @@ func (s *Store) restoreStates(f *file, states []State, restore func(state *State
 // IsLoading reports whether TakeMessages has more to return.
 func (s *Store) IsLoading() bool { return len(s.loader.unread)+len(s.loader.messages) > 0 }
 
+// IsLoadStalled reports whether the disk has not answered a read for loadStallTimeout.
+func (s *Store) IsLoadStalled() bool {
+	return s.loader.isReading && s.config.Clock.Now-s.loader.readStartedAt >= loadStallTimeout
+}
+
 // TakeMessages returns the next record of an earlier process, or nil while it is being read.
 func (s *Store) TakeMessages() *Messages {
 	l := &s.loader
@@ -108,7 +118,7 @@ func (s *Store) TakeMessages() *Messages {
 		return &taken
 	}
 	if !l.isReading && len(l.unread) > 0 {
-		l.isReading = true
+		l.isReading, l.readStartedAt = true, s.config.Clock.Now
 		f := l.unread[0]
 		var decoded content
 		var err error

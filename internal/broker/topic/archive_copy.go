@@ -14,7 +14,7 @@ import (
 func (s *Shard) IterateStoppedGenerations(logTime time.Duration) iter.Seq2[wire.Generation, time.Duration] {
 	return func(yield func(wire.Generation, time.Duration) bool) {
 		for _, ended := range s.restarts.generations {
-			age := ended.age + logTime
+			age := ended.age + s.GetArchiveClock(logTime)
 			if ended.end.Offset > 0 && age < s.config.Retention && !yield(ended.end.Generation, age) {
 				return
 			}

@@ -73,7 +73,7 @@ func TestDeepConsumerFilterHidesNoGapAfterARestart(t *testing.T) {
 		Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
 	})
 	inheritance, _ := source.BuildInheritance(0, 1<<20)
-	f.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+	f.applyAll([][]byte{inheritance.Append(nil), startArchivesCommand}, wire.StatusAcknowledged)
 	f.Apply(2*testRetention, tickCommand)
 	for _, pattern := range []string{wideFilter, siblingFilter} {
 		selector, cursor := topic.Selector{Filter: []byte(pattern)}, wire.ShardCursor{Generation: testGeneration}
@@ -105,7 +105,7 @@ func TestExpiredRedeliveryIsAGapOnlyForItsGroup(t *testing.T) {
 				Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
 			})
 			inheritance, _ := f.BuildInheritance(0, 1<<20)
-			heir.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+			heir.applyAll([][]byte{inheritance.Append(nil), startArchivesCommand}, wire.StatusAcknowledged)
 			heir.Apply(2*testRetention, tickCommand)
 			checkEqual(t, "Restore error", heir.Restore(heir.AppendSnapshot(nil)), nil)
 			for index := range absentIndex + 1 {

@@ -286,7 +286,7 @@ func (g *commandGenerator) drawInheritance() (commands [][]byte) {
 		part, entry = earlier.BuildInheritance(entry, 200)
 		commands = append(commands, part.Append(nil))
 	}
-	return commands
+	return append(commands, []byte{byte(wire.CommandStartArchives)})
 }
 
 // The replicas of a replicaComparison.

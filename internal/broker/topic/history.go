@@ -15,7 +15,7 @@ const timestampDisorder = 2 * time.Second
 // the wall clock unixMicro, and on the messages that this replica has.
 func (s *Shard) FindHistory(command wire.FindHistoryCommand, unixMicro int64) (bounds wire.HistoryBounds) {
 	timeSinceLoss := s.getTimeSinceLoss()
-	if timeSinceLoss < s.config.Retention+expiryMargin {
+	if s.getLossAge() < s.config.Retention+expiryMargin {
 		bounds.RecreatedGeneration = s.config.Generation
 	}
 	bounds.WindowStartUnixMicro = unixMicro - min(s.findRetention(command.Topic), timeSinceLoss).Microseconds()

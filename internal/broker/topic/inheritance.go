@@ -164,6 +164,7 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 	}
 	if part.IsLast {
 		s.isInheriting = false
+		s.holdArchiveClock()
 		s.moveHeadsOfTouchedTopics()
 		s.markPossiblyStale()
 		s.groups.DetachMembers()

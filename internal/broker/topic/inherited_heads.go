@@ -110,7 +110,7 @@ func (s *Shard) clearInheritedHeads() {
 
 func (s *Shard) expireInheritedHeads() {
 	heads := &s.earlierHeads
-	getExpiry := func(slot int) time.Duration { return heads.get(slot).getExpiry() }
+	getExpiry := func(slot int) time.Duration { return heads.get(slot).getExpiry() + s.getArchiveDelay() }
 	s.sweepTable(&heads.sweep, &heads.used, s.topicLifetime, getExpiry, s.removeInheritedHead)
 }
 

@@ -22,6 +22,7 @@ func (f *fixture) restart(touchedNames ...string) *fixture {
 	}
 	inheritance, _ := f.BuildInheritance(0, math.MaxInt)
 	heir.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+	heir.Apply(0, startArchivesCommand)
 	return heir
 }
 

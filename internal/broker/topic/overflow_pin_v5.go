@@ -22,9 +22,9 @@ type overflowPin struct {
 func (s *Shard) getTopicExpiry(slot int) time.Duration {
 	record, pin := s.topics.get(slot), s.overflowPin
 	if record.chain.Sequence == 0 || s.CountTopics() > maxOverflowTopicCount {
-		return record.expiresAt
+		return s.getRecordExpiry(slot)
 	}
-	return max(record.expiresAt, min(record.expiresAt+pin.lifetime, pin.expiresAt))
+	return max(s.getRecordExpiry(slot), min(record.expiresAt+pin.lifetime, pin.expiresAt))
 }
 
 var overflowPinSnapshotSection = snapshotSection{

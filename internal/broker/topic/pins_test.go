@@ -124,7 +124,7 @@ func TestPinTellsLatestOnlyTopicsFromOthers(t *testing.T) {
 			Generation: testGeneration + 1, StoppedGeneration: testGeneration, Recreated: true, Inherits: true,
 		})
 		inheritance, _ := source.BuildInheritance(0, 1<<20)
-		f.applyAll([][]byte{inheritance.Append(nil)}, wire.StatusAcknowledged)
+		f.applyAll([][]byte{inheritance.Append(nil), startArchivesCommand}, wire.StatusAcknowledged)
 		checkEqual(t, "gap of a location without its archive", f.ExplainScanGap(ordinary, afterEvent), wire.GapLost)
 		f.Apply(2*testRetention, tickCommand)
 		checkEqual(t, "restart gap of a location", f.ExplainScanGap(all, afterEvent), wire.GapExpired)

@@ -105,14 +105,14 @@ func (s *Shard) mayHaveEarlierMessages() bool {
 
 // mayAllArchivesBeComplete reports whether a stop has ended each generation that may have unexpired messages.
 func (s *Shard) mayAllArchivesBeComplete() bool {
-	return (s.isStopped || s.followsRestart()) && s.getTimeSinceLoss() >= s.config.Retention
+	return (s.isStopped || s.followsRestart()) && s.getLossAge() >= s.config.Retention
 }
 
 // IsCoveredBy reports whether hasArchive holds for each earlier generation that may have unexpired messages, and a stop
 // has ended all of those.
 func (s *Shard) IsCoveredBy(hasArchive func(generation wire.Generation) bool) bool {
 	isLacking := func(ended endedGeneration) bool {
-		return ended.end.Offset > 0 && ended.age+s.now < s.config.Retention+expiryMargin &&
+		return ended.end.Offset > 0 && ended.age+s.GetArchiveClock(s.now) < s.config.Retention+expiryMargin &&
 			!hasArchive(ended.end.Generation)
 	}
 	return !s.isInheriting && s.mayAllArchivesBeComplete() && !slices.ContainsFunc(s.restarts.generations, isLacking)
@@ -127,12 +127,13 @@ func (s *Shard) explainGap(generation, missedGeneration wire.Generation) wire.Ga
 	}
 	// A reader that starts at the oldest stored message is not concerned by a loss before the window.
 	startsAtOldest := generation == wire.FirstGeneration && s.mayAllArchivesBeComplete()
+	elapsed := s.GetArchiveClock(s.now) + s.archiveAge
 	switch {
 	case findIndex(generation) < 0 && !startsAtOldest:
 		return wire.GapLost
 	case missedGeneration == 0:
 		return wire.GapRestart
-	case generations[max(findIndex(missedGeneration), 0)].age+s.now+s.archiveAge >= s.config.Retention:
+	case generations[max(findIndex(missedGeneration), 0)].age+elapsed >= s.config.Retention:
 		return wire.GapExpired
 	}
 	return wire.GapLost // An archive should have the rest.
@@ -241,10 +242,10 @@ func readRestartHeader(r *wire.Reader) restartHistory {
 
 // appendInheritedRestart appends the first entry of a stopped shard's inheritance.
 func (s *Shard) appendInheritedRestart(buffer []byte) []byte {
-	next := restartHistory{lossAge: s.getTimeSinceLoss()}
+	next := restartHistory{lossAge: s.getLossAge()}
 	next.redeliveries = s.restarts.redeliveries.mergeEnds(&s.pins.forgottenRedeliveries)
 	for _, ended := range s.restarts.generations {
-		next.generations = append(next.generations, endedGeneration{ended.end, ended.age + s.now})
+		next.generations = append(next.generations, endedGeneration{ended.end, ended.age + s.GetArchiveClock(s.now)})
 	}
 	own := endedGeneration{end: wire.ShardCursor{Generation: s.config.Generation, Offset: s.GetEndOffset()}}
 	if next.generations = append(next.generations, own); len(next.generations) > maxRestartCount {
@@ -268,7 +269,7 @@ func (s *Shard) appendRestartEntry(buffer []byte, index int) []byte {
 	slot := filterIndex - len(filters)
 	switch headSlot := slot - s.topics.used.Limit(); {
 	case headSlot >= 0 && s.earlierHeads.used.Contains(headSlot):
-		return s.earlierHeads.get(headSlot).append(append(buffer, inheritedTopicHead), s.now)
+		return s.earlierHeads.get(headSlot).append(append(buffer, inheritedTopicHead), s.GetArchiveClock(s.now))
 	case filterIndex < 0 && s.pins.used.Contains(index):
 		return s.appendInheritedPin(buffer, *s.pins.get(index))
 	case filterIndex >= 0 && slot < 0:
@@ -309,7 +310,7 @@ func (s *Shard) appendInheritedTopic(buffer []byte, slot int) []byte {
 	// The next generation may apply this entry before it has the rules.
 	buffer = append(wire.AppendBytes16(append(buffer, inheritedTopic), name), byte(s.countScopes(name)))
 	buffer = appendCursor(wire.AppendPosition(buffer, head), s.extendEnd(wire.ShardCursor{}, endOffset))
-	return appendPrincipal(appendTime(buffer, record.expiresAt-s.now), record.principal)
+	return appendPrincipal(appendTime(buffer, s.getRecordExpiry(slot)-s.now), record.principal)
 }
 
 // inheritRestartEntry ignores the entries of a generation that another one has followed before this one.

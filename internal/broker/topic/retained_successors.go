@@ -49,7 +49,7 @@ func (p *successorPage) addMessage(message wire.RetainedMessage) {
 
 // mayHaveLostSuccessor reports whether an earlier generation may have had a message that follows after and would still be stored.
 func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
-	if wire.GetGeneration(after) >= s.config.Generation || s.getTimeSinceLoss() >= s.config.Retention {
+	if wire.GetGeneration(after) >= s.config.Generation || s.getLossAge() >= s.config.Retention {
 		return false
 	}
 	retained := s.retained.find(name)

@@ -66,7 +66,7 @@ func TestSuccessorOfAnEarlierGenerationStaysAGap(t *testing.T) {
 	survivor.publish("followed", encodeContent("update"))
 	survivor.retain("last", "")
 	f := newFixture(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true})
-	f.applyAll(survivor.listInheritCommands(), wire.StatusAcknowledged)
+	f.applyAll(append(survivor.listInheritCommands(), startArchivesCommand), wire.StatusAcknowledged)
 	f.checkSuccessorPage(nil, "[1 lost 1]")
 	f.advance(3 * testRetention)
 	f.checkSuccessorPage(nil, "[1 expired 1]")

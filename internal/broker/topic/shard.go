@@ -109,6 +109,8 @@ type Shard struct {
 	unfinishedPart []byte
 	// archiveAge is the last argument of AgeArchive.
 	archiveAge time.Duration
+	// archivesStartAt is the log time from which the archive clock runs, or stream.Never (archive_clock.go).
+	archivesStartAt time.Duration
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 	// startClusterTime is the same for the cluster time.
@@ -235,6 +237,8 @@ func (s *Shard) ApplyWithHint(
 		status = s.applyInherit(command)
 	case wire.CommandStop:
 		status = s.applyStop()
+	case wire.CommandStartArchives:
+		status = s.applyStartArchives()
 	case wire.CommandSetVersion:
 		status = s.applyVersion(command)
 	case wire.CommandSetWallClock: // It has been applied above.

@@ -26,6 +26,7 @@ type snapshotSection struct {
 var version7SnapshotSections = slices.Concat(version6SnapshotSections, []snapshotSection{
 	unfinishedPartSnapshotSection,
 	inheritedHeadSnapshotSection,
+	archiveClockSnapshotSection,
 })
 
 // version6SnapshotSections is the format of wire.MinSavedVersion. Saved files have it, so it never changes.

@@ -14,7 +14,9 @@ func (s *Shard) GetVersion() int { return int(s.version) }
 // version7CommandKinds and version7RecordOperations list what wire.Version7 adds, one per line. Below that version a
 // shard rejects them, as the previous release does.
 var (
-	version7CommandKinds = []wire.CommandKind{}
+	version7CommandKinds = []wire.CommandKind{
+		wire.CommandStartArchives,
+	}
 
 	version7RecordOperations = []wire.RecordOperation{}
 )

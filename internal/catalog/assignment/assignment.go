@@ -87,6 +87,8 @@ type Shard struct {
 	// HasMovedArchives is set once a holder was dropped because the target had all archives. A broker that is neither a
 	// holder nor a member then releases its own. It needs wire.Version7.
 	HasMovedArchives bool `json:"moved_archives,omitempty"`
+	// ArchiveDelaySeconds is the highest ReplicaReport.ArchiveDelaySeconds of the generation.
+	ArchiveDelaySeconds int64 `json:"archive_delay_seconds,omitempty"`
 }
 
 // EpochShift places the catalog epoch in the high bits of versions and member IDs, so that a rebuilt
@@ -208,6 +210,8 @@ type ReplicaReport struct {
 	IsDiverged bool `json:"diverged,omitempty"`
 	// IsInheriting is set until the replica has all that its generation inherits.
 	IsInheriting bool `json:"inheriting,omitempty"`
+	// ArchiveDelaySeconds is the time, rounded down, for which the archives have not aged since the generation's start.
+	ArchiveDelaySeconds int64 `json:"archive_delay_seconds,omitempty"`
 	// HasLostMessages is set while the retention window has messages that the backfill found on no member.
 	HasLostMessages bool `json:"lost_messages,omitempty"`
 	// HasArchivedMessages is set if the broker has a stopped archive with unexpired messages. HasAllArchives means that

@@ -27,7 +27,8 @@ func (v *View) listArchives(id wire.ShardID, holder wire.NodeID) []assignment.Ar
 // haveArchivesExpired reports whether the messages from before the shard's current generation have expired at unixSeconds.
 func (s *State) haveArchivesExpired(id wire.ShardID, unixSeconds int64) bool {
 	// A generation is the Unix time of its start.
-	return time.Duration(unixSeconds-int64(s.Shards[id].Generation))*time.Second > s.Cluster.Retention+archivingMargin
+	startSeconds := int64(s.Shards[id].Generation) + s.Shards[id].ArchiveDelaySeconds
+	return time.Duration(unixSeconds-startSeconds)*time.Second > s.Cluster.Retention+archivingMargin
 }
 
 // listLastArchiveHolders returns the survivors with archived messages of a shard that no other live broker has, apart from

@@ -84,6 +84,17 @@ func (v *View) addLoadingSurvivors(id wire.ShardID, next *assignment.Shard) {
 	}
 }
 
+// findArchiveDelay returns the leader's assignment.ReplicaReport.ArchiveDelaySeconds, or 0.
+func (v *View) findArchiveDelay(id wire.ShardID) int64 {
+	if !v.state.Shards[id].Inherits {
+		return 0
+	}
+	if leader := v.findLeader(id); leader != nil {
+		return leader.ArchiveDelaySeconds
+	}
+	return 0
+}
+
 // describeLoading names the brokers that are reading their files. It requires status.Nodes.
 func (v *View) describeLoading(status *Status) {
 	var stateNames, messageNames []string

@@ -104,3 +104,47 @@ func TestShardWaitsForSlowDisksThatHaveItsOnlyFiles(t *testing.T) {
 		s.expectSavedMessages(first, last, 5*time.Second)
 	})
 }
+
+func TestFrozenMessageFilesBlockNoReaderAfterAPowerCut(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveAll), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(5, 100)
+		s.runFor(oneDiskLoss)
+		s.stopAllNodes(false)
+		// The states are read without Run.
+		frozen := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
+		frozen.disk.busyUntil = s.world.Now() + 2*time.Minute
+		s.startAndWait()
+		s.runFor(25 * time.Second)
+		s.expectLoadingProblem(frozen)
+		s.expectResume(first, 5, wire.GapLost)
+	})
+}
+
+func TestFrozenMessageFilesDelayNoReaderAfterAShutdown(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(5, 100)
+		s.shutDown()
+		for _, frozen := range s.selectNodes(wire.RoleBroker)[1:] {
+			frozen.disk.busyUntil = s.world.Now() + 2*time.Minute
+		}
+		s.startAndWait()
+		s.expectResume(first, 5, wire.GapRestart)
+	})
+}
+
+// The files of a restarted broker are replaced by its new replicas, and must not count besides them.
+func TestFrozenMessageFilesBlockNoRepair(t *testing.T) {
+	testScenarioSeeds(t, 1, 2, configureSmallBrokers(broker.SaveAll), func(s *Simulation) {
+		s.fillBrokers(65, 20_000, 0)
+		s.runFor(oneDiskLoss)
+		frozen := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
+		frozen.crash(false)
+		frozen.disk.busyUntil = s.world.Now() + 2*time.Minute
+		frozen.start()
+		if s.runFor(10 * time.Second); !s.catalog.isSettled() {
+			s.abortf("the broker is not repaired: %s", s.catalog.describe())
+		}
+	})
+}

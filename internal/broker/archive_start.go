@@ -1,0 +1,139 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// An archive from a file neither ages nor serves a reader until it has its age from the leader (archive_age.go), which
+// answers only once the shard's archive clock runs. The leader asks the holders how far they have loaded, and appends
+// wire.CommandStartArchives as soon as one of these holds:
+//
+//   - A holder has every message of the stopped generation that precedes this one.
+//   - Most holders that have messages have read their files.
+//   - No holder is reading, and one has messages or none is stalled. An unreachable holder counts as stalled.
+//   - Only stalled holders remain after a window. Their memory would otherwise never be freed.
+
+const (
+	// lateLoadTimeout is how long the readers of a lost generation wait for a holder that is slower than most others.
+	// They wait as long for an unreachable one.
+	lateLoadTimeout = time.Minute
+	// archiveDelayStep is the resolution of assignment.ReplicaReport.ArchiveDelaySeconds.
+	archiveDelayStep = 20 * time.Second
+)
+
+// archiveStart is a leader's progress toward wire.CommandStartArchives.
+type archiveStart struct {
+	// loads has each holder's last answer.
+	loads         map[wire.NodeID]wire.LoadState
+	nextRequestAt time.Duration
+	// proposedTerm is the term in which this replica has appended the entry.
+	proposedTerm uint64
+}
+
+// getArchiveClock returns the time by which the earlier generations have aged in this one.
+func (s *shard) getArchiveClock() time.Duration { return s.state.GetArchiveClock(s.group.GetLogTime()) }
+
+// getArchiveDelaySeconds returns assignment.ReplicaReport.ArchiveDelaySeconds.
+func (s *shard) getArchiveDelaySeconds() int64 {
+	return int64((s.group.GetLogTime() - s.getArchiveClock()).Truncate(archiveDelayStep) / time.Second)
+}
+
+// startArchives appends the entry if it is due, and otherwise asks the holders. s may be nil.
+func (s *shard) startArchives() {
+	if s == nil || !s.state.AwaitsArchiveStart() || s.state.IsInheriting() || s.state.IsStopped() {
+		return
+	}
+	b, start := s.broker, &s.archiveStart
+	switch {
+	case !s.group.IsLeader() || start.proposedTerm == s.group.GetTerm():
+	case s.areArchivesReadable():
+		if s.propose(b.self, 0, []byte{byte(wire.CommandStartArchives)}, true) == wire.StatusAcknowledged {
+			*start = archiveStart{proposedTerm: s.group.GetTerm()}
+		}
+	case b.clock.Now >= start.nextRequestAt:
+		start.nextRequestAt = b.clock.Now + ageRequestInterval
+		for _, holder := range s.listArchiveHolders() {
+			if peer := b.links.GetPeer(holder.ID); peer != nil {
+				peer.Send(&wire.ArchiveLoad{Shard: s.id, Generation: s.generation})
+			}
+		}
+	}
+}
+
+// areArchivesReadable applies the rules at the top of this file.
+func (s *shard) areArchivesReadable() bool {
+	runningCount, stalledCount, endedCount := 0, 0, 0
+	for _, holder := range s.listArchiveHolders() {
+		load := s.archiveStart.loads[holder.ID]
+		switch {
+		case s.broker.links.GetPeer(holder.ID) == nil || load == wire.LoadStalled:
+			stalledCount++
+		case load == wire.LoadComplete:
+			return true
+		case load == wire.LoadEnded:
+			endedCount++
+		case load != wire.LoadEmpty:
+			runningCount++
+		}
+	}
+	if runningCount > 0 {
+		return endedCount > runningCount+stalledCount
+	}
+	return endedCount > 0 || stalledCount == 0 || s.group.GetLogTime() >= s.broker.getMaxArchiveLifetime()
+}
+
+func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
+	var frame wire.ArchiveLoad
+	if err := frame.Decode(body); err != nil || int(frame.Shard) >= len(b.shards) {
+		return err
+	}
+	if frame.State == wire.LoadRequested {
+		frame.State = b.describeLoad(frame.Shard, frame.Generation)
+		peer.Send(&frame)
+	} else if s := b.findShard(frame.Shard, frame.Generation); s != nil && s.state.AwaitsArchiveStart() {
+		if s.archiveStart.loads == nil {
+			s.archiveStart.loads = map[wire.NodeID]wire.LoadState{}
+		}
+		s.archiveStart.loads[peer.GetInfo().ID] = frame.State
+		s.startArchives()
+	}
+	return nil
+}
+
+// describeLoad returns the state of the broker's archives from before generation.
+func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.LoadState {
+	if slices.ContainsFunc(b.loading.pending[id], func(a *archive) bool { return a.generation < generation }) {
+		return wire.LoadRunning // The table that makes it an archive is on its way.
+	}
+	load, records := wire.LoadEmpty, b.memory.absent.records
+	isComplete := int(id) < len(records) && b.findState(id, records[id].StoppedGeneration) != nil
+	for _, a := range b.archives[id] {
+		switch {
+		case a.generation >= generation || a.state.CountStreamBytes() == 0:
+		case a.isLoading() && b.saver.store.IsLoadStalled():
+			return wire.LoadStalled
+		case a.isLoading():
+			return wire.LoadRunning
+		default:
+			load, isComplete = wire.LoadEnded, isComplete && a.state.IsStopped() && a.state.CountMissingBytes() == 0
+		}
+	}
+	if load == wire.LoadEnded && isComplete {
+		return wire.LoadComplete
+	}
+	return load
+}
+
+// delaysReaders reports whether a reader must wait for this archive, instead of concluding from the other holders.
+func (a *archive) delaysReaders() bool {
+	if a.awaitsAge() {
+		return true
+	}
+	b := a.broker
+	isLate := !a.state.IsStopped() && b.clock.Now >= a.ageKnownAt+lateLoadTimeout
+	return a.isLoading() && !b.saver.store.IsLoadStalled() && !isLate
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// shutDownForSlowLoad saves messages on savedTopic, which each disk then needs loadDuration to read.
+func (s *Simulation) shutDownForSlowLoad(loadDuration time.Duration) (first, last wire.Position) {
+	const messageCount, payloadBytes = 400, 40_000
+	first, last = s.publishSeveral(1, 100), s.publishSeveral(messageCount, payloadBytes)
+	s.shutDown()
+	s.limitDiskRates(messageCount * payloadBytes / int(loadDuration/time.Second))
+	return first, last
+}
+
+func (s *Simulation) countArchiveHolders(generation wire.Generation) (count int) {
+	for _, n := range s.listRunningNodes(wire.RoleBroker) {
+		if archived, _ := n.engine.Broker.FindArchive(0, generation); archived != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func TestMessagesDoNotAgeWhileTheyLoad(t *testing.T) {
+	const window, loadDuration = 10 * time.Second, 100 * time.Second
+	for _, test := range []struct {
+		name                 string
+		hasRule, isAfterLoad bool
+		start                wire.Start
+	}{
+		{name: "resume", start: wire.StartAfter},
+		{name: "resume under a rule", hasRule: true, start: wire.StartAfter},
+		// No feed has kept the topic's head meanwhile.
+		{name: "oldest message after the load", isAfterLoad: true, start: wire.StartEarliest},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			configure := func(config *Config) {
+				if configureSaves(broker.SaveState)(config); !test.hasRule {
+					config.Retention = window
+				}
+			}
+			testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+				if test.hasRule {
+					change, _ := s.catalog.state.SetRetention(wire.RetentionRule{Filter: savedTopic, Retention: window}, 0)
+					s.catalog.commit(change)
+				}
+				first, last := s.shutDownForSlowLoad(loadDuration)
+				s.startAllNodes(time.Second)
+				s.expectPublishWithin(5 * time.Second)
+				s.expectLoadingProblem(s.listMembers()[0])
+				if test.isAfterLoad {
+					s.waitUntilRepaired()
+				}
+				request, expectedCount := subscribeRequest{topic: savedTopic, start: test.start}, int(last.Sequence)
+				if test.start == wire.StartAfter {
+					request.after, expectedCount = first, expectedCount-1
+				}
+				reader := s.clients[1].subscribe(request)
+				if s.waitForCursor(reader, last, 2*loadDuration); reader.messageCount != expectedCount {
+					s.abortf("the reader had %d messages and the gaps %v, expected %d messages",
+						reader.messageCount, reader.gapReasons, expectedCount)
+				}
+				if s.limitDiskRates(0); test.hasRule {
+					return // The checker knows no rules, and would take this one for an early expiry.
+				}
+				// From then on they age as usual.
+				s.runFor(2 * window)
+				late := s.clients[2].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
+				if s.waitForCursor(late, last, time.Second); late.messageCount > 0 || late.gapReasons[0] != wire.GapExpired {
+					s.abortf("a late reader had %d messages and the gaps %v, expected an expiry",
+						late.messageCount, late.gapReasons)
+				}
+			})
+		})
+	}
+}
+
+// By the wall clock alone, the catalog would take its files for expired.
+func TestLateBrokerKeepsItsFilesDuringASlowLoad(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.Retention = 10 * time.Second
+	}
+	testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+		first, last := s.shutDownForSlowLoad(110 * time.Second)
+		late := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...)
+		s.startAndWait(late)
+		s.runFor(85 * time.Second)
+		late.disk.bytesPerSecond = 0
+		late.start()
+		s.expectSavedMessages(first, last, 5*time.Second)
+		s.limitDiskRates(0)
+	})
+}
+
+func TestArchivesOnFrozenDisksExpire(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.Retention = 10 * time.Second
+	}
+	testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+		first := s.publishSeveral(5, 100)
+		s.shutDown()
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.disk.busyUntil = s.world.Now() + time.Hour
+		}
+		s.startAndWait()
+		if s.runFor(3 * time.Minute); s.countArchiveHolders(wire.GetGeneration(first)) > 0 {
+			s.abortf("a broker still has the archive, expected its expiry")
+		}
+	})
+}
