@@ -1,0 +1,1 @@
+# A plan for the load after a start
