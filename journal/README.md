@@ -22,9 +22,10 @@ Each entry records one decision: the problem, the options with their measurement
 | [snapshots](snapshots.md) | Snapshots in parts, so that a large shard blocks no other | |
 | [recovery](recovery.md) | Re-creating a shard or the catalog after the loss of a majority | inheritance: the shard no longer starts empty |
 | [inheritance](inheritance.md) | The state that a re-created shard takes from its survivors | |
-| [saved-state](saved-state.md) | Files that outlast a shutdown and a power cut | |
 | [restore](restore.md) | One command checks a backup, and awaits its brokers | |
 | [stopped-archives](stopped-archives.md) | Why a start keeps the stopped shard as an archive, and how members copy it | |
+| [saved-state](saved-state.md) | Files that outlast a shutdown and a power cut | planned-load: the memory and the time of a start |
+| [planned-load](planned-load.md) | A start that fits its brokers, waits for no frozen disk, and ages no unreadable message | |
 
 ## Catalog, placement and repair
 

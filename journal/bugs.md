@@ -93,6 +93,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
+| [DUR-4](bugs/bug-DUR-4-frozen-disk-blocks-the-cluster.md) | fixed | One frozen disk blocks a start, a repair or the readers | `TestFrozenDiskBlocksNoStartAfterAShutdown`, `TestFrozenDiskBlocksNoStartAfterAPowerCut`, `TestFrozenDiskBlocksNoRepair`, `TestFrozenMessageFilesBlockNoReaderAfterAPowerCut`, `TestShardWaitsForSlowDisksThatHaveItsOnlyFiles` |
 | [DUR-5](bugs/bug-DUR-5-restart-loads-removed-messages.md) | fixed | A restarted broker filled with the removed messages of its files | `TestRestartedReplicaErasesThePurgedMessagesOfItsFiles`, `TestBackfillErasesRemovedMessagesWhenMemoryIsShort` |
 | [DUR-6](bugs/bug-DUR-6-old-process-stops-the-next-generation.md) | fixed | A process of the last shutdown stopped the next generation | `TestProcessOfAnEarlierShutdownStopsNoLaterGeneration` |
 | [DUR-7](bugs/bug-DUR-7-many-purges-make-an-archive-unloadable.md) | fixed | Over 256 purges around a shutdown made an archive unloadable | `TestArchiveWithThePurgesOfSeveralGenerationsLoads` |
@@ -252,6 +253,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestDriverSurvivesInvalidMessages` |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | fixed | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
+| [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
+| [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |

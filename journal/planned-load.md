@@ -1,1 +1,46 @@
 # A plan for the load after a start
+
+## Problem
+
+A start from files was planned for neither memory nor time. Independent model testers found this with full brokers and slow disks, which the simulator's shutdowns had never had.
+
+| Start | Result at 9bf675b9 |
+|---|---|
+| At 69% of the memory, with 1.2 million topics and disks of 10 MB/s | 46 to 65% of the messages were [dropped](bugs/bug-DUR-2-load-drops-saved-messages.md) |
+| With `--cores 4` instead of 1 | 32 to 57% were dropped |
+| With a load of 36 s and a rule of 15 s | Messages [expired unread](bugs/bug-LIM-3-messages-expire-while-they-load.md) |
+| Without one of four hosts, at 66% | The others [filled up](bugs/bug-LIM-5-start-ignores-the-memory-limits.md), and refused every publish |
+| With one frozen disk | [No shard resumed](bugs/bug-DUR-4-frozen-disk-blocks-the-cluster.md) |
+
+## Memory
+
+| Option | Result |
+|---|---|
+| Pause the load while memory is short | With the age standing still, nothing frees memory. With it running, the unread messages expire |
+| Serve the rest from the files | A second read path, with a disk in it |
+| Load everything, and check beforehand that it fits | **Chosen** |
+
+A snapshot already charges its messages to their principals, so clients cannot take the memory of messages that are still on the disk. The inheritance and the placement could. So the size is checked at three points: by `shutdown`, by the next start, and by the placement of each new generation.
+
+The checks can be bypassed, and the files of 9bf675b9 have no recorded size. Such a broker loads everything and exceeds its limit. In a first trial it then refused its readers at 106%, so the reserve for light clients now ends an eighth of the limit above what the start has stored.
+A floor that ignored the archives would have let anonymous clients add as much again.
+
+## Time
+
+| Option | Result |
+|---|---|
+| Re-create a shard only once it is loaded | Needs no new entry, but refuses publishes for the whole load: 3 minutes for 22 GB at 125 MB/s (estimated) |
+| Stop the log time during the load | Wills, holds and the timeouts of groups would stop too |
+| Each holder ages from its own load | The heir could not tell `expired` from `lost`, and would forget heads before their messages expire |
+| One clock in the log, started by an entry | **Chosen** |
+
+An archive already waited for its age from the leader. The leader now answers only once the clock runs, so a message is readable exactly when it ages.
+
+- **The leader asks the holders.** If the first holder to finish started the clock, one with empty or older files would start it for all. If none had an archive, nothing would.
+- **A load that makes progress has no timeout.** The design proposed one window, which would lose messages whenever the disks need longer. Only stalled or unreachable holders end the wait after a window.
+- **New messages age as usual.** Holding them too would let a busy topic with a short rule fill the brokers. The cost is that a reader that waits for the archive can miss new messages of a rule that is shorter than the load. It gets `expired` for those.
+- **The catalog records the delay** in steps of 20 s. A quick start therefore adds no change to it.
+
+## A frozen disk
+
+Marking every broker that is still reading as down would turn a shard with three slow disks into a loss. So the wait depends on the other members: a shard starts once most have reported and one has a state. Every timeout counts from the last broker that started or finished, so a cluster whose disks are all slow waits for them.

@@ -143,7 +143,9 @@ func TestFrozenMessageFilesBlockNoRepair(t *testing.T) {
 		frozen.crash(false)
 		frozen.disk.busyUntil = s.world.Now() + 2*time.Minute
 		frozen.start()
-		if s.runFor(10 * time.Second); !s.catalog.isSettled() {
+		s.runFor(10 * time.Second)
+		statistics := frozen.engine.Broker.GetStatistics()
+		if statistics.ReplicaCount < s.config.ShardCount || statistics.MissingBytes > 0 {
 			s.abortf("the broker is not repaired: %s", s.catalog.describe())
 		}
 	})

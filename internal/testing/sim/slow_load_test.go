@@ -46,7 +46,8 @@ func TestMessagesDoNotAgeWhileTheyLoad(t *testing.T) {
 			}
 			testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
 				if test.hasRule {
-					change, _ := s.catalog.state.SetRetention(wire.RetentionRule{Filter: savedTopic, Retention: window}, 0)
+					rule := wire.RetentionRule{Filter: savedTopic, Retention: window}
+					change, _ := s.catalog.state.SetRetention(rule, 0)
 					s.catalog.commit(change)
 				}
 				first, last := s.shutDownForSlowLoad(loadDuration)
@@ -71,7 +72,8 @@ func TestMessagesDoNotAgeWhileTheyLoad(t *testing.T) {
 				// From then on they age as usual.
 				s.runFor(2 * window)
 				late := s.clients[2].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
-				if s.waitForCursor(late, last, time.Second); late.messageCount > 0 || late.gapReasons[0] != wire.GapExpired {
+				s.waitForCursor(late, last, time.Second)
+				if late.messageCount > 0 || late.gapReasons[0] != wire.GapExpired {
 					s.abortf("a late reader had %d messages and the gaps %v, expected an expiry",
 						late.messageCount, late.gapReasons)
 				}
