@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,7 +25,8 @@ func newShutdownCommand() *cobra.Command {
 		Long: `Stop every node so that the next start loses nothing. The command checks the brokers' disks, disconnects the
 clients, saves all messages and state, and then makes each node exit with 0.
 
-It cannot be cancelled once the clients are disconnected. If it fails or is interrupted, repeat it.`,
+It cannot be cancelled once the clients are disconnected. It goes on if you interrupt the command.
+If it fails, repeat it.`,
 		Example: "  hivelane shutdown --dry-run\n  hivelane shutdown --yes",
 		Args:    cobra.NoArgs,
 	}
@@ -50,7 +52,9 @@ It cannot be cancelled once the clients are disconnected. If it fails or is inte
 					return err
 				}
 			}
-			if err := send(false); err != nil {
+			if err := send(false); command.Context().Err() != nil {
+				return errors.New("interrupted, but the shutdown goes on; if nodes still run afterwards, repeat the command")
+			} else if err != nil {
 				return err
 			}
 			printShutdownWarnings(command.ErrOrStderr(), &report)

@@ -76,15 +76,15 @@ func (a *archive) getAge() time.Duration {
 	if a.isAgeUnknown {
 		return a.adoptedAt - a.archivedAt
 	}
-	return max(a.broker.getArchiveTime()-a.archivedAt, 0)
+	return max(a.broker.groups.GetRunningTime()-a.archivedAt, 0)
 }
 
 // expireMessages continues the log time. The rules also count the outage before the archiving, but no later pause of this
 // process, after which its policy can be outdated.
 func (a *archive) expireMessages() {
 	// The fault that has halted the replica could recur here, and would end the process of every survivor.
-	// After a stop, no client can read the messages, and a change would need another final save.
-	if a.isHalted() || a.broker.isShuttingDown || a.isBeingSent() {
+	// In a shutdown, no client can read the messages, and a change would need another final save.
+	if a.isHalted() || a.broker.groups.IsTimeFrozen() || a.isBeingSent() {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
@@ -114,7 +114,7 @@ func (b *Broker) maintainArchives(id int) {
 		archived.requestErasure()
 		archived.requestSummaries()
 	}
-	if s := b.shards[id]; b.isShuttingDown || (s != nil && s.state.IsInheriting()) {
+	if s := b.shards[id]; b.groups.IsTimeFrozen() || (s != nil && s.state.IsInheriting()) {
 		return
 	}
 	// A cluster that starts from its files can wait for a broker for longer than any lifetime.

@@ -84,8 +84,8 @@ func (b *Broker) handleArchiveAge(peer link.Session, body []byte) error {
 }
 
 func (a *archive) raiseAge(bounds *wire.ArchiveAge) {
-	if a.broker.isShuttingDown {
-		return // The log time runs on after a stop.
+	if a.broker.groups.IsTimeFrozen() {
+		return // Another broker's time may still run.
 	}
 	missedTime := max(bounds.Age-a.getAge(), 0)
 	a.archivedAt, a.expiresAt = a.archivedAt-missedTime, a.expiresAt-missedTime

@@ -87,7 +87,8 @@ type Broker struct {
 	// purges and isShuttingDown are from the table.
 	purges         []assignment.Purge
 	isShuttingDown bool
-	shutdown       shutdownScope
+	// laterBrokers are the processes that have registered since this one's shutdown began.
+	laterBrokers []wire.NodeID
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []link.Session

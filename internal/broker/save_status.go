@@ -60,7 +60,7 @@ func (b *Broker) listSaveProblems() (problems []problem.Problem) {
 		problems = append(problems, problem.New(problem.SaveFailed,
 			"the last complete save to %s is over %s old, so a power cut can lose more than usual: %s", disk, age, cause))
 	}
-	if b.isShuttingDown {
+	if b.groups.IsTimeFrozen() {
 		problems = append(problems, problem.New(problem.ShardsUnavailable,
 			"the cluster is shutting down, and accepts nothing; if `hivelane shutdown` has ended, repeat it"))
 	}

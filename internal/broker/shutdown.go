@@ -2,7 +2,6 @@ package broker
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -21,38 +20,27 @@ type ShutdownProgress struct {
 	SaveError error
 }
 
-// shutdownScope is valid while Broker.isShuttingDown is set.
-type shutdownScope struct {
-	// startedAt is in the node's running time.
-	startedAt time.Duration
-	// laterBrokers are the processes that have registered since the shutdown began.
-	laterBrokers []wire.NodeID
-}
+// FreezeTime precedes the drain of a shutdown. No client can return from then on, so no message, session or will may
+// age: the log time and the archives stand still.
+func (b *Broker) FreezeTime() { b.groups.FreezeTime() }
 
 func (b *Broker) updateShutdown(table *assignment.Table) {
+	b.isShuttingDown, b.laterBrokers = slices.Contains(table.StoppingBrokers, b.self), nil
 	if !b.isShuttingDown {
-		b.shutdown.startedAt = b.clock.GetRunningTime()
+		return
 	}
-	b.isShuttingDown, b.shutdown.laterBrokers = slices.Contains(table.StoppingBrokers, b.self), nil
+	b.FreezeTime()
 	for _, broker := range table.Directory.Brokers {
-		if b.isShuttingDown && !slices.Contains(table.StoppingBrokers, broker.ID) {
-			b.shutdown.laterBrokers = append(b.shutdown.laterBrokers, broker.ID)
+		if !slices.Contains(table.StoppingBrokers, broker.ID) {
+			b.laterBrokers = append(b.laterBrokers, broker.ID)
 		}
 	}
-}
-
-// getArchiveTime returns the running time by which archives age. It stands still from a shutdown on.
-func (b *Broker) getArchiveTime() time.Duration {
-	if b.isShuttingDown {
-		return b.shutdown.startedAt
-	}
-	return b.clock.GetRunningTime()
 }
 
 // isInShutdown is false for a group that the cluster has formed since its next start. A process that was cut off
 // during the shutdown can be a member of it. The catalog adds no member while a shutdown runs.
 func (s *shard) isInShutdown() bool {
-	isLater := func(member wire.Member) bool { return slices.Contains(s.broker.shutdown.laterBrokers, member.Node) }
+	isLater := func(member wire.Member) bool { return slices.Contains(s.broker.laterBrokers, member.Node) }
 	return s.broker.isShuttingDown && !slices.ContainsFunc(s.group.GetRecord().Members, isLater)
 }
 

@@ -350,6 +350,9 @@ func (a *Agent) getIdentity() identity {
 	return a.identity
 }
 
+// GetClusterID returns 0 until the node has found or created its cluster.
+func (a *Agent) GetClusterID() uint64 { return a.getIdentity().Cluster.ID }
+
 func (a *Agent) getRaftNode() *raftNode {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -113,6 +113,7 @@ func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.
 func (n *node) startHTTPServers(ctx context.Context) {
 	topology := admin.NewTopology(n.getClusterStatus, n.newServiceDialer(eventloop.ServiceTelemetry))
+	topology.GetClusterID = n.agent.GetClusterID
 	n.consumers = n.newConsumers(topology)
 	services := []admin.Service{
 		n.newStorage(topology), n.newClients(topology), n.consumers, n.newTopics(topology),
@@ -123,7 +124,7 @@ func (n *node) startHTTPServers(ctx context.Context) {
 	for _, service := range services {
 		service.AddPeerRoutes(peerHandler)
 	}
-	n.serveHTTP(ctx, n.peerPort.GetListener(eventloop.ServiceTelemetry), peerHandler)
+	n.serveHTTP(ctx, n.peerPort.GetListener(eventloop.ServiceTelemetry), topology.CheckRecipient(n.self.Name, peerHandler))
 	if n.adminListener == nil {
 		return
 	}

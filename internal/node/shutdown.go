@@ -68,6 +68,9 @@ func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRe
 	}
 	var progress broker.ShutdownProgress
 	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if request.Step == admin.ShutdownDrain {
+			e.Broker.FreezeTime()
+		}
 		progress, result.NeededBytes = e.Broker.GetShutdownProgress(), e.Broker.EstimateShutdownBytes()
 	})
 	if err != nil {

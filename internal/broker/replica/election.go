@@ -74,7 +74,7 @@ func (g *Group) setLeader(leader wire.Member, link *session) {
 		g.election.timeout, g.election.termLeader = 0, leader.ID
 		g.startLeaderGrace()
 	}
-	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.GetRunningTime()
 	g.leader = leader
 	g.following.leaderLink, g.following.hasRejected, g.following.hasReported = link, false, false
 	if g.hasQuarantinedLeader() {

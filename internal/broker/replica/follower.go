@@ -157,7 +157,7 @@ func (g *Group) storeEntries(index uint64, entries []byte) (uint64, error) {
 		g.log.reserve(size)
 		g.log.data = append(g.log.data, encoded...)
 		g.log.finishAppend(entry.Term)
-		g.storedLogTime, g.storedAt = entry.LogTime, g.set.clock.GetRunningTime()
+		g.storedLogTime, g.storedAt = entry.LogTime, g.set.GetRunningTime()
 	}
 	return index, nil
 }

@@ -116,7 +116,7 @@ func (g *Group) GetLogTime() time.Duration {
 	if g.leader.ID == 0 {
 		return g.storedLogTime
 	}
-	return g.storedLogTime + g.set.clock.GetRunningTime() - g.storedAt
+	return g.storedLogTime + g.set.GetRunningTime() - g.storedAt
 }
 
 // SetHasReaders says whether deliveries wait for this replica. It then gets the entries and

@@ -110,7 +110,7 @@ func (g *Group) isCongested() bool {
 }
 
 func (g *Group) appendEntry(origin wire.NodeID, cookie uint64, command []byte) {
-	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.clock.GetRunningTime()
+	g.storedLogTime, g.storedAt = g.GetLogTime(), g.set.GetRunningTime()
 	entry := &wire.Entry{Term: g.term, LogTime: g.storedLogTime, Origin: origin, Cookie: cookie, Command: command}
 	g.log.reserve(wire.EntryHeaderBytes + len(command))
 	g.log.data = entry.Append(g.log.data)

@@ -78,6 +78,9 @@ type Set struct {
 	// isLeaving is set by SetYielding, and isStopping by Leave.
 	isLeaving, isStopping bool
 	roundTripMargin       time.Duration
+	// frozenTime is the running time of FreezeTime, if isTimeFrozen is set.
+	frozenTime   time.Duration
+	isTimeFrozen bool
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -275,4 +278,18 @@ func (s *Set) runTimers() {
 		}
 	}
 	s.earliestDeadline = max(s.earliestDeadline, s.clock.Now+timerResolution)
+}
+
+// FreezeTime permanently stops the log time of the groups that this node leads.
+func (s *Set) FreezeTime() { s.frozenTime, s.isTimeFrozen = s.GetRunningTime(), true }
+
+// IsTimeFrozen reports whether FreezeTime has been called.
+func (s *Set) IsTimeFrozen() bool { return s.isTimeFrozen }
+
+// GetRunningTime returns the node's running time up to FreezeTime.
+func (s *Set) GetRunningTime() time.Duration {
+	if s.isTimeFrozen {
+		return s.frozenTime
+	}
+	return s.clock.GetRunningTime()
 }

@@ -180,7 +180,7 @@ func (g *Group) installSnapshot(snapshot *incomingSnapshot) error {
 	g.log.terms = snapshot.terms
 	g.commitIndex, g.following.matchIndex = index, index
 	g.setConfigurations(configurationHistory{snapshot.configuration})
-	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.clock.GetRunningTime()
+	g.storedLogTime, g.storedAt = snapshot.logTime, g.set.GetRunningTime()
 	g.machine.HandleGroupChange()
 	return nil
 }

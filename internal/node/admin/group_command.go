@@ -128,7 +128,7 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 	}
 	// A redelivery takes as long as it has dead letters. The gateway gives up if it makes no progress.
 	result, command := new(GroupCommandResult), command.AddElapsedTime(receivedAt)
-	if c.Topology.callNode(ctx, gateway.Address, newNodeCall(GroupCommandPath, command, 0)).decode(result) != nil {
+	if c.Topology.callNode(ctx, getPeer(gateway), newNodeCall(GroupCommandPath, command, 0)).decode(result) != nil {
 		result.Error = fmt.Sprintf("gateway %s has failed; repeat the command", gateway.Name)
 	}
 	if result.Error != "" {
@@ -162,7 +162,7 @@ func (c *Consumers) findGateway(ctx context.Context) (*control.NodeStatus, error
 		var answer struct {
 			AnsweredShardCount *int `json:"answered_shard_count"`
 		}
-		if c.Topology.callNode(ctx, node.Address, probe).decode(&answer) == nil && answer.AnsweredShardCount != nil {
+		if c.Topology.callNode(ctx, getPeer(&node), probe).decode(&answer) == nil && answer.AnsweredShardCount != nil {
 			return &node, nil
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -186,19 +185,18 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	if request.DryRun {
 		return &c.report, nil
 	}
-	if err = c.waitForDrain(ctx); err == nil {
-		err = s.startSaves(ctx)
-	}
-	if err == nil {
+	// The drain cannot be undone, so the shutdown goes on even if the operator's command is interrupted.
+	ctx = context.WithoutCancel(ctx)
+	c.waitForDrain(ctx)
+	if err = s.startSaves(ctx); err == nil {
 		err = c.waitForSaves(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the cluster serves no client, and its nodes still hold everything; "+
 			"remove the cause and repeat the command: %w", err)
 	}
-	// A command that ended here could not be repeated. Only a broker that misses the call needs the catalog's record.
-	ctx = context.WithoutCancel(ctx)
 	s.addLateNodes(ctx, c)
+	// Only a broker that misses the call needs the catalog's record.
 	_ = s.Advance(ctx, control.ShutdownExiting)
 	c.callNodes(ctx, ShutdownExit)
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), nil
@@ -263,24 +261,18 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 }
 
 // waitForDrain needs no timeout besides each node's --shutdown-timeout.
-func (c *clusterShutdown) waitForDrain(ctx context.Context) error {
-	for {
-		awaitsAnswer := c.pollNodes(ctx)
-		if !awaitsAnswer && !slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return !node.IsDrained }) {
-			return ctx.Err()
-		}
-		if !wakeup.Wait(ctx, shutdownPollInterval, nil) {
-			return context.Cause(ctx)
-		}
+func (c *clusterShutdown) waitForDrain(ctx context.Context) {
+	for c.pollNodes(ctx) || slices.ContainsFunc(c.nodes, func(node NodeShutdown) bool { return !node.IsDrained }) {
+		time.Sleep(shutdownPollInterval)
 	}
 }
 
 // startSaves outlasts the replacement of the catalog's leader, since the clients are already disconnected. The write
 // of the phase can be the first one to reveal that the leader's disk is frozen.
 func (s *Shutdown) startSaves(ctx context.Context) error {
-	for deadline := time.Now().Add(saveStallTimeout); ; {
+	for deadline := time.Now().Add(saveStallTimeout); ; time.Sleep(shutdownPollInterval) {
 		err := s.Advance(ctx, control.ShutdownSaving)
-		if err == nil || time.Now().After(deadline) || !wakeup.Wait(ctx, shutdownPollInterval, nil) {
+		if err == nil || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -341,8 +333,7 @@ func (c *clusterShutdown) waitForSaves(ctx context.Context) error {
 		case isStalled:
 			return fmt.Errorf("%d shards are on no disk after %s without progress%s",
 				unsavedCount, saveStallTimeout, strings.Join(failures, ""))
-		case !wakeup.Wait(ctx, shutdownPollInterval, nil):
-			return context.Cause(ctx)
 		}
+		time.Sleep(shutdownPollInterval)
 	}
 }

@@ -3,12 +3,14 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -171,12 +173,33 @@ func TestShutdownEndsWhateverOneBrokerDoes(t *testing.T) {
 			if name == "saves without end" {
 				timeout *= 2
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			report, err := f.shutDownCluster(ctx, ShutdownRequest{})
+			watchdog := time.AfterFunc(timeout, func() { panic(fmt.Sprintf("the shutdown has not ended after %s", timeout)) })
+			defer watchdog.Stop()
+			report, err := f.shutDownCluster(t.Context(), ShutdownRequest{})
 			if err != nil || !slices.Equal(slices.Concat(report.UnsavedBrokers, report.UnreachableNodes), []string{"other"}) {
 				t.Errorf("the shutdown returned %+v and %v, expected a warning about the other broker", report, err)
 			}
 		})
+	}
+}
+
+func TestShutdownGoesOnWithoutItsCommand(t *testing.T) {
+	f := newShutdownFixture(t)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var drainCount atomic.Int32
+	f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(
+		servePeer(t, "gateway", func(step ShutdownStep) (*NodeShutdown, error) {
+			if step == ShutdownDrain && drainCount.Add(1) == 1 {
+				interrupt()
+			}
+			return &NodeShutdown{Name: "gateway", IsDrained: drainCount.Load() > 1}, nil
+		})))
+	f.Advance = func(context.Context, control.ShutdownPhase) error {
+		f.isSaving.Store(true)
+		return nil
+	}
+	if report, err := f.shutDownCluster(ctx, ShutdownRequest{}); err != nil || report.NodeCount != 2 {
+		t.Errorf("the interrupted shutdown returned %+v and %v, expected the exit of 2 nodes", report, err)
 	}
 }

@@ -44,6 +44,8 @@ var (
 type Topology struct {
 	getStatus func(ctx context.Context) (*control.Status, error)
 	client    *http.Client
+	// GetClusterID returns this node's, or 0 until it has joined. It may be nil.
+	GetClusterID func() uint64
 	// failedAddresses has the nodes whose last call failed. They are not asked to relay.
 	failedAddresses sync.Map
 }
@@ -106,20 +108,21 @@ func (a nodeAnswer) decode(response any) error {
 	return newYieldingDecoder(bytes.NewReader(a.Body)).Decode(response)
 }
 
-func (t *Topology) callNode(ctx context.Context, address string, call nodeCall) (answer nodeAnswer) {
+func (t *Topology) callNode(ctx context.Context, node peer, call nodeCall) (answer nodeAnswer) {
 	ctx, cancel := withRunningTimeout(ctx, call.Timeout)
 	defer cancel()
-	if err := t.postJSON(ctx, "http://"+address+call.Path, call.Body, &answer.Body); err != nil {
+	if err := t.postJSON(ctx, node, call.Path, call.Body, &answer.Body); err != nil {
 		return nodeAnswer{Error: err.Error()}
 	}
 	return answer
 }
 
-func (t *Topology) postJSON(ctx context.Context, url string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+func (t *Topology) postJSON(ctx context.Context, node peer, path string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	t.setRecipient(request.Header, node.name)
 	response, err := t.client.Do(request)
 	if err != nil {
 		return errors.Unwrap(err)
@@ -136,12 +139,12 @@ func (t *Topology) postJSON(ctx context.Context, url string, body []byte, result
 	return newYieldingDecoder(bytes.NewReader(encoded)).Decode(result)
 }
 
-// callAddresses calls each address directly, and returns the answers in the same order.
-func (t *Topology) callAddresses(ctx context.Context, addresses []string, call nodeCall) []nodeAnswer {
-	answers := make([]nodeAnswer, len(addresses))
+// callPeers calls each peer directly, and returns the answers in the same order.
+func (t *Topology) callPeers(ctx context.Context, peers []peer, call nodeCall) []nodeAnswer {
+	answers := make([]nodeAnswer, len(peers))
 	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { answers[index] = t.callNode(ctx, address, call) })
+	for index, node := range peers {
+		calls.Go(func() { answers[index] = t.callNode(ctx, node, call) })
 	}
 	calls.Wait()
 	return answers
@@ -161,20 +164,21 @@ func (t *Topology) callHosts(
 		key := node.Machine + " " + getHostPart(node.Address)
 		indexesByHost[key] = append(indexesByHost[key], index)
 	}
-	callHost := t.callAddresses
+	callHost := t.callPeers
 	if len(nodes) > maxDirectCallCount {
 		callHost = t.callThroughRelay
 	}
 	answers := make([]nodeAnswer, len(nodes))
 	var calls sync.WaitGroup
 	for _, indexes := range indexesByHost {
+		var peers []peer
 		var addresses []string
 		for _, index := range indexes {
-			addresses = append(addresses, nodes[index].Address)
+			peers, addresses = append(peers, getPeer(&nodes[index])), append(addresses, nodes[index].Address)
 		}
 		call := buildCall(addresses)
 		calls.Go(func() {
-			for position, answer := range callHost(ctx, addresses, call) {
+			for position, answer := range callHost(ctx, peers, call) {
 				answers[indexes[position]] = answer
 				if answer.Error == "" {
 					t.failedAddresses.Delete(addresses[position])
@@ -198,32 +202,36 @@ func getHostPart(address string) string {
 	return host
 }
 
-// callThroughRelay is callAddresses for the nodes of one host, with one request if the relaying node answers.
-func (t *Topology) callThroughRelay(ctx context.Context, addresses []string, call nodeCall) []nodeAnswer {
-	relayIndex := slices.IndexFunc(addresses, func(address string) bool { return !t.hasFailed(address) })
-	if len(addresses) == 1 || relayIndex < 0 {
-		return t.callAddresses(ctx, addresses, call)
+// callThroughRelay is callPeers for the nodes of one host, with one request if the relaying node answers.
+func (t *Topology) callThroughRelay(ctx context.Context, peers []peer, call nodeCall) []nodeAnswer {
+	relayIndex := slices.IndexFunc(peers, func(node peer) bool { return !t.hasFailed(node.address) })
+	if len(peers) == 1 || relayIndex < 0 {
+		return t.callPeers(ctx, peers, call)
 	}
-	answers, err := t.callRelay(ctx, addresses[relayIndex], relayRequest{Call: call, Addresses: addresses})
-	if err == nil && len(answers) == len(addresses) {
+	request := relayRequest{Call: call}
+	for _, node := range peers {
+		request.Addresses, request.Names = append(request.Addresses, node.address), append(request.Names, node.name)
+	}
+	answers, err := t.callRelay(ctx, peers[relayIndex], request)
+	if err == nil && len(answers) == len(peers) {
 		return answers
 	}
 	if errors.Is(err, errRelaySilent) {
 		// A paused node must delay the caller no longer for being the relaying one.
 		call.Timeout = max(call.Timeout-relayTimeout, call.Timeout/2)
 	}
-	return t.callAddresses(ctx, addresses, call)
+	return t.callPeers(ctx, peers, call)
 }
 
-// callRelay returns errRelaySilent if the node at address has not begun its response after relayTimeout.
-func (t *Topology) callRelay(ctx context.Context, address string, request relayRequest) (answers []nodeAnswer, err error) {
+// callRelay returns errRelaySilent if relay has not begun its response after relayTimeout.
+func (t *Topology) callRelay(ctx context.Context, relay peer, request relayRequest) (answers []nodeAnswer, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	headerContext, stopHeaderTimer := withRunningTimeout(ctx, relayTimeout)
 	defer stopHeaderTimer()
 	keepCall := context.AfterFunc(headerContext, func() { cancel(errRelaySilent) })
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { keepCall() }})
-	err = t.callNode(ctx, address, newNodeCall(relayPath, request, request.Call.Timeout+relayTimeout)).decode(&answers)
+	err = t.callNode(ctx, relay, newNodeCall(relayPath, request, request.Call.Timeout+relayTimeout)).decode(&answers)
 	return answers, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -231,6 +239,8 @@ func (t *Topology) callRelay(ctx context.Context, address string, request relayR
 type relayRequest struct {
 	Call      nodeCall `json:"call"`
 	Addresses []string `json:"addresses"`
+	// Names are those of the nodes at Addresses. The previous release sends none.
+	Names []string `json:"names,omitempty"`
 }
 
 // newRelayHandler dials only ports on the host of ownAddress.
@@ -248,7 +258,13 @@ func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 		// The answers are alike, so they usually fit into one packet. The Transport decompresses them.
 		response.Header().Set("Content-Encoding", "gzip")
 		_ = http.NewResponseController(response).Flush() // See relayTimeout. Without the header, the caller calls directly.
-		answers := t.callAddresses(httpRequest.Context(), request.Addresses, request.Call)
+		peers := make([]peer, len(request.Addresses))
+		for index, address := range request.Addresses {
+			if peers[index].address = address; index < len(request.Names) {
+				peers[index].name = request.Names[index]
+			}
+		}
+		answers := t.callPeers(httpRequest.Context(), peers, request.Call)
 		compressor := gzip.NewWriter(response)
 		defer compressor.Close()
 		_ = json.NewEncoder(compressor).Encode(answers) // An error here means that the caller has gone.

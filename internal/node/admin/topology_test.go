@@ -80,11 +80,11 @@ func TestRelayIsAbandonedOnlyIfItSendsNoHeader(t *testing.T) {
 		return new(Activity), nil
 	})
 	request := relayRequest{Call: newNodeCall("/", nil, time.Minute), Addresses: []string{address}}
-	if _, err := topology.callRelay(t.Context(), address, request); !errors.Is(err, errRelaySilent) {
+	if _, err := topology.callRelay(t.Context(), peer{address: address}, request); !errors.Is(err, errRelaySilent) {
 		t.Errorf("callRelay() of a paused node = %v, expected errRelaySilent", err)
 	}
 	server.Start()
-	if answers, err := topology.callRelay(t.Context(), address, request); err != nil || answers[0].Error != "" {
+	if answers, err := topology.callRelay(t.Context(), peer{address: address}, request); err != nil || answers[0].Error != "" {
 		t.Errorf("callRelay() with a call that outlasts relayTimeout = %v, %v, expected an answer", answers, err)
 	}
 }

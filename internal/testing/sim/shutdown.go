@@ -21,6 +21,9 @@ func (s *Simulation) listRunningNodes(roles wire.Roles) []*node {
 func (s *Simulation) saveCluster(drainsGateways bool) {
 	s.logger.Info("shutdown", "drains_gateways", drainsGateways)
 	if drainsGateways {
+		for _, n := range s.listRunningNodes(wire.RoleBroker) {
+			n.process.Call(n.engine.Broker.FreezeTime)
+		}
 		for _, n := range s.listRunningNodes(wire.RoleIngress | wire.RoleEgress) {
 			n.process.Call(func() { n.engine.Gateway.Drain(0) })
 		}

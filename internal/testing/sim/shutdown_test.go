@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -64,5 +65,26 @@ func TestFinalSaveOfAnArchiveIsNotRepeated(t *testing.T) {
 		}
 		s.stopAllNodes(true)
 		s.startAndWait()
+	})
+}
+
+func TestNothingAgesDuringTheDrainOfAShutdown(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(2, 100)
+		s.shutDown()
+		s.startAndWait()
+		s.publishSeveral(3, 100)
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.process.Call(n.engine.Broker.FreezeTime)
+		}
+		s.runFor(3 * s.config.Retention)
+		isCritical := func(p problem.Problem) bool { return p.Reason == problem.ShardsUnavailable }
+		if !slices.ContainsFunc(s.findLeader(0).engine.Broker.ListProblems(), isCritical) {
+			s.abortf("the leader reports no unavailable shard during the drain, expected one")
+		}
+		s.shutDown()
+		s.startAndWait()
+		s.expectResume(first, 5, wire.GapRestart, wire.GapRestart)
 	})
 }
