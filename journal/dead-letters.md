@@ -20,8 +20,7 @@ These were compared by reasoning; only the last was built.
 
 `internal/broker/deadletter` knows a group only by its ID. `internal/broker/topic/dead_letters.go` joins it to the log, snapshots, the digest, the inheritance and purges.
 
-- **It is on the shard of the message.** The entry that stores it precedes the commit of the cursor in one log, so no survivor has the cursor without the dead letter. A redelivery is one entry that appends
-  the copy and removes the dead letter. It moves no payload over the network, happens exactly once, and needs no admission, so it works on a full broker.
+- **It is on the shard of the message.** A redelivery is one entry that appends the copy and marks the dead letter. It moves no payload over the network, and happens exactly once.
 - **The store asks for the group's lifetime when its own estimate ends.** The first plan renewed the store at each write of a lease, which adds work to every record write. Now only `findGroupExpiry` and the
   eviction of a lease know which record stands for a group.
 - **Repetitions.** The store has one dead letter per topic and position. That alone would let the next holder of a lease bring back one that an operator has removed. So the request is also remembered as a producer,
@@ -36,12 +35,25 @@ These were compared by reasoning; only the last was built.
 
 A notification that a second group gives up was logged and skipped, which was a loss too. It is now stored, and only gets no further notification.
 
-## The previous release
+## Dead letters of peer protocol 5
 
-Before `finalize` nothing is stored, since the previous release rejects the command. Those dead letters remain messages, and `redelivery_v5.go` redelivers or discards them for one window.
+Those are only messages, and `redelivery_v5.go` redelivers or discards them while they are stored.
 A stored one's notification has the header `dead-letter-stored`, so that it is neither copied nor counted twice.
+
+## Redeliveries
+
+The first design removed a dead letter in the entry that appended its copy, so the copy's expiry was a loss ([UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md)).
+Now the dead letter stays until the copy is acknowledged. These were compared by reasoning:
+
+| Option | Result |
+|---|---|
+| Remove those whose copies the stored cursor has passed | A cursor also passes an expired copy, by a notice, and one that a seek skips. |
+| Hold the cursor until the removal is applied | Each copy would wait for a second shard. The removal's loss only leaves a dead letter that an operator can see. |
+| The acknowledging gateway removes it by the message's digest | Chosen. Late acknowledgments already name messages by that digest. |
+| Mark it with the copy's offset | An offset says nothing after a shutdown, when the copy is in an archive. The mark is the copy's expiry in log time, which an inheritance shifts. |
+
+Marked dead letters do not count toward their group's quota. Otherwise a group with one topic could never leave its limit: the copies wait behind the failing message, which waits for room.
 
 ## Limits
 
-- A redelivered message is in the stream again, and expires if the group has no worker for a window. Keeping the dead letter until the group acknowledges the copy would tie the store to the group's progress.
-- Messages that wait behind a refused dead letter expire like any backlog, with a gap notice.
+Messages that wait behind a refused dead letter expire like any backlog, with a gap notice.

@@ -15,11 +15,11 @@ const (
 	maxDeadLetterPercent    = 12
 )
 
-// admitDeadLetter refuses a new dead letter while the broker has its limit of them. The other operations add nothing.
+// admitDeadLetter refuses a new dead letter while the broker has its limit of them.
 func (s *shard) admitDeadLetter(encoded []byte) refusal {
 	var command wire.DeadLetterCommand
 	b, byteCount := s.broker, s.state.EstimateDemand(encoded).ByteCount
-	if byteCount == 0 || command.Decode(encoded) != nil {
+	if byteCount == 0 || command.Decode(encoded) != nil || command.Operation != wire.DeadLetterAdd {
 		return refusal{}
 	}
 	limitPercent := int64(sharedDeadLetterPercent)

@@ -194,10 +194,12 @@ func (f *SubscribeFilter) Decode(body []byte) error {
 
 // FilterMessage delivers the matching message with which Span ends.
 type FilterMessage struct {
-	ID       uint32
-	Span     Span
-	Position Position
-	Topic    []byte
+	ID uint32
+	// IsRedelivery marks the copy of a dead letter inside a gateway. It is not encoded.
+	IsRedelivery bool
+	Span         Span
+	Position     Position
+	Topic        []byte
 	// Content is an encoded Content.
 	Content []byte
 }

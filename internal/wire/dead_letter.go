@@ -23,12 +23,17 @@ const (
 	// the last.
 	DeadLetterList
 	// DeadLetterRedeliver turns some of the oldest dead letters up to Bound into redeliveries on the same shard, with
-	// the timestamp UnixMicro. Its result is a DeadLetterProgress, or a refusal if the next one's topic is full.
+	// the timestamp UnixMicro. Its result is a DeadLetterProgress, or a refusal if the next one's topic is full. From
+	// Version7 on, they stay until a DeadLetterSettle, and it omits those whose last redelivery is still stored.
 	DeadLetterRedeliver
 	// DeadLetterDiscard removes some of the oldest dead letters up to Bound. Its result is a DeadLetterProgress.
 	DeadLetterDiscard
 	// DeadLetterRenew keeps the dead letters for as long as a group can last without a further renewal.
 	DeadLetterRenew
+	// DeadLetterCountRedeliverable is DeadLetterCount for those that DeadLetterRedeliver takes. It needs Version7.
+	DeadLetterCountRedeliverable
+	// DeadLetterSettle removes the redelivered dead letters with Digests. It needs Version7.
+	DeadLetterSettle
 )
 
 // MaxDeadLetterID is a DeadLetterCommand.Bound that no DeadLetter.ID exceeds.
@@ -93,6 +98,8 @@ type DeadLetterCommand struct {
 	UnixMicro int64
 	// ClusterTime starts the expiry interval of a redelivered message.
 	ClusterTime clustertime.Time
+	// Digests has the ComputeMessageDigest of messages that the group has acknowledged, for DeadLetterSettle.
+	Digests []byte
 }
 
 // Append appends the command with its kind.
@@ -102,19 +109,25 @@ func (c *DeadLetterCommand) Append(buffer []byte) []byte {
 		buffer = c.Letter.Append(AppendPosition(AppendUint64(buffer, c.Request), c.End.ConvertToPosition()))
 		return AppendBool(buffer, c.HasCoordinator)
 	}
+	if c.Operation == DeadLetterSettle {
+		return AppendBytes32(AppendBytes16(buffer, c.GroupID), c.Digests)
+	}
 	buffer = AppendUint64(AppendPosition(AppendBytes16(buffer, c.GroupID), c.Bound), uint64(c.UnixMicro))
 	return AppendClusterTime(buffer, c.ClusterTime)
 }
 
-// Decode parses a command, including its kind. Letter.Content aliases command.
+// Decode parses a command, including its kind. The byte slices alias command.
 func (c *DeadLetterCommand) Decode(command []byte) error {
 	r := NewReader(command)
 	r.ReadUint8()
 	*c = DeadLetterCommand{Operation: DeadLetterOperation(r.ReadUint8())}
-	if c.Operation == DeadLetterAdd {
+	switch c.Operation {
+	case DeadLetterAdd:
 		c.Request, c.End, c.Letter = r.ReadUint64(), ConvertToShardCursor(r.ReadPosition()), r.ReadDeadLetter()
 		c.HasCoordinator = r.ReadBool()
-	} else {
+	case DeadLetterSettle:
+		c.GroupID, c.Digests = r.ReadString(), r.ReadBytes32()
+	default:
 		c.GroupID, c.Bound, c.UnixMicro = r.ReadString(), r.ReadPosition(), int64(r.ReadUint64())
 		c.ClusterTime = r.ReadClusterTime()
 	}

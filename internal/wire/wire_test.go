@@ -91,6 +91,9 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 			if charged, isCharged := value.(*ChargedFilterFeed); isCharged {
 				charged.Update.Added = make([]byte, 2*spanBytes)
 			}
+			if message, isMessage := value.(*FilterMessage); isMessage {
+				message.IsRedelivery = false // It is not encoded.
+			}
 			if closed, isClosed := value.(*FeedClosed); isClosed && closed.Refusal == StatusAcknowledged {
 				closed.Principal, closed.Detail = nil, "" // Only a refusal has them.
 			}

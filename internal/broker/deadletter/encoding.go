@@ -12,6 +12,10 @@ import (
 // A Store is encoded as a header and one entry per dead letter. A snapshot has both. A later generation inherits only
 // the entries, since its own IDs are higher than all of theirs.
 
+// redeliveredFlag, in the ID's sequence, marks an entry that ends with the expiry of the dead letter's copy. No entry
+// has it below wire.Version7.
+const redeliveredFlag = 1 << 63
+
 // AppendHeader appends what ReadHeader reads.
 func (s *Store) AppendHeader(buffer []byte) []byte {
 	return wire.AppendUint32(wire.AppendUint64(buffer, s.lastSequence), uint32(len(s.letters)))
@@ -25,8 +29,17 @@ func (s *Store) ReadHeader(r *wire.Reader) (entryCount uint64) {
 
 // AppendEntry appends the dead letter at index, with its group's expiry as a time after now.
 func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte {
-	letter := s.letters[index]
-	return wire.AppendUint64(letter.Append(buffer), uint64(shiftExpiry(s.groups[letter.Group.ID].expiresAt, -now)))
+	letter := *s.letters[index]
+	g := s.groups[letter.Group.ID]
+	last, wasRedelivered := g.findRedelivery(s.letters[index])
+	if wasRedelivered {
+		letter.ID.Sequence |= redeliveredFlag
+	}
+	buffer = wire.AppendUint64(letter.Append(buffer), uint64(shiftExpiry(g.expiresAt, -now)))
+	if wasRedelivered {
+		buffer = wire.AppendUint64(buffer, uint64(last.copyExpiresAt-now))
+	}
+	return buffer
 }
 
 // ReadEntry adds the dead letter of an AppendEntry that follows its header. After an error, the Store is unchanged.
@@ -42,6 +55,12 @@ func (s *Store) InheritEntry(r *wire.Reader, now time.Duration) error {
 
 func (s *Store) readEntry(r *wire.Reader, now time.Duration, maxSequence uint64) error {
 	letter, lifetime := r.ReadDeadLetter(), time.Duration(r.ReadUint64())
+	var copyLifetime time.Duration
+	wasRedelivered := letter.ID.Sequence&redeliveredFlag != 0
+	if wasRedelivered {
+		letter.ID.Sequence &^= redeliveredFlag
+		copyLifetime = time.Duration(r.ReadUint64())
+	}
 	if err := r.Finish("dead letter"); err != nil {
 		return err
 	}
@@ -55,7 +74,9 @@ func (s *Store) readEntry(r *wire.Reader, now time.Duration, maxSequence uint64)
 	if letter.ID.Epoch == lastID.Epoch {
 		s.lastSequence = max(s.lastSequence, letter.ID.Sequence)
 	}
-	s.insertLetter(letter, shiftExpiry(lifetime, now))
+	if stored := s.insertLetter(letter, shiftExpiry(lifetime, now)); wasRedelivered {
+		s.MarkRedelivered(stored, now+copyLifetime)
+	}
 	return nil
 }
 

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //
-//   - A dead letter leaves only by RemoveThrough, by Purge or with its group. At a quota, Add refuses.
+//   - A dead letter leaves only by RemoveThrough, by Settle, by Purge or with its group. At a quota, Add refuses.
 //   - A group has at most one dead letter per topic and position, and its IDs increase in the order of Add.
 //   - Each stored byte is charged to the Ledger once.
 //
@@ -61,6 +61,7 @@ type group struct {
 	expiresAt time.Duration
 	byteCount int64
 	messages  map[messageKey]struct{}
+	redeliveries
 }
 
 type messageKey struct {
@@ -111,18 +112,23 @@ func (s *Store) Add(letter wire.DeadLetter, expiresAt time.Duration) wire.Status
 	switch {
 	case s.Contains(&letter):
 		return wire.StatusAcknowledged
-	case g != nil && g.byteCount+byteCount > MaxGroupBytes:
+	case g != nil && g.byteCount-g.redeliveredBytes+byteCount > MaxGroupBytes:
 		return wire.StatusSubjectQuota
 	case s.byteCount+byteCount > MaxShardBytes:
 		return wire.StatusMemoryLimit
 	}
-	s.lastSequence++
-	letter.ID = wire.Position{Epoch: uint64(s.generation), Sequence: s.lastSequence}
-	s.insertLetter(letter, expiresAt)
+	s.appendLetter(letter, expiresAt)
 	return wire.StatusAcknowledged
 }
 
-func (s *Store) insertLetter(letter wire.DeadLetter, expiresAt time.Duration) {
+func (s *Store) appendLetter(letter wire.DeadLetter, expiresAt time.Duration) {
+	s.lastSequence++
+	letter.ID = wire.Position{Epoch: uint64(s.generation), Sequence: s.lastSequence}
+	s.insertLetter(letter, expiresAt)
+}
+
+// insertLetter returns the stored copy of letter.
+func (s *Store) insertLetter(letter wire.DeadLetter, expiresAt time.Duration) *wire.DeadLetter {
 	letter.Content = bytes.Clone(letter.Content)
 	g := s.groups[letter.Group.ID]
 	if g == nil {
@@ -137,6 +143,7 @@ func (s *Store) insertLetter(letter wire.DeadLetter, expiresAt time.Duration) {
 	g.messages[makeMessageKey(&letter)] = struct{}{}
 	s.chargeLetter(g, &letter, 1)
 	s.ExtendGroup(letter.Group.ID, expiresAt)
+	return &letter
 }
 
 // chargeLetter charges for letter if sign is 1, and releases it if sign is -1.
@@ -225,6 +232,7 @@ func (s *Store) removeLetters(predicate func(letter *wire.DeadLetter) bool) (rem
 func (s *Store) releaseLetter(letter *wire.DeadLetter) {
 	g := s.groups[letter.Group.ID]
 	delete(g.messages, makeMessageKey(letter))
+	g.forgetRedelivery(letter)
 	s.chargeLetter(g, letter, -1)
 	if len(g.messages) == 0 {
 		delete(s.groups, letter.Group.ID)

@@ -11,7 +11,7 @@ import (
 )
 
 // This file joins a deadletter.Store to its shard. A dead letter is on the shard of its topic, so one log entry can
-// both append its redelivery and remove it.
+// both append its redelivery and mark it.
 
 const (
 	// One command lists or redelivers dead letters until it has deadLetterBatchBytes, which bounds its pause.
@@ -43,7 +43,13 @@ func (s *Shard) applyDeadLetter(encoded []byte) (wire.Status, wire.Position, []b
 }
 
 func (s *Shard) runDeadLetterCommand(command *wire.DeadLetterCommand) (status wire.Status, value []byte) {
+	if command.Operation > wire.DeadLetterRenew && s.version < wire.Version7 {
+		return wire.StatusInvalid, nil
+	}
 	listBounded := func() []*wire.DeadLetter {
+		if command.Operation == wire.DeadLetterRedeliver || command.Operation == wire.DeadLetterCountRedeliverable {
+			return s.deadLetters.ListRedeliverable(command.GroupID, command.Bound, s.now)
+		}
 		return s.deadLetters.ListRange(command.GroupID, wire.Position{}, command.Bound)
 	}
 	switch command.Operation {
@@ -65,7 +71,11 @@ func (s *Shard) runDeadLetterCommand(command *wire.DeadLetterCommand) (status wi
 		}
 	case wire.DeadLetterRenew:
 		s.deadLetters.ExtendGroup(command.GroupID, s.now+deadLetterLifetime)
-	case wire.DeadLetterCount:
+	case wire.DeadLetterSettle:
+		for r := wire.NewReader(command.Digests); r.HasMore(); {
+			s.deadLetters.Settle(command.GroupID, r.ReadUint64())
+		}
+	case wire.DeadLetterCount, wire.DeadLetterCountRedeliverable:
 	default:
 		return wire.StatusInvalid, nil
 	}
@@ -103,7 +113,12 @@ func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 	case s.producers.isFull():
 		return wire.StatusMemoryLimit
 	}
-	status := s.deadLetters.Add(*letter, expiresAt)
+	status := wire.StatusAcknowledged
+	if s.deadLetters.WasRedelivered(letter) {
+		s.deadLetters.Reopen(letter, expiresAt)
+	} else {
+		status = s.deadLetters.Add(*letter, expiresAt)
+	}
 	if status == wire.StatusAcknowledged {
 		request := wire.PublishCommand{Producer: command.Request, Content: letter.Content}
 		producer := s.addProducer(producerKey{producer: command.Request}, &request)
@@ -116,7 +131,8 @@ func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 // needsDeadLetter is false for a repetition, and for a message that was purged while its member had it.
 func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
 	key := producerKey{producer: command.Request}
-	if s.producers.find(key, key.hash()) != nil || s.deadLetters.Contains(&command.Letter) {
+	isWaiting := s.deadLetters.Contains(&command.Letter) && !s.deadLetters.WasRedelivered(&command.Letter)
+	if isWaiting || s.producers.find(key, key.hash()) != nil {
 		return false
 	}
 	for _, rule := range s.removals.rules {
@@ -131,20 +147,21 @@ func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
 
 // redeliverDeadLetters takes the oldest dead letters of one group. It stops at the first whose topic is full.
 func (s *Shard) redeliverDeadLetters(letters []*wire.DeadLetter, command *wire.DeadLetterCommand) (status wire.Status) {
-	var last *wire.DeadLetter
 	for _, letter := range letters {
 		if status = s.appendRedelivery(letter, command); status != wire.StatusAcknowledged {
 			break
 		}
-		last = letter
-	}
-	if last != nil {
-		s.deadLetters.RemoveThrough(last.Group.ID, last.ID)
+		if s.version < wire.Version7 {
+			s.deadLetters.RemoveThrough(letter.Group.ID, letter.ID)
+			continue
+		}
+		// A message outlasts its retention by up to 5%.
+		retention := s.findRetention([]byte(letter.Topic))
+		s.deadLetters.MarkRedelivered(letter, s.now+retention+retention/16)
 	}
 	return status
 }
 
-// appendRedelivery needs no admission, since the removal of letter frees as much memory.
 func (s *Shard) appendRedelivery(letter *wire.DeadLetter, command *wire.DeadLetterCommand) wire.Status {
 	var content wire.Content
 	_ = content.Decode(letter.Content) // deadletter.IsValid has decoded it.
@@ -186,13 +203,28 @@ func (s *Shard) expireDeadLetters() {
 
 func (s *Shard) estimateDeadLetterDemand(encoded []byte) Demand {
 	var command wire.DeadLetterCommand
-	if command.Decode(encoded) != nil || command.Operation != wire.DeadLetterAdd || !s.needsDeadLetter(&command) {
-		return Demand{}
+	switch {
+	case command.Decode(encoded) != nil:
+	case command.Operation == wire.DeadLetterRedeliver && s.version >= wire.Version7:
+		return s.estimateRedeliveryDemand(&command)
+	case command.Operation != wire.DeadLetterAdd:
+	case s.needsDeadLetter(&command) && !s.deadLetters.WasRedelivered(&command.Letter):
+		return Demand{
+			Principal: fairshare.DecodePrincipal([]byte(command.Letter.Principal)),
+			ByteCount: deadletter.CountLetterBytes(&command.Letter) + producerChargeBytes,
+		}
 	}
-	return Demand{
-		Principal: fairshare.DecodePrincipal([]byte(command.Letter.Principal)),
-		ByteCount: deadletter.CountLetterBytes(&command.Letter) + producerChargeBytes,
+	return Demand{}
+}
+
+// estimateRedeliveryDemand charges the copies of a batch to the principal of its first dead letter.
+func (s *Shard) estimateRedeliveryDemand(command *wire.DeadLetterCommand) (demand Demand) {
+	letters := selectDeadLetterBatch(s.deadLetters.ListRedeliverable(command.GroupID, command.Bound, s.now))
+	for _, letter := range letters {
+		demand.Principal = fairshare.DecodePrincipal([]byte(letters[0].Principal))
+		demand.ByteCount += int64(len(letter.Content))
 	}
+	return demand
 }
 
 // applyUnprovenDeadLetter omits a redelivery, which needs a position. Its dead letters stay, and can be redelivered

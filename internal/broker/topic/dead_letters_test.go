@@ -47,6 +47,22 @@ func buildDeadLetterRemoval(operation wire.DeadLetterOperation) []byte {
 	return command.Append(nil)
 }
 
+// buildSettlement returns the command that follows the acknowledgment of the message of addition.
+func buildSettlement(addition []byte) []byte {
+	var added wire.DeadLetterCommand
+	_ = added.Decode(addition) // publishFailingMessage has encoded it.
+	digest := wire.ComputeMessageDigest([]byte(added.Letter.Topic), added.Letter.Position)
+	command := wire.DeadLetterCommand{
+		Operation: wire.DeadLetterSettle, GroupID: deadLetterGroupID, Digests: wire.AppendUint64(nil, digest),
+	}
+	return command.Append(nil)
+}
+
+func (f *fixture) countRedeliverable() int {
+	_, _, value := f.Apply(f.now, buildDeadLetterRemoval(wire.DeadLetterCountRedeliverable))
+	return wire.DecodeDeadLetterProgress(value).Count
+}
+
 func (f *fixture) checkDeadLetters(expected string) {
 	f.t.Helper()
 	var topics []string
@@ -93,6 +109,7 @@ func TestRepeatedDeadLetterCommandsHaveNoEffect(t *testing.T) {
 		f.messages = nil
 		for range 2 {
 			f.applyExpecting(buildDeadLetterRemoval(removal), wire.StatusAcknowledged)
+			f.applyExpecting(buildSettlement(addition), wire.StatusAcknowledged)
 			f.advance(25 * time.Minute)
 			f.applyExpecting(addition, wire.StatusAcknowledged)
 			f.checkDeadLetters("")
@@ -111,7 +128,7 @@ func TestRedeliveryToAFullTopicKeepsTheRemainingDeadLetters(t *testing.T) {
 	f.applyExpecting(wire.AppendSetQuotaCommand(nil, int64(2*len(encodeContent("failing")))), wire.StatusAcknowledged)
 	f.messages = nil
 	f.applyExpecting(buildDeadLetterRemoval(wire.DeadLetterRedeliver), wire.StatusTopicQuota)
-	checkEqual(t, "redeliveries and dead letters", len(f.messages)+f.GetDeadLetters().CountLetters(), 3)
+	checkEqual(t, "redeliveries and dead letters", len(f.messages)+f.countRedeliverable(), 3)
 }
 
 func TestRedeliveryStartsTheExpiryIntervalAtItsClusterTime(t *testing.T) {
@@ -197,4 +214,22 @@ func TestDigestCoversDeadLetters(t *testing.T) {
 	}
 	checkEqual(t, "equal replicas agree", computeDigest("b"), computeDigest("c"))
 	checkEqual(t, "diverged replicas agree", computeDigest("a") == computeDigest("b"), false)
+}
+
+func TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.renewGroup(0)
+	handled, expired := f.publishFailingMessage("handled"), f.publishFailingMessage("expired")
+	f.applyAll([][]byte{handled, expired, buildSettlement(handled)}, wire.StatusAcknowledged)
+	f.checkDeadLetters("handled expired")
+	f.applyExpecting(buildDeadLetterRemoval(wire.DeadLetterRedeliver), wire.StatusAcknowledged)
+	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+
+	heir := newFixture(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true})
+	heir.applyAll(f.listInheritCommands(), wire.StatusAcknowledged)
+	heir.applyExpecting(buildSettlement(handled), wire.StatusAcknowledged)
+	heir.checkDeadLetters("expired")
+	checkEqual(t, "redeliverable within the window", heir.countRedeliverable(), 0)
+	heir.advance(2 * testRetention)
+	checkEqual(t, "redeliverable after it", heir.countRedeliverable(), 1)
 }

@@ -117,7 +117,11 @@ func (g *commandGenerator) drawDeadLetterCommand() []byte {
 		},
 	}
 	if g.random.IntN(3) == 0 {
-		command.Operation = wire.DeadLetterOperation(g.random.IntN(int(wire.DeadLetterRenew) + 1))
+		command.Operation = wire.DeadLetterOperation(g.random.IntN(int(wire.DeadLetterSettle) + 1))
+		for sequence := range uint64(5) {
+			digest := wire.ComputeMessageDigest([]byte(command.Letter.Topic), wire.Position{Sequence: sequence})
+			command.Digests = wire.AppendUint64(command.Digests, digest)
+		}
 	}
 	return command.Append(nil)
 }

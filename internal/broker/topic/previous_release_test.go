@@ -39,6 +39,10 @@ func TestShardEqualsThePreviousReleaseUntilItIsUpgraded(t *testing.T) {
 			(*transcript).runRandomCommands, "a406b89746f0cf11", "e50018fc63d76033",
 		},
 		{
+			"consumer groups", topic.Config{Generation: 11, Retention: time.Minute},
+			(*transcript).runGroupCommands, "df6a1ef2b2cc2eb0", "5f6702699b0f6f1e",
+		},
+		{
 			"limits", topic.Config{Generation: 10, Retention: time.Minute},
 			(*transcript).runIntoLimits, "b7e81cfc8869b83f", "41655c0f1d0e3c68",
 		},
@@ -226,6 +230,58 @@ func (tr *transcript) runRandomCommands() {
 			tr.apply(command[:drawValue(tr.random, 1, 9, len(command))])
 		case choice < 99:
 			tr.readRandomTopic()
+		default:
+			tr.cycleSnapshot()
+		}
+	}
+}
+
+func (tr *transcript) drawDeadLetterCommand(groupID string) []byte {
+	// The previous release has 6 operations.
+	command := wire.DeadLetterCommand{
+		Operation: wire.DeadLetterOperation(drawValue(tr.random, 0, 0, tr.random.IntN(6))),
+		Request:   tr.random.Uint64N(5000), HasCoordinator: true, GroupID: groupID, Bound: wire.MaxDeadLetterID,
+		Letter: wire.DeadLetter{
+			Group: wire.DeadLetterGroup{ID: groupID}, Topic: string(tr.drawTopic()),
+			Position: wire.Position{Sequence: tr.random.Uint64N(5)}, Content: tr.drawContent(0),
+		},
+	}
+	return command.Append(nil)
+}
+
+func (tr *transcript) drawGroupCommand(groupID string, step uint64) []byte {
+	// The previous release has 11 operations and 4 flags.
+	command := wire.GroupCommand{
+		Operation: wire.GroupOperation(drawValue(tr.random, 1, 2, tr.random.IntN(11))), GroupID: groupID,
+		Flags: wire.GroupFlags(drawValue(tr.random, 0, 2, tr.random.IntN(16))), Worker: tr.random.Uint64N(3),
+		Attachment: 1 + tr.random.Uint64N(2), Sequence: step, Shards: []wire.ShardReport{{}, {Shard: 1}},
+		Timeout: time.Duration(tr.random.Uint64N(3000)) * time.Millisecond,
+		Calls:   []wire.GroupCall{{Key: wire.TopicKey(tr.random.Uint64N(3))}},
+		Fence:   wire.Position{Epoch: uint64(tr.shard.GetGeneration()), Sequence: step},
+	}
+	for index := range command.Shards {
+		report := &command.Shards[index]
+		report.Token, report.Cursor.Offset = tr.shard.GetGroups().GetRevision()-tr.random.Uint64N(6), step
+		report.ResultRevision, report.IsReleased = report.Token, tr.random.IntN(4) == 0
+	}
+	if tr.random.IntN(4) == 0 {
+		command.Results = []wire.CallResult{{Topics: wire.BlockedTopics(nil).Add(&wire.BlockedTopic{Key: 1})}}
+	}
+	return command.Append(nil)
+}
+
+// runGroupCommands covers the coordinator and the dead letters.
+func (tr *transcript) runGroupCommands() {
+	for step := range uint64(10_000) {
+		tr.now += drawValue(tr.random, 0, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond)
+		groupID := fmt.Sprintf("%0*d", wire.GroupIDBytes, tr.random.IntN(3))
+		switch choice := tr.random.IntN(100); {
+		case step%2500 == 2499:
+			tr.now += drawValue(tr.random, time.Hour, 8*24*time.Hour)
+		case choice < 60:
+			tr.apply(tr.drawGroupCommand(groupID, step))
+		case choice < 98:
+			tr.apply(tr.drawDeadLetterCommand(groupID))
 		default:
 			tr.cycleSnapshot()
 		}

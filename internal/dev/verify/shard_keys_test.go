@@ -20,7 +20,7 @@ func TestConfinedFiltersLoseNothingWhileLeadersAndGatewaysFail(t *testing.T) {
 	}
 }
 
-// A node of the previous release would hash whole names, and so put messages where no confined filter reads.
+// A new cluster is finalized from its creation.
 func TestClusterWithShardKeysServesThePreviousSDKAndRefusesItsNodes(t *testing.T) {
 	options := devcluster.Options{Brokers: 3, Gateways: 2}
 	options.ShardKeys, _ = wire.ParseShardKeys("job", "price")
@@ -29,10 +29,10 @@ func TestClusterWithShardKeysServesThePreviousSDKAndRefusesItsNodes(t *testing.T
 	clients.checkStoredState("shard keys")
 	clients.finishStream()
 
-	f.expectRollbackRefused("gateway-0", "speaks protocol versions 6 to 6")
+	f.expectRollbackRefused("gateway-0", "speaks protocol versions 7 to 7")
 	broker := f.cluster.FindNode("broker-0")
 	broker.Command = slices.DeleteFunc(broker.Command, isShardKeyFlag)
-	f.expectRollbackRefused(broker.Name, "has format version 5")
+	f.expectRollbackRefused(broker.Name, "has format version 6")
 	f.finish()
 }
 

@@ -349,7 +349,8 @@ func (s *Subscription) failCursor(index int, reason string) {
 // restoreRedelivery gives a redelivery the topic and the position of its original, and returns the ID of its group.
 // For any other message, it returns nil.
 func restoreRedelivery(message *wire.FilterMessage) (groupID []byte) {
-	if groupID, message.Topic = wire.SplitRedeliveryTopic(message.Topic); groupID != nil {
+	groupID, message.Topic = wire.SplitRedeliveryTopic(message.Topic)
+	if message.IsRedelivery = groupID != nil; message.IsRedelivery {
 		// The copy's own position has a later epoch, after which a handler would take new messages for old ones.
 		message.Position = cmp.Or(wire.FindOriginalPosition(message.Content), message.Position)
 	}

@@ -35,10 +35,10 @@ type attachment struct {
 	joinedAt   time.Duration
 	// validUntil is the time up to which the coordinator cannot have removed the member.
 	validUntil time.Duration
-	// knownRevision, otherMemberCount and hasMoreGrants are from the latest wire.GroupUpdate.
-	knownRevision    uint64
-	otherMemberCount int
-	hasMoreGrants    bool
+	// knownRevision, otherMemberCount, hasMoreGrants and hasDeadLetters are from the latest wire.GroupUpdate.
+	knownRevision                 uint64
+	otherMemberCount              int
+	hasMoreGrants, hasDeadLetters bool
 
 	// shards is indexed by shard. It keeps a released one, to recognize a grant that preceded the release.
 	shards     []*ownedShard
@@ -124,7 +124,7 @@ func (a *attachment) listCursors(yield func(wire.ShardID, wire.ShardCursor) bool
 // applyUpdate takes the answer from a generation of the home shard. An answer that was overtaken has nothing new.
 func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Generation) {
 	m := a.member
-	a.otherMemberCount = int(update.OtherMemberCount)
+	a.otherMemberCount, a.hasDeadLetters = int(update.OtherMemberCount), update.HasDeadLetters
 	if m.state == memberJoining {
 		m.membershipStart = wire.MakeFencingToken(generation, update.StartRevision+1)
 		m.activate()

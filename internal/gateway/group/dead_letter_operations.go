@@ -58,22 +58,38 @@ func (o *operation) finishIfKnown(hasDeadLetters bool) {
 // removeShardDeadLetters redelivers or discards the dead letters that a shard has now, and passes their number. Later
 // ones stay, or a redelivery that fails again would be repeated without end.
 func (o *operation) removeShardDeadLetters(shard wire.ShardID, removal wire.DeadLetterOperation, done func(count int)) {
+	o.countDeadLetters(shard, removal, func(initial wire.DeadLetterProgress) {
+		o.removeCountedDeadLetters(shard, removal, initial, func() { done(initial.Count) })
+	})
+}
+
+// countDeadLetters passes those of a shard that removal would take now.
+func (o *operation) countDeadLetters(
+	shard wire.ShardID, removal wire.DeadLetterOperation, done func(wire.DeadLetterProgress),
+) {
 	count := wire.DeadLetterCommand{Operation: wire.DeadLetterCount, GroupID: o.id, Bound: wire.MaxDeadLetterID}
-	o.propose(shard, count.Append(nil), func(answer result) {
-		initial := wire.DecodeDeadLetterProgress(answer.value)
-		var continueRemoval func(previous result)
-		continueRemoval = func(previous result) {
-			if wire.DecodeDeadLetterProgress(previous.value).Count == 0 {
-				done(initial.Count)
-				return
-			}
-			command := wire.DeadLetterCommand{
-				Operation: removal, GroupID: o.id, Bound: initial.LastID, UnixMicro: o.tier.config.Clock.UnixMicro,
-				ClusterTime: o.tier.config.Clock.GetClusterTime(),
-			}
-			o.propose(shard, command.Append(nil), continueRemoval)
-		}
-		continueRemoval(answer)
+	if removal == wire.DeadLetterRedeliver && o.tier.config.Routes.GetFinalizedVersion() >= wire.Version7 {
+		count.Operation = wire.DeadLetterCountRedeliverable
+	}
+	o.propose(shard, count.Append(nil), func(answer result) { done(wire.DecodeDeadLetterProgress(answer.value)) })
+}
+
+// removeCountedDeadLetters sends at most counted.Count commands, each of which takes one or more. A copy that expires
+// meanwhile makes its dead letter count again.
+func (o *operation) removeCountedDeadLetters(
+	shard wire.ShardID, removal wire.DeadLetterOperation, counted wire.DeadLetterProgress, done func(),
+) {
+	if counted.Count == 0 {
+		done()
+		return
+	}
+	command := wire.DeadLetterCommand{
+		Operation: removal, GroupID: o.id, Bound: counted.LastID, UnixMicro: o.tier.config.Clock.UnixMicro,
+		ClusterTime: o.tier.config.Clock.GetClusterTime(),
+	}
+	o.propose(shard, command.Append(nil), func(answer result) {
+		counted.Count = min(counted.Count-1, wire.DecodeDeadLetterProgress(answer.value).Count)
+		o.removeCountedDeadLetters(shard, removal, counted, done)
 	})
 }
 

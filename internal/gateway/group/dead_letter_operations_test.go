@@ -133,3 +133,64 @@ func TestShardWaitsAtTheQuotaOfDeadLetters(t *testing.T) {
 		})
 	}
 }
+
+func TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged(t *testing.T) {
+	const retention = time.Minute
+	h := newHarness(t, retention, 0)
+	w := h.startFailingWorker()
+	h.causeDeadLetter()
+	w.closeMember(group.Left)
+	expectRedeliveries := func(when string, expected int) {
+		h.Helper()
+		count, err := h.redeliverDeadLetters()
+		h.checkEqual("count and error "+when, []any{count, err}, []any{expected, nil})
+	}
+	expectRedeliveries("at first", 1)
+	expectRedeliveries("while the copy is stored", 0)
+	h.runFor(2 * retention)
+	letters, _ := h.listDeadLetters()
+	h.checkEqual("dead letters after the copy's expiry", len(letters), 1)
+
+	w = h.startWorker()
+	w.finishBatch(wire.GroupAcknowledged, w.expectBatch("expired[0]")...)
+	h.checkEqual("dead letters after the notice", h.countStoredDeadLetters(), 1)
+	expectRedeliveries("after the copy's expiry", 1)
+	running := w.expectBatch("poison#1")
+	h.checkEqual("dead letters during the call", h.countStoredDeadLetters(), 1)
+	w.finishBatch(wire.GroupAcknowledged, running...)
+	h.checkEqual("dead letters after the acknowledgment", h.countStoredDeadLetters(), 0)
+}
+
+func TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startFailingWorker()
+	h.causeDeadLetter()
+	w.takeBatch()
+	w.isValid = nil
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("error", err, nil)
+	running := w.expectBatch("poison#1")
+	w.closeMember(group.Moved)
+	next := h.startWorker()
+	next.reportLateBatch(running)
+	h.runFor(5 * time.Second)
+	next.expectBatch("")
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), 0)
+}
+
+// The copies wait behind the failing message of their topic, so they must leave it room.
+func TestRedeliveryFreesTheQuotaOfDeadLetters(t *testing.T) {
+	const limitCount = 15
+	h := newHarnessWithMemoryLimit(t, 0, 0, 1<<30)
+	w := h.startWorker()
+	w.fillShardWithDeadLetters(limitCount, wire.MaxPayloadBytes)
+	w.closeMember(group.Left)
+	_, err := h.redeliverDeadLetters()
+	h.checkEqual("error", err, nil)
+	h.checkEqual("error of a seek", h.seekGroup(0), nil)
+	w = h.startFailingWorker()
+	h.publishContents(findTopics(0, limitCount+1)[limitCount], wire.Content{Payload: make([]byte, wire.MaxPayloadBytes)})
+	h.runFor(3 * time.Minute)
+	w.takeBatch()
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), limitCount+1)
+}

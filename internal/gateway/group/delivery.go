@@ -313,6 +313,7 @@ func (s *strand) applyResult(oldest *delivery) {
 	}
 	switch oldest.state {
 	case deliveryAcknowledged:
+		s.settleRedelivery(oldest.digest)
 		s.passEntry(oldest.end)
 		return
 	case deliveryFailed:

@@ -27,6 +27,7 @@ type localGroup struct {
 	principal                         string
 	nextExpiryLogAt, nextRefusalLogAt time.Duration
 	hasWarnedOfLongCalls              bool
+	settler
 }
 
 // publishOnTopic sends a notice to the group's gateways, which subscribe to the reserved topic.

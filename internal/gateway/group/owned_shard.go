@@ -41,6 +41,8 @@ type topicState struct {
 	followsMessage bool
 	// isAwaitingShardCredit is set while shardWorkerState.waitingStrands has a ticket.
 	isAwaitingShardCredit bool
+	// hasRedelivery means that one of its messages was the copy of a dead letter.
+	hasRedelivery bool
 }
 
 // ownedShard is a shard that the coordinator has granted to a member. It has a strand for each topic with an unfinished
@@ -158,6 +160,9 @@ func (o *ownedShard) applyResult(result *wire.CallResult) {
 	}
 	if len(result.Digests) == 0 {
 		return
+	}
+	if a := o.attachment; a.hasDeadLetters || a.member.hasStoredDeadLetter {
+		a.link.settleDeadLetters(o.id, result.Digests)
 	}
 	var interrupted []*strand
 	var digestSum uint64

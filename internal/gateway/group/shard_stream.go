@@ -174,6 +174,7 @@ func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 // queueMessage sends or queues the strand's next message, and reports whether the caller must limit the queue. It must
 // not while a notice waits, since reading the messages after a gap later would give another gap.
 func (o *ownedShard) queueMessage(s *strand, message *wire.FilterMessage) (needsLimit bool) {
+	s.hasRedelivery = s.hasRedelivery || message.IsRedelivery
 	if !s.addMessage(message) || s.queue == nil {
 		return false
 	}

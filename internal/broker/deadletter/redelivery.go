@@ -1,0 +1,107 @@
+package deadletter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A redelivery is a copy of a dead letter in its shard's stream, where it can expire like any message. So the dead
+// letter stays, in one of these states:
+//
+//	waiting      It has no copy. Add and Reopen lead here.
+//	redelivered  Its copy may be stored, so it is not redelivered again. Settle removes it, and Reopen replaces it.
+//	overdue      The copy has expired, so it can be redelivered again. A worker can still be handling that copy.
+
+// redeliveries has the dead letters of one group that are not waiting.
+type redeliveries struct {
+	byDigest map[uint64]redelivery
+	// redeliveredBytes does not count toward the group's quota. A copy can wait behind a failing message of its topic,
+	// which could otherwise never be given up.
+	redeliveredBytes int64
+}
+
+type redelivery struct {
+	letter *wire.DeadLetter
+	// copyExpiresAt is a log time.
+	copyExpiresAt time.Duration
+}
+
+func computeDigest(letter *wire.DeadLetter) uint64 {
+	return wire.ComputeMessageDigest([]byte(letter.Topic), letter.Position)
+}
+
+// findRedelivery takes a stored letter.
+func (r *redeliveries) findRedelivery(letter *wire.DeadLetter) (_ redelivery, found bool) {
+	if len(r.byDigest) == 0 {
+		return redelivery{}, false
+	}
+	stored := r.byDigest[computeDigest(letter)]
+	return stored, stored.letter == letter
+}
+
+func (r *redeliveries) forgetRedelivery(letter *wire.DeadLetter) {
+	if _, found := r.findRedelivery(letter); found {
+		delete(r.byDigest, computeDigest(letter))
+		r.redeliveredBytes -= CountLetterBytes(letter)
+	}
+}
+
+// MarkRedelivered takes a stored letter whose copy is gone from the log time copyExpiresAt on.
+func (s *Store) MarkRedelivered(letter *wire.DeadLetter, copyExpiresAt time.Duration) {
+	g, digest := s.groups[letter.Group.ID], computeDigest(letter)
+	if previous, found := g.byDigest[digest]; found {
+		g.forgetRedelivery(previous.letter)
+	} else if g.byDigest == nil {
+		g.byDigest = make(map[uint64]redelivery)
+	}
+	g.byDigest[digest] = redelivery{letter, copyExpiresAt}
+	g.redeliveredBytes += CountLetterBytes(letter)
+}
+
+// ListRedeliverable returns the dead letters of a group up to through that have no stored copy at now, oldest first.
+func (s *Store) ListRedeliverable(groupID string, through wire.Position, now time.Duration) []*wire.DeadLetter {
+	return slices.DeleteFunc(slices.Clone(s.ListRange(groupID, wire.Position{}, through)), func(l *wire.DeadLetter) bool {
+		last, found := s.groups[groupID].findRedelivery(l)
+		return found && now < last.copyExpiresAt
+	})
+}
+
+// findRedelivered returns nil unless the group has a dead letter with digest that is not waiting.
+func (s *Store) findRedelivered(groupID string, digest uint64) *wire.DeadLetter {
+	if g := s.groups[groupID]; g != nil {
+		return g.byDigest[digest].letter
+	}
+	return nil
+}
+
+// WasRedelivered reports whether the group of letter has a dead letter of the same message that is not waiting.
+func (s *Store) WasRedelivered(letter *wire.DeadLetter) bool {
+	return s.findRedelivered(letter.Group.ID, computeDigest(letter)) != nil
+}
+
+// Settle removes the dead letter whose copy with digest the group has acknowledged, if there is one.
+func (s *Store) Settle(groupID string, digest uint64) {
+	letter := s.findRedelivered(groupID, digest)
+	if letter == nil {
+		return
+	}
+	index := s.findIndexAfter(groupID, letter.ID) - 1
+	s.releaseLetter(letter)
+	s.letters = slices.Delete(s.letters, index, index+1)
+	s.finishRemoval()
+}
+
+// Reopen takes a letter for which WasRedelivered holds, and makes the stored one wait again under a new ID. It needs no
+// room, and so cannot fail.
+func (s *Store) Reopen(letter *wire.DeadLetter, expiresAt time.Duration) {
+	digest := computeDigest(letter)
+	reopened := *s.findRedelivered(letter.Group.ID, digest)
+	reopened.AttemptCount, reopened.GivenUpUnixMicro = letter.AttemptCount, letter.GivenUpUnixMicro
+	if s.byteCount+int64(len(letter.Reason)-len(reopened.Reason)) <= MaxShardBytes {
+		reopened.Reason = letter.Reason
+	}
+	s.Settle(letter.Group.ID, digest)
+	s.appendLetter(reopened, expiresAt)
+}
