@@ -55,6 +55,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [COG-1](bugs/bug-COG-1-shutdown-skips-redeliveries.md) | fixed | A shutdown made a group skip its redelivered dead letters | `TestSelectAllCoversRedeliveriesOfEveryGroup` |
 | [COG-2](bugs/bug-COG-2-serial-retries.md) | fixed | A few failing messages starved the retries of valid ones (also ADO-1) | `TestFewInvalidMessagesDelayNoBatchConsumer` |
 | [COG-5](bugs/bug-COG-5-slow-call-blocks-retries.md) | fixed | A slow call blocked another topic's retry, or all of the member's topics | `TestLastAttemptOfABatchHandlerStopsNoTopicBehindASlowCall` |
+| [COG-6](bugs/bug-COG-6-late-seek-delivers-less.md) | fixed | A seek during a failover delivers less than was asked for | `TestSeekDeliversNoLessAfterALateAnswer`, `TestDiscardEndsAfterAPauseOfItsGateway`, `TestGatewayCountsTheDelayOfAGroupCommand` |
+| [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
+| [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
+| [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
+| [COG-12](bugs/bug-COG-12-result-beyond-a-dropped-report.md) | fixed | A call's result beyond a dropped report makes the next owner panic | `TestResultBeyondTheStoredProgressIsDeliveredAgain` |
 | [CON-1](bugs/bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
 | [CON-2](bugs/bug-CON-2-slow-instance-cannot-save.md) | fixed | An instance with a long round trip cannot save a shared checkpoint | `TestSaveSucceedsAlthoughAnotherInstanceSavesInEachRoundTrip` |
 | [CON-3](bugs/bug-CON-3-overlap-stops-periodic-saves.md) | fixed | Beside an overlapping instance, the previous SDK saves nothing | `TestUnrepeatedSavesStoreTheShardsThatNoOtherInstanceHas` |
@@ -253,6 +258,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestDriverSurvivesInvalidMessages` |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | fixed | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
+| [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
@@ -282,6 +288,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPE-2](bugs/bug-OPE-2-short-restored-start-leaves-no-mark.md) | fixed | A short start with `--restored` left no mark | `TestShortStartWithRestoredIsALoss`, `TestRestoredOnOneBrokerIsALoss`, `TestCatalogFromASummaryProvesNoCleanStop` |
 | [OPE-3](bugs/bug-OPE-3-restore-mixes-files.md) | fixed | A restore mixed files of different times | `TestRestoreRefusesMixedAndMissingFiles`, `TestRestoreRefusesABackupThatLacksShards`, `TestFoundersWithRestoredCreateNoCluster` |
 | [OPE-5](bugs/bug-OPE-5-crash-after-growth-blocks-readers.md) | fixed | After a shutdown and growth, one crash blocked readers for a minute | `TestCrashOfAHolderAfterAMoveDelaysNoReader` |
+| [OPE-6](bugs/bug-OPE-6-downtime-counts-toward-the-window.md) | fixed | `groups` counts a shutdown's downtime toward the window | `TestDowntimeCountsTowardTheLagButNotTowardTheWindow` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |
@@ -489,6 +496,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
 | [UNL-13](bugs/bug-UNL-13-short-outage-makes-dead-letters.md) | fixed | A short outage of one service made dead letters | `TestShortOutageOfOneServiceMakesNoDeadLetter` |

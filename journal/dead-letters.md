@@ -54,6 +54,20 @@ Now the dead letter stays until the copy is acknowledged. These were compared by
 
 Marked dead letters do not count toward their group's quota. Otherwise a group with one topic could never leave its limit: the copies wait behind the failing message, which waits for room.
 
+## Two logs
+
+With leases, a dead letter and the cursor that passed it were in one log. A coordinator moved the cursor to the group's home, and a power cut could then keep only the cursor ([COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md)).
+These were compared by reasoning:
+
+| Option | Result |
+|---|---|
+| Answer the addition only once it is saved | A topic would wait up to 12 s for a disk, per dead letter. |
+| After a loss, rewind the shard to its oldest recent dead letter | It needs one cursor, but repeats minutes of handled messages if that one had failed for long. |
+| Keep the topic blocked in the stored progress for 20 s | Every handover would repeat its later messages. |
+| List the recent dead letters in the progress, and add them again under a new generation | Chosen. The addition was idempotent already, and no handler is called. |
+
+The list uses the elements of the blocked topics, with even keys, which no topic has. So the coordinator and its snapshots are unchanged.
+
 ## Limits
 
 Messages that wait behind a refused dead letter expire like any backlog, with a gap notice.

@@ -1,6 +1,11 @@
 package broker
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // completeResult adds what only the answering replica can compute, since it depends on a clock or on local state.
 func (s *shard) completeResult(command []byte, result *wire.Result) {
@@ -11,11 +16,32 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 	clock := s.broker.clock
 	switch {
 	case record.Operation == wire.RecordFindPastEnd:
-		offset := s.endHistory.findEnd(clock.Now - record.ConvertToFindPastEnd().Age)
+		age := record.ConvertToFindPastEnd().Age
+		offset := s.endHistory.findEnd(clock.Now - age)
 		result.Position = wire.ShardCursor{Generation: s.generation, Offset: offset}.ConvertToPosition()
+		if cursor, found := s.findArchivedCursor(age); found && offset == 0 {
+			result.Value = wire.AppendPosition(nil, cursor.ConvertToPosition())
+		}
 	case record.Operation == wire.RecordFindHistory && result.Status == wire.StatusAcknowledged:
 		bounds := s.state.FindHistory(record.ConvertToFindHistory(), clock.UnixMicro)
 		s.limitHistoryWindow(&bounds)
 		result.Value = bounds.Append(nil)
 	}
+}
+
+// findArchivedCursor returns a cursor in an earlier generation that precedes every stored message of the last age. It
+// finds none if that time is in the current generation, or may be in an archive that this broker lacks. An archive's
+// age is a lower bound, and omits the downtime of a shutdown, so the cursor can only be too early.
+func (s *shard) findArchivedCursor(age time.Duration) (cursor wire.ShardCursor, found bool) {
+	for _, archived := range slices.Backward(s.broker.archives[s.id]) {
+		archived.expireMessages()
+		if cursor.Generation == 0 && age < archived.getAge() {
+			return cursor, false
+		}
+		offset := archived.state.FindOffsetBefore(age - archived.getAge())
+		if cursor = (wire.ShardCursor{Generation: archived.generation, Offset: offset}); offset > 0 {
+			return cursor, true
+		}
+	}
+	return cursor, cursor.Generation != 0 && s.broker.hasAllArchives(s.id)
 }

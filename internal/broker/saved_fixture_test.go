@@ -83,8 +83,8 @@ func writeSavedFixtures(t *testing.T) {
 			encoder.snapshot = state.NewSnapshotWriter()
 		}
 		encoder.encodePart(state, new([]byte))
-		summary := &saved.Summary{Header: saved.Header{Key: entry.Key, Kind: kind, Version: wire.MinSavedVersion, CommitIndex: 5}}
-		store.AppendState(entry, summary, encoder.parts)
+		savedHeader := saved.Header{Key: entry.Key, Kind: kind, Version: wire.MinSavedVersion, CommitIndex: 5}
+		store.AppendState(entry, &saved.Summary{Header: savedHeader}, encoder.parts)
 	}
 	store.Poll()
 }

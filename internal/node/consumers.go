@@ -189,7 +189,9 @@ func (n *node) runGroupCommand(ctx context.Context, command admin.GroupCommand) 
 	outcome := make(chan error, 1)
 	done := func(err error) { outcome <- err }
 	err := n.callEngine(ctx, func(e *engine.Engine) {
-		switch {
+		switch command, err := command.PrepareStart(); {
+		case err != nil:
+			done(err)
 		case e.Groups == nil:
 			done(errors.New("the node has no egress role"))
 		case command.Action == admin.GroupDelete:

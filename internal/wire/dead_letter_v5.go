@@ -1,6 +1,6 @@
 package wire
 
-// Under peer protocol 5, a dead letter was only its message on a topic below dead-letter/. From then on that message is a
+// Under peer protocol 5, a dead letter was only its message on a topic below dead-letter/. That message is now a
 // notification, and has DeadLetterStoredHeader.
 
 // DeadLetterStoredHeader marks the notification of a dead letter that a shard stores.

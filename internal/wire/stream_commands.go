@@ -99,7 +99,8 @@ func (c *RecordCommand) ConvertToListRetained() ListRetainedCommand {
 }
 
 // FindPastEndCommand returns, in the Result's Position, a ShardCursor that the end of the stream had reached Age ago,
-// by the clock of the replica that answers.
+// by the clock of the replica that answers. If that time precedes the generation, the Value can have such a cursor in
+// an archive, as a Position.
 type FindPastEndCommand struct {
 	Age time.Duration
 }

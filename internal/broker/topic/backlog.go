@@ -198,8 +198,18 @@ func (s *Shard) ComputeLag(query *BacklogQuery, unixMicro int64) (lag time.Durat
 		stored, record := s.locateMessage(oldest.offset, &message)
 		if record != nil && message.Removal == wire.GapNone && content.Decode(s.store.ReadContent(&stored)) == nil {
 			age := time.UnixMicro(unixMicro).Sub(time.UnixMicro(content.UnixMicro))
-			lag, windowRatio = max(lag, age), max(windowRatio, age.Seconds()/oldest.retention.Seconds())
+			lag = max(lag, age)
+			if s.archiveAge > 0 {
+				// The time between two generations, such as the downtime of a shutdown, expires no message.
+				age = min(age, s.now+s.archiveAge-s.store.FindEarliestTime(oldest.offset))
+			}
+			windowRatio = max(windowRatio, age.Seconds()/oldest.retention.Seconds())
 		}
 	}
 	return lag, windowRatio
+}
+
+// FindOffsetBefore returns an offset that precedes every stored message of the age before the shard's last entry.
+func (s *Shard) FindOffsetBefore(age time.Duration) uint64 {
+	return s.store.FindOffsetBefore(s.now - age)
 }

@@ -68,3 +68,19 @@ func TestBacklogOmitsTheFinishedMessagesAtTheStartOfATopic(t *testing.T) {
 	lag, _ := f.ComputeLag(withDigests, 10e6)
 	checkEqual(t, "lag", lag, 6*time.Second)
 }
+
+func TestDowntimeCountsTowardTheLagButNotTowardTheWindow(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.publish("job/1", encodeContent("x"))
+	f.advance(testRetention / 4)
+	f.Apply(f.now, []byte{byte(wire.CommandStop)})
+	f.AgeArchive(testRetention/4, new(wire.RetentionPolicy))
+	var queries filter.Trie[*topic.BacklogQuery]
+	var query topic.BacklogQuery
+	queries.Add("job/+", &query)
+	f.MeasureBacklogs(&queries, 0)
+	lag, windowRatio := f.ComputeLag(&query, wire.ReadTimestamp(encodeContent("x"))+time.Hour.Microseconds())
+	if lag != time.Hour || windowRatio < 0.5 || windowRatio > 0.55 {
+		t.Errorf("ComputeLag() = %s, %g, expected 1h and a half of the window", lag, windowRatio)
+	}
+}

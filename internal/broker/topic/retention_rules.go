@@ -136,7 +136,8 @@ func (s *Shard) applySetRetention(command []byte) wire.Status {
 	return wire.StatusAcknowledged
 }
 
-// setRule returns false if the shard has too many rules. Under a new rule, the age of existing messages counts from now.
+// setRule returns false if the shard has too many rules. Under a new rule, the age of existing messages counts
+// from now.
 func (s *Shard) setRule(requested wire.RetentionRule) bool {
 	set := &s.removals
 	rule := set.findRetentionRule(requested.Filter)

@@ -43,6 +43,8 @@ type attachment struct {
 	// shards is indexed by shard. It keeps a released one, to recognize a grant that preceded the release.
 	shards     []*ownedShard
 	ownedCount int
+	// recentLetterCount is the sum over their recentDeadLetters.
+	recentLetterCount int
 	// strands has those of the owned shards' topics.
 	strands map[wire.GroupCall]*strand
 	// dueStarts activate the strands that have no delay left.

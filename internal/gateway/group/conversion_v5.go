@@ -5,6 +5,12 @@ import "github.com/hivelane/hivelane/internal/wire"
 // inspectLeaseGroup waits until the group has no member that holds leases, and passes whether it has had any.
 func (c *groupCreation) inspectLeaseGroup(done func(hasExisted bool)) {
 	c.waitUntilVacant(func() {
+		if c.absence == wire.GroupWasDeleted {
+			// The deletion has yet to remove the records. No record has the prefix alone as its key.
+			c.leaseKey = []byte(wire.GroupLeasePrefix)
+			done(false)
+			return
+		}
 		c.propose(c.shard, buildRead(wire.RecordGet, []byte(wire.GroupTombstonesKey)), func(tombstones result) {
 			// An interrupted creation at the oldest message must not turn into one at the end.
 			c.request.StartsAtEnd = c.request.StartsAtEnd && (c.vacantVersion.IsZero() || c.vacantRecord.startsAtEnd ||

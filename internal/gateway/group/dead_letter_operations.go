@@ -27,9 +27,11 @@ func (t *Groups) removeDeadLetters(pattern, name string, removal wire.DeadLetter
 	totalCount := 0
 	o := t.startOperation(ComputeID(pattern, name), func(err error) { done(totalCount, err) })
 	removeOnShard := func(shard wire.ShardID, shardDone func()) {
-		o.removeShardDeadLetters(shard, removal, func(count int) {
-			totalCount += count
-			shardDone()
+		o.countDeadLetters(shard, removal, func(counted wire.DeadLetterProgress) {
+			o.removeCountedDeadLetters(shard, removal, counted, func() {
+				totalCount += counted.Count
+				shardDone()
+			})
 		})
 	}
 	start := func() {
@@ -55,14 +57,6 @@ func (o *operation) finishIfKnown(hasDeadLetters bool) {
 	}
 }
 
-// removeShardDeadLetters redelivers or discards the dead letters that a shard has now, and passes their number. Later
-// ones stay, or a redelivery that fails again would be repeated without end.
-func (o *operation) removeShardDeadLetters(shard wire.ShardID, removal wire.DeadLetterOperation, done func(count int)) {
-	o.countDeadLetters(shard, removal, func(initial wire.DeadLetterProgress) {
-		o.removeCountedDeadLetters(shard, removal, initial, func() { done(initial.Count) })
-	})
-}
-
 // countDeadLetters passes those of a shard that removal would take now.
 func (o *operation) countDeadLetters(
 	shard wire.ShardID, removal wire.DeadLetterOperation, done func(wire.DeadLetterProgress),
@@ -74,8 +68,8 @@ func (o *operation) countDeadLetters(
 	o.propose(shard, count.Append(nil), func(answer result) { done(wire.DecodeDeadLetterProgress(answer.value)) })
 }
 
-// removeCountedDeadLetters sends at most counted.Count commands, each of which takes one or more. A copy that expires
-// meanwhile makes its dead letter count again.
+// removeCountedDeadLetters leaves later ones, or a redelivery that fails again would be repeated without end. It sends
+// at most counted.Count commands, since a copy that expires meanwhile makes its dead letter count again.
 func (o *operation) removeCountedDeadLetters(
 	shard wire.ShardID, removal wire.DeadLetterOperation, counted wire.DeadLetterProgress, done func(),
 ) {

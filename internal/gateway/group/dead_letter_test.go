@@ -2,6 +2,8 @@ package group_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,4 +136,72 @@ func TestSharedSubscriptionKeepsItsBacklog(t *testing.T) {
 	w := h.startSharedSubscription()
 	h.publish(0, "later")
 	h.checkEqual("deliveries", w.takeBatch(), "[earlier#1 later#1]")
+}
+
+// The gateway dies before the next heartbeat that a tick would send.
+func TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath(t *testing.T) {
+	for _, isQueuedBehind := range []bool{false, true} {
+		t.Run(fmt.Sprint("isQueuedBehind=", isQueuedBehind), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			first := h.addGateway()
+			w := first.joinTopicWorker(1)
+			w.isValid = func(payload string) bool { return payload != "poison" }
+			h.publish(0, "poison")
+			if isQueuedBehind {
+				h.publish(0, "charge")
+			}
+			h.publish(1, "valid")
+			h.world.RunUntil(time.Minute, func() bool { return first.gateway.Groups.GetStatistics().DeadLetterCount > 0 })
+			w.takeBatch()
+			w.isValid = nil
+			if !isQueuedBehind {
+				h.publish(0, "charge")
+			}
+			h.world.RunUntil(time.Second, func() bool { return len(w.received) > 0 })
+			first.process.Kill()
+
+			moved := h.joinTopicWorker(1, wire.GroupCall{Key: wire.ComputeTopicKey([]byte(findTopic(0)))})
+			moved.isValid = func(payload string) bool { return payload != "poison" }
+			moved.reportLateBatch(w.takeBatch())
+			h.runOnGateway(func() {
+				moved.member.EndCalls([]wire.GroupCall{{Key: wire.ComputeTopicKey([]byte(findTopic(0)))}})
+			})
+			h.runFor(10 * time.Second)
+			moved.expectBatch("")
+		})
+	}
+}
+
+// The coordinator drops a report above its limits, but passes on the results of the calls that it has covered.
+func TestResultBeyondTheStoredProgressIsDeliveredAgain(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.startWorker()
+	h.publish(0, "first")
+	first := w.expectBatch("first#1")[0]
+	h.runOnGateway(func() {
+		w.member.HandleResult(&wire.GroupResult{
+			Outcome: wire.GroupFailed, FirstSequence: first.Sequence, LastSequence: first.Sequence, DelayMillis: 5000,
+		})
+	})
+	w.closeMember(group.Left)
+	state, generation := h.broker.FindLedState(0)
+	h.publish(0, "second")
+	retryEnd := wire.ShardCursor{Generation: generation, Offset: state.GetEndOffset()}
+	// The result has the stored failure and its delay, but for a call of both messages.
+	home, _ := h.broker.FindLedState(wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount))
+	topic := slices.Collect(maps.Collect(home.GetGroups().ListProgress(workGroupID))[0].Topics.All)[0]
+	encodedEnd := wire.AppendPosition(nil, retryEnd.ConvertToPosition())
+	topic.Failure = append(encodedEnd, topic.Failure[len(encodedEnd):]...)
+	command := wire.GroupCommand{GroupID: workGroupID, Worker: 7, Attachment: 7}
+	command.Results = []wire.CallResult{{Topics: wire.BlockedTopics(nil).Add(&topic)}}
+	for _, command.Operation = range []wire.GroupOperation{wire.GroupJoin, wire.GroupLeave} {
+		command.Sequence++
+		h.runOnGateway(func() { h.proposeGroupCommand(&command) })
+	}
+	// The member leaves before its feed has passed the second message.
+	r := h.startJoinAtEnd("work", false)
+	h.world.RunUntil(time.Second, func() bool { return r.result != "" })
+	h.process.Call(func() { r.member.Close(group.Left, nil) })
+	h.runFor(time.Second)
+	h.startWorker().expectBatch("first#1 second#1")
 }

@@ -139,7 +139,10 @@ func TestCreationOutlastsAConcurrentDeletion(t *testing.T) {
 }
 
 func (h *harness) proposeToCoordinator(operation wire.GroupOperation) {
-	command := wire.GroupCommand{Operation: operation, GroupID: workGroupID}
+	h.proposeGroupCommand(&wire.GroupCommand{Operation: operation, GroupID: workGroupID})
+}
+
+func (h *harness) proposeGroupCommand(command *wire.GroupCommand) {
 	homeShard := wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount)
 	h.gateway.Ingress.Propose(h, ingress.Tag{}, homeShard, command.Append(nil))
 }

@@ -28,10 +28,11 @@ const (
 // harness is one broker and one gateway on a simulated network. Its workers are sinks that the test controls.
 type harness struct {
 	*testing.T
-	world   *simnet.World
-	process *simnet.Process
-	gateway *engine.Engine
-	broker  *broker.Broker
+	world         *simnet.World
+	process       *simnet.Process
+	gateway       *engine.Engine
+	broker        *broker.Broker
+	brokerProcess *simnet.Process
 	// config is that of gateway.
 	config engine.Config
 	// lastID names the next producer or worker.
@@ -64,7 +65,7 @@ func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedV
 		}
 		h.startNode()
 		if info.ID == brokerInfo.ID {
-			h.broker = h.gateway.Broker
+			h.broker, h.brokerProcess = h.gateway.Broker, h.process
 			h.process.Call(func() { h.broker.ApplyTable(&table) })
 		}
 	}
@@ -104,7 +105,7 @@ func (h *harness) runOnGateway(action func()) {
 func (h *harness) checkEqual(name string, actual, expected any) {
 	h.Helper()
 	if fmt.Sprint(actual) != fmt.Sprint(expected) {
-		h.Fatalf("%s = %.500v, expected %v", name, actual, expected)
+		h.Fatalf("%s = %.500s, expected %v", name, fmt.Sprint(actual), expected)
 	}
 }
 

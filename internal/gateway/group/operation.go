@@ -13,25 +13,25 @@ const (
 	operationStallTimeout = 5 * time.Second
 	// memberExitTimeout is how long an operation waits for members that are leaving, or whose gateway has died.
 	memberExitTimeout = gatewayLiveness + 2*heartbeatInterval
+	// minSeekMargin exceeds a usual round trip.
+	minSeekMargin = 25 * time.Millisecond
 	// operatorPrincipal is charged for what operations write. It is the zero fairshare.Principal.
 	operatorPrincipal = ""
 )
 
-var (
-	errNoGroup      = errors.New("there is no such group")
-	errMemberJoined = errors.New("a member has joined meanwhile; stop the group's workers and repeat the command")
-)
+var errNoGroup = errors.New("there is no such group")
 
 func newOccupiedError(memberCount int) error {
 	return fmt.Errorf("the group has %d connected members; stop its workers first", memberCount)
 }
 
-// operation is an operator's command on a group, or its creation. It needs no member on this gateway. An operation
-// that fails may have changed some shards, and can be repeated.
+// operation is an operator's command on a group, or its creation. It needs no member on this gateway, and can be
+// repeated after a failure.
 type operation struct {
 	tier *Groups
 	groupKeys
-	startedAt, answeredAt time.Duration
+	// checkedAt is the time of the last checkProgress, which only a pause of the gateway delays.
+	startedAt, answeredAt, checkedAt time.Duration
 	// vacantVersion is a version of the membership record that has no members, or zero if there is no record.
 	vacantVersion wire.RecordVersion
 	vacantRecord  membershipRecord
@@ -48,22 +48,31 @@ type operation struct {
 func (t *Groups) startOperation(id string, done func(err error)) *operation {
 	o := &operation{
 		tier: t, groupKeys: t.makeGroupKeys(id), startedAt: t.getTime(), answeredAt: t.getTime(), done: done,
-		partition: wire.AllShards, principal: operatorPrincipal,
+		checkedAt: t.getTime(), partition: wire.AllShards, principal: operatorPrincipal,
 	}
 	t.schedule(operationStallTimeout, o.checkProgress)
 	return o
 }
 
 func (o *operation) checkProgress() {
-	switch remaining := o.answeredAt + operationStallTimeout - o.tier.getTime(); {
-	case o.isFinished:
-	case o.isAwaitingTurn:
-		o.tier.schedule(operationStallTimeout, o.checkProgress)
-	case remaining > 0:
-		o.tier.schedule(remaining, o.checkProgress)
-	default:
-		o.finish(fmt.Errorf("a shard has not answered for %s; repeat the command once all are available", operationStallTimeout))
+	if o.isAwaitingTurn {
+		o.answeredAt = o.tier.getTime()
 	}
+	if o.canContinue() {
+		o.checkedAt = o.tier.getTime()
+		o.tier.schedule(o.answeredAt+operationStallTimeout-o.tier.getTime(), o.checkProgress)
+	}
+}
+
+// canContinue finishes an operation that has stalled. Each step calls it, since after a pause of this gateway the step
+// can precede checkProgress, and would act long after the operator has given up.
+func (o *operation) canContinue() bool {
+	now := o.tier.getTime()
+	if (!o.isAwaitingTurn && now-o.answeredAt >= operationStallTimeout) || now-o.checkedAt >= 2*operationStallTimeout {
+		o.finish(fmt.Errorf("a shard has not answered for %s; repeat the command once all are available",
+			operationStallTimeout))
+	}
+	return !o.isFinished
 }
 
 func (o *operation) finish(err error) {
@@ -75,7 +84,11 @@ func (o *operation) finish(err error) {
 
 // propose finishes the operation instead of calling done if a limit refuses the command.
 func (o *operation) propose(shard wire.ShardID, command []byte, done func(answer result)) {
-	o.tier.propose(shard, command, &o.isFinished, func(answer result) {
+	p := &proposal{tier: o.tier, shard: shard, command: command, isAbandoned: &o.isFinished, canSend: o.canContinue}
+	p.done = func(answer result) {
+		if !o.canContinue() {
+			return
+		}
 		o.answeredAt = o.tier.getTime()
 		if answer.isRefused() {
 			o.refusal = answer
@@ -83,7 +96,8 @@ func (o *operation) propose(shard wire.ShardID, command []byte, done func(answer
 			return
 		}
 		done(answer)
-	})
+	}
+	p.send()
 }
 
 // changeShards calls changeShard for each shard of the partition, and done once each has called its shardDone.
@@ -127,12 +141,12 @@ func (o *operation) runWhenVacant(command *wire.GroupCommand, done func(outcome 
 	})
 }
 
-// finishIfEitherFound takes the outcomes of the coordinator and of the leases, of which a group may have either.
-func (o *operation) finishIfEitherFound(first, second error) {
+// selectFound takes the outcomes for two parts of a group, of which it may have either.
+func selectFound(first, second error) error {
 	if first == nil {
-		second = nil
+		return nil
 	}
-	o.finish(second)
+	return second
 }
 
 // requireGroup calls done if the group exists or was evicted, and fails otherwise.
@@ -148,15 +162,41 @@ func (o *operation) requireGroup(done func()) {
 }
 
 // Delete removes the state and the dead letters of the group with the ID id, which must have no members, and calls
-// done once.
+// done once. It only reads until the coordinator has removed the group, so a member that joins first finds it
+// unchanged. One that joins later creates a new group, whose dead letters follow those that were counted.
 func (t *Groups) Delete(id string, done func(err error)) {
-	o := t.startOperation(id, done)
-	// The coordinator's part goes last. Otherwise a join could convert leases that are about to be deleted.
-	o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupInspect}, func(error) {
-		o.deleteLeaseGroup(func(leaseOutcome error) {
-			o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupDelete}, func(outcome error) {
-				o.deleteWitnesses(func() { o.finishIfEitherFound(outcome, leaseOutcome) })
+	isDeleted := false
+	o := t.startOperation(id, func(err error) {
+		if isDeleted && err != nil && !errors.Is(err, errNoGroup) {
+			err = fmt.Errorf("the group is deleted, but some dead letters may remain: %w", err)
+		}
+		done(err)
+	})
+	counted, outcome := make([]wire.DeadLetterProgress, t.shardCount), errNoGroup
+	countOnShard := func(shard wire.ShardID, shardDone func()) {
+		o.countDeadLetters(shard, wire.DeadLetterDiscard, func(progress wire.DeadLetterProgress) {
+			if counted[shard] = progress; progress.Count > 0 {
+				outcome = nil
+			}
+			shardDone()
+		})
+	}
+	discardOnShard := func(shard wire.ShardID, shardDone func()) {
+		o.removeCountedDeadLetters(shard, wire.DeadLetterDiscard, counted[shard], shardDone)
+	}
+	removeRemains := func(deletionOutcome error) {
+		isDeleted, outcome = true, selectFound(outcome, deletionOutcome)
+		o.deleteWitnesses(func() {
+			o.changeShards(discardOnShard, func() {
+				o.deleteLeaseGroup(func(leaseOutcome error) { o.finish(selectFound(outcome, leaseOutcome)) })
 			})
+		})
+	}
+	// A repetition of the deletion finds no group, so the inspection says whether there was one.
+	o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupInspect}, func(inspectionOutcome error) {
+		outcome = inspectionOutcome
+		o.changeShards(countOnShard, func() {
+			o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupDelete}, removeRemains)
 		})
 	})
 }
@@ -167,7 +207,7 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 	o := t.startOperation(id, done)
 	seek := &wire.GroupCommand{Operation: wire.GroupSeek, Shards: make([]wire.ShardReport, t.shardCount)}
 	findCursor := func(shard wire.ShardID, shardDone func()) {
-		o.findPastCursor(shard, age, func(cursor wire.ShardCursor) {
+		o.findPastCursor(shard, age, minSeekMargin, func(cursor wire.ShardCursor) {
 			seek.Shards[shard].Shard, seek.Shards[shard].Cursor = shard, cursor
 			shardDone()
 		})
@@ -175,7 +215,7 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 	seekUnconvertedGroup := func() {
 		o.seekLeaseGroup(seek.Shards, func(leaseOutcome error) {
 			// A join may have converted the group meanwhile.
-			o.runWhenVacant(seek, func(outcome error) { o.finishIfEitherFound(outcome, leaseOutcome) })
+			o.runWhenVacant(seek, func(outcome error) { o.finish(selectFound(outcome, leaseOutcome)) })
 		})
 	}
 	// The search precedes the wait for members, since a broker's samples are coarser for earlier times.
@@ -191,10 +231,24 @@ func (t *Groups) Seek(id string, age time.Duration, done func(err error)) {
 }
 
 // findPastCursor passes the end that a shard's stream had age before the operation started, but at least its start.
-func (o *operation) findPastCursor(shard wire.ShardID, age time.Duration, done func(cursor wire.ShardCursor)) {
-	search := wire.FindPastEndCommand{Age: age + o.tier.getTime() - o.startedAt}
+// The replica counts back from the time of its answer. So the search asks for margin more, and is repeated if the
+// answer takes longer. An age of 0 means the end at any time during the operation.
+func (o *operation) findPastCursor(shard wire.ShardID, age, margin time.Duration, done func(cursor wire.ShardCursor)) {
+	sentAt := o.tier.getTime()
+	search := wire.FindPastEndCommand{Age: age + sentAt - o.startedAt}
+	if age > 0 {
+		search.Age += margin + time.Millisecond // The encoding rounds down.
+	}
 	unixSeconds := (o.tier.config.Clock.UnixMicro - search.Age.Microseconds()) / 1e6
 	o.propose(shard, search.Append(nil), func(pastEnd result) {
+		if age > 0 && o.tier.getTime()-sentAt > margin {
+			o.findPastCursor(shard, age, 2*margin, done)
+			return
+		}
+		if r := wire.NewReader(pastEnd.value); age > 0 && r.HasMore() {
+			done(wire.ConvertToShardCursor(r.ReadPosition()))
+			return
+		}
 		// No record has the prefix alone as its key.
 		o.propose(shard, buildRead(wire.RecordGetOrStart, []byte(wire.GroupLeasePrefix)), func(start result) {
 			// A generation is the Unix time of its start.

@@ -188,3 +188,55 @@ func TestRedeliveryIgnoresThePublishersHeadersInADeadLetterOfThePreviousRelease(
 	copied := w.expectBatch("job/1#1")[0]
 	h.checkEqual("topic and publisher", []string{string(copied.Topic), string(copied.content.Publisher)}, "[job/1 phone]")
 }
+
+// A member joins at each step of the deletion.
+func TestFailedDeletionKeepsTheDeadLetters(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Millisecond; delay += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			w := h.startFailingWorker()
+			h.causeDeadLetter()
+			w.closeMember(group.Left)
+			h.world.Schedule(delay, func() { h.startJoinAtEnd("work", false) })
+			err := h.deleteGroup()
+			h.checkEqual(fmt.Sprint("has its dead letter after the error ", err), h.countStoredDeadLetters() == 1, err != nil)
+		})
+	}
+}
+
+func TestSeekDeliversNoLessAfterALateAnswer(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	h.startWorker().closeMember(group.Left)
+	h.publish(0, "older")
+	h.runFor(10 * time.Second)
+	h.publish(0, "requested")
+	h.runFor(2 * time.Second)
+	h.brokerProcess.Pause()
+	h.world.Schedule(1100*time.Millisecond, h.brokerProcess.Resume)
+	h.checkEqual("error", h.seekGroup(2200*time.Millisecond), nil)
+	h.startWorker().expectBatch("requested#1")
+}
+
+// The operator has given up on the command by then.
+func TestDiscardEndsAfterAPauseOfItsGateway(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Millisecond; delay += 100 * time.Microsecond {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			paused := h.addGateway()
+			h.startFailingWorker()
+			hasStarted := false
+			paused.process.Call(func() {
+				hasStarted = true
+				paused.gateway.Groups.Discard("job/+", "work", func(int, error) {})
+			})
+			h.world.RunUntil(time.Second, func() bool { return hasStarted })
+			h.runFor(delay)
+			paused.process.Pause()
+			h.runFor(time.Minute)
+			h.causeDeadLetter()
+			paused.process.Resume()
+			h.runFor(10 * time.Second)
+			h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
+		})
+	}
+}

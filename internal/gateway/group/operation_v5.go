@@ -17,8 +17,7 @@ func (o *operation) requireLeaseGroup(done func()) {
 	})
 }
 
-// waitUntilVacant sets vacantVersion and calls done, or fails if the group keeps a live member. A holder would
-// overwrite a change of its lease.
+// waitUntilVacant sets vacantVersion and calls done, or fails if the group keeps a live member.
 func (o *operation) waitUntilVacant(done func()) {
 	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(stored result) {
 		record := decodeMembership(stored.value)
@@ -60,94 +59,23 @@ func (o *operation) checkAbsence(shards []wire.ShardID, key []byte, done func(is
 	})
 }
 
-// replaceLease reads a lease record, and proposes the command that buildCommand returns for its version or a fence,
-// unless that is nil.
-func (o *operation) replaceLease(shard wire.ShardID, buildCommand func(wire.RecordVersion) []byte, done func()) {
-	o.propose(shard, buildRead(wire.RecordGetOrFence, o.leaseKey), func(stored result) {
-		record := decodeLease(stored.value)
-		if record.holder != 0 && convertToRevision(o.vacantVersion).Before(record.revision) {
-			o.checkForJoin(func() { o.writeLease(shard, stored.getVersion(), buildCommand, done) })
-			return
-		}
-		o.writeLease(shard, stored.getVersion(), buildCommand, done)
-	})
-}
-
-// checkForJoin calls done unless the group has a member. A lease can also have outlived the membership record.
-func (o *operation) checkForJoin(done func()) {
-	o.propose(o.shard, buildRead(wire.RecordGet, o.key), func(stored result) {
-		if record := decodeMembership(stored.value); len(record.entries) > 0 {
-			o.finish(errMemberJoined)
-			return
-		}
-		done()
-	})
-}
-
-func (o *operation) writeLease(
-	shard wire.ShardID, version wire.RecordVersion, buildCommand func(wire.RecordVersion) []byte, done func(),
-) {
-	command := buildCommand(version)
-	if command == nil {
-		done()
-		return
-	}
-	o.propose(shard, command, func(answer result) {
-		if answer.status == wire.StatusConflict {
-			o.replaceLease(shard, buildCommand, done)
-			return
-		}
-		done()
-	})
-}
-
-func (t *Groups) buildDeletion(key []byte, expected wire.RecordVersion) []byte {
-	command := wire.RecordCommand{Operation: wire.RecordDeleteFenced, Expected: expected, Key: key}
-	return command.Append(nil)
-}
-
-// deleteLeaseGroup removes the group's records and dead letters, and passes errNoGroup if it had none.
+// deleteLeaseGroup removes the group's records, and passes errNoGroup if it had none.
 func (o *operation) deleteLeaseGroup(done func(outcome error)) {
-	t, outcome := o.tier, errNoGroup
-	buildLeaseDeletion := func(version wire.RecordVersion) []byte {
-		if !version.IsAbsent() {
+	outcome := errNoGroup
+	deleteRecord := func(shard wire.ShardID, key []byte, done func()) {
+		o.propose(shard, buildRead(wire.RecordGet, key), func(stored result) {
+			if stored.isAbsent() {
+				done()
+				return
+			}
 			outcome = nil
-		}
-		return t.buildDeletion(o.leaseKey, version)
+			o.propose(shard, buildRead(wire.RecordDelete, key), func(result) { done() })
+		})
 	}
 	// The name goes last, so that an operator can find the remains of an interrupted deletion.
-	var deleteName func(stored result)
-	deleteName = func(stored result) {
-		if !stored.isAbsent() || !o.vacantVersion.IsZero() {
-			outcome = nil
-		}
-		o.checkForJoin(func() {
-			o.propose(o.shard, t.buildDeletion(o.nameKey, stored.getVersion()), func(answer result) {
-				if answer.status == wire.StatusConflict {
-					o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName)
-					return
-				}
-				done(outcome)
-			})
-		})
-	}
-	// A shard stores no further dead letter once the lease is gone.
-	deleteOnShard := func(shard wire.ShardID, shardDone func()) {
-		o.replaceLease(shard, buildLeaseDeletion, func() {
-			o.removeShardDeadLetters(shard, wire.DeadLetterDiscard, func(count int) {
-				if count > 0 {
-					outcome = nil
-				}
-				shardDone()
-			})
-		})
-	}
-	o.waitUntilVacant(func() {
-		o.changeShards(deleteOnShard, func() {
-			o.deleteTombstone(func() {
-				o.deleteMembership(func() { o.propose(o.shard, buildRead(wire.RecordGet, o.nameKey), deleteName) })
-			})
-		})
+	deleteName := func() { deleteRecord(o.shard, o.nameKey, func() { done(outcome) }) }
+	o.changeShards(func(shard wire.ShardID, shardDone func()) { deleteRecord(shard, o.leaseKey, shardDone) }, func() {
+		o.deleteTombstone(func() { deleteRecord(o.shard, o.key, deleteName) })
 	})
 }
 
@@ -165,27 +93,13 @@ func (o *operation) deleteTombstone(done func()) {
 	})
 }
 
-func (o *operation) deleteMembership(done func()) {
-	if o.vacantVersion.IsZero() {
-		o.checkForJoin(done)
-		return
-	}
-	o.propose(o.shard, o.tier.buildDeletion(o.key, o.vacantVersion), func(answer result) {
-		if answer.status == wire.StatusConflict {
-			o.finish(errMemberJoined)
-			return
-		}
-		done()
-	})
-}
-
 // seekLeaseGroup writes starts, which has all shards, and passes errNoGroup if the group has no membership record.
 func (o *operation) seekLeaseGroup(starts []wire.ShardReport, done func(outcome error)) {
 	seekShard := func(shard wire.ShardID, shardDone func()) {
 		record := leaseRecord{progress: progress{cursor: starts[shard].Cursor}}
-		o.replaceLease(shard, func(version wire.RecordVersion) []byte {
-			return o.tier.buildSwap(o.leaseKey, operatorPrincipal, version, record.encode())
-		}, shardDone)
+		write := o.tier.makeSwapCommand(o.leaseKey, operatorPrincipal, wire.RecordVersion{}, record.encode())
+		write.Operation = wire.RecordPut
+		o.propose(shard, write.Append(nil), func(result) { shardDone() })
 	}
 	o.waitUntilVacant(func() {
 		if o.vacantVersion.IsZero() {

@@ -66,6 +66,7 @@ type ownedShard struct {
 	late           *lateDigests
 	resultRevision uint64
 	shardWorkerState
+	recentDeadLetters
 
 	// version rises with each change. attachment.changedShards lists the shard while storedVersion is behind.
 	// digestsVersion is the version at the last change of late. requiredVersion is the highest of a strand.
@@ -86,6 +87,10 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	a.ownedCount++
 	a.recordAssignmentChange(o.id, wire.Position{Epoch: token.Epoch, Sequence: grant.Tenure})
 	for topic := range grant.Topics.All {
+		if IsRecentDeadLetter(&topic) {
+			o.restoreRecentDeadLetter(&topic)
+			continue
+		}
 		s := o.addStrand(topic.Key, topic.Cursor)
 		s.lastEnd, s.idle, s.failure = topic.LastEnd, topic.Idle, decodeFailure(topic.Failure)
 		s.startAfterDelay()
@@ -130,8 +135,11 @@ func (o *ownedShard) confirmVersion(version uint64) {
 		return
 	}
 	for _, s := range slices.Clone(o.strands) {
-		if s.requiredVersion > previous {
+		if s.requiredVersion > previous && s.state != strandEnded {
 			s.listHead()
+			if s.state == strandActive {
+				s.continueIfIdle()
+			}
 		}
 	}
 	o.attachment.member.scheduleResume()
@@ -155,6 +163,10 @@ func (o *ownedShard) applyResult(result *wire.CallResult) {
 		s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: topic.Key}]
 		if s != nil && s.state == strandDelayed && topic.Cursor.Compare(s.cursor) >= 0 {
 			s.cursor, s.failure = topic.Cursor, decodeFailure(topic.Failure)
+			if f := s.failure; f != nil && selectLater(f.retryEnd, f.interrupted.end).Compare(o.front) > 0 {
+				// The coordinator has dropped the report that covers the call, so its attempts start again.
+				s.failure = nil
+			}
 			s.startAfterDelay()
 		}
 	}
@@ -274,6 +286,7 @@ func (o *ownedShard) buildReport(isReleasing bool) wire.ShardReport {
 			})
 		}
 	}
+	o.reportRecentDeadLetters(&report)
 	o.reportDigests(&report, isReleasing || o.attachment.member.state >= memberClosed)
 	return report
 }
@@ -300,6 +313,7 @@ func (o *ownedShard) release(borrowerRank int) {
 	o.finalReport = new(o.buildReport(true))
 	o.finalReport.IsReleased, o.finalReport.BorrowerRank = true, uint16(borrowerRank)
 	o.isReleased = true
+	o.removeRecentDeadLetters(func(*recentDeadLetter) bool { return true })
 	o.stopReading()
 	for _, s := range o.strands {
 		delete(a.strands, s.getCall())

@@ -63,11 +63,6 @@ func buildRead(operation wire.RecordOperation, key []byte) []byte {
 	return (&wire.RecordCommand{Operation: operation, Key: key}).Append(nil)
 }
 
-// convertToRevision returns a form of a record's version that increases with each write, in any generation.
-func convertToRevision(version wire.RecordVersion) wire.Position {
-	return wire.Position{Epoch: uint64(version.GetGeneration()), Sequence: version.Sequence &^ wire.InheritedVersionFlag}
-}
-
 // memberEntry is one member in a membershipRecord.
 type memberEntry struct {
 	// id is new for each join. client stays the same across a worker's connections.

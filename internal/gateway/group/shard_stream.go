@@ -57,7 +57,10 @@ func (o *ownedShard) closeStream(s *strand) { s.endReread() }
 // continueEmptyStrand takes an active strand without a delivery or an entry.
 func (o *ownedShard) continueEmptyStrand(s *strand) {
 	if o.updateReceivedEnd(s) {
-		o.removeStrand(s)
+		// A new strand of the topic would not wait for the required version.
+		if s.requiredVersion <= o.storedVersion {
+			o.removeStrand(s)
+		}
 		return
 	}
 	if s.feed == feedClosed {

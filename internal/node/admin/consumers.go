@@ -147,7 +147,7 @@ type Consumers struct {
 func (c *Consumers) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+ConsumersPath, newRequestHandler(c.ListStored))
 	mux.Handle("POST "+backlogsPath, newRequestHandler(c.MeasureBacklogs))
-	mux.Handle("POST "+GroupCommandPath, newRequestHandler(c.RunCommand))
+	c.addGroupCommandRoutes(mux)
 }
 
 func (c *Consumers) addAdminRoutes(mux *http.ServeMux) {

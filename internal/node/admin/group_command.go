@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 const (
 	// GroupCommandPath answers a POST of GroupCommand with a GroupCommandResult.
 	GroupCommandPath = "/v1/group-command"
+	// groupTicketPath is for peers. It answers with a ticket that limits the delay of one GroupCommand, as for a purge.
+	groupTicketPath = "/v1/group-ticket"
 	// MaxSeekAge precedes every stored message.
 	MaxSeekAge = 10 * 365 * 24 * time.Hour
 )
@@ -46,6 +49,41 @@ type GroupCommand struct {
 	AgeMillis int64 `json:"age_ms,omitempty"`
 	// Cursor is where GroupListDeadLetters continues.
 	Cursor group.DeadLetterCursor `json:"cursor,omitzero"`
+	// receivedAt is a time of the gateway's clock that does not follow the one from which AgeMillis counts.
+	receivedAt time.Time
+}
+
+// ticketedGroupCommand has no ticket if the sender or the gateway runs the previous release.
+type ticketedGroupCommand struct {
+	GroupCommand
+	Tickets []purgeTicket `json:"tickets,omitempty"`
+}
+
+func (c *Consumers) addGroupCommandRoutes(mux *http.ServeMux) {
+	issuer := newTicketIssuer()
+	runCommand := func(ctx context.Context, request ticketedGroupCommand) (*GroupCommandResult, error) {
+		request.receivedAt = time.Now()
+		if len(request.Tickets) > 0 {
+			deadline, err := issuer.redeemTicket(request.Tickets)
+			if err != nil {
+				return nil, err
+			}
+			request.receivedAt = deadline.Add(-storageCallTimeout)
+		}
+		return c.RunCommand(ctx, request.GroupCommand)
+	}
+	mux.Handle("POST "+groupTicketPath, newJSONHandler(issuer.issueTicket))
+	mux.Handle("POST "+GroupCommandPath, newRequestHandler(runCommand))
+}
+
+// PrepareStart returns the command that a gateway starts now. It fails for one that was delayed, as by a pause of the
+// gateway, since its operator may have given up on it.
+func (c GroupCommand) PrepareStart() (GroupCommand, error) {
+	if delay := time.Since(c.receivedAt); delay >= storageCallTimeout {
+		return c, fmt.Errorf("it reached its gateway after %s, and has changed nothing; repeat the command",
+			delay.Round(time.Second))
+	}
+	return c.AddElapsedTime(c.receivedAt), nil
 }
 
 // Validate checks all fields.
@@ -122,13 +160,13 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 			return nil, err
 		}
 	}
-	gateway, err := c.waitForGateway(ctx)
+	gateway, tickets, err := c.waitForGateway(ctx)
 	if err != nil {
 		return nil, err
 	}
 	// A redelivery takes as long as it has dead letters. The gateway gives up if it makes no progress.
-	result, command := new(GroupCommandResult), command.AddElapsedTime(receivedAt)
-	if c.Topology.callNode(ctx, getPeer(gateway), newNodeCall(GroupCommandPath, command, 0)).decode(result) != nil {
+	result, request := new(GroupCommandResult), ticketedGroupCommand{command.AddElapsedTime(receivedAt), tickets}
+	if c.Topology.callNode(ctx, getPeer(gateway), newNodeCall(GroupCommandPath, request, 0)).decode(result) != nil {
 		result.Error = fmt.Sprintf("gateway %s has failed; repeat the command", gateway.Name)
 	}
 	if result.Error != "" {
@@ -138,33 +176,35 @@ func (c *Consumers) forwardCommand(ctx context.Context, command GroupCommand) (*
 }
 
 // waitForGateway repeats findGateway, whose cached status may not list a gateway that has just restarted.
-func (c *Consumers) waitForGateway(ctx context.Context) (*control.NodeStatus, error) {
+func (c *Consumers) waitForGateway(ctx context.Context) (*control.NodeStatus, []purgeTicket, error) {
 	const timeout, retryInterval = 3 * time.Second, 200 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ; time.Sleep(retryInterval) {
-		gateway, err := c.findGateway(ctx)
+		gateway, tickets, err := c.findGateway(ctx)
 		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
-			return gateway, err
+			return gateway, tickets, err
 		}
 	}
 }
 
-// findGateway returns an egress node that answers an empty BacklogRequest, as the previous release does not.
-func (c *Consumers) findGateway(ctx context.Context) (*control.NodeStatus, error) {
+// findGateway returns an egress node that answers, and its ticket. One of the previous release has none.
+func (c *Consumers) findGateway(ctx context.Context) (*control.NodeStatus, []purgeTicket, error) {
 	status, err := c.Topology.getStatus(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	ticketCall := newNodeCall(groupTicketPath, nil, clientsTimeout)
 	probe := newNodeCall(backlogsPath, BacklogRequest{}, clientsTimeout)
 	for _, node := range status.Nodes {
 		if !node.Reachable || !node.HasRole(wire.RoleEgress) {
 			continue
 		}
-		var answer struct {
-			AnsweredShardCount *int `json:"answered_shard_count"`
+		var ticket purgeTicket
+		if c.Topology.callNode(ctx, getPeer(&node), ticketCall).decode(&ticket) == nil {
+			return &node, []purgeTicket{ticket}, nil
 		}
-		if c.Topology.callNode(ctx, getPeer(&node), probe).decode(&answer) == nil && answer.AnsweredShardCount != nil {
-			return &node, nil
+		if status.FinalizedVersion < wire.Version7 && c.Topology.callNode(ctx, getPeer(&node), probe).Error == "" {
+			return &node, nil, nil
 		}
 	}
-	return nil, errors.New("no gateway of this release answers")
+	return nil, nil, errors.New("no gateway answers")
 }

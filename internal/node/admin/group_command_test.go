@@ -6,7 +6,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -40,4 +42,32 @@ func TestSeekCountsTheSearchForAGateway(t *testing.T) {
 	if actual, expected := <-forwardedAges, ageMillis+probeDelay.Milliseconds(); actual < expected {
 		t.Errorf("the gateway got age_ms=%d, expected at least %d", actual, expected)
 	}
+}
+
+// The gateway is paused between its ticket and the command.
+func TestGatewayCountsTheDelayOfAGroupCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var started GroupCommand
+		var startError error
+		mux, consumers := http.NewServeMux(), new(Consumers)
+		consumers.RunCommand = func(_ context.Context, command GroupCommand) (*GroupCommandResult, error) {
+			started, startError = command.PrepareStart()
+			return new(GroupCommandResult), nil
+		}
+		consumers.AddPeerRoutes(mux)
+		post := func(path, body string) string {
+			response := httptest.NewRecorder()
+			mux.ServeHTTP(response, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
+			return response.Body.String()
+		}
+		for _, delay := range []time.Duration{2 * time.Second, time.Minute} {
+			ticket := post(groupTicketPath, "")
+			time.Sleep(delay)
+			post(GroupCommandPath, `{"action":"seek","name":"work","filter":"#","age_ms":1000,"tickets":[`+ticket+`]}`)
+			isRefused := delay == time.Minute
+			if (startError != nil) != isRefused || (!isRefused && started.AgeMillis != 3000) {
+				t.Errorf("after %s: age_ms=%d and the error %v, expected 3000 or a refusal", delay, started.AgeMillis, startError)
+			}
+		}
+	})
 }

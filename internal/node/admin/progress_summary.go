@@ -90,6 +90,9 @@ func EncodeProgressSummary(
 		digestCount += len(digests)
 		var topics []wire.BlockedTopic
 		for topic := range progress.Topics.All {
+			if group.IsRecentDeadLetter(&topic) {
+				continue
+			}
 			if cursor := finishedCursors[topic.Key]; cursor.Compare(topic.Cursor) > 0 {
 				topic.Cursor = cursor
 			}

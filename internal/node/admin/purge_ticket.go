@@ -46,6 +46,10 @@ type ticketIssuer struct {
 	unused map[purgeTicket]bool
 }
 
+func newTicketIssuer() *ticketIssuer {
+	return &ticketIssuer{id: rand.Uint64(), startedAt: time.Now(), unused: map[purgeTicket]bool{}}
+}
+
 func (i *ticketIssuer) issueTicket(context.Context) (purgeTicket, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -75,7 +79,7 @@ func (i *ticketIssuer) redeemTicket(tickets []purgeTicket) (time.Time, error) {
 }
 
 func (s *Storage) addPurgeRoutes(mux *http.ServeMux) {
-	issuer := &ticketIssuer{id: rand.Uint64(), startedAt: time.Now(), unused: map[purgeTicket]bool{}}
+	issuer := newTicketIssuer()
 	mux.Handle("POST "+purgeTicketPath, newJSONHandler(issuer.issueTicket))
 	mux.Handle("POST "+PurgePath, newRequestHandler(func(ctx context.Context, request ticketedPurgeRequest) (*PurgeProgress, error) {
 		var err error
