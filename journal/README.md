@@ -23,6 +23,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [recovery](recovery.md) | Re-creating a shard or the catalog after the loss of a majority | inheritance: the shard no longer starts empty |
 | [inheritance](inheritance.md) | The state that a re-created shard takes from its survivors | |
 | [restore](restore.md) | One command checks a backup, and awaits its brokers | |
+| [inherited-heads](inherited-heads.md) | The table by which a start keeps no second record of an idle topic | |
+| [reads-across-a-restart](reads-across-a-restart.md) | Successors and starts in the archives, and the comparison with a run without shutdowns | |
 | [stopped-archives](stopped-archives.md) | Why a start keeps the stopped shard as an archive, and how members copy it | |
 | [saved-state](saved-state.md) | Files that outlast a shutdown and a power cut | planned-load: the memory and the time of a start |
 | [planned-load](planned-load.md) | A start that fits its brokers, waits for no frozen disk, and ages no unreadable message | |

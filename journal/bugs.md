@@ -30,6 +30,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [ADM-13](bugs/bug-ADM-13-rebuild-misses-a-running-broker.md) | fixed | `recover --catalog` failed on an outdated route or after a pause | `TestRebuildFindsABrokerBehindALoopOfRelays`, `TestRebuildSurvivesOrExplainsALostConnection` |
 | [ADM-14](bugs/bug-ADM-14-shutdown-omits-a-new-gateway.md) | fixed | `shutdown` omitted a gateway that had just started | `TestShutdownEndsAGatewayThatTheCatalogListsLate` |
+| [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
 | [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bugs/bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -98,6 +99,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
+| [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
 | [DUR-4](bugs/bug-DUR-4-frozen-disk-blocks-the-cluster.md) | fixed | One frozen disk blocks a start, a repair or the readers | `TestFrozenDiskBlocksNoStartAfterAShutdown`, `TestFrozenDiskBlocksNoStartAfterAPowerCut`, `TestFrozenDiskBlocksNoRepair`, `TestFrozenMessageFilesBlockNoReaderAfterAPowerCut`, `TestShardWaitsForSlowDisksThatHaveItsOnlyFiles` |
 | [DUR-5](bugs/bug-DUR-5-restart-loads-removed-messages.md) | fixed | A restarted broker filled with the removed messages of its files | `TestRestartedReplicaErasesThePurgedMessagesOfItsFiles`, `TestBackfillErasesRemovedMessagesWhenMemoryIsShort` |
 | [DUR-6](bugs/bug-DUR-6-old-process-stops-the-next-generation.md) | fixed | A process of the last shutdown stopped the next generation | `TestProcessOfAnEarlierShutdownStopsNoLaterGeneration` |
@@ -410,6 +412,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [REC-10](bugs/bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
 | [REC-11](bugs/bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
 | [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md) | fixed | A kill among 9,000 wide filters stopped unrelated topics again | `TestWorkCausedByHandshakesDoesNotLengthenTheirTurn` |
+| [REL-1](bugs/bug-REL-1-false-notices-after-a-shutdown.md) | fixed | A new group or checkpoint gets `no_checkpoint` after a shutdown | `TestNewConsumerAfterAShutdownGetsEveryMessageAndNoNotice`, `TestMessageThatExpiredBeforeAShutdownIsNoLoss`, `TestEveryReadIsEqualWithAndWithoutShutdowns` |
 | [RES-1](bugs/bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RSM-1](bugs/bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
 | [RSM-2](bugs/bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
@@ -496,6 +499,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
+| [UNL-3](bugs/bug-UNL-3-cut-progress-skips-successors.md) | fixed | A resume with over 1,024 unfinished shards can skip successors | `TestResumeCanNameEveryUnfinishedShardOfAReadOfSuccessors` |
 | [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |

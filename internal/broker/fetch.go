@@ -63,7 +63,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	if archived := b.findState(id, generation); archived != nil && isOfEarlierGeneration {
 		result := b.readTopic(archived, request.Topic, request.After, maxBytes, request.AcceptLoss)
 		if advancesReader(archived, &result) {
-			sendFetchResult(peer, request, &result)
+			b.sendFetchResult(peer, request, &result)
 			return
 		}
 	}
@@ -71,14 +71,14 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	case !isOfEarlierGeneration || !request.AcceptLoss:
 	case request.After == wire.BeforeLatestArchived:
 		if result := b.readLatestArchived(id, request.Topic); len(result.Contents) > 0 {
-			sendFetchResult(peer, request, &result)
+			b.sendFetchResult(peer, request, &result)
 			return
 		}
 	default:
 		for _, archived := range b.listLaterArchives(id, generation) {
 			result := b.readTopic(&archived.state, request.Topic, request.After, maxBytes, true)
 			if advancesReader(&archived.state, &result) && (len(result.Contents) > 0 || generation != wire.FirstGeneration) {
-				sendFetchResult(peer, request, &result)
+				b.sendFetchResult(peer, request, &result)
 				return
 			}
 		}
@@ -107,7 +107,7 @@ func (b *Broker) answerFetch(peer link.Session, request *wire.Fetch, isConfirmed
 	case result.Status == topic.ReadMissing && request.AcceptLoss:
 		sendFetchStatus(peer, request, wire.FetchUnavailable)
 	case result.Status == topic.ReadServed:
-		sendFetchResult(peer, request, &result)
+		b.sendFetchResult(peer, request, &result)
 	case result.Status == topic.ReadMissing:
 		sendFetchStatus(peer, request, wire.FetchNotHere)
 	case isConfirmed:
@@ -139,16 +139,21 @@ func (b *Broker) readLatestArchived(id wire.ShardID, name []byte) topic.ReadResu
 
 func sendFetchStatus(peer link.Session, request *wire.Fetch, status wire.FetchStatus) {
 	frame := wire.FetchResult{Request: request.Request, Status: status}
-	peer.Commit(frame.Append(peer.Buffer(0)), stream.Immediate)
+	peer.Commit(wire.EndFrame(frame.BeginWithType(peer.Buffer(0), request.GetResultType())), stream.Immediate)
 }
 
-func sendFetchResult(peer link.Session, request *wire.Fetch, result *topic.ReadResult) {
+func (b *Broker) sendFetchResult(peer link.Session, request *wire.Fetch, result *topic.ReadResult) {
+	status := wire.FetchServed
+	if request.End.Generation != 0 {
+		state := b.findState(b.cluster.FindShard(request.Topic), wire.GetGeneration(result.Cursor))
+		status = state.LimitToSuccessors(request, result)
+	}
 	size := 0
 	for _, content := range result.Contents {
 		size += 4 + len(content)
 	}
-	frame := wire.FetchResult{Request: request.Request, Status: wire.FetchServed, Gap: result.Gap, Cursor: result.Cursor}
-	buffer, start := frame.Begin(peer.Buffer(size))
+	frame := wire.FetchResult{Request: request.Request, Status: status, Gap: result.Gap, Cursor: result.Cursor}
+	buffer, start := frame.BeginWithType(peer.Buffer(size), request.GetResultType())
 	for _, content := range result.Contents {
 		buffer = wire.AppendBytes32(buffer, content)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -26,6 +27,8 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 		bounds := s.state.FindHistory(record.ConvertToFindHistory(), clock.UnixMicro)
 		s.limitHistoryWindow(&bounds)
 		result.Value = bounds.Append(nil)
+	case record.Operation == wire.RecordGetOrStart && result.Status == wire.StatusUnknown:
+		s.state.ResolveStart(record.Filter, s.findStoppedState, result)
 	}
 }
 
@@ -44,4 +47,12 @@ func (s *shard) findArchivedCursor(age time.Duration) (cursor wire.ShardCursor, 
 		}
 	}
 	return cursor, cursor.Generation != 0 && s.broker.hasAllArchives(s.id)
+}
+
+// findStoppedState returns nil unless the broker has a stopped archive of the generation.
+func (s *shard) findStoppedState(generation wire.Generation) *topic.Shard {
+	if archived := s.broker.findStoppedArchive(s.id, generation); archived != nil {
+		return &archived.state
+	}
+	return nil
 }

@@ -35,7 +35,8 @@ func (b *Broker) scanShard(request *scanRequest) wire.ScanResult {
 		if b.mayLoadMessages(request.Shard, cursor.Generation) {
 			return wire.ScanResult{Status: wire.FetchUnavailable}
 		}
-		request.AcceptLoss = request.AcceptLoss || b.hasAllArchives(request.Shard)
+		request.hasAllArchives = b.hasAllArchives(request.Shard)
+		request.AcceptLoss = request.AcceptLoss || request.hasAllArchives
 	}
 	if archived := b.findState(request.Shard, cursor.Generation); archived != nil && (s == nil || cursor.Generation < s.generation) {
 		result := b.scanState(archived, cursor, request)

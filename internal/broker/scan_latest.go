@@ -45,7 +45,7 @@ func (b *Broker) makeLatestSelection(request *scanRequest, scanned wire.Generati
 // explainGap is topic.Shard.ExplainScanGap for the request's cursor, on the state of a later generation.
 func (r *scanRequest) explainGap(state *topic.Shard, generation wire.Generation) wire.GapReason {
 	selector := makeSelector(r)
-	selector.Excluded = r.latestOnly
+	selector.Excluded, selector.HasReadArchives = r.latestOnly, r.hasAllArchives
 	switch reason := state.ExplainScanGap(selector, r.Cursor); {
 	case reason != wire.GapExpired || r.acknowledgedEnd.Compare(r.Cursor) <= 0:
 		return reason

@@ -31,6 +31,8 @@ type scanRequest struct {
 	// latestOnly, minEnd and acknowledgedEnd are zero without a wire.LatestScan.
 	latestOnly              filter.List
 	minEnd, acknowledgedEnd wire.ShardCursor
+	// hasAllArchives is set by scanShard before it reads them.
+	hasAllArchives bool
 }
 
 // decode retains the frame's body.

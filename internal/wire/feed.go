@@ -167,13 +167,23 @@ type Fetch struct {
 	// lacks as GapLost.
 	AcceptLoss bool
 	Topic      []byte
+	// End is zero, except in a fetch of a retained message's successors, which needs Version7. Its result is a frame of
+	// TypeSuccessorResult, and has no message from End on.
+	End ShardCursor
+	// HasNoForgottenSuccessor needs End. It means that no topic record has expired with a message after After, so the
+	// end of an epoch is no gap by itself.
+	HasNoForgottenSuccessor bool
 }
 
 // Append appends the frame.
 func (f *Fetch) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFetch)
 	buffer = AppendUint32(AppendPosition(AppendUint64(buffer, f.Request), f.After), f.MaxBytes)
-	return EndFrame(AppendBytes16(AppendBool(buffer, f.AcceptLoss), f.Topic), start)
+	buffer = AppendBytes16(AppendBool(buffer, f.AcceptLoss), f.Topic)
+	if f.End.Generation != 0 {
+		buffer = AppendBool(AppendPosition(buffer, f.End.ConvertToPosition()), f.HasNoForgottenSuccessor)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
@@ -181,6 +191,9 @@ func (f *Fetch) Decode(body []byte) error {
 	r := NewReader(body)
 	f.Request, f.After, f.MaxBytes = r.ReadUint64(), r.ReadPosition(), r.ReadUint32()
 	f.AcceptLoss, f.Topic = r.ReadBool(), r.ReadBytes16()
+	if f.End, f.HasNoForgottenSuccessor = (ShardCursor{}), false; r.HasMore() {
+		f.End, f.HasNoForgottenSuccessor = ConvertToShardCursor(r.ReadPosition()), r.ReadBool()
+	}
 	return r.Finish("fetch frame")
 }
 
@@ -198,6 +211,8 @@ const (
 	FetchUnavailable
 	// FetchBeyondHead means that the cursor is past a head that a quorum confirmed after the request.
 	FetchBeyondHead
+	// FetchServedToEnd is FetchServed if the topic has no further message before Fetch.End.
+	FetchServedToEnd
 )
 
 // FetchResult answers a Fetch.
@@ -214,7 +229,12 @@ type FetchResult struct {
 
 // Begin appends the frame up to its messages.
 func (f *FetchResult) Begin(buffer []byte) (extended []byte, start int) {
-	buffer, start = BeginFrame(buffer, TypeFetchResult)
+	return f.BeginWithType(buffer, TypeFetchResult)
+}
+
+// BeginWithType is Begin for the result of Fetch.GetResultType.
+func (f *FetchResult) BeginWithType(buffer []byte, frameType Type) (extended []byte, start int) {
+	buffer, start = BeginFrame(buffer, frameType)
 	return AppendPosition(append(AppendUint64(buffer, f.Request), byte(f.Status), byte(f.Gap)), f.Cursor), start
 }
 

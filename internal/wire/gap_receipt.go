@@ -56,3 +56,16 @@ func DecodeStart(shard ShardID, status Status, position Position, value []byte) 
 	r := NewReader(value)
 	return MakeCursorSpan(shard, ConvertToShardCursor(position), GapReceipt(r.ReadUint64())), true
 }
+
+// EncodeResolvedStart returns the value of a RecordGetOrStart with StatusUnknown whose position accounts for the
+// archives of earlier generations. It needs Version7.
+func EncodeResolvedStart(receipt GapReceipt) []byte {
+	return AppendBool(AppendUint64(nil, uint64(receipt)), true)
+}
+
+// IsResolvedStart reports whether value is from EncodeResolvedStart.
+func IsResolvedStart(value []byte) bool {
+	r := NewReader(value)
+	r.ReadUint64()
+	return r.ReadBool()
+}

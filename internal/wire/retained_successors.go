@@ -19,6 +19,27 @@ const (
 	keySuffixBytes = 16
 )
 
+// TypeSuccessorResult is a FetchResult for a Fetch with an End.
+const TypeSuccessorResult Type = 175
+
+// GetResultType returns the type of the FetchResult that answers f.
+func (f *Fetch) GetResultType() Type {
+	if f.End.Generation != 0 {
+		return TypeSuccessorResult
+	}
+	return TypeFetchResult
+}
+
+// CountResumableShards returns how many of a subscription's shardCount shards can have a whole message key in a
+// SubscribeFilter frame, beside a cursor and a MakeShardEndKey for each.
+func CountResumableShards(shardCount int) int {
+	const (
+		otherFieldBytes = 2 * MaxTopicBytes
+		shortKeyBytes   = RetainedProgressOverheadBytes + len(keySeparator) + keySuffixBytes
+	)
+	return max((MaxClientBodyBytes-otherFieldBytes-shardCount*(spanBytes+shortKeyBytes))/MaxTopicBytes, 1)
+}
+
 func appendKeySuffix(key []byte, first, second uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, first), second)
 }
@@ -77,6 +98,7 @@ func (p RetainedProgress) RequestsSuccessors() bool {
 }
 
 // MakeSuccessorGap returns the element of a RetainedList that stands for a topic's missing successors up to position.
+// With GapRestart, none is missing.
 func MakeSuccessorGap(topic []byte, position Position, reason GapReason) RetainedMessage {
 	return RetainedMessage{Topic: topic, Position: position, Content: []byte{byte(reason)}}
 }
@@ -88,3 +110,15 @@ func (m *RetainedMessage) GetGapReason() GapReason {
 	}
 	return GapReason(m.Content[0])
 }
+
+// MakeSuccessorRange returns the element of a RetainedList that stands for the successors from the previous element, or
+// from the page's AfterTopic, through last. The reader fetches them. It needs Version7.
+func MakeSuccessorRange(topic []byte, last Position, hasNoForgottenSuccessor bool) RetainedMessage {
+	return RetainedMessage{Topic: topic, Position: last, Content: AppendBool([]byte{0}, hasNoForgottenSuccessor)}
+}
+
+// IsSuccessorRange reports whether m is from MakeSuccessorRange, whose content is shorter than any encoded Content.
+func (m *RetainedMessage) IsSuccessorRange() bool { return len(m.Content) == 2 }
+
+// HasNoForgottenSuccessor returns the field of the first Fetch of a range.
+func (m *RetainedMessage) HasNoForgottenSuccessor() bool { return m.Content[1] != 0 }

@@ -27,6 +27,8 @@ type Selector struct {
 	// Excluded selects the reader's latest-only topics, which count as no match. Unless it is empty, it covers those of
 	// the retention rules.
 	Excluded filter.List
+	// HasReadArchives tells ExplainScanGap that the earlier archives are complete, and have no further match.
+	HasReadArchives bool
 	// coversAllGroups makes ExplainScanGap count the redeliveries to any group.
 	coversAllGroups bool
 }

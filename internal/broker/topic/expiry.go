@@ -6,6 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/bitset"
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -119,6 +120,9 @@ func (s *Shard) expireTopic(slot int) {
 		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
 		s.forgotten.add(s.topics.getName(slot, record), s.getHead(record), record.chain.GetHeadOffset())
 		s.recordForgottenSuccessors(s.topics.getName(slot, record), s.getHead(record))
+	}
+	if earlierHead, found := s.restarts.topicHeads[slot]; found && s.version >= wire.Version7 {
+		s.recordForgottenSuccessors(s.topics.getName(slot, record), earlierHead)
 	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)

@@ -119,10 +119,12 @@ func (s *Shard) LoadInheritance(version int, entries []byte) error {
 }
 
 func (s *Shard) selectInheritedKind(message *retainedEntry) byte {
-	switch {
-	case s.hasSuccessor(message):
+	// The topics of a stopped shard follow, and let the heir tell when it forgets their successors.
+	passesTopics := s.isStopped && s.version >= wire.Version7
+	switch hasKnownSuccessor := s.hasKnownSuccessor(message); {
+	case s.hasForgottenSuccessor(message) || (hasKnownSuccessor && !passesTopics):
 		return inheritedRetainedWithSuccessor
-	case !s.mayHaveLostSuccessor(message.Topic, message.Position):
+	case !hasKnownSuccessor && !s.mayHaveLostSuccessor(message.Topic, message.Position):
 		return inheritedRetainedHead
 	}
 	return inheritedRetained

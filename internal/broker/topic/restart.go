@@ -176,6 +176,9 @@ func (s *Shard) ExplainScanGap(selector Selector, cursor wire.ShardCursor) wire.
 		if cursor.Compare(end) >= 0 {
 			end.Generation = 0
 		}
+		if selector.HasReadArchives && end.Generation != 0 && s.explainGap(cursor.Generation, 0) == wire.GapRestart {
+			return wire.GapExpired // The messages can have expired before their generation was stopped.
+		}
 		return s.explainGap(cursor.Generation, end.Generation)
 	}
 	// A latest-only topic counts until it has expired, so that the reader gets its newest message from an archive.
@@ -335,17 +338,21 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 		name, scopeCount := r.ReadBytes16(), min(pinScope(r.ReadUint8()), pinScopeCount)
 		head, end := r.ReadPosition(), readCursor(r)
 		lifetime, principal := readTime(r), readPrincipal(r)
-		if !s.followsRestart() || isTruncated(r) || !isValidName(name) {
-			break
+		switch {
+		case isTruncated(r) || !isValidName(name):
+		case s.followsRestart():
+			s.inheritTopic(name, head, s.now+lifetime, principal)
+			s.raiseMatchEnds(name, scopeCount, end)
+		case s.version >= wire.Version7:
+			s.recordForgottenSuccessors(name, head)
 		}
-		s.inheritTopic(name, head, s.now+lifetime, principal)
-		s.raiseMatchEnds(name, scopeCount, end)
 	}
 	return !isTruncated(r)
 }
 
 func (s *Shard) inheritTopic(name []byte, head wire.Position, expiresAt time.Duration, principal fairshare.Key) {
-	if s.version >= wire.Version7 {
+	// The expiry of a retained message's successors must mark that message, which takes the topic's name.
+	if s.version >= wire.Version7 && s.findFollowedRetained(name, head) == nil {
 		s.inheritHead(inheritedHead{hashMarkedKey(name), head, convertToExpirySeconds(expiresAt), principal})
 	} else if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
 		record.expiresAt, s.restarts.topicHeads[slot] = max(record.expiresAt, expiresAt), head

@@ -98,7 +98,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		firstOffset := s.skipRemoved(message.Topic, firstOffset)
 		offset, gap := s.findRecentOffset(&message, firstOffset)
 		switch end := (wire.ShardCursor{Generation: s.config.Generation, Offset: offset + 1}); {
-		case gap == wire.GapLost && s.CountMissingBytes() > 0:
+		case gap == wire.GapLost && s.CountMissingBytes() > 0 && s.store.HasHoleAfter(firstOffset):
 			return wire.StatusBusy, wire.Position{}, nil
 		case gap != wire.GapNone || offset < firstOffset:
 			preceding = append(preceding, message)

@@ -9,6 +9,7 @@ import (
 )
 
 // successorPage builds a page in which each retained message is followed by its topic's later messages before endOffset.
+// From wire.Version7 on, a wire.MakeSuccessorRange stands for those that are in an archive or await a backfill.
 type successorPage struct {
 	shard          *Shard
 	endOffset      uint64
@@ -49,7 +50,7 @@ func (p *successorPage) addMessage(message wire.RetainedMessage) {
 
 // mayHaveLostSuccessor reports whether an earlier generation may have had a message that follows after and would still be stored.
 func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
-	if wire.GetGeneration(after) >= s.config.Generation || s.getLossAge() >= s.config.Retention {
+	if wire.GetGeneration(after) >= s.getFirstCompleteGeneration() || s.getLossAge() >= s.config.Retention {
 		return false
 	}
 	retained := s.retained.find(name)
@@ -58,18 +59,49 @@ func (s *Shard) mayHaveLostSuccessor(name []byte, after wire.Position) bool {
 	}
 	// If the topic gets successors, the survivor may have missed one.
 	_, record := s.topics.find(name)
-	return record != nil && record.chain.Sequence > 0
+	return (record != nil && record.chain.Sequence > 0) || after.Before(s.findArchivedHead(name))
 }
 
-// hasSuccessor reports whether the topic of message is known to have had a later one.
-func (s *Shard) hasSuccessor(message *retainedEntry) bool {
+// getFirstCompleteGeneration returns the oldest generation whose successors a page can name. No loss has followed it.
+func (s *Shard) getFirstCompleteGeneration() wire.Generation {
+	if s.version >= wire.Version7 && s.followsRestart() {
+		return s.restarts.generations[0].end.Generation
+	}
+	return s.config.Generation
+}
+
+// findArchivedHead returns the position of a topic's last message in the stopped generations. It is zero if the shard
+// knows of none, and before wire.Version7.
+func (s *Shard) findArchivedHead(name []byte) wire.Position {
+	if head, _ := s.findEarlierHead(name); head.Sequence > 0 && s.version >= wire.Version7 {
+		return head
+	}
+	return wire.Position{}
+}
+
+// hasKnownSuccessor reports whether a record or an archived head shows a later message of the topic.
+func (s *Shard) hasKnownSuccessor(message *retainedEntry) bool {
 	_, record := s.topics.find(message.Topic)
-	return message.hasForgottenSuccessor || record != nil && record.chain.Sequence > 0 && message.Position.Before(s.getHead(record))
+	return (record != nil && record.chain.Sequence > 0 && message.Position.Before(s.getHead(record))) ||
+		message.Position.Before(s.findArchivedHead(message.Topic))
+}
+
+// hasForgottenSuccessor corrects the field, which a source before wire.Version7 also sets for archived successors.
+func (s *Shard) hasForgottenSuccessor(message *retainedEntry) bool {
+	return message.hasForgottenSuccessor && s.findArchivedHead(message.Topic).Epoch != message.Position.Epoch
+}
+
+// findFollowedRetained returns the topic's retained message if head is that of a successor, and otherwise nil.
+func (s *Shard) findFollowedRetained(name []byte, head wire.Position) *retainedEntry {
+	if retained := s.retained.find(name); retained != nil && head.Sequence > 0 && retained.Position.Before(head) {
+		return retained
+	}
+	return nil
 }
 
 // recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
 func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
-	if retained := s.retained.find(name); retained != nil && retained.Position.Before(head) {
+	if retained := s.findFollowedRetained(name, head); retained != nil {
 		s.retained.markForgottenSuccessor(retained, head.Epoch)
 	}
 }
@@ -82,7 +114,10 @@ func (s *retainedSet) markForgottenSuccessor(message *retainedEntry, epoch uint6
 // The result is exact while after is the position of the retained message.
 func (s *Shard) mayHaveForgottenSuccessor(name []byte, after wire.Position) bool {
 	if retained := s.retained.find(name); retained != nil && retained.Position == after {
-		return retained.hasForgottenSuccessor
+		return s.hasForgottenSuccessor(retained)
+	}
+	if after.Epoch <= s.findArchivedHead(name).Epoch {
+		return false // The archives can tell.
 	}
 	// Sequence 0 is the position of a gap.
 	info, _ := s.Lookup(name)
@@ -102,11 +137,14 @@ var forgottenEpochSnapshotSection = snapshotSection{
 func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 	s := p.shard
 	if s.mayHaveLostSuccessor(name, after) {
-		after = wire.Position{Epoch: wire.MakeEpoch(s.config.Generation, 0)}
+		after = wire.Position{Epoch: wire.MakeEpoch(s.getFirstCompleteGeneration(), 0)}
 		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapLost))
 	} else if s.mayHaveForgottenSuccessor(name, after) {
 		after = wire.Position{Epoch: after.Epoch + 1}
 		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapExpired))
+	}
+	if head := s.findArchivedHead(name); after.Before(head) {
+		p.addArchivedSuccessors(name, after, head)
 	}
 	_, record := s.topics.find(name)
 	if record == nil || !after.Before(s.getHead(record)) {
@@ -118,6 +156,11 @@ func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 	lastSequence := p.findLastSequence(name, record, after.Sequence)
 	for after.Sequence < lastSequence && p.remainingBytes > 0 {
 		read := s.Read(name, after, p.remainingBytes, s.CountMissingBytes() == 0, nil)
+		if read.Status == ReadMissing && s.version >= wire.Version7 {
+			p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapRestart))
+			p.addMessage(wire.MakeSuccessorRange(name, wire.Position{Epoch: after.Epoch, Sequence: lastSequence}, false))
+			return true
+		}
 		if read.Status != ReadServed || read.Cursor == after && len(read.Contents) == 0 {
 			return false
 		}
@@ -136,15 +179,65 @@ func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 	return true
 }
 
+// addArchivedSuccessors adds the messages from after through head, which are in the stopped generations.
+func (p *successorPage) addArchivedSuccessors(name []byte, after, head wire.Position) {
+	s := p.shard
+	retained := s.retained.find(name)
+	isRetained := retained != nil && retained.Position == after
+	if first := s.getFirstCompleteGeneration(); wire.GetGeneration(after) < first {
+		// The caller has reported the loss before that generation, if it concerns the topic.
+		after = wire.Position{Epoch: wire.MakeEpoch(first, 0)}
+		p.addMessage(wire.MakeSuccessorGap(name, after, wire.GapRestart))
+	}
+	if s.ExplainTopicGap(name, after) == wire.GapExpired {
+		p.addMessage(wire.MakeSuccessorGap(name, head, wire.GapExpired))
+	} else {
+		p.addMessage(wire.MakeSuccessorRange(name, head, isRetained))
+	}
+}
+
+// LimitToSuccessors applies the fields End and HasNoForgottenSuccessor of request to result, which is from Read.
+func (s *Shard) LimitToSuccessors(request *wire.Fetch, result *ReadResult) wire.FetchStatus {
+	name, end := request.Topic, request.End
+	isEndOfEpoch := result.Gap == wire.GapExpired && result.Cursor.Sequence == 0
+	if isEndOfEpoch && request.HasNoForgottenSuccessor {
+		if head, _ := s.findEarlierHead(name); head.Sequence == 0 || !request.After.Before(head) {
+			result.Gap = wire.GapNone
+		}
+	}
+	if s.config.Generation < end.Generation {
+		return wire.FetchServed
+	}
+	if s.config.Generation > end.Generation {
+		result.Contents = nil
+		return wire.FetchServedToEnd
+	}
+	_, record := s.topics.find(name)
+	count := s.countMessagesBefore(name, record, result.Cursor.Sequence, len(result.Contents), end.Offset)
+	if count == len(result.Contents) {
+		return wire.FetchServed
+	}
+	result.Contents = result.Contents[:count]
+	return wire.FetchServedToEnd
+}
+
 // findLastSequence returns that of the topic's last message before endOffset, or afterSequence if that is higher. A message
 // without an offset counts as earlier, since Read then reports it.
 func (p *successorPage) findLastSequence(name []byte, record *topicRecord, afterSequence uint64) uint64 {
 	if record.chain.GetHeadOffset() < p.endOffset {
 		return record.chain.Sequence
 	}
-	removedOffset, _ := p.shard.removals.findRemovedOffset(name)
-	return afterSequence + uint64(sort.Search(int(record.chain.Sequence-afterSequence), func(index int) bool {
-		offset, gap := p.shard.store.FindOffset(&record.chain, afterSequence+uint64(index)+1, removedOffset)
-		return gap == wire.GapNone && offset >= p.endOffset
-	}))
+	laterCount := int(record.chain.Sequence - afterSequence)
+	return afterSequence + uint64(p.shard.countMessagesBefore(name, record, afterSequence, laterCount, p.endOffset))
+}
+
+// countMessagesBefore returns how many of the topic's messageCount messages after afterSequence precede endOffset.
+func (s *Shard) countMessagesBefore(
+	name []byte, record *topicRecord, afterSequence uint64, messageCount int, endOffset uint64,
+) int {
+	removedOffset, _ := s.removals.findRemovedOffset(name)
+	return sort.Search(messageCount, func(index int) bool {
+		offset, gap := s.store.FindOffset(&record.chain, afterSequence+uint64(index)+1, removedOffset)
+		return gap == wire.GapNone && offset >= endOffset
+	})
 }

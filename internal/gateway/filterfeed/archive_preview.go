@@ -46,7 +46,10 @@ func (p *shardStartup) startPreview(messages []wire.RetainedMessage) bool {
 func (read *retainedRead) omitArchivedMessages() {
 	var omittedTopic []byte
 	read.page = slices.DeleteFunc(read.page, func(message wire.RetainedMessage) bool {
-		if sequence, found := read.preview.sequences[message.Position.Epoch]; found && sequence >= message.Position.Sequence {
+		// The position of a gap or a range can follow the cursor, unlike the successors before it.
+		isMessage := message.GetGapReason() == wire.GapNone && !message.IsSuccessorRange()
+		sequence, found := read.preview.sequences[message.Position.Epoch]
+		if isMessage && found && sequence >= message.Position.Sequence {
 			omittedTopic = message.Topic
 		}
 		return bytes.Equal(message.Topic, omittedTopic)

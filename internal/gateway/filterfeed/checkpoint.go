@@ -143,8 +143,7 @@ func (l *checkpointLoad) HandleResult(tag ingress.Tag, status wire.Status, posit
 		return
 	}
 	l.pendingCount--
-	if start, isAbsent := wire.DecodeStart(shard, status, position, value); isAbsent {
-		start = s.feed.tier.routes.FindOldestCursor(status, start)
+	if start, isAbsent := s.feed.tier.routes.DecodeOldestCursor(shard, status, position, value); isAbsent {
 		l.absentShards = append(l.absentShards, absentShard{start: start, isTruncated: status == wire.StatusUnknown})
 		value = nil
 	}

@@ -52,7 +52,7 @@ func (l *earliestLoad) finishRead() {
 }
 
 // HandleResult implements ingress.Sink.
-func (l *earliestLoad) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, _ []byte) {
+func (l *earliestLoad) HandleResult(tag ingress.Tag, status wire.Status, position wire.Position, value []byte) {
 	s, shard := l.subscription, wire.ShardID(tag.Counter)
 	if s.earliest != l {
 		return
@@ -64,7 +64,7 @@ func (l *earliestLoad) HandleResult(tag ingress.Tag, status wire.Status, positio
 	if l.starts == nil {
 		l.starts = make([]wire.ShardCursor, len(s.cursors))
 	}
-	start := s.feed.tier.routes.FindOldestCursor(status, wire.MakeEmptySpan(shard, wire.ConvertToShardCursor(position)))
+	start, _ := s.feed.tier.routes.DecodeOldestCursor(shard, status, position, value)
 	l.starts[s.feed.partition.GetShardIndex(shard)] = start.GetEnd()
 	l.finishRead()
 }

@@ -89,6 +89,7 @@ type Feeds struct {
 	isRebalanceScheduled   bool
 	scanQueues             map[link.Session]*scanQueue
 	unsentScanCount        int
+	successorFetches       successorFetchTable
 	// catchUpJob serves runnable, whose subscriptions may start a scan, and answered, which has a queue
 	// once for each of its undelivered results.
 	catchUpJob stream.Job
@@ -137,6 +138,7 @@ func New(config Config) *Feeds {
 	config.Links.Handle(wire.TypeFilterRefusal, t.handleRefusal)
 	config.Links.Handle(wire.TypeWideFilterLimit, t.handleWideFilterLimit)
 	config.Links.Handle(wire.TypeScanResult, t.handleScanResult)
+	config.Links.Handle(wire.TypeSuccessorResult, t.handleSuccessorResult)
 	config.Links.Observe(t)
 	config.Routes.Observe(t)
 	return t
@@ -156,6 +158,7 @@ func (feeds *Feeds) HandlePeerDown(peer link.Session) {
 	feeds.sources.remove(peer)
 	delete(feeds.limit.brokers, peer)
 	feeds.abortScans(peer)
+	feeds.abandonSuccessorFetches(func(f *successorFetch) bool { return f.round.Peer == peer })
 }
 
 // Poll runs the timers, queues the feeds that must move, and returns the next deadline. The engine calls it
@@ -163,6 +166,7 @@ func (feeds *Feeds) HandlePeerDown(peer link.Session) {
 func (feeds *Feeds) Poll() time.Duration {
 	if feeds.reader.IsStallCheckDue() {
 		feeds.restartStalledScans()
+		feeds.abandonSuccessorFetches(func(f *successorFetch) bool { return f.round.CheckStall() })
 	}
 	for range tasksPerPoll {
 		task, isDue := feeds.timers.TakeExpired(feeds.clock.Now)

@@ -34,6 +34,10 @@ type retainedRead struct {
 	// page has the messages that the sink has yet to take, out of pageBytes.
 	page      []wire.RetainedMessage
 	pageBytes int
+	// fetchedBytes is the part of pageBytes for the last result of a successorFetch.
+	fetchedBytes int
+	// fetch is nil until the shard needs one, and then keeps what its round has learned about stalls.
+	fetch *successorFetch
 	// pageEnd is the afterTopic of the next page.
 	pageEnd    []byte
 	isLastPage bool
@@ -63,6 +67,9 @@ func (s *Subscription) startRetained(progress wire.RetainedProgress) {
 		} else {
 			s.startup.holdShard(index).retained = retainedRead{afterTopic: key, needsStreamEnd: key != nil}
 		}
+	}
+	for range s.startup.waiting.Len() {
+		s.startup.queueRead(s.startup.waiting.Pop())
 	}
 	s.feed.tier.schedule(maxFirstPageDelay, s.startup.scheduleAdvance)
 }
@@ -118,7 +125,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	if list.Decode(bytes.Clone(value)) != nil {
 		return false
 	}
-	u.pageBytes = max(u.pageBytes+(len(value)+int(list.SkippedCount)*skippedTopicBytes-u.pageBytes)/8, minPageBytes)
+	u.recordPageBytes(len(value) + int(list.SkippedCount)*skippedTopicBytes)
 	if (read.isFirstPage && u.subscription.isConfirmed) || (len(list.Messages) > 0 && !u.canBuffer(2*startupWindowBytes)) {
 		return false
 	}
@@ -137,11 +144,14 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	return true
 }
 
-// deliverPage returns false if a part of the page still waits for the sink.
+// deliverPage returns false if a part of the page still waits for the sink. It stops at a range of successors.
 func (p *shardStartup) deliverPage() bool {
 	s, read := p.startup.subscription, &p.retained
 	span := wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
 	for ; len(read.page) > 0; read.page = read.page[1:] {
+		if read.awaitsSuccessors() {
+			return true
+		}
 		message := &read.page[0]
 		isAccepted := p.deliverPageElement(message, span)
 		if s.isClosed {
@@ -152,8 +162,8 @@ func (p *shardStartup) deliverPage() bool {
 			if !p.startup.isNodeFull() {
 				return false
 			}
-			read.pageEnd, read.isLastPage = read.afterTopic, false
-			break
+			p.discardPage()
+			return true
 		}
 		read.omissions.removePosition(message.Position)
 		read.afterTopic = wire.MakeRetainedKey(message.Topic, p.startup.readsInHashOrder)
@@ -161,11 +171,23 @@ func (p *shardStartup) deliverPage() bool {
 			read.afterTopic = wire.MakeMessageKey(message.Topic, message.Position)
 		}
 	}
-	// The copy frees the page.
-	read.afterTopic, read.pageEnd, read.page = bytes.Clone(read.pageEnd), nil, nil
-	p.startup.chargePage(-read.pageBytes)
-	read.pageBytes = 0
+	p.releasePage(read.pageEnd)
 	return true
+}
+
+// releasePage makes the next page start after afterTopic.
+func (p *shardStartup) releasePage(afterTopic []byte) {
+	read := &p.retained
+	// The copy frees the page.
+	read.afterTopic, read.pageEnd, read.page = bytes.Clone(afterTopic), nil, nil
+	p.startup.chargePage(-read.pageBytes)
+	read.pageBytes, read.fetchedBytes = 0, 0
+}
+
+// discardPage leaves the rest of the page to the next one.
+func (p *shardStartup) discardPage() {
+	p.retained.isLastPage = false
+	p.releasePage(p.retained.afterTopic)
 }
 
 // deliverPageElement reports whether the sink took a message, or the notice of missing successors.
@@ -175,6 +197,8 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 	previousTopic, _, _ := wire.SplitMessageKey(read.afterTopic)
 	isSuccessor := bytes.Equal(previousTopic, message.Topic)
 	switch reason := message.GetGapReason(); {
+	case reason == wire.GapRestart:
+		return true
 	case !isSuccessor && wire.HasMessageExpired(message.Content, clock.GetClusterTime(), clock.UnixMicro):
 		// A shard removes a retained message by log time, which stands still without a leader.
 		return true

@@ -48,9 +48,13 @@ type startup struct {
 	// waiting shards have a read to propose, parked ones wait for the retry timer, and answered ones for the sink.
 	waiting, parked, answered fifo.Queue[*shardStartup]
 	// continued shards have a further page to read. They precede waiting, so that few shards need a name in a wire.RetainedProgress.
-	continued     fifo.Queue[*shardStartup]
-	slotCount     int
-	answeredBytes int
+	continued fifo.Queue[*shardStartup]
+	// fetching shards have a page that continues with a range of successors.
+	fetching fifo.Queue[*shardStartup]
+	// unstartedParkedCount is the part of parked that has delivered nothing.
+	unstartedParkedCount int
+	slotCount            int
+	answeredBytes        int
 	// pageBytes is a moving average, and includes the skipped topics.
 	pageBytes int
 	// previewer is nil until a shard needs an archivePreview.
@@ -114,10 +118,15 @@ func (u *startup) advance() {
 	if s.startup != u {
 		return
 	}
-	for _, reads := range [...]*fifo.Queue[*shardStartup]{&u.continued, &u.waiting} {
-		for reads.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
-			reads.Pop().proposeRead()
-		}
+	// The pages of the fetching shards can fill the window, and only their fetches empty it.
+	for u.fetching.Len() > 0 && u.hasFreeSlot() && (u.answered.Len() == 0 || u.canBuffer(startupWindowBytes)) {
+		u.fetching.Pop().proposeRead()
+	}
+	for u.continued.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) {
+		u.continued.Pop().proposeRead()
+	}
+	for u.waiting.Len() > 0 && u.hasFreeSlot() && u.canBuffer(startupWindowBytes) && u.canStartShard() {
+		u.waiting.Pop().proposeRead()
 	}
 	switch {
 	case !s.isConfirmed && s.feed.unknownHeadCount == 0:
@@ -126,6 +135,17 @@ func (u *startup) advance() {
 		u.closePreviewer()
 		s.startup = nil
 	}
+}
+
+// canStartShard reports whether a resume could still name the progress of every unfinished shard. With a cut name, it
+// would skip the remaining successors of a retained message that has been replaced.
+func (u *startup) canStartShard() bool {
+	startedCount := u.heldCount - u.waiting.Len() - u.unstartedParkedCount
+	return !u.readsSuccessors || startedCount < wire.CountResumableShards(len(u.shards))
+}
+
+func (u *startup) recordPageBytes(byteCount int) {
+	u.pageBytes = max(u.pageBytes+(byteCount-u.pageBytes)/8, minPageBytes)
 }
 
 func (u *startup) isNodeFull() bool { return u.subscription.feed.tier.pageBytes >= maxNodePageBytes }
@@ -170,7 +190,7 @@ func (p *shardStartup) deliverAnswer() bool {
 		if !p.deliverPage() {
 			return false
 		}
-		isComplete = p.retained.isLastPage
+		isComplete = p.retained.isLastPage && !p.retained.awaitsSuccessors()
 		if isComplete && !p.deliverShardEnd() {
 			return false
 		}
@@ -184,9 +204,12 @@ func (p *shardStartup) deliverAnswer() bool {
 }
 
 func (u *startup) queueRead(p *shardStartup) {
-	if len(p.retained.afterTopic) > 0 {
+	switch {
+	case p.retained.awaitsSuccessors():
+		u.fetching.Push(p)
+	case len(p.retained.afterTopic) > 0:
 		u.continued.Push(p)
-	} else {
+	default:
 		u.waiting.Push(p)
 	}
 }
@@ -197,7 +220,8 @@ func (p *shardStartup) getShard() wire.ShardID {
 
 func (p *shardStartup) proposeRead() {
 	u, t := p.startup, p.startup.subscription.feed.tier
-	if t.routes.GetLeader(p.getShard()) == nil || !p.pastEnd.isPending && !p.canReadPage() {
+	isFetch := p.retained.awaitsSuccessors()
+	if !isFetch && (t.routes.GetLeader(p.getShard()) == nil || (!p.pastEnd.isPending && !p.canReadPage())) {
 		p.park()
 		return
 	}
@@ -210,9 +234,12 @@ func (p *shardStartup) proposeRead() {
 			p.releaseSlot()
 		}
 	})
-	if p.pastEnd.isPending {
+	switch {
+	case isFetch:
+		p.fetchSuccessors()
+	case p.pastEnd.isPending:
 		t.proposeRecord(p, p.getShard(), p.preparePastEndCommand())
-	} else {
+	default:
 		t.proposeRecord(p, p.getShard(), p.preparePageCommand())
 	}
 }
@@ -228,11 +255,14 @@ func (p *shardStartup) releaseSlot() {
 func (p *shardStartup) park() {
 	u := p.startup
 	u.parked.Push(p)
+	if len(p.retained.afterTopic) == 0 {
+		u.unstartedParkedCount++
+	}
 	if u.parked.Len() > 1 {
 		return
 	}
 	u.subscription.feed.tier.schedule(startupRetryDelay, func() {
-		for u.parked.Len() > 0 {
+		for u.unstartedParkedCount = 0; u.parked.Len() > 0; {
 			u.queueRead(u.parked.Pop())
 		}
 		u.scheduleAdvance()

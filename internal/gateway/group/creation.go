@@ -99,12 +99,11 @@ func (c *groupCreation) readStarts(hasExisted bool, done func()) {
 func (c *groupCreation) readOldestStart(start *wire.ShardReport, key []byte, done func()) {
 	read := wire.RecordCommand{Operation: wire.RecordGetOrStart, Key: key, Filter: []byte(c.request.Filter)}
 	c.propose(start.Shard, read.Append(nil), func(answer result) {
-		oldest, isAbsent := wire.DecodeStart(start.Shard, answer.status, answer.position, answer.value)
+		oldest, isAbsent := c.tier.config.Routes.DecodeOldestCursor(start.Shard, answer.status, answer.position, answer.value)
 		if !isAbsent {
 			c.convertLease(start, answer, done)
 			return
 		}
-		oldest = c.tier.config.Routes.FindOldestCursor(answer.status, oldest)
 		start.Cursor, start.IsGapPending = oldest.GetEnd(), c.hasLostProgress || answer.status == wire.StatusUnknown
 		start.GapReceipt, _ = oldest.GetGapReceipt()
 		done()

@@ -50,6 +50,9 @@ func (c *stateClient) subscribeToState() {
 func (c *stateClient) handleStateEvent(event clientcore.Event) {
 	switch event.Kind {
 	case clientcore.EventMessage, clientcore.EventGap:
+		if event.Reason == wire.GapRestart {
+			return
+		}
 		c.sequences[string(event.Topic)] = append(c.sequences[string(event.Topic)], event.Position.Sequence)
 		if event.IsBeforeSubscribe {
 			c.successorNoticeCount++

@@ -1,0 +1,63 @@
+package topic
+
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// After a restart, findStart knows only that earlier messages may exist, and the reader would get a notice of removals
+// that precede it, or of none at all. The replica that answers knows more, since it has the stopped archives.
+
+// ResolveStart replaces result, which has wire.StatusUnknown and is that of a wire.RecordGetOrStart for pattern, by the
+// answer of a shard with all messages of the stopped generations. findArchive returns nil for one that the broker
+// lacks. The result stays if that generation, or one before a loss, may have unexpired messages.
+func (s *Shard) ResolveStart(pattern []byte, findArchive func(wire.Generation) *Shard, result *wire.Result) {
+	if s.version < wire.Version7 || len(pattern) == 0 || !s.followsRestart() || !s.mayAllArchivesBeComplete() {
+		return
+	}
+	for generation := range s.IterateStoppedGenerations(s.now) {
+		if findArchive(generation) == nil {
+			return
+		}
+	}
+	var states []*Shard
+	isComplete := s.getTimeSinceLoss() == stream.Never
+	for _, ended := range s.restarts.generations {
+		if archived := findArchive(ended.end.Generation); archived != nil {
+			states = append(states, archived)
+		} else if ended.end.Offset > 0 {
+			isComplete = false
+		}
+	}
+	states = append(states, s)
+	result.Status, result.Value = wire.StatusUnknown, nil
+	if isComplete {
+		result.Status = checkNoMatchIsRemovedIn(states, pattern)
+	}
+	oldest := states[0]
+	var offset uint64
+	if result.Status == wire.StatusUnknown {
+		oldest = states[slices.IndexFunc(states, func(state *Shard) bool {
+			offset, _ = state.FindEarliestOffset(pattern)
+			return offset < state.GetEndOffset() || state == s
+		})]
+		receipt, _ := oldest.BuildGapReceipt(pattern, offset)
+		result.Value = wire.EncodeResolvedStart(receipt)
+	}
+	result.Position = wire.ShardCursor{Generation: oldest.config.Generation, Offset: offset}.ConvertToPosition()
+}
+
+// checkNoMatchIsRemovedIn is checkNoMatchIsRemoved for consecutive generations, and also covers their windows.
+func checkNoMatchIsRemovedIn(states []*Shard, pattern []byte) wire.Status {
+	if slices.ContainsFunc(states, func(state *Shard) bool { return state.GetStartOffset() > 0 }) {
+		return wire.StatusUnknown
+	}
+	for _, state := range states {
+		if status := state.checkNoMatchIsRemoved(pattern); status != wire.StatusAcknowledged {
+			return status
+		}
+	}
+	return wire.StatusAcknowledged
+}
