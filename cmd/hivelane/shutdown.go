@@ -22,8 +22,8 @@ func newShutdownCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "shutdown",
 		Short: "Save everything and stop the whole cluster",
-		Long: `Stop every node so that the next start loses nothing. The command checks the brokers' disks, disconnects the
-clients, saves all messages and state, and then makes each node exit with 0.
+		Long: `Stop every node so that the next start loses nothing. The command checks the brokers' disks and memory,
+disconnects the clients, saves all messages and state, and then makes each node exit with 0.
 
 It cannot be cancelled once the clients are disconnected. It goes on if you interrupt the command.
 If it fails, repeat it.`,
@@ -32,6 +32,7 @@ If it fails, repeat it.`,
 	}
 	flags, asJSON := addAdminFlags(command), addJSONFlag(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "only check that the cluster can be saved")
+	isForced := command.Flags().Bool("force", false, "continue although brokers would be full after the start")
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var report admin.ShutdownReport
@@ -39,7 +40,8 @@ If it fails, repeat it.`,
 			ctx, cancel := context.WithTimeout(command.Context(), shutdownTimeout)
 			defer cancel()
 			report = admin.ShutdownReport{}
-			return flags.call(ctx, http.MethodPost, admin.ShutdownPath, admin.ShutdownRequest{DryRun: dryRun}, &report)
+			request := admin.ShutdownRequest{DryRun: dryRun, Force: *isForced}
+			return flags.call(ctx, http.MethodPost, admin.ShutdownPath, request, &report)
 		}
 		if err := send(true); err != nil {
 			return err
@@ -72,6 +74,14 @@ If it fails, repeat it.`,
 func printShutdownPlan(output io.Writer, report *admin.ShutdownReport) {
 	fmt.Fprintf(output, "This disconnects every client, writes about %s and stops %d nodes.\n",
 		humanize.IBytes(uint64(report.NeededBytes)), report.NodeCount)
+	if report.StartPercent > 0 {
+		fmt.Fprintf(output, "After the start, the fullest broker uses about %d%% of its --memory-limit.\n",
+			report.StartPercent)
+	}
+	if names := report.FullBrokers; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: without a higher limit, %s will refuse every publish until messages expire.\n",
+			problem.FormatNames(names))
+	}
 	if names := report.SaveOffBrokers; len(names) > 0 {
 		fmt.Fprintf(output, "Warning: nothing is saved on %s (--save off), so every message and all state that no other "+
 			"broker has are lost.\n", problem.FormatNames(names))

@@ -15,8 +15,8 @@ func TestStartIsRefusedIfTheLastShutdownDoesNotFit(t *testing.T) {
 	if err := os.Mkdir(nodeDirectory, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	// The broker has saved 90 MiB with a limit of 256 MiB.
-	record := []byte(`{"needed_bytes":94371840,"limit_bytes":268435456}`)
+	// The broker has saved 90 MiB, and needs a limit of 112.5 MiB.
+	record := []byte(`{"needed_bytes":94371840,"min_limit_bytes":117964800}`)
 	if err := os.WriteFile(filepath.Join(nodeDirectory, "saved.memory"), record, 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -39,6 +39,8 @@ type archive struct {
 	releaseAt time.Duration
 	// The archive does not age while isAgeUnknown is set, which is from the running time adoptedAt until ageKnownAt.
 	adoptedAt, ageKnownAt time.Duration
+	// Until pausedUntil, the leader vouches that the archive has missed no time (archive_start.go).
+	pausedUntil time.Duration
 	// hasSkippedRange is set if the load had no memory for a part of the messages.
 	hasSkippedRange bool
 }

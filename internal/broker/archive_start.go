@@ -8,19 +8,24 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// An archive from a file neither ages nor serves a reader until it has its age from the leader (archive_age.go), which
-// answers only once the shard's archive clock runs. The leader asks the holders how far they have loaded, and appends
+// An archive from a file does not age until it has its age from the leader (archive_age.go), which answers only once
+// the shard's archive clock runs. A holder counts as reading until it has read the files of all its shards, since
+// clients may return only once the whole cluster has settled. The leader asks the holders how far they are, and appends
 // wire.CommandStartArchives as soon as one of these holds:
 //
 //   - A holder has every message of the stopped generation that precedes this one.
 //   - Most holders that have messages have read their files.
 //   - No holder is reading, and one has messages or none is stalled. An unreachable holder counts as stalled.
 //   - Only stalled holders remain after a window. Their memory would otherwise never be freed.
+//
+// The question proves that the generation just stopped has not aged, so a holder serves that as soon as it has it.
 
 const (
 	// lateLoadTimeout is how long the readers of a lost generation wait for a holder that is slower than most others.
 	// They wait as long for an unreachable one.
 	lateLoadTimeout = time.Minute
+	// pausedAgeLifetime spans several of the leader's questions, which each sweep repeats.
+	pausedAgeLifetime = 4 * sweepPeriod
 	// archiveDelayStep is the resolution of assignment.ReplicaReport.ArchiveDelaySeconds.
 	archiveDelayStep = 20 * time.Second
 )
@@ -92,6 +97,9 @@ func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
 		return err
 	}
 	if frame.State == wire.LoadRequested {
+		if a := b.findPrecedingArchive(frame.Shard, frame.Generation); a != nil {
+			a.pausedUntil = b.clock.Now + pausedAgeLifetime
+		}
 		frame.State = b.describeLoad(frame.Shard, frame.Generation)
 		peer.Send(&frame)
 	} else if s := b.findShard(frame.Shard, frame.Generation); s != nil && s.state.AwaitsArchiveStart() {
@@ -104,19 +112,26 @@ func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
 	return nil
 }
 
+// findPrecedingArchive returns the archive of the generation whose stop generation follows, or nil.
+func (b *Broker) findPrecedingArchive(id wire.ShardID, generation wire.Generation) *archive {
+	if records := b.memory.absent.records; int(id) < len(records) && records[id].Generation == generation {
+		return b.findStoppedArchive(id, records[id].StoppedGeneration)
+	}
+	return nil
+}
+
 // describeLoad returns the state of the broker's archives from before generation.
 func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.LoadState {
 	if slices.ContainsFunc(b.loading.pending[id], func(a *archive) bool { return a.generation < generation }) {
 		return wire.LoadRunning // The table that makes it an archive is on its way.
 	}
-	load, records := wire.LoadEmpty, b.memory.absent.records
-	isComplete := int(id) < len(records) && b.findState(id, records[id].StoppedGeneration) != nil
+	load, isComplete := wire.LoadEmpty, b.findPrecedingArchive(id, generation) != nil
 	for _, a := range b.archives[id] {
 		switch {
 		case a.generation >= generation || a.state.CountStreamBytes() == 0:
 		case a.isLoading() && b.saver.store.IsLoadStalled():
 			return wire.LoadStalled
-		case a.isLoading():
+		case a.loadedKey.Member != 0 && b.saver.store.IsLoading() && !b.saver.store.IsLoadStalled():
 			return wire.LoadRunning
 		default:
 			load, isComplete = wire.LoadEnded, isComplete && a.state.IsStopped() && a.state.CountMissingBytes() == 0
@@ -130,10 +145,10 @@ func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.
 
 // delaysReaders reports whether a reader must wait for this archive, instead of concluding from the other holders.
 func (a *archive) delaysReaders() bool {
-	if a.awaitsAge() {
-		return true
-	}
 	b := a.broker
+	if a.awaitsAge() {
+		return b.clock.Now >= a.pausedUntil || a.isLoading()
+	}
 	isLate := !a.state.IsStopped() && b.clock.Now >= a.ageKnownAt+lateLoadTimeout
 	return a.isLoading() && !b.saver.store.IsLoadStalled() && !isLate
 }

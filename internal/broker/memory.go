@@ -77,13 +77,20 @@ func (b *Broker) getInFlightBytes() int64 {
 }
 
 // getCompleteBytes returns the broker's memory with the messages that it has yet to copy. It leaves out the
-// transient memory: what is in flight, and the purged messages that are about to be erased.
+// transient memory: what is in flight, the purged messages that are about to be erased, and the inherited heads that
+// the reserve holds.
 func (b *Broker) getCompleteBytes() int64 {
+	headBytes := min(b.memory.ledger.HeadBytes, b.config.MemoryLimitBytes/100*headReservePercent)
+	return b.getMemoryBytes() - b.getInFlightBytes() - headBytes - b.pool.CountUsedBytes() + b.countMessageBytes()
+}
+
+// countMessageBytes returns the part of getCompleteBytes for stored messages.
+func (b *Broker) countMessageBytes() int64 {
 	messageBytes := b.memory.ledger.GetTotal() - b.memory.ledger.TableBytes
 	if len(b.erasure.waiting) == 0 {
 		messageBytes = max(messageBytes, b.pool.CountUsedBytes())
 	}
-	return b.getMemoryBytes() - b.getInFlightBytes() - b.pool.CountUsedBytes() + messageBytes
+	return messageBytes
 }
 
 // getClientBytes returns what counts toward the clients' part of the limit.

@@ -12,24 +12,39 @@ import (
 // `hivelane shutdown` and the next start check beforehand that they fit, and the reserve keeps a floor in case they do
 // not: an operator can force a shutdown, and the files of 9bf675b9 have no recorded size.
 
-// reserveFloorDivisor leaves light clients an eighth of the limit beyond what the start has stored. They could
-// otherwise not read the archives, whose expiry is all that frees the memory.
-const reserveFloorDivisor = 8
+const (
+	// reserveFloorDivisor leaves light clients an eighth of the limit beyond what the start has stored. They could
+	// otherwise not read the archives, whose expiry is all that frees the memory.
+	reserveFloorDivisor = 8
+	// Inherited heads of up to headReservePercent of the limit take from the reserve, so that a broker accepts after a
+	// start what it has accepted before. A broker that accepts publishes then stays below backfillPercent.
+	headReservePercent = busyPercent - resumePercent
+)
 
-// EstimateStartBytes returns the broker's memory after a shutdown and a start, before any client has returned.
-func (b *Broker) EstimateStartBytes() (byteCount int64) {
+// StartEstimate describes a broker after a shutdown and a start, before any client has returned.
+type StartEstimate struct {
+	MemoryBytes int64
+	// MinLimitBytes is the Config.MemoryLimitBytes below which it may refuse every publish.
+	MinLimitBytes int64
+}
+
+// EstimateStart returns the zero value for a broker that saves nothing.
+func (b *Broker) EstimateStart() StartEstimate {
 	if !b.isSaving() {
-		return 0
+		return StartEstimate{}
 	}
-	for id, replica := range b.shards {
-		for _, s := range b.listHolders(wire.ShardID(id)) {
-			byteCount += s.state.EstimateReplicaBytes()
-		}
-		if replica != nil {
-			byteCount += replica.state.EstimateHeadBytes()
+	m := &b.memory
+	storedBytes, headBytes := m.ledger.TableBytes-m.ledger.HeadBytes+b.countMessageBytes(), m.ledger.HeadBytes
+	for _, s := range b.shards {
+		if s != nil {
+			addedTableBytes, addedHeadBytes := s.state.EstimateHeirBytes(b.links.GetFinalizedVersion())
+			storedBytes, headBytes = storedBytes+addedTableBytes, headBytes+addedHeadBytes
 		}
 	}
-	return byteCount
+	// The inheritance holds a part of the state twice, so a broker can pass refusalPercent meanwhile.
+	totalBytes := storedBytes + headBytes
+	minLimitBytes := 100 * max(storedBytes/resumePercent, totalBytes/(resumePercent+headReservePercent))
+	return StartEstimate{MemoryBytes: totalBytes, MinLimitBytes: minLimitBytes}
 }
 
 // reportEarlierStates sets what the placement needs to know of the pending states and the archives.
@@ -46,7 +61,7 @@ func (b *Broker) reportEarlierStates(report *assignment.Report) {
 				report.LoadingBytes += a.state.CountMissingBytes()
 			}
 			if a.state.IsStopped() && a.commitIndex > 0 {
-				earlier.HeadBytes = a.state.EstimateHeadBytes()
+				earlier.HeadBytes, _ = a.state.EstimateHeirBytes(b.links.GetFinalizedVersion())
 			}
 			if a.state.IsStopped() && b.links.GetFinalizedVersion() >= wire.Version7 {
 				earlier.CopiedBytes = chargedBytes - earlier.StateBytes

@@ -72,6 +72,9 @@ func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRe
 			e.Broker.FreezeTime()
 		}
 		progress, result.NeededBytes = e.Broker.GetShutdownProgress(), e.Broker.EstimateShutdownBytes()
+		start, limitBytes := e.Broker.EstimateStart(), n.config.Broker.MemoryLimitBytes
+		result.StartPercent = int(100 * start.MemoryBytes / limitBytes)
+		result.IsFullAfterStart = start.MinLimitBytes > limitBytes
 	})
 	if err != nil {
 		return nil, err
@@ -102,10 +105,12 @@ func (n *node) watchShutdown(ctx context.Context) {
 
 func (n *node) finishShutdown(ctx context.Context) {
 	if n.saveDirectory != nil {
-		memory := savedir.StartMemory{LimitBytes: n.config.Broker.MemoryLimitBytes}
+		var start broker.StartEstimate
 		// The call fails only once ctx has ended, and the next start then lacks a check.
-		_ = n.callEngine(ctx, func(e *engine.Engine) { memory.NeededBytes = e.Broker.EstimateStartBytes() })
-		n.saveDirectory.Seal(memory)
+		_ = n.callEngine(ctx, func(e *engine.Engine) { start = e.Broker.EstimateStart() })
+		n.saveDirectory.Seal(savedir.StartMemory{
+			NeededBytes: start.MemoryBytes, MinLimitBytes: min(start.MinLimitBytes, n.config.Broker.MemoryLimitBytes),
+		})
 	}
 	n.sendStopNotices(ctx)
 	if n.config.Supervision != nil {

@@ -89,21 +89,30 @@ func (s *Shard) inheritHead(added inheritedHead) {
 	}
 }
 
+func (s *Shard) chargeHead(principal fairshare.Key, byteCount int64) {
+	s.chargeRecord(fairshare.Principal{Key: principal}, byteCount)
+	s.config.Ledger.HeadBytes += byteCount
+}
+
+func (s *Shard) countHeadBytes() int64 {
+	return int64(s.earlierHeads.used.Count()) * inheritedHeadBytes
+}
+
 func (s *Shard) addInheritedHead(slot int, head inheritedHead) {
 	*s.earlierHeads.insert(s.config.Pool, slot, computeBucketHash(head.nameHash)) = head
-	s.chargeRecord(fairshare.Principal{Key: head.principal}, inheritedHeadBytes)
+	s.chargeHead(head.principal, inheritedHeadBytes)
 }
 
 func (s *Shard) removeInheritedHead(slot int) {
 	head := s.earlierHeads.get(slot)
-	s.chargeRecord(fairshare.Principal{Key: head.principal}, -inheritedHeadBytes)
+	s.chargeHead(head.principal, -inheritedHeadBytes)
 	s.earlierHeads.remove(s.config.Pool, slot, computeBucketHash(head.nameHash))
 }
 
 func (s *Shard) clearInheritedHeads() {
 	heads := &s.earlierHeads
 	for slot := heads.used.FindNext(0); slot >= 0; slot = heads.used.FindNext(slot + 1) {
-		s.chargeRecord(fairshare.Principal{Key: heads.get(slot).principal}, -inheritedHeadBytes)
+		s.chargeHead(heads.get(slot).principal, -inheritedHeadBytes)
 	}
 	heads.release(s.config.Pool)
 }

@@ -29,6 +29,8 @@ type Ledger struct {
 	DeadLetterBytes int64
 	// WideSessionBytes is the part for the values of the records with wire.RecordHasWideFilter.
 	WideSessionBytes int64
+	// HeadBytes is the part for the inherited heads.
+	HeadBytes int64
 	fairshare.Sketch
 }
 
@@ -74,8 +76,11 @@ func (s *Shard) releaseStreamBytes(principal fairshare.Key, byteCount uint32) {
 	s.config.Ledger.Release(principal, int64(byteCount))
 }
 
-// EstimateReplicaBytes returns the memory of a complete replica of the shard, whatever this one is missing.
-func (s *Shard) EstimateReplicaBytes() int64 { return s.CountMemoryBytes() + s.streamChargeBytes }
+// EstimateReplicaBytes returns the memory of a complete replica of the shard, whatever this one is missing. It omits
+// the inherited heads, which take from a broker's reserve.
+func (s *Shard) EstimateReplicaBytes() int64 {
+	return s.CountMemoryBytes() + s.streamChargeBytes - s.countHeadBytes()
+}
 
 // releaseStreamCharges removes the charges that satisfy predicate, and returns their sum.
 func (s *Shard) releaseStreamCharges(predicate func(charge streamCharge) bool) (releasedBytes int64) {

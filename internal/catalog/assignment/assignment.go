@@ -164,7 +164,7 @@ type EarlierState struct {
 	// StateBytes is the part that moves to an heir, and CopiedBytes the part that each member keeps as an archive.
 	StateBytes  int64 `json:"state,omitempty"`
 	CopiedBytes int64 `json:"copied,omitempty"`
-	// HeadBytes is what an heir stores besides StateBytes.
+	// HeadBytes is what an heir stores besides StateBytes, and outside its broker's reserve.
 	HeadBytes int64 `json:"heads,omitempty"`
 }
 

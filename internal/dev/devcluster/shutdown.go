@@ -34,7 +34,9 @@ func (c *Cluster) ShutDown(ctx context.Context) error {
 		return errors.New("no node answers")
 	}
 	c.ExpectExits()
-	if _, err := running[index].callAdmin(ctx, http.MethodPost, "/v1/shutdown", strings.NewReader("{}")); err != nil {
+	// The nodes stop in any case, so a refusal for their memory would lose the messages.
+	request := strings.NewReader(`{"force":true}`)
+	if _, err := running[index].callAdmin(ctx, http.MethodPost, "/v1/shutdown", request); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, exitTimeout)

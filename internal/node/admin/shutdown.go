@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -44,6 +45,8 @@ const (
 type ShutdownRequest struct {
 	// DryRun only checks the cluster.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Force accepts that brokers will refuse every publish after the start.
+	Force bool `json:"force,omitempty"`
 }
 
 // Validate accepts every request.
@@ -80,6 +83,10 @@ type NodeShutdown struct {
 	// ShutdownCheck sets these. Brokers with the same FileSystem share its FreeBytes.
 	FileSystem string `json:"file_system,omitempty"`
 	FreeBytes  int64  `json:"free_bytes,omitempty"`
+	// StartPercent is the part of its memory limit that the broker will use after the start. IsFullAfterStart is set if
+	// it will then refuse every publish.
+	StartPercent     int  `json:"start_percent,omitempty"`
+	IsFullAfterStart bool `json:"full_after_start,omitempty"`
 }
 
 func (n *NodeShutdown) isSaved() bool { return !n.IsBroker || (n.HasStarted && n.PendingCount == 0) }
@@ -89,6 +96,9 @@ type ShutdownReport struct {
 	NodeCount int `json:"node_count"`
 	// NeededBytes is an estimate of what all brokers write.
 	NeededBytes int64 `json:"needed_bytes"`
+	// StartPercent is the highest NodeShutdown.StartPercent, and FullBrokers have NodeShutdown.IsFullAfterStart.
+	StartPercent int      `json:"start_memory_percent"`
+	FullBrokers  []string `json:"full_brokers,omitempty"`
 	// SaveOffBrokers run with --save off. UnsavedBrokers have not finished their saves, so other brokers have the only
 	// copies.
 	SaveOffBrokers []string `json:"save_off_brokers,omitempty"`
@@ -179,7 +189,7 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	c := &clusterShutdown{
 		topology: s.Topology, status: status, answeredAt: map[string]time.Time{}, startedIDs: map[wire.NodeID]bool{},
 	}
-	if err := c.checkCluster(ctx); err != nil {
+	if err := c.checkCluster(ctx, request.Force); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if request.DryRun {
@@ -224,7 +234,7 @@ func (s *Shutdown) addLateNodes(ctx context.Context, c *clusterShutdown) {
 	}
 }
 
-func (c *clusterShutdown) checkCluster(ctx context.Context) error {
+func (c *clusterShutdown) checkCluster(ctx context.Context, isForced bool) error {
 	unansweredNames := c.callNodes(ctx, ShutdownCheck)
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), unansweredNames
 	var refusals []string
@@ -233,6 +243,9 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 		neededBytes[node.FileSystem] += node.NeededBytes
 		c.report.NeededBytes += node.NeededBytes
 		isRepeated = isRepeated || node.IsDrained || node.HasStarted
+		if c.report.StartPercent = max(c.report.StartPercent, node.StartPercent); node.IsFullAfterStart {
+			c.report.FullBrokers = append(c.report.FullBrokers, node.Name)
+		}
 		if node.IsSaveOff {
 			c.report.SaveOffBrokers = append(c.report.SaveOffBrokers, node.Name)
 		}
@@ -256,6 +269,10 @@ func (c *clusterShutdown) checkCluster(ctx context.Context) error {
 		return fmt.Errorf("node %s runs, but does not answer", c.status.Nodes[index].Name)
 	case len(refusals) > 0:
 		return fmt.Errorf("%s; free or repair the disk, or stop that broker first", strings.Join(refusals, "; "))
+	case len(c.report.FullBrokers) > 0 && !isForced:
+		return fmt.Errorf("%s would use up to %d%% of --memory-limit after the start, and refuse every publish; "+
+			"free memory first (see `hivelane usage`), or add --force and start with a higher limit",
+			problem.FormatNames(c.report.FullBrokers), c.report.StartPercent)
 	}
 	return nil
 }

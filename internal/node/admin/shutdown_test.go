@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -201,5 +202,24 @@ func TestShutdownGoesOnWithoutItsCommand(t *testing.T) {
 	}
 	if report, err := f.shutDownCluster(ctx, ShutdownRequest{}); err != nil || report.NodeCount != 2 {
 		t.Errorf("the interrupted shutdown returned %+v and %v, expected the exit of 2 nodes", report, err)
+	}
+}
+
+func TestShutdownRefusesAStartThatDoesNotFitUnlessForced(t *testing.T) {
+	f := newShutdownFixture(t)
+	info := servePeer(t, "full", func(step ShutdownStep) (*NodeShutdown, error) {
+		if step != ShutdownCheck {
+			t.Errorf("the broker got the step %s, expected only checks", step)
+		}
+		return &NodeShutdown{Name: "full", IsBroker: true, StartPercent: 91, IsFullAfterStart: true}, nil
+	})
+	f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(info))
+	_, err := f.shutDownCluster(t.Context(), ShutdownRequest{})
+	if err == nil || !strings.Contains(err.Error(), "full would use up to 91%") {
+		t.Errorf("the shutdown returned %v, expected a refusal that names the broker", err)
+	}
+	report, err := f.shutDownCluster(t.Context(), ShutdownRequest{DryRun: true, Force: true})
+	if err != nil || report.StartPercent != 91 || !slices.Equal(report.FullBrokers, []string{"full"}) {
+		t.Errorf("the forced check returned %+v and %v, expected a report with the broker", report, err)
 	}
 }

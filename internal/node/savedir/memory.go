@@ -8,8 +8,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
-
-	"github.com/hivelane/hivelane/internal/catalog/assignment"
 )
 
 // The file with memorySuffix is beside the inventory, and exists for as long as that.
@@ -17,9 +15,10 @@ const memorySuffix = ".memory"
 
 // StartMemory is what a shutdown records for the checks of the next start.
 type StartMemory struct {
-	// NeededBytes is broker.Broker.EstimateStartBytes, and LimitBytes the broker's --memory-limit at the shutdown.
-	NeededBytes int64 `json:"needed_bytes"`
-	LimitBytes  int64 `json:"limit_bytes"`
+	// The fields are those of broker.StartEstimate. MinLimitBytes is at most the limit at the shutdown, which an
+	// operator can force.
+	NeededBytes   int64 `json:"needed_bytes"`
+	MinLimitBytes int64 `json:"min_limit_bytes"`
 }
 
 func (d *Directory) writeStartMemory(memory StartMemory) error {
@@ -34,19 +33,18 @@ func (d *Directory) writeStartMemory(memory StartMemory) error {
 }
 
 // CheckMemoryLimit returns an error if a broker with limitBytes would refuse publishes once it has loaded the last
-// shutdown's files. The limit of that shutdown always passes.
+// shutdown's files.
 func CheckMemoryLimit(dataDirectory string, limitBytes int64) error {
 	var memory StartMemory
 	content, err := os.ReadFile(filepath.Join(dataDirectory, Name+memorySuffix))
 	if err != nil || json.Unmarshal(content, &memory) != nil {
 		return nil //nolint:nilerr // Without the record, the broker still loads everything.
 	}
-	requiredBytes := min(memory.NeededBytes/assignment.RefusalPercent*100, memory.LimitBytes)
-	if limitBytes >= requiredBytes {
+	if limitBytes >= memory.MinLimitBytes {
 		return nil
 	}
 	format := func(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 	return fmt.Errorf("the last shutdown has saved %s in %s, so its broker needs %s of --memory-limit, and gets %s; "+
 		"start with the earlier --memory-limit and --cores, and change them once the cluster runs",
-		format(memory.NeededBytes), dataDirectory, format(requiredBytes), format(limitBytes))
+		format(memory.NeededBytes), dataDirectory, format(memory.MinLimitBytes), format(limitBytes))
 }

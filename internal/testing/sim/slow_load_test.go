@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -114,6 +115,47 @@ func TestArchivesOnFrozenDisksExpire(t *testing.T) {
 		s.startAndWait()
 		if s.runFor(3 * time.Minute); s.countArchiveHolders(wire.GetGeneration(first)) > 0 {
 			s.abortf("a broker still has the archive, expected its expiry")
+		}
+	})
+}
+
+// A consumer may return at once, or only when the cluster has settled.
+func TestShardThatLoadsFirstIsReadableAndAgesWithTheLast(t *testing.T) {
+	configure := func(config *Config) {
+		configureSmallBrokers(broker.SaveState)(config)
+		config.ShardCount, config.Retention = 16, 10*time.Second
+	}
+	testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+		s.fillBrokers(60, 20_000, 0)
+		var firsts, lasts []wire.Position
+		for index := range 32 {
+			s.idleTopics = append(s.idleTopics, fmt.Sprint("inbox/", index))
+			firsts = append(firsts, s.mustPublish(s.clients[0], s.idleTopics[index]))
+			lasts = append(lasts, s.mustPublish(s.clients[0], s.idleTopics[index]))
+		}
+		countReadableTopics := func() (count int) {
+			var readers []*subscription
+			for index, name := range s.idleTopics {
+				request := subscribeRequest{topic: name, start: wire.StartAfter, after: firsts[index]}
+				readers = append(readers, s.clients[1].subscribe(request))
+			}
+			s.runFor(2 * time.Second)
+			for _, reader := range readers {
+				count += reader.messageCount
+				reader.unsubscribe()
+			}
+			return count
+		}
+		s.shutDown()
+		s.limitDiskRates(300 << 10)
+		s.startAndWait()
+		s.runFor(30 * time.Second)
+		if count := countReadableTopics(); count == 0 || count == len(lasts) {
+			s.abortf("%d of %d topics are readable halfway through the load, expected some", count, len(lasts))
+		}
+		s.waitUntilRepaired()
+		if count := countReadableTopics(); count != len(lasts) {
+			s.abortf("%d of %d topics are readable after the load, expected all", count, len(lasts))
 		}
 	})
 }

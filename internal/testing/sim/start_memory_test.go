@@ -169,3 +169,68 @@ func TestStartWithoutABrokerFillsNoOtherOne(t *testing.T) {
 		}
 	})
 }
+
+// estimateStart returns the fullest broker's memory after a start, and whether any broker would then be full.
+func (s *Simulation) estimateStart() (percent int64, isFull bool) {
+	limitBytes := s.config.Broker.MemoryLimitBytes
+	for _, n := range s.listRunningNodes(wire.RoleBroker) {
+		start := n.engine.Broker.EstimateStart()
+		percent, isFull = max(percent, 100*start.MemoryBytes/limitBytes), isFull || start.MinLimitBytes > limitBytes
+	}
+	return percent, isFull
+}
+
+// The shutdown's check must predict the memory, and must pass exactly if the cluster accepts publishes after the start.
+func TestFullClusterStartsFromSlowDisksOrIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		percent                  int64
+		brokerCount, absentCount int
+		isUpgrading              bool
+	}{
+		{name: "76%", percent: 76, brokerCount: 3},
+		{name: "without a broker of three", percent: 76, brokerCount: 3, absentCount: 1},
+		{name: "without a broker of four", percent: 76, brokerCount: 4, absentCount: 1},
+		{name: "before finalize", percent: 60, brokerCount: 3, isUpgrading: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			configure := func(config *Config) {
+				configureSmallBrokers(broker.SaveState)(config)
+				config.BrokerCount, config.IsUpgrading = test.brokerCount, test.isUpgrading
+				config.Broker.MemoryLimitBytes *= 2
+			}
+			testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
+				first := s.publishSeveral(1, 100)
+				s.fillBrokers(test.percent-5, 20, 0)
+				last := s.publishSeveral(20, 10_000)
+				s.fillBrokers(test.percent, 20, 0)
+				absent := s.selectNodes(wire.RoleBroker)[:test.absentCount]
+				for range 2 {
+					expectedPercent, isFull := s.estimateStart()
+					if isFull != test.isUpgrading {
+						s.abortf("the estimate is %d%% with isFull=%t", expectedPercent, isFull)
+					}
+					s.shutDown()
+					s.limitDiskRates(1 << 20)
+					s.startAllNodes(time.Second, absent...)
+					s.runFor(8 * time.Second)
+					s.expectSavedMessages(first, last, time.Minute)
+					s.runFor(30 * time.Second)
+					s.limitDiskRates(0)
+					if percent := s.measureMemoryPercent(); percent < expectedPercent-2 || percent > expectedPercent+1 {
+						s.abortf("the memory is at %d%%, expected about %d%%", percent, expectedPercent)
+					}
+					if _, err := s.clients[0].publishAndWait("probe", 100); isMemoryRefusal(err) != isFull {
+						s.abortf("a publish returned %v at %d%% with isFull=%t", err, s.measureMemoryPercent(), isFull)
+					} else if isFull {
+						break
+					}
+				}
+				for _, n := range absent {
+					n.start()
+				}
+				s.runFor(2 * s.config.Retention)
+			})
+		})
+	}
+}
