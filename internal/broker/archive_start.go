@@ -16,7 +16,7 @@ import (
 //   - A holder has every message of the stopped generation that precedes this one.
 //   - Most holders that have messages have read their files.
 //   - No holder is reading, and one has messages or none is stalled. An unreachable holder counts as stalled.
-//   - Only stalled holders remain after a window. Their memory would otherwise never be freed.
+//   - There have been only stalled holders for a window. Their memory would otherwise never be freed.
 //
 // The question proves that the generation just stopped has not aged, so a holder serves that as soon as it has it.
 
@@ -30,13 +30,15 @@ const (
 	archiveDelayStep = 20 * time.Second
 )
 
-// archiveStart is a leader's progress toward wire.CommandStartArchives.
+// archiveStart is a leader's progress toward wire.CommandStartArchives in one term.
 type archiveStart struct {
+	term uint64
 	// loads has each holder's last answer.
 	loads         map[wire.NodeID]wire.LoadState
 	nextRequestAt time.Duration
-	// proposedTerm is the term in which this replica has appended the entry.
-	proposedTerm uint64
+	// progressAt is the time of the first question, or of the last answer wire.LoadRunning.
+	progressAt time.Duration
+	isProposed bool
 }
 
 // getArchiveClock returns the time by which the earlier generations have aged in this one.
@@ -53,12 +55,14 @@ func (s *shard) startArchives() {
 		return
 	}
 	b, start := s.broker, &s.archiveStart
+	if term := s.group.GetTerm(); start.term != term {
+		*start = archiveStart{term: term, loads: map[wire.NodeID]wire.LoadState{}, progressAt: b.clock.Now}
+	}
 	switch {
-	case !s.group.IsLeader() || start.proposedTerm == s.group.GetTerm():
+	case !s.group.IsLeader() || start.isProposed:
 	case s.areArchivesReadable():
-		if s.propose(b.self, 0, []byte{byte(wire.CommandStartArchives)}, true) == wire.StatusAcknowledged {
-			*start = archiveStart{proposedTerm: s.group.GetTerm()}
-		}
+		command := []byte{byte(wire.CommandStartArchives)}
+		start.isProposed = s.propose(b.self, 0, command, true) == wire.StatusAcknowledged
 	case b.clock.Now >= start.nextRequestAt:
 		start.nextRequestAt = b.clock.Now + ageRequestInterval
 		for _, holder := range s.listArchiveHolders() {
@@ -88,7 +92,8 @@ func (s *shard) areArchivesReadable() bool {
 	if runningCount > 0 {
 		return endedCount > runningCount+stalledCount
 	}
-	return endedCount > 0 || stalledCount == 0 || s.group.GetLogTime() >= s.broker.getMaxArchiveLifetime()
+	isOverdue := s.broker.clock.Now >= s.archiveStart.progressAt+s.broker.getMaxArchiveLifetime()
+	return endedCount > 0 || stalledCount == 0 || isOverdue
 }
 
 func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
@@ -102,11 +107,10 @@ func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
 		}
 		frame.State = b.describeLoad(frame.Shard, frame.Generation)
 		peer.Send(&frame)
-	} else if s := b.findShard(frame.Shard, frame.Generation); s != nil && s.state.AwaitsArchiveStart() {
-		if s.archiveStart.loads == nil {
-			s.archiveStart.loads = map[wire.NodeID]wire.LoadState{}
+	} else if s := b.findShard(frame.Shard, frame.Generation); s != nil && s.archiveStart.loads != nil {
+		if s.archiveStart.loads[peer.GetInfo().ID] = frame.State; frame.State == wire.LoadRunning {
+			s.archiveStart.progressAt = b.clock.Now
 		}
-		s.archiveStart.loads[peer.GetInfo().ID] = frame.State
 		s.startArchives()
 	}
 	return nil
@@ -149,6 +153,9 @@ func (a *archive) delaysReaders() bool {
 	if a.awaitsAge() {
 		return b.clock.Now >= a.pausedUntil || a.isLoading()
 	}
-	isLate := !a.state.IsStopped() && b.clock.Now >= a.ageKnownAt+lateLoadTimeout
-	return a.isLoading() && !b.saver.store.IsLoadStalled() && !isLate
+	// A member with a complete stopped archive answers alone, and a stalled one copies the rest from it.
+	if !a.isLoading() || a.state.IsStopped() {
+		return a.isLoading()
+	}
+	return !b.saver.store.IsLoadStalled() && b.clock.Now < a.ageKnownAt+lateLoadTimeout
 }
