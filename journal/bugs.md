@@ -97,16 +97,17 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
-| [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad` |
+| [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
 | [DUR-4](bugs/bug-DUR-4-frozen-disk-blocks-the-cluster.md) | fixed | One frozen disk blocks a start, a repair or the readers | `TestFrozenDiskBlocksNoStartAfterAShutdown`, `TestFrozenDiskBlocksNoStartAfterAPowerCut`, `TestFrozenDiskBlocksNoRepair`, `TestFrozenMessageFilesBlockNoReaderAfterAPowerCut`, `TestShardWaitsForSlowDisksThatHaveItsOnlyFiles` |
 | [DUR-5](bugs/bug-DUR-5-restart-loads-removed-messages.md) | fixed | A restarted broker filled with the removed messages of its files | `TestRestartedReplicaErasesThePurgedMessagesOfItsFiles`, `TestBackfillErasesRemovedMessagesWhenMemoryIsShort` |
 | [DUR-6](bugs/bug-DUR-6-old-process-stops-the-next-generation.md) | fixed | A process of the last shutdown stopped the next generation | `TestProcessOfAnEarlierShutdownStopsNoLaterGeneration` |
-| [DUR-7](bugs/bug-DUR-7-many-purges-make-an-archive-unloadable.md) | fixed | Over 256 purges around a shutdown made an archive unloadable | `TestArchiveWithThePurgesOfSeveralGenerationsLoads` |
+| [DUR-7](bugs/bug-DUR-7-many-purges-make-an-archive-unloadable.md) | fixed | Over 256 purges around a shutdown made an archive unloadable | `TestArchiveWithThePurgesOfSeveralGenerationsLoads`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-8](bugs/bug-DUR-8-late-host-applies-a-removed-rule.md) | fixed | A late host expired its saved messages by a rule that was unset | `TestLateBrokerAppliesNoOutdatedRule` |
 | [DUR-9](bugs/bug-DUR-9-second-shutdown-does-not-end.md) | fixed | A second shutdown within a window did not end | `TestFinalSaveOfAnArchiveIsNotRepeated`, `TestShutdownEndsWhateverOneBrokerDoes` |
 | [DUR-10](bugs/bug-DUR-10-power-cut-after-a-move.md) | fixed | A move deleted the saved messages before the new replicas had saved them | `TestPowerCutAfterAMoveKeepsTheSavedState`, `TestFailingDiskDoesNotBlockAMove` |
+| [DUR-11](bugs/bug-DUR-11-stale-files-serve-expired-messages.md) | fixed | The files of a long absent host brought expired messages back | `TestFilesOfALongAbsentBrokerServeNoExpiredMessage` |
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |

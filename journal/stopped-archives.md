@@ -39,6 +39,18 @@ The lacking bytes count as the replica's missing bytes. Repair, drain, `status` 
 
 A purge ends a running transfer of a snapshot, and a source must have the member's table. Otherwise the catalog could end the purge while a state from before it was in flight.
 
+## Ageing without rewrites
+
+At 9bf675b9, each archive's whole state was saved again every 12 s for a window, only because its age had changed. In the simulator, a state of 100 KB cost 550 KB of writes in 65 s; now it costs 24 KB, which includes the saves of the running replica.
+One record per broker has each archive's age, its removals and the generation's highest log time. It only adds to a state, so any record fits any file of that generation, and a lost record only delays an expiry until another broker answers.
+
+- The record has a file of its own. Beside the states, its next version would have made them due for a rewrite, since a file with a superseded record is compacted.
+- An archive's state no longer takes part in that compaction, unless the file lacks a purge. A superseded state beside it can thus stay on the disk for a window.
+- The plan also kept the applied index in the file, with a separate flag for the inheritance. The files of 9bf675b9 have an index of 0 in any case, so the reader must handle that, and a second form would have added nothing.
+- A shutdown and each start still write the state once. So does a purge, because the catalog waits for the files.
+
+The archives of one generation also send each other that record's content. A copy from a host that was long down thereby learns the log time that it has missed, and what a rule has expired meanwhile.
+
 ## What is not copied
 
 The archives of a loss beyond f, which includes a power cut, stay on their survivors. They differ from each other, no history names them, and their readers are told of a loss in any case.

@@ -33,6 +33,9 @@ type archive struct {
 	// isAgeUnknown is set from the end of that until the archive knows what it has missed (archive_age.go).
 	isAgeUnknown     bool
 	nextAgeRequestAt time.Duration
+	// missedLogTime is how far another archive of the generation is ahead of this one's last entry. The others' answers
+	// are due at summariesDueAt (archive_removals.go).
+	missedLogTime, summariesDueAt time.Duration
 	// outgoing has the running transfers of the state, by member (archive_transfer.go).
 	outgoing map[link.Session]*outgoingState
 	// releaseAt is set while the record does not name this broker, whose archives the members have copied.
@@ -92,10 +95,10 @@ func (a *archive) expireMessages() {
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
 	if a.isAgeUnknown {
 		// The time that the archive has missed may precede a new rule, or follow the end of a saved one.
-		a.state.AgeArchive(a.getAge(), nil)
+		a.state.AgeArchive(a.getAge()+a.missedLogTime, nil)
 		return
 	}
-	a.state.AgeArchive(a.getAge(), policy)
+	a.state.AgeArchive(a.getAge()+a.missedLogTime, policy)
 	for _, rule := range policy.Rules {
 		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.PausedTime-a.pausedTime))
 	}

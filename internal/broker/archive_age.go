@@ -18,7 +18,7 @@ const ageRequestInterval = 100 * time.Millisecond
 // awaitsAge reports whether the archive may have expired messages.
 func (a *archive) awaitsAge() bool {
 	a.updateAge()
-	return a.isAgeUnknown
+	return a.isAgeUnknown || a.awaitsLogTime()
 }
 
 // updateAge takes the age of a loaded archive from the broker's replica, and asks the others while it is unknown.

@@ -7,10 +7,7 @@ import (
 
 // The backfill fills the missing ranges of a member's stopped archives as it does those of its replica. Each archive
 // applies purges and retention rules at its own pace, so their counts of removals cannot be compared. The member merges
-// each source's removals instead (archive_copy.go).
-
-// maxFrameRemovalCount removals take 65 KiB at most.
-const maxFrameRemovalCount = 64
+// each source's removals instead (archive_removals.go).
 
 // isBackfillTarget reports whether the member needs the missing ranges, and its files have no more of them or do not
 // answer.
@@ -44,33 +41,5 @@ func (b *Broker) handleArchiveRangeRequest(peer link.Session, body []byte) error
 	// An expired range is not lost: it is about to expire on the requester too.
 	reply.IsLagging = request.Offset < a.state.GetStartOffset() || a.isLoading()
 	sendBackfillReply(peer, &reply, &a.state)
-	return nil
-}
-
-func (a *archive) sendRemovals(peer link.Session) {
-	frame, removals := wire.ArchiveRemovals{Shard: a.id, Generation: a.generation}, a.state.ListRemovals()
-	for ; len(removals) > maxFrameRemovalCount; removals = removals[maxFrameRemovalCount:] {
-		frame.Removals = removals[:maxFrameRemovalCount]
-		peer.Send(&frame)
-	}
-	frame.Removals, frame.RemovalCount = removals, a.state.CountRemovals()
-	peer.Send(&frame)
-}
-
-func (b *Broker) handleArchiveRemovals(peer link.Session, body []byte) error {
-	var frame wire.ArchiveRemovals
-	if err := frame.Decode(body); err != nil || int(frame.Shard) >= len(b.shards) {
-		return err
-	}
-	a, c := b.findStoppedArchive(frame.Shard, frame.Generation), b.findCopy(frame.Shard, frame.Generation)
-	if a == nil {
-		return nil
-	}
-	for _, removal := range frame.Removals {
-		a.state.MergeRemoval(removal)
-	}
-	if a.requestErasure(); c != nil {
-		c.removalCounts[peer.GetInfo().ID] = frame.RemovalCount
-	}
 	return nil
 }

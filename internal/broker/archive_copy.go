@@ -244,6 +244,8 @@ func (b *Broker) releaseArchives(id wire.ShardID, isReleased func(a *archive) bo
 			return false
 		}
 		a.state.Release()
+		// The record of the ages has the archive's filters, and may be the broker's last file.
+		b.saver.nextAgesAt = min(b.saver.nextAgesAt, b.clock.Now+sweepPeriod)
 		return true
 	})
 }

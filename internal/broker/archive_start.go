@@ -133,6 +133,8 @@ func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.
 	for _, a := range b.archives[id] {
 		switch {
 		case a.generation >= generation || a.state.CountStreamBytes() == 0:
+		case a.loadedKey.Member == 0 && a.isBackfillTarget() && !a.isComplete():
+			return wire.LoadEmpty // It is a copy, whose sources answer for themselves.
 		case a.isLoading() && b.saver.store.IsLoadStalled():
 			return wire.LoadStalled
 		case a.loadedKey.Member != 0 && b.saver.store.IsLoading() && !b.saver.store.IsLoadStalled():

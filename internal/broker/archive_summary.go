@@ -40,6 +40,9 @@ func (a *archive) requestSummaries() {
 }
 
 func (a *archive) sendSummary(peer link.Session, isReply bool) {
+	if a.broker.links.GetFinalizedVersion() >= wire.Version7 && !a.isHalted() {
+		a.sendRemovals(peer)
+	}
 	peer.Send(&wire.ArchiveSummary{
 		Shard: a.id, Generation: a.generation, IsReply: isReply, Completeness: a.completeness[a.broker.self],
 	})
@@ -62,7 +65,8 @@ func (b *Broker) handleArchiveSummary(peer link.Session, body []byte) error {
 		}
 		isArchived = true
 	}
-	if !isArchived && !summary.IsReply {
+	// A pending state sends its summary once it is an archive.
+	if !isArchived && !summary.IsReply && b.findPending(summary.Shard, summary.Generation) == nil {
 		peer.Send(&wire.ArchiveSummary{Shard: summary.Shard, Generation: summary.Generation, IsReply: true})
 	}
 	return nil

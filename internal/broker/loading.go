@@ -49,6 +49,7 @@ func (b *Broker) loadFiles() {
 		Disk: config.Disk, Clock: b.clock, Cluster: b.cluster, FlushInterval: config.Interval / flushesPerInterval,
 		ListingInterval: config.Interval,
 	}, b.restoreState)
+	b.restoreAges()
 	if config.KnownDamage != nil {
 		b.saver.store.ReportDamage(config.KnownDamage)
 	}
@@ -204,6 +205,9 @@ func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {
 	b.archives[a.id] = append(b.archives[a.id], a)
 	slices.SortFunc(b.archives[a.id], func(x, y *archive) int { return cmp.Compare(x.generation, y.generation) })
 	a.isAgeUnknown, a.adoptedAt = a.hasLoadedMessages, b.clock.GetRunningTime()
+	if a.hasLoadedMessages {
+		a.summariesDueAt = b.clock.Now + summaryTimeout
+	}
 	a.updateAge()
 	a.requestSummaries()
 }

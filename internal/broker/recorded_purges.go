@@ -58,7 +58,7 @@ func (b *Broker) distributePurges(table *assignment.Table) {
 	}
 	hasNewPurge := len(table.Purges) > 0 && table.Purges[len(table.Purges)-1].Version > b.tableVersion
 	if b.purges = table.Purges; hasNewPurge && b.saver.store != nil {
-		b.saver.store.MarkOutdated(func(state *saved.Header) bool { return b.findUnsavedPurge(state) != 0 })
+		b.markUnpurgedFiles()
 	}
 	for id, s := range b.shards {
 		if s != nil && s.purges.isAnyRecorded != isRecorded[id] {
@@ -66,6 +66,10 @@ func (b *Broker) distributePurges(table *assignment.Table) {
 			s.HandleGroupChange()
 		}
 	}
+}
+
+func (b *Broker) markUnpurgedFiles() {
+	b.saver.store.MarkOutdated(func(state *saved.Header) bool { return b.findUnsavedPurge(state) != 0 })
 }
 
 // lacksPurge reports whether all messages of a saved state precede the purge that the table of version has recorded.

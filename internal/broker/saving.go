@@ -67,6 +67,7 @@ type saver struct {
 	scratch []byte
 	// From exitRequestedAt on, unless it is 0, each change is saved at once.
 	exitRequestedAt time.Duration
+	nextAgesAt      time.Duration
 }
 
 // shardSaving is a replica's or an archive's part of the saver.
@@ -199,7 +200,7 @@ func (s *shard) checkSaveDue(entry *saved.Entry) bool {
 		entry.RewindMessages(current.StartOffset)
 	}
 	lacksMessages := s.savesMessages() && max(entry.MessageEnd, current.StartOffset) < s.state.GetEndOffset()
-	isChanged := last == nil || last.Revision != current.Revision || last.IsFinal != current.IsFinal || lacksMessages
+	isChanged := last == nil || s.isStateChanged(last, &current) || last.IsFinal != current.IsFinal || lacksMessages
 	if s.saving.upToDateAt == 0 || !isChanged {
 		s.saving.upToDateAt = b.clock.Now
 	} else if last != nil {
@@ -217,6 +218,9 @@ func (s *shard) checkSaveDue(entry *saved.Entry) bool {
 		return false
 	}
 	s.saving.nextTurnAt = s.computeNextTurn()
+	if s.savesAgeSeparately() {
+		return isChanged || b.findUnsavedPurge(&last.Header) != 0
+	}
 	needsRewrite = needsRewrite && !last.IsFinal
 	// An archive's messages expire by its saved age.
 	hasAged := current.Kind == saved.KindSnapshot && current.Age > last.Age
@@ -242,6 +246,7 @@ func (b *Broker) continueSaving() time.Duration {
 		return stream.Never
 	}
 	v.store.IsFinishing = b.isShuttingDown || v.exitRequestedAt > 0
+	b.maintainAges()
 	v.store.Poll()
 	// An encoder waits for neither the disk nor the next step, since its replica applies no entry meanwhile.
 	getDeadline := func() time.Duration {

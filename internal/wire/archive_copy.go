@@ -119,12 +119,17 @@ type ArchiveRemovals struct {
 // Append appends the frame.
 func (f *ArchiveRemovals) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeArchiveRemovals)
+	return EndFrame(f.AppendBody(buffer), start)
+}
+
+// AppendBody appends what Decode parses. The saved files have it too.
+func (f *ArchiveRemovals) AppendBody(buffer []byte) []byte {
 	buffer = AppendUint32(AppendUint16(buffer, uint16(f.Shard)), uint32(f.Generation))
 	buffer = AppendUint64(AppendUint32(buffer, f.RemovalCount), uint64(f.EndLogTime))
 	for _, removal := range f.Removals {
 		buffer = AppendUint64(append(AppendBytes16(buffer, removal.Filter), byte(removal.Reason)), removal.EndOffset)
 	}
-	return EndFrame(buffer, start)
+	return buffer
 }
 
 // Decode parses the frame's body.

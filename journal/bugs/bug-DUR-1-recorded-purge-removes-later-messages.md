@@ -1,7 +1,7 @@
 # DUR-1: a recorded purge removed messages that were published after it
 
 - **State:** fixed
-- **Test:** `TestRecordedPurgeSparesLaterMessagesAtEachLoad` in `internal/testing/sim`
+- **Test:** `TestRecordedPurgeSparesLaterMessagesAtEachLoad` in `internal/testing/sim`; `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` in `internal/catalog/processtest`
 
 Found by an independent model tester. With one host down, a purge and two shutdowns removed 100 of 100 later messages.
 

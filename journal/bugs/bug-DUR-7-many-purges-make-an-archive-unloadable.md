@@ -1,7 +1,7 @@
 # DUR-7: over 256 purges around a shutdown made an archive unloadable
 
 - **State:** fixed
-- **Test:** `TestArchiveWithThePurgesOfSeveralGenerationsLoads` in `internal/testing/sim`
+- **Test:** `TestArchiveWithThePurgesOfSeveralGenerationsLoads` in `internal/testing/sim`; `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` in `internal/catalog/processtest`
 
 Found by an independent model tester. After 140 purges, a shutdown, 140 more and another shutdown, 100 of 100 unrelated messages were gone.
 

@@ -10,5 +10,7 @@ shutdown went on ageing, and were saved again every 12 s. The command took any c
 - Progress is a new minimum of one process's pending count or unsaved bytes. Both are bounded below, so the wait is too.
 - A node without an answer is awaited for 5 s instead of 30 s. A process that has started since the drain is not awaited, since it gets no replica.
 
+An archive that only ages is no longer rewritten at all ([design](../stopped-archives.md#ageing-without-rewrites)); `TestAgeingArchiveRewritesNoStateAndStaysAgedAfterAPowerCut` shows it.
+
 Freezing only the archive's own clock was not enough: it also took its age from the log time of the stopped replica, which runs on. The pending count alone is no measure
 of progress either, since one large shard on a slow disk takes longer than the timeout.

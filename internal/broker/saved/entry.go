@@ -28,7 +28,9 @@ type Entry struct {
 	// appendedEnd is the end of the last appended range, savedEnd that of the last durable one, and removedEnd that of
 	// the last one that a full disk has given up, or whose file has disappeared.
 	appendedEnd, savedEnd, removedEnd uint64
-	isDropped                         bool
+	// expiredEnd is the highest argument of ExpireBefore.
+	expiredEnd uint64
+	isDropped  bool
 }
 
 // NeedsRewrite reports whether the saved state keeps a file with superseded records on the disk. isUrgent is set if
@@ -50,6 +52,17 @@ func (e *Entry) setSaved(next *Summary, f *file) {
 		next.entry, next.file = e, f
 		f.currentCount++
 	}
+}
+
+// ExpireBefore lets the store remove the messages before offset, although the saved state has them.
+func (e *Entry) ExpireBefore(offset uint64) { e.expiredEnd = max(e.expiredEnd, offset) }
+
+// GetStartOffset returns the offset from which the disk must keep the messages.
+func (e *Entry) GetStartOffset() uint64 {
+	if e.Saved == nil {
+		return 0
+	}
+	return max(e.Saved.StartOffset, e.expiredEnd)
 }
 
 // HasLostMessages reports whether the disk has given up messages from startOffset on.
@@ -74,10 +87,10 @@ type messageRange struct {
 }
 
 func (r messageRange) isNeeded() bool {
-	return !r.entry.isDropped && (r.entry.Saved == nil || r.endOffset > r.entry.Saved.StartOffset)
+	return !r.entry.isDropped && r.endOffset > r.entry.GetStartOffset()
 }
 
-// file has either states or ranges, unless it has restoreSuffix.
+// file has either states, ranges or ages, unless it has restoreSuffix.
 type file struct {
 	name   string
 	states []*Summary
@@ -88,10 +101,11 @@ type file struct {
 	isUnread         bool
 	isRestoreMark    bool
 	hasOutdatedState bool
+	hasLatestAges    bool
 }
 
 func (f *file) isNeeded() bool {
-	return f.isUnread || f.currentCount > 0 || slices.ContainsFunc(f.ranges, messageRange.isNeeded)
+	return f.isUnread || f.hasLatestAges || f.currentCount > 0 || slices.ContainsFunc(f.ranges, messageRange.isNeeded)
 }
 
 func (f *file) giveUpRanges() {

@@ -39,6 +39,8 @@ const (
 	KindSnapshot
 	kindCompressedMessages
 	kindMessages
+	// kindAges has the data of Store.SaveAges, and no key.
+	kindAges
 )
 
 // Key names the replica that a record is from.
@@ -152,6 +154,7 @@ func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 type content struct {
 	states       []State
 	messages     []Messages
+	ages         []byte
 	damagedBytes int
 }
 
@@ -183,6 +186,10 @@ func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
 }
 
 func (c *content) addRecord(kind Kind, body []byte) (err error) {
+	if kind == kindAges {
+		c.ages = body
+		return nil
+	}
 	r := wire.NewReader(body)
 	key := readKey(&r)
 	if kind == kindMessages || kind == kindCompressedMessages {

@@ -43,7 +43,9 @@ func Open(config Config, restore func(state *State) error) *Store {
 				for index := range decoded.states {
 					decoded.states[index].IsRestored = isRestored
 				}
-				s.files = append(s.files, f)
+				if s.files = append(s.files, f); s.ages.loaded == nil && decoded.ages != nil {
+					s.ages.loaded, f.hasLatestAges = decoded.ages, true
+				}
 				hasSnapshot = s.restoreStates(f, decoded.states, restore) || hasSnapshot
 			}
 		}
@@ -73,7 +75,7 @@ func (s *Store) noteDamage(name string, decoded *content, err error) (isReadable
 		s.ReportDamage(fmt.Errorf("read %s: %w", name, err))
 	case decoded.damagedBytes > 0:
 		s.ReportDamage(fmt.Errorf("%d bytes of %s are damaged, or of another cluster", decoded.damagedBytes, name))
-	case len(decoded.states)+len(decoded.messages) == 0:
+	case len(decoded.states)+len(decoded.messages)+len(decoded.ages) == 0:
 		// That remains of a file on a disk that has confirmed a sync without performing it.
 		s.ReportDamage(fmt.Errorf("%s is empty, expected at least one record", name))
 	}

@@ -71,6 +71,7 @@ type Store struct {
 	// IsFinishing writes each batch at once, and gives up no message for a full disk.
 	IsFinishing bool
 
+	ages   ages
 	loader loader
 	damage damage
 }
@@ -170,7 +171,7 @@ func (s *Store) CountWrittenBytes() uint64 { return s.writtenBytes }
 
 // Poll starts the next write if it is due. It needs no wake-up besides the link's ticks.
 func (s *Store) Poll() {
-	now, queuedBytes := s.config.Clock.Now, s.states.byteCount+s.messages.byteCount
+	now, queuedBytes := s.config.Clock.Now, s.states.byteCount+s.messages.byteCount+s.ages.queued.byteCount
 	isDue := now >= s.lastWriteAt+s.config.FlushInterval || queuedBytes >= batchBytes || (s.IsFinishing && queuedBytes > 0)
 	if s.isWriting || !isDue {
 		return
@@ -206,6 +207,11 @@ func (s *Store) startWrite(removed []*file) {
 	states, messages, disk, clusterID := s.states, s.messages, s.config.Disk, s.config.Cluster.ID
 	s.lastNumber++
 	states.name, messages.name = formatFileName(s.lastNumber, stateSuffix), formatFileName(s.lastNumber, messageSuffix)
+	writtenAges := s.ages
+	if s.ages = (ages{}); len(writtenAges.queued.records) > 0 {
+		s.lastNumber++
+		writtenAges.queued.name = formatFileName(s.lastNumber, stateSuffix)
+	}
 	s.states, s.messages, s.writtenStates, s.isWriting = batch{}, batch{}, states.states, true
 	var names []string
 	for _, f := range removed {
@@ -222,7 +228,7 @@ func (s *Store) startWrite(removed []*file) {
 		}
 		return disk.WriteFile(b.name, parts)
 	}
-	var removalError, stateError, messageError error
+	var removalError, stateError, ageError, messageError error
 	listing := s.startListing()
 	disk.Run(func() {
 		listing.readNames(disk)
@@ -230,12 +236,13 @@ func (s *Store) startWrite(removed []*file) {
 			removalError = disk.RemoveFiles(names)
 		}
 		// The states go first, since they matter more on a disk that has room for only one of the two.
-		stateError, messageError = write(&states), write(&messages)
+		stateError, ageError, messageError = write(&states), write(&writtenAges.queued), write(&messages)
 	}, func() {
 		s.isWriting, s.writtenStates, s.lastWriteAt = false, nil, s.config.Clock.Now
 		s.forgetMissingFiles(listing)
 		// A removal alone does not prove that the disk has room again.
-		if err := cmp.Or(stateError, messageError, removalError); err != nil || states.byteCount+messages.byteCount > 0 {
+		hasWritten := states.byteCount+writtenAges.queued.byteCount+messages.byteCount > 0
+		if err := cmp.Or(stateError, ageError, messageError, removalError); err != nil || hasWritten {
 			s.writeError, s.needsSpace = err, errors.Is(err, ErrNoSpace)
 			if err != nil {
 				s.latestError, s.failedAt = err, s.lastWriteAt
@@ -247,6 +254,7 @@ func (s *Store) startWrite(removed []*file) {
 			s.files = slices.DeleteFunc(s.files, func(f *file) bool { return slices.Contains(removed, f) })
 		}
 		s.finishStates(&states, stateError)
+		s.finishAges(&writtenAges, ageError)
 		s.finishMessages(&messages, messageError)
 		releaseBuffers(states.records)
 		releaseBuffers(messages.records)

@@ -55,6 +55,9 @@ func (s *Shard) FindStoredTopic(firstSlot int) (slot int, found bool) {
 	return s.topics.used.Limit(), false
 }
 
+// GetLastLogTime returns the log time of the last applied entry.
+func (s *Shard) GetLastLogTime() time.Duration { return s.now }
+
 // GetGeneration returns the generation of the shard's offsets.
 func (s *Shard) GetGeneration() wire.Generation { return s.config.Generation }
 

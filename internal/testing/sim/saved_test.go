@@ -498,8 +498,13 @@ func TestExpiredArchivedMessageStaysExpiredAfterAShutdown(t *testing.T) {
 // expectFetches reads ruleTopic from target for 10 s, through a broker without a gateway. A client would not do, since
 // its gateway prefers the other copies.
 func (s *Simulation) expectFetches(sender, target *node, after wire.Position, expectsMessages bool) {
+	if s.runFetches(sender, target, after, expectsMessages) == 0 {
+		s.abortf("%s has served no fetch", target.info.Name)
+	}
+}
+
+func (s *Simulation) runFetches(sender, target *node, after wire.Position, expectsMessages bool) (servedCount int) {
 	s.runFor(time.Millisecond)
-	servedCount := 0
 	sender.engine.Links.Handle(wire.TypeFetchResult, func(_ link.Session, body []byte) error {
 		var result wire.FetchResult
 		if err := result.Decode(body); err != nil || result.Status != wire.FetchServed {
@@ -519,9 +524,7 @@ func (s *Simulation) expectFetches(sender, target *node, after wire.Position, ex
 		})
 		s.runFor(10 * time.Millisecond)
 	}
-	if servedCount == 0 {
-		s.abortf("%s has served no fetch", target.info.Name)
-	}
+	return servedCount
 }
 
 func TestLateBrokerExpiresTheSameMessagesAsTheOthers(t *testing.T) {
