@@ -9,8 +9,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// maxCommandBytes admits the largest client frame with the fields that ingress adds.
-const maxCommandBytes = wire.MaxClientBodyBytes + 4<<10
+// maxCommandBytes fits an Append frame. The largest command is a group's heartbeat, of about 2 MiB.
+const maxCommandBytes = wire.MaxPeerBodyBytes - 1<<10
 
 func (b *Broker) handlePropose(peer link.Session, body []byte) error {
 	var propose wire.Propose

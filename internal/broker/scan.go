@@ -12,6 +12,8 @@ import (
 const (
 	maxScanBytes       = 512 << 10
 	maxScanResultBytes = 64 << 10
+	// maxScanFrameBytes ends a step too, since each match repeats its topic's name, which the stream does not have.
+	maxScanFrameBytes = 1 << 20
 	// With a topic.MatchFinder, a step reads one message after a skip of at least worthwhileSkipBytes. Shorter skips
 	// double it up to maxScanStepBytes, since dense matches are faster to read than to look up.
 	minScanStepBytes    = 16
@@ -142,7 +144,8 @@ func (m *scanMatches) addMessage(message *topic.Message) {
 	case message.Removal == wire.GapNone && message.Offset < m.overdue.findEndOffset(message.Topic):
 		m.span.EndOffset = message.Offset
 		m.isComplete, m.isAtOverdueMatch = true, true
-	case message.Removal == wire.GapNone && m.removal == wire.GapNone && !m.limiter.admitMatch(m.state, message.Offset):
+	case len(m.frames) >= maxScanFrameBytes,
+		message.Removal == wire.GapNone && m.removal == wire.GapNone && !m.limiter.admitMatch(m.state, message.Offset):
 		m.span.EndOffset = message.Offset
 		m.isComplete = true
 	case message.Removal == wire.GapNone:

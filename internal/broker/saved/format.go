@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -16,6 +17,8 @@ import (
 //
 //	marker (4 bytes) | checksum (4) | format version (1) | kind (1) | body length (4) | body
 //
+// A body length of longLengthMarker is followed by the length in 8 bytes, since one shard's state can exceed 4 GiB.
+//
 // The checksum is the CRC-32C of the cluster ID, the record's offset in the file, and the bytes after the checksum. So
 // neither another cluster's record nor a payload that imitates one is valid. The data of Messages with MayBeErased is
 // an S2 block, since erased messages are zeros, which can be many times the size of a broker's memory. To compress the
@@ -23,6 +26,8 @@ import (
 const (
 	recordMarker  = "HLsv"
 	formatVersion = 1
+
+	longLengthMarker = math.MaxUint32
 
 	checksumOffset = len(recordMarker)
 	versionOffset  = checksumOffset + 4
@@ -141,13 +146,32 @@ func encodeFile(clusterID uint64, records []record) (parts [][]byte) {
 			bodyBytes += len(part)
 		}
 		start := append(wire.AppendUint32([]byte(recordMarker), 0), formatVersion, byte(next.kind))
-		start = append(wire.AppendUint32(start, uint32(bodyBytes)), next.fields...)
+		start = appendBodyLength(start, uint64(bodyBytes))
+		recordBytes := len(start) + bodyBytes
+		start = append(start, next.fields...)
 		checksum := computeChecksum(clusterID, offset, append([][]byte{start[versionOffset:]}, next.data...)...)
 		binary.LittleEndian.PutUint32(start[checksumOffset:], checksum)
 		parts = append(append(parts, start), next.data...)
-		offset += prefixBytes + bodyBytes
+		offset += recordBytes
 	}
 	return parts
+}
+
+func appendBodyLength(buffer []byte, bodyBytes uint64) []byte {
+	if bodyBytes < longLengthMarker {
+		return wire.AppendUint32(buffer, uint32(bodyBytes))
+	}
+	return wire.AppendUint64(wire.AppendUint32(buffer, longLengthMarker), bodyBytes)
+}
+
+// readBody reads the length and the body of a record, and returns the size of the whole record.
+func readBody(r *wire.Reader) (body []byte, recordBytes int) {
+	bodyBytes, recordBytes := uint64(r.ReadUint32()), prefixBytes
+	if bodyBytes == longLengthMarker {
+		bodyBytes, recordBytes = r.ReadUint64(), prefixBytes+8
+	}
+	body = r.ReadBytes(int(bodyBytes))
+	return body, recordBytes + len(body)
 }
 
 // content is a decoded file. The states and the messages alias its bytes.
@@ -163,8 +187,9 @@ func decodeFile(clusterID uint64, data []byte) (decoded content, err error) {
 	for offset := 0; offset < len(data); {
 		r := wire.NewReader(data[offset:])
 		marker, checksum := r.ReadBytes(len(recordMarker)), r.ReadUint32()
-		version, kind, body := r.ReadUint8(), Kind(r.ReadUint8()), r.ReadBytes32()
-		endOffset := offset + prefixBytes + len(body)
+		version, kind := r.ReadUint8(), Kind(r.ReadUint8())
+		body, recordBytes := readBody(&r)
+		endOffset := offset + recordBytes
 		if r.Finish("record") == nil && string(marker) == recordMarker &&
 			checksum == computeChecksum(clusterID, offset, data[offset+versionOffset:endOffset]) {
 			if version != formatVersion {
