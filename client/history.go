@@ -42,10 +42,10 @@ func WithLimit(messageCount int) HistoryOption {
 // History is a read of one topic's stored messages. It holds no resource outside a ReceiveMessages loop, and is not
 // safe for concurrent use.
 type History struct {
-	// Head is the position of the last message at the time of ReadHistory. It is zero if the topic is unknown.
+	// Head is the position of the last message at the time of ReadHistory. Its Sequence is 0 if there is none.
 	Head Position
-	// WindowStart is the start of the topic's retention window, or the end of a later loss of its shard. Older messages
-	// can be gone without a *GapError, since the cluster also forgets idle topics. The window moves on
+	// WindowStart is the start of the topic's retention window, or the end of a later loss, purge or shorter rule.
+	// Older messages can be gone without a *GapError, since the cluster also forgets idle topics. The window moves on
 	// until ReceiveMessages starts.
 	WindowStart time.Time
 
@@ -97,7 +97,7 @@ func (c *Conn) findHistory(ctx context.Context, topic string, options []HistoryO
 }
 
 // Position returns how far the read has got, for WithAfter or WithResumeAfter. It is zero before the first
-// ReceiveMessages, and for an unknown topic.
+// ReceiveMessages, and if a full broker could not record an unknown topic.
 func (h *History) Position() Position { return h.progress.GetCursor() }
 
 // ReceiveMessages iterates over the messages in order, and ends at Head or at the limit. It buffers about 4 MiB, and

@@ -86,17 +86,26 @@ func TestReadHistory(t *testing.T) {
 		t.Errorf("Head = %v, Position() = %v, window = %v, expected %v and 10m", all.Head, all.Position(), age, head)
 	}
 
-	topicCount, _ := strconv.Atoi(readMetric(t, cluster.Nodes[0], "broker_topics"))
 	for index := range 100 {
 		expectItems(t, readHistory(t, conn, fmt.Sprint("unknown/", index)), "")
 	}
-	expectItems(t, readHistory(t, conn, "unknown", client.WithAfter(head)), "expired")
+	forgotten := readHistory(t, conn, "unknown", client.WithAfter(head))
+	expectItems(t, forgotten, "expired")
 	for ctx := newClusterContext(t); readMetric(t, cluster.Nodes[0], "history_reads_total") != "107"; {
 		check(t, ctx.Err())
 	}
-	// The cluster can add a topic of its own, for its events.
-	if count, _ := strconv.Atoi(readMetric(t, cluster.Nodes[0], "broker_topics")); count > topicCount+2 {
-		t.Errorf("the misses have raised the number of topics from %d to %d", topicCount, count)
+	expectItems(t, readHistory(t, conn, "unknown", client.WithAfter(forgotten.Position())), "")
+
+	empty := readHistory(t, conn, "new")
+	expectItems(t, empty, "")
+	publishTexts(t, conn, "new", "first")
+	resumed, err := conn.Subscribe(t.Context(), "new", client.WithResumeAfter(empty.Position()))
+	check(t, err)
+	for message, err := range resumed.ReceiveMessages(newClusterContext(t)) {
+		if string(message.Payload) != "first" {
+			t.Errorf("the resume after an empty history got %q and %v, expected the first message", message.Payload, err)
+		}
+		break
 	}
 
 	head.Sequence += 2

@@ -25,6 +25,7 @@ type fixture struct {
 	// directory is the tutorial's $RIDE. It has the programs, the credentials and the tokens.
 	directory     string
 	authorityPath string
+	cluster       *devcluster.Cluster
 	hosts         []*devcluster.Node
 	// conn has every permission.
 	conn *client.Conn
@@ -45,7 +46,7 @@ func startFixture(t *testing.T, hostCount int) *fixture {
 	f.authorityPath = filepath.Join(credentials, auth.ClientCAPath)
 	options := devcluster.Options{Hosts: hostCount, Replicas: hostCount, Credentials: credentials}
 	cluster := devclustertest.Start(t, options)
-	f.hosts = cluster.Nodes
+	f.cluster, f.hosts = cluster, cluster.Nodes
 	var cancel context.CancelFunc
 	f.ctx, cancel = context.WithTimeout(t.Context(), outputTimeout)
 	t.Cleanup(cancel)

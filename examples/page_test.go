@@ -172,3 +172,25 @@ func TestPageSurvivesRefusalsReloadsAndGaps(t *testing.T) {
 		page.waitForText("connection", "Online")
 	}
 }
+
+func TestPageMissesNoStateBeforeItsFirstOneOrAtAShutdown(t *testing.T) {
+	f, link := startFixture(t, 1), new(slowLink)
+	page := f.openPage(func(host *devcluster.Node) string { return link.startProxy(f, host.WebSocketURL) })
+	page.waitForText("connection", "Online")
+	link.isOffline.Store(true)
+	page.waitForText("connection", "Reconnecting")
+	events := f.publishAssignments("ann", "bob")
+	link.isOffline.Store(false)
+	page.waitForEvents(events...)
+
+	link.isOffline.Store(true)
+	page.waitForText("connection", "Reconnecting")
+	events = append(events, f.publishAssignments("before")...)
+	f.requireSuccess(f.cluster.ShutDown(f.ctx))
+	f.requireSuccess(f.hosts[0].Start())
+	f.requireSuccess(f.hosts[0].WaitUntilReady(f.ctx))
+	events = append(events, f.publishAssignments("first", "second")...)
+	link.isOffline.Store(false)
+	page.waitForEvents(events...)
+	page.waitForText("notice", "")
+}

@@ -31,6 +31,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-13](bugs/bug-ADM-13-rebuild-misses-a-running-broker.md) | fixed | `recover --catalog` failed on an outdated route or after a pause | `TestRebuildFindsABrokerBehindALoopOfRelays`, `TestRebuildSurvivesOrExplainsALostConnection` |
 | [ADM-14](bugs/bug-ADM-14-shutdown-omits-a-new-gateway.md) | fixed | `shutdown` omitted a gateway that had just started | `TestShutdownEndsAGatewayThatTheCatalogListsLate` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill` |
+| [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
 | [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bugs/bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -108,6 +109,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DUR-9](bugs/bug-DUR-9-second-shutdown-does-not-end.md) | fixed | A second shutdown within a window did not end | `TestFinalSaveOfAnArchiveIsNotRepeated`, `TestShutdownEndsWhateverOneBrokerDoes` |
 | [DUR-10](bugs/bug-DUR-10-power-cut-after-a-move.md) | fixed | A move deleted the saved messages before the new replicas had saved them | `TestPowerCutAfterAMoveKeepsTheSavedState`, `TestFailingDiskDoesNotBlockAMove` |
 | [DUR-11](bugs/bug-DUR-11-stale-files-serve-expired-messages.md) | fixed | The files of a long absent host brought expired messages back | `TestFilesOfALongAbsentBrokerServeNoExpiredMessage` |
+| [FIE-1](bugs/bug-FIE-1-error-event-erases-the-position.md) | fixed | An `error` event erased an event stream's position | `TestEventStream`, `TestExampleOfTheManualResumesAfterItsTokenIsRefused` |
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
@@ -399,8 +401,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RCD-4](bugs/bug-RCD-4-arrived-retained-qos0-repeated.md) | fixed | A resumed wildcard repeated retained QoS 0 messages after their successors | `TestResumedWildcardRepeatsNoArrivedRetainedQoS0Message` |
 | [RCD-5](bugs/bug-RCD-5-repeated-retained-without-dup.md) | fixed | After a gateway's death, a repeated retained message lacked the DUP flag | `TestRetainedMessageAndGapNoticeHaveDUPAfterAGatewaysDeath` |
 | [RCD-5b](bugs/bug-RCD-5b-final-save-fails-in-an-outage.md) | fixed | A close during an outage of the session's shard acted like a gateway's death | `TestFinalSaveFollowsAnOutageOfTheSessionsShard`, `TestFinalSaveOfAMovedClientFollowsTheIsolation` |
+| [RCK-1](bugs/bug-RCK-1-history-hides-removed-messages.md) | fixed | A history's window covered messages that a rule or a purge had removed | `TestHistoryWindowFollowsEveryRemovedMessage` |
 | [RCK-2](bugs/bug-RCK-2-history-hides-the-loss-of-saved-messages.md) | fixed | Saved messages vanished, and neither a history nor `status` said so | `TestLossOfSavedMessagesIsReported` |
 | [RCK-4](bugs/bug-RCK-4-shutdown-misses-a-starting-gateway.md) | fixed | `shutdown` did not drain a gateway that had just started | `TestShutdownDrainsAGatewayThatTheCatalogDoesNotList`, `TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd` |
+| [REC7-1](bugs/bug-REC7-1-history-since-skips-after-an-outage.md) | fixed | After a short outage, a history with `since` omitted messages | `TestHistorySkipsNoMessageBeforeAHeldOne` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
@@ -554,6 +558,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [VUP-2](bugs/bug-VUP-2-reports-omit-archives.md) | fixed | `topic` and `groups` omitted the messages that survived a re-creation | `TestReportsDoNotHideTheMessagesOfADrainingSurvivor` |
 | [VUP-3](bugs/bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | Deleted with the support for 8b2de0e |
 | [VUP-4](bugs/bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
+| [WEB-1](bugs/bug-WEB-1-rider-page-skips-states.md) | fixed | The example's page skipped states before its first one, and after a shutdown | `TestPageMissesNoStateBeforeItsFirstOneOrAtAShutdown` |
 | [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
 | [WGR-3](bugs/bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |

@@ -188,9 +188,14 @@ func (c *archiveCopy) isStalled() bool {
 	return b.clock.Now-c.progressAt >= copyStallTimeout && slices.ContainsFunc(c.sources, isUnlinked)
 }
 
-// limitHistoryWindow moves the start of a history's window past the generations that have lost messages.
-func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds) {
+// limitHistoryWindow moves the start of a history's window past the generations that have lost messages, and past what
+// purges and rules have removed of topicName from the archives.
+func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds, topicName []byte) {
 	b := s.broker
+	for _, archived := range b.archives[s.id] {
+		removedAt := b.clock.UnixMicro - archived.state.FindRemovalAge(topicName).Microseconds()
+		bounds.WindowStartUnixMicro = max(bounds.WindowStartUnixMicro, removedAt)
+	}
 	for generation, age := range s.iterateNeededArchives() {
 		c := b.findCopy(s.id, generation)
 		if c != nil && !b.findStoppedArchive(s.id, generation).isComplete() && (c.isLost() || c.isStalled()) {

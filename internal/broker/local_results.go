@@ -25,7 +25,7 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 		}
 	case record.Operation == wire.RecordFindHistory && result.Status == wire.StatusAcknowledged:
 		bounds := s.state.FindHistory(record.ConvertToFindHistory(), clock.UnixMicro)
-		s.limitHistoryWindow(&bounds)
+		s.limitHistoryWindow(&bounds, record.Key)
 		result.Value = bounds.Append(nil)
 	case record.Operation == wire.RecordGetOrStart && result.Status == wire.StatusUnknown:
 		s.state.ResolveStart(record.Filter, s.findStoppedState, result)

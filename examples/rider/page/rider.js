@@ -26,6 +26,9 @@ const CONNECT_TIMEOUT_MILLIS = 4000;
  * @type {{position: string, text: string}[]}
  */
 const events = JSON.parse(sessionStorage.getItem(STATE_TOPIC) ?? "[]");
+// Until the first event, the page keeps the position at which its first subscription began.
+const START_KEY = `${STATE_TOPIC} start`;
+let hasTopicMoved = false;
 // After a gap, the page subscribes without a position, which starts with the retained state.
 let needsCurrentState = false;
 let failureCount = 0;
@@ -53,6 +56,13 @@ function handleState(packet) {
   sessionStorage.setItem(STATE_TOPIC, JSON.stringify(events));
 }
 
+/** @param {string} position replaces the last one after a restart of the cluster, which loses nothing. */
+function handleRestart(position) {
+  const event = events.at(-1);
+  if (event) event.position = position;
+  sessionStorage.setItem(event ? STATE_TOPIC : START_KEY, event ? JSON.stringify(events) : position);
+}
+
 /** @param {import("mqtt").IPublishPacket} packet */
 function handleLocation(packet) {
   const { x, y } = JSON.parse(packet.payload.toString());
@@ -63,7 +73,8 @@ function handleLocation(packet) {
 
 /** @param {string} url @param {string} token @returns {Promise<number | undefined>} the reason code of a refusal */
 function runConnection(url, token) {
-  const after = needsCurrentState ? "" : (events.at(-1)?.position ?? "");
+  const start = hasTopicMoved ? sessionStorage.getItem(START_KEY) : "";
+  const after = needsCurrentState ? "" : (events.at(-1)?.position ?? start ?? "");
   const client = mqtt.connect(url, {
     protocolVersion: 5,
     keepalive: KEEPALIVE_SECONDS,
@@ -88,11 +99,23 @@ function runConnection(url, token) {
     };
     client.on("error", (error) => closeConnection("code" in error ? error.code : undefined));
     client.on("close", () => closeConnection());
+    // Only a subscription without a position gets the retained state. If the topic has moved since an earlier one, the
+    // page resumes from there instead. The callback of subscribe can follow the first message, so it would be too late.
+    client.on("packetreceive", (packet) => {
+      if (packet.cmd !== "suback" || after || needsCurrentState || Number(packet.granted[0]) >= 0x80) return;
+      const position = String([packet.properties?.userProperties?.position].flat()[0]);
+      hasTopicMoved = (sessionStorage.getItem(START_KEY) ?? position) !== position;
+      if (hasTopicMoved) return closeConnection();
+      sessionStorage.setItem(START_KEY, position);
+    });
     client.on("message", (topic, _payload, packet) => {
       try {
         if (topic === STATE_TOPIC) handleState(packet);
         if (topic === LOCATION_TOPIC) handleLocation(packet);
-        if (topic === "$hivelane/gap") handleGap();
+        if (topic !== "$hivelane/gap") return;
+        const notice = JSON.parse(packet.payload.toString());
+        if (notice.reason !== "restart") handleGap();
+        else if (notice.topic === STATE_TOPIC) handleRestart(notice.position);
       } catch (error) {
         console.warn(`skipped a message on ${topic}`, error);
       }

@@ -4,12 +4,12 @@ import (
 	"sort"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// timestampDisorder bounds how much older a message's timestamp is than that of a predecessor. Each gateway stamps with
-// its own wall clock, before the leader orders the messages.
-const timestampDisorder = 2 * time.Second
+// maxClockSkew is the difference between two machines' wall clocks that a search by time allows for.
+const maxClockSkew = 2 * time.Second
 
 // FindHistory answers a command that the shard has just applied. It is not part of Apply, since the answer depends on
 // the wall clock unixMicro, and on the messages that this replica has.
@@ -18,26 +18,59 @@ func (s *Shard) FindHistory(command wire.FindHistoryCommand, unixMicro int64) (b
 	if s.getLossAge() < s.config.Retention+expiryMargin {
 		bounds.RecreatedGeneration = s.config.Generation
 	}
-	bounds.WindowStartUnixMicro = unixMicro - min(s.findRetention(command.Topic), timeSinceLoss).Microseconds()
+	window := min(s.findRetention(command.Topic), s.FindRemovalAge(command.Topic), timeSinceLoss)
+	bounds.WindowStartUnixMicro = unixMicro - window.Microseconds()
 	if info, found := s.Lookup(command.Topic); found {
 		bounds.Head = info.Head
-		if oldest := command.SinceUnixMicro - timestampDisorder.Microseconds(); command.SinceUnixMicro > 0 {
-			bounds.SkippedSequence = s.findMessageBefore(command.Topic, info.Head, oldest)
+		if oldest := command.SinceUnixMicro - maxClockSkew.Microseconds(); command.SinceUnixMicro > 0 {
+			bounds.SkippedSequence = s.findMessageBefore(command.Topic, oldest, unixMicro)
 		}
 	}
 	return bounds
 }
 
-// findMessageBefore returns the sequence of the last stored message with a timestamp before unixMicro, or 0. The
+// FindRemovalAge returns a lower bound of the age of the messages that a purge or a retention rule may have removed
+// from a topic within the window, or stream.Never. That includes rules that have been changed or unset since.
+func (s *Shard) FindRemovalAge(name []byte) time.Duration {
+	age, set := stream.Never, &s.removals
+	set.matches = set.trie.AppendMatches(set.matches[:0], name)
+	for _, rule := range set.matches {
+		if rule.endOffset > s.GetStartOffset() {
+			appendedBy, _ := s.store.FindAppendTime(rule.endOffset - 1)
+			age = min(age, max(s.now+s.archiveAge-appendedBy, rule.schedule.expiredAge))
+		}
+	}
+	return age
+}
+
+// findAppendedEnd returns the offset before which all messages have at least age in log time, and so in real time.
+func (s *Shard) findAppendedEnd(age time.Duration) (offset uint64) {
+	for offset = s.GetStartOffset(); offset < s.GetEndOffset(); {
+		appendedBy, endOffset := s.store.FindAppendTime(offset)
+		if s.now-appendedBy < age {
+			break
+		}
+		offset = endOffset
+	}
+	return offset
+}
+
+// findMessageBefore returns the sequence of a stored message of an existing topic that was stamped and appended before
+// unixMicro, or 0. Timestamps alone are not in order, since gateways hold stamped publishes during an outage. The
 // result is an earlier one if this replica lacks messages.
-func (s *Shard) findMessageBefore(name []byte, head wire.Position, unixMicro int64) (sequence uint64) {
+func (s *Shard) findMessageBefore(name []byte, unixMicro, nowUnixMicro int64) (sequence uint64) {
+	_, record := s.topics.find(name)
+	head, endOffset := s.getHead(record), s.findAppendedEnd(time.UnixMicro(nowUnixMicro).Sub(time.UnixMicro(unixMicro)))
+	removedOffset, _ := s.removals.findRemovedOffset(name)
 	sort.Search(int(head.Sequence), func(index int) (isLater bool) {
 		after := wire.Position{Epoch: head.Epoch, Sequence: uint64(index)}
 		result := s.Read(name, after, 1, false, nil)
 		if result.Status != ReadServed || result.Gap != wire.GapNone {
 			return result.Status != ReadServed
 		}
-		if isLater = wire.ReadTimestamp(result.Contents[0]) >= unixMicro; !isLater {
+		isLater = wire.ReadTimestamp(result.Contents[0]) >= unixMicro
+		offset, gap := s.store.FindOffset(&record.chain, after.Sequence+1, removedOffset)
+		if isLater = isLater || gap != wire.GapNone || offset >= endOffset; !isLater {
 			sequence = after.Sequence + 1
 		}
 		return isLater

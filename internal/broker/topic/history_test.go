@@ -57,3 +57,40 @@ func TestHistoryBounds(t *testing.T) {
 	recreated.advance(testRetention + time.Minute)
 	checkEqual(t, "generation after the window", recreated.findHistory("b", 0).RecreatedGeneration, 0)
 }
+
+// Two gateways release the publishes that they have stamped during an outage, one after the other.
+func TestHistorySkipsNoMessageBeforeAHeldOne(t *testing.T) {
+	const nowMicros = 3_600_000_000
+	f := newFixture(t, topic.Config{})
+	f.publish("a", (&wire.Content{UnixMicro: nowMicros - testRetention.Microseconds()/2}).Append(nil))
+	f.advance(testRetention / 2)
+	for _, age := range []time.Duration{0, 3 * time.Second, 3 * time.Second, 0} {
+		f.publish("a", (&wire.Content{UnixMicro: nowMicros - age.Microseconds()}).Append(nil))
+	}
+	bounds := f.FindHistory(wire.FindHistoryCommand{Topic: []byte("a"), SinceUnixMicro: nowMicros}, nowMicros)
+	checkEqual(t, "skipped sequence", bounds.SkippedSequence, 1)
+}
+
+func TestHistoryWindowFollowsEveryRemovedMessage(t *testing.T) {
+	const retention = 5 * time.Second
+	setRule := func(version uint64, duration time.Duration) []byte {
+		rules := []wire.RetentionRule{{Filter: "a", Retention: duration}}
+		return (&wire.RetentionPolicy{Version: version, Rules: rules}).Append(nil)
+	}
+	for name, commands := range map[string][2][]byte{
+		"unset rule":    {setRule(1, retention), (&wire.RetentionPolicy{Version: 2}).Append(nil)},
+		"extended rule": {setRule(1, retention), setRule(2, testRetention)},
+		"purge":         {setRule(1, testRetention), (&wire.PurgeCommand{Filter: []byte("a")}).Append(nil)},
+	} {
+		f := newFixture(t, topic.Config{})
+		f.Apply(0, commands[0])
+		f.publish("a", encodeContent("removed"))
+		f.advance(2 * retention)
+		f.Apply(2*retention, commands[1])
+		window := -time.Duration(f.findHistory("a", 0).WindowStartUnixMicro) * time.Microsecond
+		if window > 2*retention || window < 2*retention-time.Second {
+			t.Errorf("%s: the window is %s, expected it to start just after the message of %s ago", name, window, 2*retention)
+		}
+		checkEqual(t, "window of another topic", f.findHistory("b", 0).WindowStartUnixMicro, -testRetention.Microseconds())
+	}
+}

@@ -196,3 +196,32 @@ func TestEventSourceResumesOnAnotherGateway(t *testing.T) {
 	c.runAdminCommand("ban", "ann")
 	page.WaitUntil("source.readyState === EventSource.CLOSED")
 }
+
+func TestExampleOfTheManualResumesAfterItsTokenIsRefused(t *testing.T) {
+	t.Parallel()
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "rider") }))
+	defer site.Close()
+	c := startSecuredCluster(t, "--websocket-origin="+site.URL)
+	manual, err := os.ReadFile("../../../docs/http.md")
+	requireNoError(t, err)
+	_, example, _ := strings.Cut(string(manual), "```js\n")
+	example, _, _ = strings.Cut(example, "```")
+	address := getWebAddress(c.FindNodes(devcluster.RoleEgress)[0])
+	example = strings.NewReplacer("gateway:7403", address, "trip/42", "user/ann").Replace(example)
+	page := browsertest.OpenPage(t, site.URL, browsertest.TrustServerKey(t, address, c.authority))
+	page.Evaluate(fmt.Sprintf(`(() => {
+		window.items = [], window.tokenCount = 0, window.getPosition = () => position;
+		const fetchToken = async () => (tokenCount++, %q), show = (text) => items.push(text), reloadTrip = () => show("gap");
+		%s
+	})()`, c.signToken("ann", auth.Limits{}), example))
+	page.WaitUntil(`getPosition() !== ""`)
+
+	// A ban ends the stream and refuses its token, as an expiry does, but at a known moment.
+	c.runAdminCommand("ban", "ann")
+	page.WaitUntil("tokenCount > 2")
+	token := c.signToken("bob", auth.Limits{})
+	c.dial(1).expectStatus(formatRequest("user/ann", "missed", "Authorization: Bearer "+token), http.StatusOK)
+	c.runAdminCommand("unban", "ann")
+	page.WaitUntil("items.length > 0")
+	page.ExpectValues(map[string]string{`items.join("|")`: "missed"})
+}

@@ -28,6 +28,11 @@ func (r *request) parseEventsQuery(query url.Values) *failure {
 	// A reconnect repeats the first URL, so the field has priority.
 	switch after := cmp.Or(r.header.Get("Last-Event-ID"), query.Get("after")); after {
 	case "":
+		// An application that has lost its position must not continue as if it had missed nothing.
+		if query.Has("after") {
+			return newFailure(http.StatusBadRequest, `after is empty, expected EPOCH:SEQUENCE or "earliest"; `+
+				"omit it to start with the next message")
+		}
 	case "earliest":
 		r.events.Start = wire.StartEarliest
 	default:
@@ -86,7 +91,7 @@ func (e eventFormat) writeGap(reason wire.GapReason, after, next wire.Position) 
 }
 
 func (e eventFormat) writeError(detail string) {
-	e.writeBody(nil, appendNoticeData(nil, jsonline.NewError(e.topic, detail)))
+	e.writeBody(nil, appendNoticeData(appendID(nil, e.cursor), jsonline.NewError(e.topic, detail)))
 }
 
 // handleSilence sends a comment, so that proxies keep the connection, and a client that has vanished stalls.
@@ -99,7 +104,16 @@ func (e eventFormat) handleSilence() {
 // sendReconnect replaces a transient failure, since EventSource stops permanently at any status besides 200.
 func (c *connection) sendReconnect(failure *failure) {
 	c.isClosing = true
-	body := appendNoticeData([]byte(retryField), jsonline.NewError(c.request.topic, failure.detail))
+	// A new EventSource has no last ID, so the event repeats the start of the request.
+	body := []byte(retryField)
+	switch start := &c.request.events; start.Start {
+	case wire.StartAfter:
+		body = appendID(body, start.After)
+	case wire.StartEarliest:
+		body = append(body, "id: earliest\n"...)
+	default:
+	}
+	body = appendNoticeData(body, jsonline.NewError(c.request.topic, failure.detail))
 	c.writeResponse(http.StatusOK, eventStreamType, body)
 }
 

@@ -44,7 +44,8 @@ type historyFormat struct {
 
 func (c *connection) startHistory() {
 	command := wire.FindHistoryCommand{Topic: []byte(c.request.topic), SinceUnixMicro: c.request.history.SinceUnixMicro}
-	c.readThroughLog(func(sink ingress.Sink) { c.server.Gateway.Filters.FindHistory(sink, command) }, c.streamHistory)
+	findHistory := func(sink ingress.Sink) { c.server.Gateway.Filters.FindHistory(sink, command, c.AppendPrincipal(nil)) }
+	c.readThroughLog(findHistory, c.streamHistory)
 }
 
 func (c *connection) streamHistory(_ wire.Position, encodedBounds []byte) {

@@ -148,6 +148,7 @@ func TestHistoryOverHTTP(t *testing.T) {
 		formatGet("/messages/trip?limit=1&limit=2"):              400,
 		formatGet("/messages/trip?access_token=a"):               400,
 		formatGet("/messages/trip/+"):                            400,
+		formatGet("/subscribe/trip?after="):                      400,
 		formatGet("/subscribe/trip/%23"):                         400,
 		formatGet("/subscribe/trip", "Last-Event-ID: x"):         400,
 		formatGet("/subscribe/trip?after=" + head + "0"):         400,
@@ -201,6 +202,8 @@ func TestEventStream(t *testing.T) {
 	publisher.publishTexts("trip", "before")
 	events := dialGateway(t, first, nil).openEvents(formatGet("/subscribe/trip")).expectEvents("subscribed")
 	requireNoError(t, first.Terminate(t.Context()))
+	// Some libraries take the last ID from each event alone.
+	events.lastID = ""
 	events.expectEvents("error", "EOF")
 
 	publisher.publishTexts("trip", "a\n\nid: 1:1\ndata: {}\r\n", "b")
@@ -219,6 +222,12 @@ func TestEventStream(t *testing.T) {
 	dialGateway(t, second, nil).openEvents(formatGet("/subscribe/other", "Accept: "+eventStreamType)).
 		expectEvents("error", "EOF")
 	plain.expectResponse("", http.StatusServiceUnavailable, 0)
+	for _, start := range []string{"earliest", events.lastID} {
+		failure := dialGateway(t, second, nil).openEvents(formatGet("/subscribe/a?after="+start, "Accept: "+eventStreamType))
+		if failure.expectEvents("error", "EOF"); failure.lastID != start {
+			t.Errorf("the error event has the ID %q, expected the request's %q", failure.lastID, start)
+		}
+	}
 }
 
 func TestLatestOnlyEventStream(t *testing.T) {

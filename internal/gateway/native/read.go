@@ -33,7 +33,7 @@ func (c *connection) handleFindHistory(body []byte) error {
 		return err
 	}
 	if read := c.admitRead(request.ID, request.Topic, c.CheckHistoryRead); read != nil {
-		c.gateway.Filters.FindHistory(read, request.FindHistoryCommand)
+		c.gateway.Filters.FindHistory(read, request.FindHistoryCommand, c.AppendPrincipal(nil))
 	}
 	return nil
 }

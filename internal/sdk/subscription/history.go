@@ -47,6 +47,10 @@ func NewHistory(query HistoryQuery, bounds wire.HistoryBounds) (h History, isAft
 		end: cmp.Or(bounds.Head, wire.Position{Epoch: wire.MakeEpoch(bounds.RecreatedGeneration, 0)}),
 	}
 	if !bounds.Head.IsZero() && bounds.Head.Before(query.After) {
+		if bounds.Head.Sequence == 0 {
+			h.cursor = bounds.Head // The read itself has created the record, so nothing is known of the position.
+			return h, true, nil
+		}
 		return h, false, fmt.Errorf("position %s is after the topic's last message, %s", query.After, bounds.Head)
 	}
 	skipped := wire.Position{Epoch: bounds.Head.Epoch, Sequence: bounds.SkippedSequence}
