@@ -265,6 +265,8 @@ func (b *Broker) PurgeArchives(id wire.ShardID, generation wire.Generation, patt
 		if archived.generation < generation {
 			purgedBytes += archived.state.PurgeArchive(pattern)
 			archived.requestErasure()
+			end := wire.ShardCursor{Generation: generation}
+			b.announcePurge(&wire.Purged{Shard: id, End: end, Filter: pattern}, b.gateways...)
 		}
 	}
 	return purgedBytes

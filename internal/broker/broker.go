@@ -209,6 +209,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.sendRoutes(peer, 0)
 		b.sendReachedFilterLimit(peer)
+		b.announceStoredPurges(peer)
 		b.awaitSlowReport(peer)
 	}
 }

@@ -50,6 +50,15 @@ func (s *Shard) addPurgeRule(pattern []byte, maxRuleCount int) bool {
 	return true
 }
 
+// ListPurges is an iterator over the filters and the end offsets of the purges whose messages have yet to expire.
+func (s *Shard) ListPurges(yield func(pattern string, endOffset uint64) bool) {
+	for _, rule := range s.removals.rules {
+		if rule.reason == wire.GapPurged && !yield(rule.filter, rule.endOffset) {
+			return
+		}
+	}
+}
+
 var purgeSnapshotSection = snapshotSection{
 	appendHeader: func(s *Shard, buffer []byte) []byte {
 		return wire.AppendUint32(wire.AppendUint32(buffer, s.removals.advanceCount), uint32(s.removals.countRules(wire.GapPurged)))

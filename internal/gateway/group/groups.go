@@ -74,6 +74,8 @@ type Groups struct {
 	retention  time.Duration
 	// links has the groups with a member on this node, by ID.
 	links map[string]*coordinatorLink
+	// purges wait for applyPurges.
+	purges []wire.Purged
 	// timers has nil for each of immediateTasks.
 	timers         timer.Queue[func()]
 	immediateTasks fifo.Queue[func()]

@@ -2,6 +2,8 @@ package group_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,4 +66,52 @@ func TestOneNoticeCoversTheShardsThatASlowBrokerReportsLate(t *testing.T) {
 	w := h.startWorker()
 	h.runFor(30 * time.Second)
 	w.expectBatch("expired[0 1 2 3 4 5 6 7]")
+}
+
+func TestPurgeReachesTheQueuesOfAMember(t *testing.T) {
+	for _, isDisconnected := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDisconnected=", isDisconnected), func(t *testing.T) {
+			h, topics := newHarness(t, 0, 0), findTopics(0, 2)
+			w := h.startSharedSubscription()
+			w.grantCredit(1, 1)
+			h.publishTo(topics[0], slices.Repeat([]string{"purged"}, 1000)...)
+			running := w.takeBatch()
+			h.publishTo(topics[1], "kept")
+			if isDisconnected {
+				h.process.Pause()
+				h.runFor(5 * time.Second)
+			}
+			h.brokerProcess.Call(func() {
+				h.broker.ProposePurge(0, &wire.PurgeCommand{Filter: []byte(topics[0])}, func(wire.Status, wire.PurgeResult) {})
+			})
+			if h.runFor(time.Second); isDisconnected {
+				h.process.Resume()
+			}
+			h.runFor(5 * time.Second)
+			h.publishTo(topics[0], "later")
+			w.isValid = func(string) bool { return true }
+			w.finishBatch(wire.GroupAcknowledged, append(running, w.received...)...)
+			h.runFor(5 * time.Second)
+			received := fmt.Sprint(w.received)
+			h.checkEqual("has a notice in "+received, strings.Contains(received, "purged[0]"), true)
+			for text, expectedCount := range map[string]int{"purged#": 0, "kept#1": 1, "later#1": 1} {
+				h.checkEqual(fmt.Sprint("count of ", text, " in ", received), strings.Count(received, text), expectedCount)
+			}
+		})
+	}
+}
+
+func TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	w := h.joinTopicWorker(1)
+	w.grantCredit(4, 1)
+	h.publish(0, "running", "purged")
+	batch := w.expectBatch("running#1 purged#1")
+	h.purge(0, findTopic(0))
+	h.runFor(time.Second)
+	h.checkEqual("recalled topics", w.recalledKeys, []wire.TopicKey{wire.ComputeTopicKey(batch[0].Topic)})
+	w.finishBatch(wire.GroupReturned, batch[1])
+	w.finishBatch(wire.GroupAcknowledged, batch[0])
+	h.runFor(5 * time.Second)
+	w.expectBatch("purged[0]")
 }

@@ -17,7 +17,7 @@ const (
 	strandDelayed
 	// strandActive is the only state that has queued entries and starts deliveries.
 	strandActive
-	// strandRewinding follows a delivery without success, and waits for the results of the others.
+	// strandRewinding follows a delivery without success or a purge, and waits for the results of the others.
 	strandRewinding
 	// strandRevoked waits for the results too, and then passes its progress to the next member.
 	strandRevoked

@@ -120,6 +120,7 @@ func New(config Config) *Engine {
 			Self: config.Self.ID, Clock: clock, Random: config.Random, Logger: logger, Routes: e.Routes, Ingress: proposer, Egress: e.Egress, Filters: e.Filters,
 			MaxDrainDuration: config.MaxDrainDuration,
 		})
+		e.Links.Handle(wire.TypePurged, e.Groups.HandlePurged)
 		e.tiers = append(e.tiers, e.Egress, e.Filters, e.Groups)
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{
