@@ -58,6 +58,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [COG-2](bugs/bug-COG-2-serial-retries.md) | fixed | A few failing messages starved the retries of valid ones (also ADO-1) | `TestFewInvalidMessagesDelayNoBatchConsumer` |
 | [COG-5](bugs/bug-COG-5-slow-call-blocks-retries.md) | fixed | A slow call blocked another topic's retry, or all of the member's topics | `TestLastAttemptOfABatchHandlerStopsNoTopicBehindASlowCall` |
 | [COG-6](bugs/bug-COG-6-late-seek-delivers-less.md) | fixed | A seek during a failover delivers less than was asked for | `TestSeekDeliversNoLessAfterALateAnswer`, `TestDiscardEndsAfterAPauseOfItsGateway`, `TestGatewayCountsTheDelayOfAGroupCommand` |
+| [COG-7](bugs/bug-COG-7-purged-messages-reach-the-handler.md) | fixed | A group's member gets purged messages from its gateway's queues | `TestPurgeReachesTheQueuesOfAMember`, `TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted` |
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
 | [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
@@ -506,11 +507,14 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
 | [UNL-3](bugs/bug-UNL-3-cut-progress-skips-successors.md) | fixed | A resume with over 1,024 unfinished shards can skip successors | `TestResumeCanNameEveryUnfinishedShardOfAReadOfSuccessors` |
+| [UNL-4](bugs/bug-UNL-4-expired-shared-group-counts-as-new.md) | fixed | A `$share` group that has expired or lost its tombstone skips its backlog silently | `TestSharedGroupThatHasExpiredOrLostItsTombstoneGetsItsBacklog` |
 | [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
 | [UNL-13](bugs/bug-UNL-13-short-outage-makes-dead-letters.md) | fixed | A short outage of one service made dead letters | `TestShortOutageOfOneServiceMakesNoDeadLetter` |
+| [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
+| [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |

@@ -31,7 +31,7 @@ With a [coordinator](group-coordinator.md), a group no longer has a record on ev
 
 - For seven days after a loss of all shards, a `$share` group that really is new also gets the stored messages and a notice. For a client without `positions`, that notice is one closed connection.
 - The shards' answer is a new record operation, so the third row needs `finalize`.
-- A group without any record still counts as new in a cluster that was created anew, or if it has expired or lost its tombstone and its member subscribes in a new session. Nothing then shows that it has existed.
-  So does a resumed one whose home shard has dropped a deletion mark, which takes 512 deletions there.
+- A group without any record still counts as new in a cluster that was created anew. An expired one leaves a tombstone, and a start at the end always asks the witnesses ([UNL-4](bugs/bug-UNL-4-expired-shared-group-counts-as-new.md)).
+  So a group is forgotten only after seven days without a member and 1,024 later removals on its home. Some bound must exist, since clients choose the names.
 
 On three hosts that were killed and restarted, an MQTT worker now got all 20 messages and a notice, with `positions` and without.

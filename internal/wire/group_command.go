@@ -319,9 +319,9 @@ const maxGroupTimeoutMillis = 1 << 40
 type GroupAbsence uint8
 
 const (
-	// GroupIsUnknown means that the group is new, or has expired.
+	// GroupIsUnknown means that the group is new, or has no tombstone.
 	GroupIsUnknown GroupAbsence = iota
-	// GroupWasDeleted and GroupWasEvicted follow those operations.
+	// GroupWasDeleted and GroupWasEvicted follow those operations. From Version7 on, an expiry counts as an eviction.
 	GroupWasDeleted
 	GroupWasEvicted
 	// GroupMayBeLost means that the shard was re-created within GroupRecordLifetime.

@@ -383,7 +383,7 @@ func TestGroupExpiresAfterItsLastMember(t *testing.T) {
 		age           time.Duration
 		expectedCount int
 	}{{wire.GroupRecordLifetime - 1, 1}, {wire.GroupRecordLifetime, 0}} {
-		if m.store.Expire(m.now + step.age); m.store.CountGroups() != step.expectedCount {
+		if m.store.Expire(m.now+step.age, true); m.store.CountGroups() != step.expectedCount {
 			t.Errorf("%d groups exist after %s, expected %d", m.store.CountGroups(), step.age, step.expectedCount)
 		}
 	}

@@ -14,16 +14,23 @@ const (
 	maxGroupDetailBytes = 32 << 20
 	maxShardDetailBytes = 2 << 20
 	resultOverheadBytes = int64(unsafe.Sizeof(wire.RevisedResult{}))
+	// detailsOverheadBytes is part of a shard's digest, so it does not follow the size of shardDetails.
+	detailsOverheadBytes = 88
 )
 
-// shardDetails is the rare part of a shard's progress. It is immutable.
+// shardDetails is the rare part of a shard's progress. Only addResult changes it.
 type shardDetails struct {
 	gapReceipt   wire.GapReceipt
 	isGapPending bool
 	topics       wire.BlockedTopics
 	digests      []byte
 	// results wait for the owner, in order of revision.
-	results []wire.RevisedResult
+	results     []wire.RevisedResult
+	resultBytes int64
+}
+
+func countResultBytes(result *wire.CallResult) int64 {
+	return resultOverheadBytes + int64(result.CountListBytes())
 }
 
 // countBytes accepts a nil receiver.
@@ -31,11 +38,7 @@ func (d *shardDetails) countBytes() int64 {
 	if d == nil {
 		return 0
 	}
-	byteCount := int64(int(unsafe.Sizeof(*d)) + len(d.topics) + len(d.digests))
-	for index := range d.results {
-		byteCount += resultOverheadBytes + int64(d.results[index].CountListBytes())
-	}
-	return byteCount
+	return int64(detailsOverheadBytes+len(d.topics)+len(d.digests)) + d.resultBytes
 }
 
 func (s *shard) getProgress() wire.ShardProgress {
@@ -61,6 +64,9 @@ func (g *group) storeProgress(s *shard, progress *wire.ShardProgress, results []
 		details = &shardDetails{
 			gapReceipt: progress.GapReceipt, isGapPending: progress.IsGapPending,
 			topics: cloneBytes(progress.Topics), digests: cloneBytes(progress.Digests), results: results,
+		}
+		for index := range results {
+			details.resultBytes += countResultBytes(&results[index].CallResult)
 		}
 	}
 	detailBytes := g.detailBytes + details.countBytes() - s.details.countBytes()
@@ -125,7 +131,15 @@ func (g *group) addResult(m *member, result *wire.CallResult) {
 		return cmp.Compare(call.Shard, id)
 	})
 	added.HasHeldShard = isOnShard && result.Token.Sequence > m.startRevision
-	g.storeProgress(s, new(s.getProgress()), append(slices.Clip(s.getResults()), added))
+	d, addedBytes := s.details, countResultBytes(result)
+	switch {
+	case d == nil:
+		g.storeProgress(s, new(s.getProgress()), []wire.RevisedResult{added})
+	case d.countBytes()+addedBytes <= maxShardDetailBytes && g.detailBytes+addedBytes <= maxGroupDetailBytes:
+		// A copy for each would take quadratic time.
+		d.results, d.resultBytes = append(d.results, added), d.resultBytes+addedBytes
+		g.detailBytes += addedBytes
+	}
 }
 
 func cloneResult(result wire.CallResult) wire.CallResult {

@@ -195,17 +195,20 @@ func (s *Store) addTombstone(id string, cause wire.GroupAbsence) {
 // GetDeadline returns a log time before which Expire has no effect.
 func (s *Store) GetDeadline() time.Duration { return s.deadline }
 
-// Expire removes the groups that no member has used for wire.GroupRecordLifetime.
-func (s *Store) Expire(now time.Duration) {
+// Expire removes the groups that no member has used for wire.GroupRecordLifetime. With leavesTombstones, each
+// then counts as evicted, so that it does not return as a new group.
+func (s *Store) Expire(now time.Duration, leavesTombstones bool) {
 	if now < s.deadline {
 		return
 	}
 	s.deadline = stream.Never
 	for _, g := range slices.Clone(s.groups) {
-		if g.getExpiry() <= now {
-			s.removeGroup(g)
-		} else {
+		if g.getExpiry() > now {
 			s.deadline = min(s.deadline, g.getExpiry())
+			continue
+		}
+		if s.removeGroup(g); leavesTombstones {
+			s.addTombstone(g.id, wire.GroupWasEvicted)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (s *Shard) getGroupDeadline() time.Duration {
 
 func (s *Shard) expireGroups() {
 	if s.now >= s.getGroupDeadline() {
-		s.groups.Expire(s.now)
+		s.groups.Expire(s.now, s.version >= wire.Version7)
 	}
 }
 

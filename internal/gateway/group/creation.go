@@ -57,7 +57,9 @@ func (g *coordinatorLink) createGroup(m *Member, absence result) {
 // inspectHistory passes whether the group is known to have existed, and may refine absence.
 func (c *groupCreation) inspectHistory(done func(hasExisted bool)) {
 	c.inspectLeaseGroup(func(hasExisted bool) {
-		if hasExisted || c.absence != wire.GroupMayBeLost {
+		// A later removal can have displaced the tombstone of an unknown group, which matters for a start at the end.
+		mayLackTombstone := c.absence == wire.GroupIsUnknown && c.request.StartsAtEnd
+		if hasExisted || (c.absence != wire.GroupMayBeLost && !mayLackTombstone) {
 			done(hasExisted)
 			return
 		}

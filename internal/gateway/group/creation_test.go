@@ -93,3 +93,37 @@ func TestCreationsOfOnePrincipalDelayNoOther(t *testing.T) {
 	h.runFor(2 * time.Second)
 	h.checkEqual("groups", h.countCoordinatedGroups(), groupCount+1)
 }
+
+// Its member subscribes in a new session, so only the cluster can know that the group has existed.
+func TestSharedGroupThatHasExpiredOrLostItsTombstoneGetsItsBacklog(t *testing.T) {
+	for _, hasExpired := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasExpired=", hasExpired), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			h.startSharedSubscription().closeMember(group.Left)
+			if hasExpired {
+				// The witnesses have expired too.
+				h.applyOnAllShards(wire.GroupRecordLifetime+3*wire.GroupRenewalInterval, wire.TickCommand)
+			} else {
+				h.runOnGateway(func() { h.proposeToCoordinator(wire.GroupEvict) })
+				for number := range 1024 {
+					deletion := wire.GroupCommand{Operation: wire.GroupDelete, GroupID: fmt.Sprintf("%032d", number)}
+					h.runOnGateway(func() { h.proposeGroupCommand(&deletion) })
+				}
+			}
+			h.checkEqual("groups", h.countCoordinatedGroups(), 0)
+			h.publish(0, "backlog")
+			w := h.startSharedSubscription()
+			h.runFor(time.Second)
+			w.finishBatch(wire.GroupAcknowledged, w.expectBatch("no_checkpoint[0 1 2 3 4 5 6 7]")...)
+			w.expectBatch("backlog#1")
+		})
+	}
+}
+
+// applyOnAllShards applies command outside the log, which only a shard with one replica permits.
+func (h *harness) applyOnAllShards(logTime time.Duration, command []byte) {
+	for shard := range wire.ShardID(shardCount) {
+		state, _ := h.broker.FindLedState(shard)
+		state.Apply(logTime, command)
+	}
+}

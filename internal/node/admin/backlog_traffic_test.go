@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -95,5 +96,50 @@ func checkSentCursors(t *testing.T, brokersPerHost int) {
 		if progress := request.Consumers[1].Progress; progress != "" {
 			t.Errorf("broker %d received progress=%q for a group without a coordinator", index, progress)
 		}
+	}
+}
+
+// The mock broker has one message before and one after the cursor of each blocked topic.
+func TestBacklogOfAGroupWithManyBlockedTopicsIsExact(t *testing.T) {
+	const shardCount, topicCount = 40, 4000
+	progress := make(map[wire.ShardID]wire.ShardProgress)
+	for id := range wire.ShardID(shardCount) {
+		shard := wire.ShardProgress{Cursor: wire.ShardCursor{Generation: 1, Offset: 1 << 40}}
+		for number := range uint64(topicCount) {
+			cursor := wire.ShardCursor{Generation: 1, Offset: 1<<30 + number}
+			shard.Topics = shard.Topics.Add(&wire.BlockedTopic{Key: wire.TopicKey(2*number + 1), Cursor: cursor})
+		}
+		progress[id] = shard
+	}
+	stored := Consumer{ID: "1", Name: "work", Filter: "#", Progress: EncodeProgressSummary(maps.All(progress), nil)}
+	broker := &Consumers{
+		ListStored: func(context.Context, ConsumersRequest) (*ConsumerList, error) {
+			return &ConsumerList{Consumers: []Consumer{stored}, AnsweredShardCount: shardCount}, nil
+		},
+		MeasureBacklogs: func(_ context.Context, request BacklogRequest) (*ConsumerList, error) {
+			measured := Consumer{ID: "1", Backlog: Backlog{DeadLetterCount: 7}}
+			for _, summary := range DecodeProgressSummary(request.Consumers[0].Progress) {
+				if measured.PendingCount += uint64(len(summary.Topics)); summary.Cursor.Compare(progress[0].Cursor) < 0 {
+					measured.PendingCount += 2 * topicCount
+				}
+			}
+			return &ConsumerList{Consumers: []Consumer{measured}, AnsweredShardCount: shardCount}, nil
+		},
+	}
+	mux := http.NewServeMux()
+	broker.AddPeerRoutes(mux)
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	info := wire.NodeInfo{Name: "broker", Address: server.Listener.Addr().String(), Roles: wire.RoleBroker}
+	status := &control.Status{ShardCount: shardCount, Nodes: []control.NodeStatus{control.NewNodeStatus(info)}}
+	list := mustListConsumers(t, NewTopology(
+		func(context.Context) (*control.Status, error) { return status, nil },
+		func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	))
+	expected := Backlog{PendingCount: shardCount * topicCount, DeadLetterCount: 7}
+	if actual := list.Consumers[0].Backlog; actual != expected || list.MissingShardCount > 0 {
+		t.Errorf("the backlog is %+v without %d shards, expected %+v", actual, list.MissingShardCount, expected)
 	}
 }

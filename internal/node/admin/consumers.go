@@ -177,6 +177,7 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 	for index := range list.Consumers {
 		byID[list.Consumers[index].ID] = &list.Consumers[index]
 	}
+	isMeasured := make(map[string]bool)
 	for _, part := range splitBacklogRequest(measuredConsumers) {
 		measured, err := c.askBrokers(ctx, backlogsPath, newRequestBuilder(part, list.replicaShardsByAddress))
 		if err != nil {
@@ -184,9 +185,15 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 		}
 		list.MissingShardCount = max(list.MissingShardCount, measured.MissingShardCount)
 		for _, consumer := range measured.Consumers {
+			if isMeasured[consumer.ID] {
+				consumer.DeadLetterCount = 0 // The first part of its progress has counted all.
+			}
 			if listed := byID[consumer.ID]; listed != nil {
 				listed.Add(consumer.Backlog)
 			}
+		}
+		for _, consumer := range part.Consumers {
+			isMeasured[consumer.ID] = true
 		}
 	}
 	for index := range list.Consumers {
@@ -285,22 +292,25 @@ func (c *Consumers) askBrokers(
 	return merged, nil
 }
 
-// splitBacklogRequest divides the consumers that have a filter into requests within maxRequestBytes.
+// splitBacklogRequest divides the consumers that have a filter into requests within maxRequestBytes. A request has
+// at most one part of a consumer's progress.
 func splitBacklogRequest(consumers []Consumer) (requests []BacklogRequest) {
 	remainingBytes := 0
 	for _, consumer := range consumers {
 		if consumer.Filter == "" {
 			continue
 		}
-		consumerBytes := consumerJSONBytes + jsonEscapeBytes*(len(consumer.Name)+len(consumer.Filter)+len(consumer.Subject))
-		consumerBytes += len(consumer.Progress)
-		if consumerBytes > remainingBytes {
-			requests = append(requests, BacklogRequest{})
-			remainingBytes = maxRequestBytes - shardListJSONBytes
+		textBytes := consumerJSONBytes + jsonEscapeBytes*(len(consumer.Name)+len(consumer.Filter)+len(consumer.Subject))
+		for index, progress := range splitProgress(consumer.Progress) {
+			consumer.Progress = progress
+			if index > 0 || textBytes+len(progress) > remainingBytes {
+				requests = append(requests, BacklogRequest{})
+				remainingBytes = maxRequestBytes - shardListJSONBytes
+			}
+			last := &requests[len(requests)-1]
+			last.Consumers = append(last.Consumers, consumer)
+			remainingBytes -= textBytes + len(progress)
 		}
-		last := &requests[len(requests)-1]
-		last.Consumers = append(last.Consumers, consumer)
-		remainingBytes -= consumerBytes
 	}
 	return requests
 }

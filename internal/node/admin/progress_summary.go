@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -15,12 +16,16 @@ import (
 // A group's progress is in its home shard, and its backlog on the others. So the listing passes a summary of the
 // progress from the home's leader to the brokers of those shards, as Consumer.Progress.
 
-// maxSummaryTopicCount keeps a summary within one request. A shard with further blocked topics counts from the oldest
-// of them, and so includes finished messages.
-const maxSummaryTopicCount = 8192
-
-// maxSummaryDigestCount does the same for the late successes. Further ones count as unfinished.
-const maxSummaryDigestCount = 32768
+const (
+	// These keep the summary of one shard within maxSummaryPartBytes. An owner has at most half as many blocked topics,
+	// and a quarter as many late successes. Further topics count from the oldest of them, and further successes as
+	// unfinished.
+	maxSummaryTopicCount  = 8192
+	maxSummaryDigestCount = 32768
+	// maxSummaryPartBytes limits the topics and digests of one request, which has them in base 64.
+	maxSummaryPartBytes = 448 << 10
+	maxTopicBytes       = 8 + binary.MaxVarintLen32 + binary.MaxVarintLen64
+)
 
 // minShardBytes is the shortest encoding of a shard: its ID, topic count, generation, offset and digest count.
 const minShardBytes = 5
@@ -71,23 +76,18 @@ func (e *summaryEncoder) getText() string { return base64.StdEncoding.EncodeToSt
 func EncodeProgressSummary(
 	shards iter.Seq2[wire.ShardID, wire.ShardProgress], resultsByShard map[wire.ShardID][]wire.RevisedResult,
 ) string {
-	encoder, topicCount, digestCount := newSummaryEncoder(), 0, 0
+	encoder := newSummaryEncoder()
 	for id, progress := range shards {
-		var digests []uint64
-		if digestCount < maxSummaryDigestCount {
-			digests = group.ListStoredDigests(progress.Digests)
-		}
+		digests := group.ListStoredDigests(progress.Digests)
 		finishedCursors := make(map[wire.TopicKey]wire.ShardCursor)
 		for _, result := range resultsByShard[id] {
-			for r := wire.NewReader(result.Digests); r.HasMore() && digestCount < maxSummaryDigestCount; {
+			for r := wire.NewReader(result.Digests); r.HasMore() && len(digests) < maxSummaryDigestCount; {
 				digests = append(digests, r.ReadUint64())
 			}
 			for topic := range result.Topics.All {
 				finishedCursors[topic.Key] = topic.Cursor
 			}
 		}
-		digests = digests[:min(len(digests), maxSummaryDigestCount-digestCount)]
-		digestCount += len(digests)
 		var topics []wire.BlockedTopic
 		for topic := range progress.Topics.All {
 			if group.IsRecentDeadLetter(&topic) {
@@ -96,7 +96,7 @@ func EncodeProgressSummary(
 			if cursor := finishedCursors[topic.Key]; cursor.Compare(topic.Cursor) > 0 {
 				topic.Cursor = cursor
 			}
-			if topicCount++; topicCount <= maxSummaryTopicCount {
+			if len(topics) < maxSummaryTopicCount {
 				topics = append(topics, topic)
 			} else if topic.Cursor.Compare(progress.Cursor) < 0 {
 				progress.Cursor = topic.Cursor
@@ -125,6 +125,29 @@ func (p ProgressSummary) encodeShards(ids []wire.ShardID) string {
 		}
 	}
 	return encoder.getText()
+}
+
+// splitProgress divides a Consumer.Progress into values that each fit into a request, and whose backlogs add up to its
+// own. Each has some of the shards, and the others with a cursor after all messages.
+func splitProgress(text string) (parts []string) {
+	if len(text) <= maxSummaryPartBytes {
+		return []string{text}
+	}
+	whole := DecodeProgressSummary(text)
+	ids, finished := make([]wire.ShardID, len(whole)), make(ProgressSummary, len(whole))
+	for index, summary := range whole {
+		ids[index] = summary.id
+		finished[index] = ShardSummary{id: summary.id, Cursor: wire.ShardCursor{Generation: math.MaxUint32}}
+	}
+	part, partBytes := slices.Clone(finished), 0
+	for index, summary := range whole {
+		shardBytes := maxTopicBytes*len(summary.Topics) + wire.MessageDigestBytes*len(summary.Digests)
+		if partBytes += shardBytes; partBytes > maxSummaryPartBytes {
+			parts, part, partBytes = append(parts, part.encodeShards(ids)), slices.Clone(finished), shardBytes
+		}
+		part[index] = summary
+	}
+	return append(parts, part.encodeShards(ids))
 }
 
 // ProgressSummary is sorted by shard. Each broker decodes one for each group every few seconds, so it is no map.
