@@ -298,6 +298,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |
+| [OPS7-5](bugs/bug-OPS7-5-purge-fails-without-an-archive-holder.md) | fixed | After a shutdown, one absent host made every purge fail, and later served the purged messages | `TestPurgeIsRecordedForASilentArchiveHolder`, `TestRouteOmitsAnArchiveHolderThatMayHaveMissedAPurge` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

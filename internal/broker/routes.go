@@ -76,6 +76,10 @@ func (s *shard) listReplicas() (nodes, archiveHolders []wire.NodeID) {
 	if s.hasArchives() {
 		archiveHolders = slices.Clone(nodes)
 	}
+	// Unless this broker has all archives, a holder may have the last copy of a message, and readers must wait for it.
+	if s.purges.isAnyRecorded && s.broker.hasAllArchives(s.id) {
+		nodes = slices.DeleteFunc(nodes, s.mayMissPurge)
+	}
 	for _, member := range s.group.ListMembers() {
 		if !s.mayMissPurge(member.Node) {
 			nodes = append(nodes, member.Node)

@@ -33,7 +33,7 @@ type Route struct {
 	CommitPoints []NodeID
 	// Replicas are all brokers that may hold retained messages, including those of the previous generation.
 	Replicas []NodeID
-	// ArchiveHolders are those of Replicas that may store unexpired messages of earlier generations.
+	// ArchiveHolders are the brokers that may store unexpired messages of earlier generations.
 	ArchiveHolders []NodeID
 	// CatalogEpoch counts the rebuilds of the catalog whose table the sender follows.
 	CatalogEpoch uint32

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -113,12 +114,16 @@ func (p *clusterPurge) addRound(responses []PurgeProgress) (refusal error) {
 // completePurge follows the purge of the last shard. It purges the archives, and records the purge in the catalog.
 // It returns false if the generations of some shards have ended meanwhile, so that those need another round.
 func (s *Storage) completePurge(ctx context.Context, p *clusterPurge) (isComplete bool, err error) {
-	archivedBytes, err := s.purgeArchives(ctx, p.archiveRequest, p.holderNames)
+	archivedBytes, silentNames, err := s.purgeArchives(ctx, p.archiveRequest, p.holderNames)
 	if err != nil {
 		return false, err
 	}
 	p.report.PurgedBytes += archivedBytes
 	confirmation, err := s.RecordPurge(ctx, p.request.Filter, slices.Collect(maps.Values(p.entries)))
+	if err != nil && len(silentNames) > 0 {
+		return false, fmt.Errorf("%s may still have earlier messages and did not answer, and the catalog has not "+
+			"recorded the purge (%w); repeat the command later", problem.FormatNames(silentNames), err)
+	}
 	if err != nil {
 		// The memory is free, which can be what lets the cluster recover.
 		p.report.RecordError = err.Error()

@@ -2,10 +2,8 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
-	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
@@ -34,25 +32,24 @@ type ArchivePurgeResult struct {
 	PurgedBytes map[wire.ShardID]int64 `json:"purged_bytes"`
 }
 
-// purgeArchives sends request to every broker, and returns an estimate for one replica. It fails unless holderNames answer.
-func (s *Storage) purgeArchives(ctx context.Context, request ArchivePurgeRequest, holderNames []string) (purgedBytes int64, err error) {
+// purgeArchives sends request to every broker, and returns an estimate for one replica. silentNames are those of
+// holderNames that have not answered.
+func (s *Storage) purgeArchives(
+	ctx context.Context, request ArchivePurgeRequest, holderNames []string,
+) (purgedBytes int64, silentNames []string, err error) {
 	if len(request.Shards) == 0 {
-		return 0, nil
+		return 0, nil, nil
 	}
 	status, err := s.Topology.getStatus(ctx)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	mayHaveArchives := func(node control.NodeStatus) bool {
 		return node.HasRole(wire.RoleBroker) && (node.Reachable || node.State != control.NodeLost && slices.Contains(holderNames, node.Name))
 	}
 	call := newNodeCall(archivePurgePath, request, storageCallTimeout)
 	results, unansweredNames := collectAnswers[ArchivePurgeResult](ctx, s.Topology, status, mayHaveArchives, call)
-	unansweredNames = slices.DeleteFunc(unansweredNames, func(name string) bool { return !slices.Contains(holderNames, name) })
-	if len(unansweredNames) > 0 {
-		return 0, fmt.Errorf("%s may still have messages from before a re-creation of their shards, and did not answer; "+
-			"repeat the command once they are reachable, upgraded or restarted", problem.FormatNames(unansweredNames))
-	}
+	silentNames = slices.DeleteFunc(unansweredNames, func(name string) bool { return !slices.Contains(holderNames, name) })
 	for _, recreated := range request.Shards {
 		largestBytes := int64(0)
 		for _, result := range results {
@@ -60,5 +57,5 @@ func (s *Storage) purgeArchives(ctx context.Context, request ArchivePurgeRequest
 		}
 		purgedBytes += largestBytes
 	}
-	return purgedBytes, nil
+	return purgedBytes, silentNames, nil
 }

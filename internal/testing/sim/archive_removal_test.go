@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -128,5 +129,19 @@ func TestRestartedReplicaErasesThePurgedMessagesOfItsFiles(t *testing.T) {
 			s.abortf("the broker used %d bytes for 4,500,000 bytes of messages, expected at most %d", peakBytes, limitBytes)
 		}
 		s.waitUntilRepaired()
+	})
+}
+
+func TestRouteOmitsAnArchiveHolderThatMayHaveMissedAPurge(t *testing.T) {
+	testScenario(t, configureDedicatedBrokers, func(s *Simulation) {
+		s.publishAndRestart()
+		holder := s.listMembers()[1]
+		holder.process.Pause()
+		s.purgeUntilRecorded()
+		s.runFor(3 * time.Second)
+		if route := s.getGateway(0).engine.Routes.GetRoute(0); slices.Contains(route.Replicas, holder.info.ID) {
+			s.abortf("the route has %s, which has not applied the purge", holder.info.Name)
+		}
+		holder.process.Resume()
 	})
 }
