@@ -49,7 +49,7 @@ type archive struct {
 }
 
 func (s *shard) buildArchive() *archive {
-	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.clock.GetRunningTime(), pausedTime: s.broker.clock.PausedTime}
+	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.groups.GetRunningTime(), pausedTime: s.broker.clock.PausedTime}
 }
 
 // getMaxArchiveLifetime returns the lifetime of an archive on a broker without a replica of the next generation. Such
@@ -89,7 +89,7 @@ func (a *archive) getAge() time.Duration {
 func (a *archive) expireMessages() {
 	// The fault that has halted the replica could recur here, and would end the process of every survivor.
 	// In a shutdown, no client can read the messages, and a change would need another final save.
-	if a.isHalted() || a.broker.groups.IsTimeFrozen() || a.isBeingSent() {
+	if a.isHalted() || a.broker.isDraining() || a.isBeingSent() {
 		return
 	}
 	clock, policy := a.broker.clock, &a.broker.sweep.retentionPolicy
@@ -119,7 +119,7 @@ func (b *Broker) maintainArchives(id int) {
 		archived.requestErasure()
 		archived.requestSummaries()
 	}
-	if s := b.shards[id]; b.groups.IsTimeFrozen() || (s != nil && s.state.IsInheriting()) {
+	if s := b.shards[id]; b.isTimeFrozen() || (s != nil && s.state.IsInheriting()) {
 		return
 	}
 	// A cluster that starts from its files can wait for a broker for longer than any lifetime.

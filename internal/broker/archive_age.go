@@ -84,14 +84,14 @@ func (b *Broker) handleArchiveAge(peer link.Session, body []byte) error {
 }
 
 func (a *archive) raiseAge(bounds *wire.ArchiveAge) {
-	if a.broker.groups.IsTimeFrozen() {
+	if a.broker.isDraining() {
 		return // Another broker's time may still run.
 	}
 	missedTime := max(bounds.Age-a.getAge(), 0)
 	a.archivedAt, a.expiresAt = a.archivedAt-missedTime, a.expiresAt-missedTime
 	// The rules that this broker knows may have been unset during the missed time.
 	if a.isAgeUnknown && bounds.IsFromLeader && bounds.PolicyVersion <= a.broker.sweep.retentionPolicy.Version {
-		waitedTime := a.broker.clock.GetRunningTime() - a.adoptedAt
+		waitedTime := a.broker.groups.GetRunningTime() - a.adoptedAt
 		a.archivedAt, a.expiresAt = a.archivedAt+waitedTime, a.expiresAt+waitedTime
 		a.isAgeUnknown, a.ageKnownAt = false, a.broker.clock.Now
 	}

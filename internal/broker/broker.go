@@ -89,6 +89,7 @@ type Broker struct {
 	isShuttingDown bool
 	// laterBrokers are the processes that have registered since this one's shutdown began.
 	laterBrokers []wire.NodeID
+	downtime     downtime
 
 	// gateways and brokers are the open sessions by role.
 	gateways, brokers []link.Session
@@ -207,6 +208,7 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
+		b.endGatewayWait()
 		b.sendRoutes(peer, 0)
 		b.sendReachedFilterLimit(peer)
 		b.announceStoredPurges(peer)

@@ -50,6 +50,7 @@ func (b *Broker) loadFiles() {
 		ListingInterval: config.Interval,
 	}, b.restoreState)
 	b.restoreAges()
+	b.awaitGateway()
 	if config.KnownDamage != nil {
 		b.saver.store.ReportDamage(config.KnownDamage)
 	}
@@ -198,13 +199,13 @@ func (b *Broker) resolvePending(id wire.ShardID, record *assignment.Shard) {
 
 func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {
 	age := a.file.Age
-	a.archivedAt, a.pausedTime, a.survivors = b.clock.GetRunningTime()-age, b.clock.PausedTime, record.ListArchiveHolders()
+	a.archivedAt, a.pausedTime, a.survivors = b.groups.GetRunningTime()-age, b.clock.PausedTime, record.ListArchiveHolders()
 	// The margin covers the later start of the next generation's log time, by which that calls the messages expired.
 	a.expiresAt = b.clock.Now + b.cluster.Retention - age + minUnreplicatedArchiveLifetime
 	a.completeness, a.file = map[wire.NodeID]uint64{b.self: a.state.GetEndOffset()}, nil
 	b.archives[a.id] = append(b.archives[a.id], a)
 	slices.SortFunc(b.archives[a.id], func(x, y *archive) int { return cmp.Compare(x.generation, y.generation) })
-	a.isAgeUnknown, a.adoptedAt = a.hasLoadedMessages, b.clock.GetRunningTime()
+	a.isAgeUnknown, a.adoptedAt = a.hasLoadedMessages, b.groups.GetRunningTime()
 	if a.hasLoadedMessages {
 		a.summariesDueAt = b.clock.Now + summaryTimeout
 	}

@@ -41,7 +41,7 @@ func (s *shard) findAgedOffset(rule wire.RetentionRule, age time.Duration) uint6
 // proposeOverdueExpiry proposes nothing while log time keeps up with the local clock.
 func (s *shard) proposeOverdueExpiry() {
 	b, policy := s.broker, &s.broker.sweep.retentionPolicy
-	if !s.group.IsLeader() || b.groups.IsTimeFrozen() || policy.Version < s.state.GetRetentionVersion() {
+	if !s.group.IsLeader() || b.isTimeFrozen() || policy.Version < s.state.GetRetentionVersion() {
 		return
 	}
 	if b.clock.Now-max(s.leaderlessSince, b.clock.FailoverPauseEndedAt) < policyCatchUpDelay || s.leader != s.group.GetLeader() {

@@ -60,8 +60,8 @@ func (b *Broker) listSaveProblems() (problems []problem.Problem) {
 		problems = append(problems, problem.New(problem.SaveFailed,
 			"the last complete save to %s is over %s old, so a power cut can lose more than usual: %s", disk, age, cause))
 	}
-	if b.groups.IsTimeFrozen() {
-		problems = append(problems, problem.New(problem.ShardsUnavailable,
+	if b.isDraining() {
+		problems = append(problems, problem.New(problem.ShuttingDown,
 			"the cluster is shutting down, and accepts nothing; if `hivelane shutdown` has ended, repeat it"))
 	}
 	if store != nil && store.GetDamage() != nil {

@@ -20,10 +20,6 @@ type ShutdownProgress struct {
 	SaveError error
 }
 
-// FreezeTime precedes the drain of a shutdown. No client can return from then on, so no message, session or will may
-// age: the log time and the archives stand still.
-func (b *Broker) FreezeTime() { b.groups.FreezeTime() }
-
 func (b *Broker) updateShutdown(table *assignment.Table) {
 	b.isShuttingDown, b.laterBrokers = slices.Contains(table.StoppingBrokers, b.self), nil
 	if !b.isShuttingDown {

@@ -36,6 +36,7 @@ type Reason string
 // The values of Reason.
 const (
 	ShardsUnavailable     Reason = "shards_unavailable"
+	ShuttingDown          Reason = "shutting_down"
 	NoGateway             Reason = "no_gateway"
 	BrokerMemoryFull      Reason = "broker_memory_full"
 	SecondCluster         Reason = "second_cluster"
@@ -71,7 +72,7 @@ const (
 
 var severities = map[Reason]Severity{
 	ShardsUnavailable: Critical, NoGateway: Critical, BrokerMemoryFull: Critical, SecondCluster: Critical,
-	CatalogRolledBack: Critical,
+	CatalogRolledBack: Critical, ShuttingDown: Critical,
 
 	CatalogUnavailable: Degraded, ShardsUnderReplicated: Degraded, PublishesRefused: Degraded, NodeIsolated: Degraded,
 	NoTokenKeys: Degraded,

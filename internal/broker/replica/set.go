@@ -78,9 +78,9 @@ type Set struct {
 	// isLeaving is set by SetYielding, and isStopping by Leave.
 	isLeaving, isStopping bool
 	roundTripMargin       time.Duration
-	// frozenTime is the running time of FreezeTime, if isTimeFrozen is set.
-	frozenTime   time.Duration
-	isTimeFrozen bool
+	// frozenTime is the result of GetRunningTime while isTimeFrozen is set, and skippedTime its lag otherwise.
+	frozenTime, skippedTime time.Duration
+	isTimeFrozen            bool
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
 	totalLogBytes int
 
@@ -280,16 +280,16 @@ func (s *Set) runTimers() {
 	s.earliestDeadline = max(s.earliestDeadline, s.clock.Now+timerResolution)
 }
 
-// FreezeTime permanently stops the log time of the groups that this node leads.
-func (s *Set) FreezeTime() { s.frozenTime, s.isTimeFrozen = s.GetRunningTime(), true }
+// SetTimeFrozen stops or continues the log time of the groups that this node leads.
+func (s *Set) SetTimeFrozen(isFrozen bool) {
+	s.frozenTime, s.isTimeFrozen = s.GetRunningTime(), isFrozen
+	s.skippedTime = s.clock.GetRunningTime() - s.frozenTime
+}
 
-// IsTimeFrozen reports whether FreezeTime has been called.
-func (s *Set) IsTimeFrozen() bool { return s.isTimeFrozen }
-
-// GetRunningTime returns the node's running time up to FreezeTime.
+// GetRunningTime returns the node's running time, without that for which it was frozen.
 func (s *Set) GetRunningTime() time.Duration {
 	if s.isTimeFrozen {
 		return s.frozenTime
 	}
-	return s.clock.GetRunningTime()
+	return s.clock.GetRunningTime() - s.skippedTime
 }

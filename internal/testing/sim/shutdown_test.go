@@ -79,12 +79,39 @@ func TestNothingAgesDuringTheDrainOfAShutdown(t *testing.T) {
 			n.process.Call(n.engine.Broker.FreezeTime)
 		}
 		s.runFor(3 * s.config.Retention)
-		isCritical := func(p problem.Problem) bool { return p.Reason == problem.ShardsUnavailable }
+		isCritical := func(p problem.Problem) bool { return p.Reason == problem.ShuttingDown }
 		if !slices.ContainsFunc(s.findLeader(0).engine.Broker.ListProblems(), isCritical) {
-			s.abortf("the leader reports no unavailable shard during the drain, expected one")
+			s.abortf("the leader does not report the shutdown during the drain, expected it to")
 		}
 		s.shutDown()
 		s.startAndWait()
 		s.expectResume(first, 5, wire.GapRestart, wire.GapRestart)
+	})
+}
+
+func TestNothingAgesUntilTheFirstGatewayRuns(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(2, 100)
+		s.propose((&wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte("session"), Value: []byte("1"),
+			TimeToLiveMillis: uint64(s.config.Retention.Milliseconds()),
+		}).Append(nil))
+		s.shutDown()
+		gateways := s.selectNodes(wire.RoleIngress | wire.RoleEgress)
+		s.startAllNodes(time.Second, gateways...)
+		s.runFor(3*s.config.Retention + 2*time.Minute)
+		for _, gateway := range gateways {
+			gateway.start()
+		}
+		s.expectResume(first, 2, wire.GapRestart)
+		expectRecordCount := func(expected int) {
+			if count := s.countRecords("session"); count != expected {
+				s.abortf("the shard has %d records, expected %d", count, expected)
+			}
+		}
+		expectRecordCount(1)
+		s.runFor(2 * s.config.Retention)
+		expectRecordCount(0)
 	})
 }
