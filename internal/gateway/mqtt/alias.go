@@ -20,6 +20,28 @@ type aliasTable struct {
 	outbound map[string]uint32
 	// nameBytes is the length of the topics in both maps.
 	nameBytes int
+	// isIncomplete is set by forgetInboundAliases.
+	isIncomplete bool
+}
+
+// These faults of resolveAlias get no PUBACK. MQTT requires that of the first (3.3.2.3.4). After the second, the client
+// repeats the publish with its topic on the next connection.
+var (
+	errAliasZero = packet.NewError(packet.ReasonInvalidTopicAlias, "topic alias is 0, expected 1 to %d", maxAliasCount)
+
+	errAliasForgotten = packet.NewError(packet.ReasonProtocolError,
+		"the topic of an alias is unknown, because an earlier publish was invalid or too large")
+)
+
+// forgetInboundAliases follows a PUBLISH that is refused before its alias is recorded. The client may have given any
+// alias a new topic with that packet.
+func (c *client) forgetInboundAliases() {
+	a := c.ensureAliases()
+	for _, topic := range a.inbound {
+		a.nameBytes -= len(topic)
+	}
+	clear(a.inbound)
+	a.isIncomplete = true
 }
 
 func (c *client) ensureAliases() *aliasTable {
@@ -37,10 +59,14 @@ func (c *client) resolveAlias(request *packet.Publish) *packet.Error {
 		return nil
 	}
 	switch a, alias := c.ensureAliases(), property.Integer; {
-	case alias == 0 || alias > maxAliasCount:
+	case alias == 0:
+		return errAliasZero
+	case alias > maxAliasCount:
 		return packet.NewError(packet.ReasonInvalidTopicAlias, "topic alias is %d, expected 1 to %d", alias, maxAliasCount)
 	case len(request.Topic) > wire.MaxTopicBytes:
 		return validateTopic(request)
+	case len(request.Topic) == 0 && a.inbound[alias] == nil && a.isIncomplete:
+		return errAliasForgotten
 	case len(request.Topic) == 0 && a.inbound[alias] == nil:
 		return packet.NewError(packet.ReasonProtocolError, "topic alias %d has no topic on this connection", alias)
 	case len(request.Topic) == 0:

@@ -37,7 +37,11 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 			"DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
 	}
 	c.client.hasDisconnectedNormally = !reason.IsFailure()
-	if reason == packet.ReasonSuccess && c.will.verdict != willReplacesPublish {
+	switch {
+	case reason != packet.ReasonSuccess || c.will.verdict != willStands:
+	case c.inbox.hasUnresolvedOnWillTopic():
+		c.beginDiscardingWill()
+	default:
 		c.discardWill()
 	}
 	// The session must include the subscriptions that the client asked for before.
@@ -59,7 +63,7 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 	}
 	c.client.Release()
 	// The close is the DISCONNECT's only acknowledgment, so a gateway's death after it must not publish the will.
-	if c.will.verdict == willCancelling {
+	if c.will.isBeingDiscarded() {
 		c.client.server.schedule(willLeaseSlack, c.client.bindWeakly(func(c *connection) { c.client.Conn.Close() }))
 	} else {
 		c.client.Conn.Close()
@@ -149,7 +153,7 @@ func (c *connection) HandleClose(error) {
 
 // continueClosing implements publishCloser and handshakeOwner.
 func (c *connection) continueClosing() {
-	isWaiting := c.client.phase == phaseConnecting || c.inbox.delaysClose() || c.will.verdict == willCancelling
+	isWaiting := c.client.phase == phaseConnecting || c.inbox.delaysClose() || c.will.isBeingDiscarded()
 	if c.client.closing != closingPublishes || isWaiting {
 		return
 	}
@@ -162,27 +166,45 @@ func (c *connection) continueClosing() {
 
 // discardWill cancels the will at once. The gateway may die during the connection's last publishes.
 func (c *connection) discardWill() {
-	s := c.client.server
-	if !c.will.isDue() {
-		return
+	if c.will.isDue() {
+		c.beginDiscardingWill()
 	}
-	c.will.verdict = willCancelling
+	if c.will.verdict == willAwaitsPublish {
+		c.will.verdict = willCancelling
+		c.will.cancel(c.client.server.clock.Now+outageTimeout, func() { c.endDiscardingWill(willDiscarded) })
+	}
+}
+
+// beginDiscardingWill enters willAwaitsPublish.
+func (c *connection) beginDiscardingWill() {
+	s := c.client.server
+	c.will.verdict = willAwaitsPublish
 	// A drain waits for the cancellation, even while the connection is neither open nor closing.
 	s.statistics.ClosingCount++
 	s.schedule(slowCancellationDelay, func() {
 		// The release waits for the will's shard, and the next connection would publish the will meanwhile.
-		if c.will.verdict == willCancelling {
+		if c.will.isBeingDiscarded() {
 			c.saveDisconnect(func() {})
 		}
 	})
-	c.will.cancel(s.clock.Now+outageTimeout, func() {
-		c.will.verdict = willDiscarded
-		s.statistics.ClosingCount--
-		if c.client.IsClosed() {
-			c.client.Conn.Close()
-		}
-		c.continueClosing()
-	})
+}
+
+// decideWill implements publishCloser. After a takeover, the client's next connection publishes its state.
+func (c *connection) decideWill() {
+	if c.will.isLastPublishLost && !c.client.isTakenOver {
+		c.endDiscardingWill(willReplacesPublish)
+	} else {
+		c.discardWill()
+	}
+}
+
+func (c *connection) endDiscardingWill(verdict willVerdict) {
+	c.will.verdict = verdict
+	c.client.server.statistics.ClosingCount--
+	if c.client.IsClosed() {
+		c.client.Conn.Close()
+	}
+	c.continueClosing()
 }
 
 // releaseSession saves the final state. If that fails, the record keeps its earlier one until its lease ends.

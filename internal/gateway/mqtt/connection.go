@@ -140,6 +140,7 @@ func (c *connection) start(cause *lossCause, savedAtUnixMicro int64) {
 	if cause != nil {
 		c.outbox.endSessionAfterBacklog(*cause)
 	}
+	c.decoder.measurePipelinedInput()
 	c.inbox.startSorting()
 	c.outbox.window.repeatReleases()
 	c.subscriptions.startResumedSubscriptions()
@@ -185,7 +186,13 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	if err = request.Decode(raw, c.client.version); err == nil {
 		err = c.client.resolveAlias(&request)
 	}
+	if err != nil && len(request.Topic) > 0 {
+		c.client.forgetInboundAliases()
+	}
 	switch {
+	case err == errAliasZero || err == errAliasForgotten:
+		c.inbox.closeAfterOutcomes(err)
+		return true, nil
 	case err != nil:
 		return true, c.inbox.refuseFaultyPublish(&request, err, 0)
 	case string(request.Topic) == retryTopic:
@@ -204,6 +211,7 @@ func (c *connection) handleOversizedPublish(oversized *oversizedPublish) (isHand
 	if !c.canAcceptPublish() {
 		return false, nil
 	}
+	c.client.forgetInboundAliases()
 	return true, c.inbox.refuseOversizedPublish(oversized)
 }
 

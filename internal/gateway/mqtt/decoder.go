@@ -12,9 +12,6 @@ import (
 // authenticated from holding more.
 const maxConnectBytes = 128 << 10
 
-// pipelinedReadDelay is the time in which the gateway reads what its socket received while the handshake paused it.
-const pipelinedReadDelay = 20 * time.Millisecond
-
 // packetHandler receives the packets of a decoder, which alias the driver's buffer. If a method returns false, the
 // packet has to wait: reads pause, whatever ends the wait calls ResumeProposals, and the packet is offered again.
 type packetHandler interface {
@@ -63,8 +60,8 @@ type decoder struct {
 	throttle *throttle
 	// sorter is nil except at the start of a connection.
 	sorter inputSorter
-	// pipelinedUntil is set if a packet arrived before the CONNACK. Packets up to that time may precede the CONNACK too.
-	pipelinedUntil time.Duration
+	// pipelinedBytes is the unhandled part of the input that arrived before the CONNACK.
+	pipelinedBytes int32
 	// oversizedBytes is the rest of a refused PUBLISH that has yet to arrive.
 	oversizedBytes int32
 	state          inputState
@@ -95,14 +92,21 @@ func (d *decoder) decode(data []byte, handler packetHandler) (consumedBytes int)
 	}
 	if !d.client.CanRead() {
 		d.setState(inputWaiting)
-	} else if d.pipelinedUntil == stream.Never && d.state != inputWaiting {
-		d.pipelinedUntil = d.client.server.clock.Now + pipelinedReadDelay
 	}
 	return consumedBytes
 }
 
 // mayBePipelined reports whether the current packet may have been sent before the client could read its CONNACK.
-func (d *decoder) mayBePipelined() bool { return d.client.server.clock.Now < d.pipelinedUntil }
+func (d *decoder) mayBePipelined() bool { return d.pipelinedBytes > 0 }
+
+// measurePipelinedInput runs before the CONNACK leaves the gateway. It adds what the socket has received while the
+// handshake paused it. A gateway without spare memory reads only maxSearchedBytes of that.
+func (d *decoder) measurePipelinedInput() {
+	if d.mayBePipelined() {
+		arrivedBytes := max(len(stream.ReadAhead(d.client.Conn, maxSearchedBytes)), len(d.readBacklog(true)))
+		d.pipelinedBytes = max(d.pipelinedBytes, int32(arrivedBytes))
+	}
+}
 
 // handlePackets stops at a packet that is incomplete or has to wait.
 func (d *decoder) handlePackets(data []byte, handler packetHandler) (consumedBytes int) {
@@ -124,6 +128,7 @@ func (d *decoder) handlePackets(data []byte, handler packetHandler) (consumedByt
 			break
 		}
 		consumedBytes += packetBytes
+		d.pipelinedBytes = max(d.pipelinedBytes-int32(packetBytes), 0)
 	}
 	return consumedBytes
 }
@@ -133,7 +138,7 @@ func (d *decoder) handleNextPacket(data []byte, handler packetHandler) (packetBy
 	limitBytes := d.client.server.maxPacketBytes
 	switch {
 	case d.client.phase == phaseConnecting:
-		d.pipelinedUntil = stream.Never
+		d.pipelinedBytes = int32(len(data))
 		d.client.PauseProposals()
 		return 0, nil
 	case d.client.phase != phaseNew:

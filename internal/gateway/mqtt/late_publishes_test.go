@@ -179,7 +179,7 @@ func TestLateQoS2PublishOfASessionEndsBeforeItsRepetitionIsALookup(t *testing.T)
 	t.Parallel()
 	c := publishAndDisconnectInOutage(t, 116*time.Second, packets.Publish{QoS: 2}, withSession(600))
 	c.run(125 * time.Second)
-	checkEqual(t, "deliveries before the repetition", len(c.dispatch.received), 0)
+	c.dispatch.expectPayloads("offline") // The will stands in for the publish.
 	driver := c.resume(1, c.clientID, withSession(600))
 	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 2, PacketID: 1, Duplicate: true})
 	checkEqual(t, "PUBREC reason", expect[*packets.Pubrec](driver).ReasonCode, 0)
@@ -187,14 +187,14 @@ func TestLateQoS2PublishOfASessionEndsBeforeItsRepetitionIsALookup(t *testing.T)
 }
 
 // The shard has no majority for longer than wire.MaxRetryAge, and the client has left without an acknowledgment.
+// Its will then stands in for the publish.
 func TestUnacknowledgedPublishIsDroppedAfterTheRetries(t *testing.T) {
 	t.Parallel()
 	c := publishAndDisconnectInOutage(t, 130*time.Second, packets.Publish{QoS: 1})
 	c.run(135 * time.Second)
-	checkEqual(t, "deliveries", len(c.dispatch.received), 0)
 	checkEqual(t, "closing connections", c.gateways[0].engine.MQTT.GetStatistics().ClosingCount, 0)
 	c.connect(1, c.clientID).publish(c.topic, "next")
-	c.dispatch.expectPayloads("next")
+	c.dispatch.expectPayloads("offline", "next")
 }
 
 func TestQoS2PublishOutlastsAnOutageWithAnUnreadDisconnect(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 )
 
@@ -87,8 +86,8 @@ func (s *publishSorter) sortInput(data []byte) (mustWait bool) {
 			s.deadline = now + timeout
 		}
 		// The wait must not make a packet that preceded the CONNACK count as a confirmation of the session.
-		if s.inbox.session.mayPrecedeConnack(packet.TypePublish, s.inbox.decoder.mayBePipelined()) {
-			s.inbox.decoder.pipelinedUntil = stream.Never
+		if d := s.inbox.decoder; s.inbox.session.mayPrecedeConnack(packet.TypePublish, d.mayBePipelined()) {
+			d.pipelinedBytes = max(d.pipelinedBytes, int32(len(data)))
 		}
 	}
 	switch movedBytes, canWait := s.movePassingPackets(data); {

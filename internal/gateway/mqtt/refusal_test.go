@@ -246,7 +246,7 @@ func TestRepetitionOfACounterBelowAStoredOneIsRefusedWithoutAClose(t *testing.T)
 	for _, step := range []struct {
 		counter  string
 		expected byte
-	}{{"2", 0}, {"1", packets.PubackImplementationSpecificError}, {"3", 0}} {
+	}{{"2", 0}, {"1", packets.PubackUnspecifiedError}, {"3", 0}} {
 		properties := makeUser("producer_id", "driver", "counter", step.counter)
 		answer := driver.tryPublish(packets.Publish{Topic: "trip", Duplicate: true, Properties: properties})
 		checkEqual(t, "reason for counter "+step.counter, answer.ReasonCode, step.expected)

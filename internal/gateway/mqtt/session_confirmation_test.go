@@ -359,3 +359,18 @@ func TestQoS2DeliveryAfterAnEndedSessionIsNotDuplicated(t *testing.T) {
 		driver.expectPayloads()
 	})
 }
+
+func TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	earlier := c.connect(0, "phone", withSession(1))
+	earlier.subscribe("trip/41")
+	earlier.closeSocket()
+	c.run(testRetention)
+	phone := c.dial(0)
+	_, _ = phone.Write(encodePackets(makeConnect("phone", withSession(600)), &packets.Publish{Topic: "presence"}))
+	checkEqual(t, "session present", expect[*packets.Connack](phone).SessionPresent, false)
+	phone.subscribe("trip/42")
+	phone.closeSocket()
+	c.connect(1, "driver").publish("trip/42", "arrived")
+	c.resume(1, "phone", withSession(600)).expectPayloads("arrived")
+}

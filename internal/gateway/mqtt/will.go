@@ -31,13 +31,17 @@ const (
 	willDelayed
 )
 
-// willVerdict is what the client's last packets mean for its will. It only increases.
+// willVerdict is what the client's last packets mean for its will. It only increases, except from willAwaitsPublish to
+// willReplacesPublish.
 type willVerdict uint8
 
 const (
 	willStands willVerdict = iota
-	// willReplacesPublish stands even if a DISCONNECT follows, since a close has dropped a publish to its topic.
+	// willReplacesPublish stands even if a DISCONNECT follows, since a publish to its topic has been dropped.
 	willReplacesPublish
+	// willAwaitsPublish follows a DISCONNECT while a publish to its topic, such as "offline", is unresolved. It counts as
+	// discarded, but stays on its shard until that publish is stored.
+	willAwaitsPublish
 	// willCancelling must not be published. It becomes willDiscarded once the shard knows that, or after outageTimeout.
 	willCancelling
 	willDiscarded
@@ -56,6 +60,8 @@ type will struct {
 	shard   wire.ShardID
 	record  willRecord
 	verdict willVerdict
+	// isLastPublishLost is the latest outcome on topic during willAwaitsPublish.
+	isLastPublishLost bool
 	// isCreatedOnce means that no copy of the creation is on its way.
 	isCreatedOnce bool
 	// isUnsettled means that an outage has kept the closed connection from ending or scheduling the will.
@@ -72,7 +78,10 @@ type will struct {
 
 func (w *will) isPending() bool { return w.record != willAbsent }
 
-func (w *will) isDiscarded() bool { return w.verdict >= willCancelling }
+func (w *will) isDiscarded() bool { return w.verdict >= willAwaitsPublish }
+
+// isBeingDiscarded reports whether the will is discarded, and its shard does not know that yet.
+func (w *will) isBeingDiscarded() bool { return w.isDiscarded() && w.verdict != willDiscarded }
 
 // isDue reports whether the end of the connection publishes the will, at once or after its delay.
 func (w *will) isDue() bool { return w.isPending() && !w.isDiscarded() }
