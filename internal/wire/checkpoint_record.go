@@ -25,7 +25,7 @@ const (
 	CheckpointReplace CheckpointMode = iota
 	// CheckpointAdvance keeps a stored cursor that is further.
 	CheckpointAdvance
-	// CheckpointConvert stores those of the previous release for the shards that have none. It causes no conflict.
+	// CheckpointConvert stores those of peer protocol 5 for the shards that have none. It causes no conflict.
 	CheckpointConvert
 	// CheckpointDelete removes the record. Its one cursor has only a Revision, and stands for all.
 	CheckpointDelete

@@ -12,8 +12,6 @@ const (
 	GroupMembersPrefix = "group/members/"
 	// GroupHeartbeatPrefix is followed by a node ID instead, and names a gateway's heartbeat, on a few shards.
 	GroupHeartbeatPrefix = "group/heartbeat/"
-	// GroupRunningPrefix names the announcement of a call whose join has ended, on the shards of its messages.
-	GroupRunningPrefix = "group/running/"
 	// GroupRedeliveryPrefix names the cursor, as a Position, before which a shard's dead letters are redelivered.
 	GroupRedeliveryPrefix = "group/redelivered/"
 	// GroupNamePrefix and CheckpointNamePrefix name a ConsumerName, on one shard.

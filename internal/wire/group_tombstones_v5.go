@@ -25,12 +25,6 @@ func (t GroupTombstones) Remove(id string) (kept GroupTombstones) {
 	return kept
 }
 
-// Add returns a copy with the tombstone of id, and without the oldest ones that exceed limitBytes.
-func (t GroupTombstones) Add(id string, limitBytes int) GroupTombstones {
-	added := append(t.Remove(id), id[:groupTombstoneBytes]...)
-	return added[max(len(added)-limitBytes/groupTombstoneBytes*groupTombstoneBytes, 0):]
-}
-
 // BuildWrite returns the command that stores t.
 func (t GroupTombstones) BuildWrite() *RecordCommand {
 	return &RecordCommand{

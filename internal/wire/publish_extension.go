@@ -5,8 +5,7 @@ import "fmt"
 // publishExtensionEscape is no valid size of a topic. In its place, a PublishExtension and then the topic follow.
 const publishExtensionEscape = 1<<16 - 1
 
-// conditionEscape is like publishExtensionEscape, with PublishCommand.ExpectedRetained first. The previous release
-// takes it for an invalid topic.
+// conditionEscape is like publishExtensionEscape, with PublishCommand.ExpectedRetained first.
 const conditionEscape = publishExtensionEscape - 1
 
 // PublishExtension has the fields of a PublishCommand that only a gateway sets.

@@ -6,7 +6,3 @@ func (c *Chain) GetHeadOffset() uint64 { return c.headOffset }
 
 // IsHeadIndexed reports whether the topic's latest message has got an index entry.
 func (c *Chain) IsHeadIndexed() bool { return c.spanCount == 0 }
-
-// GetNewestMarkOffset returns the offset from which the messages expire together with the latest one.
-// The store must have a message.
-func (s *Store) GetNewestMarkOffset() uint64 { return s.marks[len(s.marks)-1].messageOffset }

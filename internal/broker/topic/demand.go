@@ -123,14 +123,6 @@ func (s *Shard) ReserveRemoval(command []byte, now time.Duration) bool {
 }
 
 func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
-	// A group's members stop without their gateway's heartbeat record, which is small and expires within seconds.
-	if bytes.HasPrefix(command.Key, []byte(wire.GroupHeartbeatPrefix)) {
-		return Demand{}
-	}
-	// Without a running record, they would overlap a call. It is like a heartbeat record, and a lease bounds their number.
-	if groupID, isRunning := bytes.CutPrefix(command.Key, []byte(wire.GroupRunningPrefix)); isRunning && s.records.byKey[wire.GroupLeasePrefix+string(groupID)] != nil {
-		return Demand{}
-	}
 	if command.Operation == wire.RecordChangeCheckpoint {
 		return s.estimateCheckpointDemand(command)
 	}

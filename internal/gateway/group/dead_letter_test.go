@@ -205,3 +205,19 @@ func TestResultBeyondTheStoredProgressIsDeliveredAgain(t *testing.T) {
 	h.runFor(time.Second)
 	h.startWorker().expectBatch("first#1 second#1")
 }
+
+func TestDeadLettersBeyondTheLimitOfRecentOnesWait(t *testing.T) {
+	const messageCount, recentLimit = 3000, 2048
+	h := newHarness(t, 0, 0)
+	w := h.startSharedSubscription()
+	w.maxPayloadBytes = 1
+	for range messageCount / 100 {
+		h.publish(0, slices.Repeat([]string{"large"}, 100)...)
+	}
+	h.runFor(15 * time.Second)
+	h.checkEqual("dead letters before the first is saved", h.countStoredDeadLetters(), recentLimit)
+	h.runFor(time.Minute)
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), messageCount)
+	home, _ := h.broker.FindLedState(wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount))
+	h.checkEqual("bytes in the progress", len(maps.Collect(home.GetGroups().ListProgress(workGroupID))[0].Topics), 0)
+}

@@ -7,8 +7,6 @@ import (
 
 // shardReader takes the stream of one shard, in order.
 type shardReader interface {
-	// passIfAcknowledged reports whether it has moved past a message that needs no delivery.
-	passIfAcknowledged(message *wire.FilterMessage) bool
 	receiveMessage(message *wire.FilterMessage)
 	receiveGap(reason wire.GapReason, span wire.Span)
 	// skipTo passes a part that has no message for the group.
@@ -37,7 +35,6 @@ func (k *feedSink) HandleFilterMessage(received wire.FilterMessage) bool {
 	case (*Member)(k).isOwnDeadLetter(message.Topic):
 		// A group whose filter matches its own dead letters would fail on each a second time.
 		reader.skipTo(message.Span.GetEnd())
-	case reader.passIfAcknowledged(message):
 	case !k.checkCapacity():
 		return false
 	default:

@@ -30,7 +30,7 @@ const (
 //  3. A delivery that may precede a digest's message waits until its entry is stored.
 //
 // A topic has no entry before a report names it. So the SDK omits the successes that another member may have overtaken
-// by then. The previous release's SDK does not, and sends no keys; addDigests decides for it.
+// by then. An SDK of peer protocol 5 does not, and sends no keys; addDigests decides for it.
 type lateDigests struct {
 	unread map[uint64]lateSuccess
 	// topicTokens has the topics of the digests. While tracksAllTopics holds, it also gets all others.

@@ -17,12 +17,8 @@ const (
 	releaseTimeout = 10 * time.Second
 )
 
-const (
-	// A join of a full group is repeated for fullGroupTimeout before it is refused. The view of the record may be out of
-	// date, and a member's leave is confirmed before its gateway has removed the entry.
-	fullGroupTimeout    = time.Second
-	fullGroupRetryDelay = 250 * time.Millisecond
-)
+// A join of a full group is repeated for fullGroupTimeout before it is refused, since another member may be leaving.
+const fullGroupTimeout = time.Second
 
 // Outcome is what a Sink did with a delivery.
 type Outcome uint8

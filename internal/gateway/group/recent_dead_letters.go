@@ -18,9 +18,10 @@ const (
 	deadLetterSaveDelay     = 20 * time.Second
 	deadLetterCheckInterval = 5 * time.Second
 	// These keep the reports of one shard and of one member within the coordinator's limits. At either, the next dead
-	// letter waits.
+	// letter waits, and tries again after deadLetterRoomDelay.
 	maxShardRecentCount  = 2048
 	maxMemberRecentCount = 32 << 10
+	deadLetterRoomDelay  = time.Second
 )
 
 // givenUpMessage has the fields of a dead letter that its message lacks.

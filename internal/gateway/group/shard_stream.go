@@ -137,9 +137,6 @@ func (o *ownedShard) handleQueueChange(s *strand) {
 	}
 }
 
-// passIfAcknowledged implements shardReader. A late acknowledgment applies when its message is first in its queue.
-func (o *ownedShard) passIfAcknowledged(*wire.FilterMessage) bool { return false }
-
 // skipTo implements shardReader.
 func (o *ownedShard) skipTo(end wire.ShardCursor) { o.front = selectLater(o.front, end) }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // The user property expected_retained makes a publish conditional. The answer to a success echoes it, since a gateway
-// of the previous release stores such a publish without a check. The answer to a conflict is 0x83 with the user
+// of peer protocol 5 stored such a publish without a check. The answer to a conflict is 0x83 with the user
 // property position.
 
 // addCondition sets the flag and the first header of message if request has a condition.

@@ -70,7 +70,7 @@ type sessionRecord struct {
 	isResumable        bool
 	packetIDs          []savedPacketID
 	sentUntilUnixMicro int64
-	// isSentUntilEstimated is in a field that the previous release ignores, and writes as 0.
+	// isSentUntilEstimated is in a field that is 0 in sessionFormat.
 	isSentUntilEstimated bool
 	subscriptions        []*subscription
 	// pendingEntries (version 6) follow subscriptions.

@@ -126,7 +126,7 @@ type ConsumerList struct {
 // CheckComplete fails if the list lacks a shard.
 func (l *ConsumerList) CheckComplete() error {
 	if l.MissingShardCount > 0 {
-		return fmt.Errorf("the leaders of %d shards did not answer, are changing or run the previous release, "+
+		return fmt.Errorf("the leaders of %d shards did not answer or are changing, "+
 			"or their surviving messages are on a broker without a replica, so the list is incomplete",
 			l.MissingShardCount)
 	}

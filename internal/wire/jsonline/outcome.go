@@ -3,7 +3,7 @@ package jsonline
 import "github.com/hivelane/hivelane/internal/wire"
 
 // AppendAcknowledgment appends the outcome of an acknowledged publish. It echoes condition unless that is empty, since
-// a gateway of the previous release ignores one.
+// a gateway of peer protocol 5 ignored one.
 func AppendAcknowledgment(line []byte, topic string, position wire.Position, condition string) []byte {
 	line = appendLocation(append(line, `{"outcome":"acknowledged"`...), topic, position)
 	if condition != "" {
