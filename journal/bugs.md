@@ -100,6 +100,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
+| [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
@@ -115,6 +116,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
+| [FIE-7](bugs/bug-FIE-7-full-disks-look-like-a-network-fault.md) | fixed | Full disks at a start were reported as a network fault | `TestStatusNamesTheDisksThatFailAtAStartOfAllVoters` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
@@ -521,6 +523,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
+| [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
@@ -569,6 +572,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [VUP-3](bugs/bug-VUP-3-takeover-backoff-grows.md) | fixed | Short pauses of the upgraded host left old brokers leading for 30 s | Deleted with the support for 8b2de0e |
 | [VUP-4](bugs/bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
 | [WEB-1](bugs/bug-WEB-1-rider-page-skips-states.md) | fixed | The example's page skipped states before its first one, and after a shutdown | `TestPageMissesNoStateBeforeItsFirstOneOrAtAShutdown` |
+| [WEB-2](bugs/bug-WEB-2-healthy-without-gateways.md) | fixed | A cluster that started without its gateways was healthy | `TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy` |
 | [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
 | [WGR-3](bugs/bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |

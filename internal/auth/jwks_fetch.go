@@ -66,8 +66,8 @@ func decodeKeySet(decoder *json.Decoder) (set keySet, err error) {
 		return set, fmt.Errorf("the response is not a JWKS of at most %d bytes: %w", maxJWKSBytes, err)
 	}
 	// An error page in JSON must not count as the removal of every key.
-	if len(document.Keys) == 0 {
-		return set, errors.New("the response lists no key")
+	if document.Keys == nil {
+		return set, errors.New(`the response has no member "keys"`)
 	}
 	for index, encoded := range document.Keys {
 		var fields jwkset.JWKMarshal

@@ -26,9 +26,9 @@ type MockProvider struct {
 	// extraKeys are JSON values that precede the numbered keys.
 	extraKeys []string
 
-	mutex      sync.Mutex // Guards the remaining fields.
-	keyNumbers []int
-	isDown     bool
+	mutex                sync.Mutex // Guards the remaining fields.
+	keyNumbers           []int
+	isDown, hasErrorPage bool
 }
 
 func deriveKey(number int) ed25519.PrivateKey {
@@ -45,7 +45,7 @@ func formatKey(number int, extraMembers string) string {
 func (p *MockProvider) SetKeys(numbers ...int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.keyNumbers, p.isDown = numbers, false
+	p.keyNumbers, p.isDown, p.hasErrorPage = numbers, false, false
 }
 
 // StartOutage makes the provider answer 503 until SetKeys.
@@ -55,10 +55,21 @@ func (p *MockProvider) StartOutage() {
 	p.isDown = true
 }
 
+// StartErrorPage makes the provider answer 200 with JSON that is no key set, until SetKeys.
+func (p *MockProvider) StartErrorPage() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isDown, p.hasErrorPage = true, true
+}
+
 func (p *MockProvider) ServeHTTP(response http.ResponseWriter, _ *http.Request) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestCount.Add(1)
+	if p.hasErrorPage {
+		fmt.Fprint(response, `{"error":"maintenance"}`)
+		return
+	}
 	if p.isDown {
 		response.WriteHeader(http.StatusServiceUnavailable)
 		return
@@ -149,7 +160,7 @@ func TestOutageOfTheProviderIsTransient(t *testing.T) {
 		provider.SetKeys(0)
 		time.Sleep(2 * jwksRetryDelay)
 		requireNoError(t, credentials.CheckTokenKeys())
-		for _, startFault := range []func(){provider.StartOutage, func() { provider.SetKeys() }} {
+		for _, startFault := range []func(){provider.StartOutage, provider.StartErrorPage} {
 			startFault()
 			time.Sleep(2 * jwksRefreshInterval)
 			expectVerdict(t, credentials, 0, nil)
@@ -258,6 +269,19 @@ func FuzzDecodeKeySet(f *testing.F) {
 		set, err := decodeKeySet(json.NewDecoder(strings.NewReader(`{"keys":[` + key + "," + formatKey(1, "") + "]}")))
 		if err != nil || len(set.keys) == 0 || !set.keys[len(set.keys)-1].public.Equal(deriveKey(1).Public()) {
 			t.Errorf("key set = %+v and error = %v, expected the valid key after %q", set, err, key)
+		}
+	})
+}
+
+func TestRemovalOfTheLastKeyRevokesItsIdentities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		provider := &MockProvider{keyNumbers: []int{0}}
+		credentials := provider.load(t)
+		identity := expectVerdict(t, credentials, 0, nil)
+		provider.SetKeys()
+		time.Sleep(2 * jwksRefreshInterval)
+		if expectVerdict(t, credentials, 0, ErrKeysUnavailable); !identity.IsRevoked() {
+			t.Error("the identity is not revoked, expected an empty key set to remove its key")
 		}
 	})
 }

@@ -249,7 +249,12 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 			}
 		}
 	}
-	view, _, err := result.buildView(result.state)
+	state := *result.state
+	if result.isSummary {
+		// No process on record runs, and the reports of their successors say why there is no leader.
+		result.admitRunningBrokers(&state, nil)
+	}
+	view, _, err := result.buildView(&state)
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func (a *Agent) copyHistory() *control.History {
 	if history := a.history.Load(); history != nil {
 		return history.Clone()
 	}
-	return new(control.History)
+	return &control.History{SeenRoles: a.savedHistory.SeenRoles}
 }
 
 // inheritHistory takes an observer's copy, if this leader began without one.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestEventsSurviveARestartOfAllVoters(t *testing.T) {
@@ -33,4 +35,25 @@ func TestBrokerStartsWithDamagedEvents(t *testing.T) {
 	checkNoError(t, os.WriteFile(filepath.Join(c.brokers[0].config.DataDirectory, historyFileName), []byte(`{"events":[{`), 0o600))
 	c.startAll(c.brokers)
 	c.brokers[0].waitUntilReady()
+}
+
+func TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy(t *testing.T) {
+	c := startTestCluster(t, 3)
+	gateway := c.newNode("gateway", wire.RoleIngress|wire.RoleEgress).start()
+	for _, broker := range c.brokers {
+		waitUntil(t, func() error {
+			if broker.loadHistory().SeenRoles == 0 {
+				return errors.New("the gateway's roles are not saved")
+			}
+			return nil
+		})
+	}
+	for _, node := range append([]*testNode{gateway}, c.brokers...) {
+		node.kill()
+	}
+	c.startAll(c.brokers)
+	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return status.Settled })
+	if status.Healthy {
+		t.Errorf("the cluster is healthy with the problems %q, expected it to lack a gateway", status.Problems)
+	}
 }

@@ -196,3 +196,21 @@ func TestUnsavedVoterIDIsNotRegistered(t *testing.T) {
 		t.Errorf("%+v does not prove %+v gone", second, first)
 	}
 }
+
+func TestStatusNamesTheDisksThatFailAtAStartOfAllVoters(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.brokers[0].waitForVoters("broker-0", "broker-1", "broker-2")
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	for _, broker := range c.brokers {
+		// No file can replace a directory.
+		checkNoError(t, os.MkdirAll(filepath.Join(broker.config.DataDirectory, probeFileName, "obstacle"), 0o700))
+		broker.start()
+		broker.recordDiskFailure(syscall.ENOSPC)
+	}
+	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(listFailedDisks(status)) == 3 })
+	if !strings.Contains(status.Problems[0]+status.Problems[1], "repair the failed disks") {
+		t.Errorf("the problems are %q, expected the advice to repair the disks", status.Problems)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/pires/go-proxyproto"
@@ -108,6 +109,21 @@ func (n *node) bindClientPort(protocol string, config eventloop.ListenerConfig, 
 	}
 	n.clientListeners = append(n.clientListeners, clientListener{listener, protocol, getAcceptor})
 	return nil
+}
+
+// startRefusals keeps clients from waiting for a node that cannot join yet, or is reading its files.
+func (n *node) startRefusals() (stop func()) {
+	var listeners []*eventloop.Listener
+	for _, listener := range n.clientListeners {
+		listeners = append(listeners, listener.Listener)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() { n.loop.RefuseClients(ctx, listeners) })
+	return func() {
+		cancel()
+		task.Wait()
+	}
 }
 
 // startHTTPServers serves the admin port, and this node's activity on the peer port, until ctx ends.

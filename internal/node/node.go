@@ -100,6 +100,8 @@ func Run(ctx context.Context, config Config) error {
 	n.logger.Info("node started", "version", config.Version, "node_id", n.self.ID, "machine", n.self.Machine,
 		"peer_address", n.self.Address, "admin_address", n.self.AdminAddress)
 
+	stopRefusals := n.startRefusals()
+	defer stopRefusals()
 	joinContext, cancelJoin := context.WithCancel(ctx)
 	defer cancelJoin()
 	context.AfterFunc(n.shutdown.exitContext, cancelJoin)
@@ -122,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	if n.settingsError != nil {
 		n.logger.Error("running with the cluster's settings instead of this node's", "error", n.settingsError)
 	}
-	n.startEngine(lifetime, cluster, directory)
+	n.startEngine(lifetime, cluster, directory, stopRefusals)
 	n.goroutines.Go(func() { n.announceReadiness(lifetime) })
 	n.goroutines.Go(func() { n.reportProblems(lifetime) })
 	if config.servesClients() {
@@ -206,7 +208,7 @@ func (n *node) startAgent() (err error) {
 	return nil
 }
 
-func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory) {
+func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory wire.Directory, stopRefusals func()) {
 	n.config.Gateway.Verifier = n.credentials.Verifier
 	trunkCount := n.config.TrunkCount
 	if n.config.Loop.Rings == nil {
@@ -228,6 +230,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		n.rollbacks = make(rollbackObserver, 1)
 		e.Routes.Observe(n.rollbacks)
 	}
+	stopRefusals()
 	n.engine.Store(e)
 	n.peerPort.ServeLinks(n.loop, e.AcceptPeer)
 	n.goroutines.Go(func() {
