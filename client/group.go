@@ -13,11 +13,6 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-const (
-	// leaveTimeout outlasts a failover.
-	leaveTimeout = 5 * time.Second
-)
-
 // GroupOption configures a GroupMember.
 type GroupOption func(*groupSettings)
 
@@ -29,8 +24,9 @@ type groupSettings struct {
 	handleAssignment func(gained, lost []int)
 }
 
-// WithGroupTimeout sets how long one call of the handler may take. After that, the member's topics move to
-// other members and the call counts as failed. The default is 30 s, and the range 100 ms to 1 h.
+// WithGroupTimeout sets how long one call of the handler may take. After that, the call counts as failed, and its
+// messages are repeated although it is still running. A member without another free call gives up its topics until one
+// returns. The default is 30 s, and the range 100 ms to 1 h.
 func WithGroupTimeout(timeout time.Duration) GroupOption {
 	return func(s *groupSettings) { s.timeout = timeout }
 }
@@ -185,9 +181,7 @@ func (m *GroupMember) Close() error {
 	m.leaveGroup()
 	select {
 	case <-m.ended:
-	case <-time.After(leaveTimeout):
-		// This ends a member that still waits for a gateway to which it can report its last calls.
-		m.leaveGroup()
+	case <-time.After(clientcore.LeaveTimeout):
 	}
 	return nil
 }

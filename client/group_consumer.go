@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"log/slog"
+	"runtime/debug"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
@@ -33,6 +34,9 @@ func RetryAfter(delay time.Duration) error { return &RetryError{Delay: delay} }
 // When ctx ends, Consume lets the running calls finish, leaves the group with nothing repeated, and returns nil.
 // When handler fails with another error than RetryAfter's, Consume counts a failed attempt, leaves the group, and
 // returns the error. It reconnects by itself. Unlike a subscription's handler, handler may block and may use the Conn.
+//
+// A call is hung once it has run for twice the member's timeout. If only hung calls are left, Consume leaves the group
+// and returns an error without waiting for them. The process should then exit, since nothing else can end them.
 func (m *GroupMember) Consume(ctx context.Context, handler func(message GroupMessage, gap *GapError) error) error {
 	return m.ConsumeBatches(ctx, 1, func(messages []GroupMessage, gap *GapError) error {
 		if gap != nil {
@@ -57,8 +61,7 @@ func (m *GroupMember) ConsumeBatches(ctx context.Context, maxCount int, handler 
 	m.conn.mutex.Lock()
 	m.conn.core.GrantCredit(m.state, u.batchSize, m.settings.concurrency)
 	m.conn.pollAndUnlock()
-	u.runWorkers(ctx)
-	return u.err
+	return u.runWorkers(ctx)
 }
 
 // groupConsumer is the state of one ConsumeBatches call.
@@ -83,29 +86,60 @@ type groupWorker struct {
 	names    nameCache
 }
 
-// runWorkers runs one worker on the caller's goroutine, so that the caller can recover from a serial handler's panic.
-func (u *groupConsumer) runWorkers(ctx context.Context) {
+// runWorkers waits for the workers on the caller's goroutine, so that it can return while their calls are hung.
+func (u *groupConsumer) runWorkers(ctx context.Context) error {
+	m, c := u.member, u.member.conn
 	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	// Every worker may be in a call when ctx ends.
 	context.AfterFunc(ctx, func() {
-		c := u.member.conn
 		c.mutex.Lock()
-		c.core.DrainMember(u.member.state)
+		c.core.DrainMember(m.state)
 		c.pollAndUnlock()
 	})
-	runWorker := func() {
-		defer stop()
-		w := groupWorker{groupConsumer: u}
-		for w.waitForBatch(ctx) {
-			w.handleBatch(ctx)
+	exits := make(chan any, m.settings.concurrency)
+	for range m.settings.concurrency {
+		go u.runWorker(ctx, stop, exits)
+	}
+	hangCheck := time.NewTicker(m.settings.timeout / 4)
+	defer hangCheck.Stop()
+	for workerCount := m.settings.concurrency; workerCount > 0; {
+		select {
+		case panicValue := <-exits:
+			if workerCount--; panicValue != nil {
+				panic(panicValue)
+			}
+		case <-hangCheck.C:
+			c.mutex.Lock()
+			hungCount, handlerErr := m.state.CountHungCalls(c.clock.getTime()), u.err
+			c.mutex.Unlock()
+			if hungCount == workerCount {
+				return errors.Join(handlerErr, fmt.Errorf(
+					"group member of %q: %d calls of the handler have not returned within twice the timeout of %v",
+					m.pattern, hungCount, m.settings.timeout))
+			}
 		}
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	for range u.member.settings.concurrency - 1 {
-		workers.Go(runWorker)
+	return u.err
+}
+
+// runWorker sends nil to exits, or the panic of a serial handler, from which the caller of Consume may recover.
+func (u *groupConsumer) runWorker(ctx context.Context, stop context.CancelFunc, exits chan<- any) {
+	defer func() {
+		stop()
+		panicValue := recover()
+		if panicValue != nil && u.member.settings.concurrency > 1 {
+			panic(panicValue)
+		} else if panicValue != nil {
+			// The other goroutine's stack does not have the handler.
+			slog.Error("a group's handler panicked", "value", panicValue, "stack", string(debug.Stack()))
+		}
+		exits <- panicValue
+	}()
+	w := groupWorker{groupConsumer: u}
+	for w.waitForBatch(ctx) {
+		w.handleBatch(ctx)
 	}
-	runWorker()
 }
 
 // waitForBatch returns false once the consumer is to stop.

@@ -47,3 +47,38 @@ func TestAcknowledgmentDoesNotWaitForTheNextCall(t *testing.T) {
 		}))
 	})
 }
+
+// consumeOneMessage returns the result of Consume.
+func consumeOneMessage(t *testing.T, handle func(), options ...client.GroupOption) error {
+	conn := newMockCluster("a:1").connect(t)
+	_, err := conn.Publish(t.Context(), "job", nil)
+	check(t, err)
+	member, err := conn.JoinGroup(t.Context(), "#", "workers", options...)
+	check(t, err)
+	return member.Consume(t.Context(), func(client.GroupMessage, *client.GapError) error {
+		handle()
+		return nil
+	})
+}
+
+func TestConsumeReturnsIfItsOnlyCallIsHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = time.Minute
+		startedAt := time.Now()
+		err := consumeOneMessage(t, func() { <-t.Context().Done() }, client.WithGroupTimeout(timeout))
+		if elapsed := time.Since(startedAt); err == nil || elapsed < 2*timeout || elapsed > 3*timeout {
+			t.Errorf("Consume() = %v after %v, expected an error after two timeouts", err, elapsed)
+		}
+	})
+}
+
+func TestCallerOfConsumeRecoversFromAPanicOfASerialHandler(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer func() {
+			if value := recover(); value != "invalid job" {
+				t.Errorf("recover() = %v, expected the handler's value", value)
+			}
+		}()
+		_ = consumeOneMessage(t, func() { panic("invalid job") })
+	})
+}

@@ -30,6 +30,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [ADM-13](bugs/bug-ADM-13-rebuild-misses-a-running-broker.md) | fixed | `recover --catalog` failed on an outdated route or after a pause | `TestRebuildFindsABrokerBehindALoopOfRelays`, `TestRebuildSurvivesOrExplainsALostConnection` |
 | [ADM-14](bugs/bug-ADM-14-shutdown-omits-a-new-gateway.md) | fixed | `shutdown` omitted a gateway that had just started | `TestShutdownEndsAGatewayThatTheCatalogListsLate` |
+| [ADO-5](bugs/bug-ADO-5-manuals-worker-awaits-its-own-publish.md) | fixed | The manual's MQTT.js worker hung on its own publish | `TestManualsMQTTJSWorkerCanAwaitAPublish` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill` |
 | [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
@@ -57,11 +58,14 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [CLI-14](bugs/bug-CLI-14-own-dead-letter-pending.md) | fixed | A group's own dead letter counted as pending | `TestBacklogOfAnEvictedGroupStartsAtItsCursorAndOmitsItsDeadLetters` |
 | [COG-1](bugs/bug-COG-1-shutdown-skips-redeliveries.md) | fixed | A shutdown made a group skip its redelivered dead letters | `TestSelectAllCoversRedeliveriesOfEveryGroup` |
 | [COG-2](bugs/bug-COG-2-serial-retries.md) | fixed | A few failing messages starved the retries of valid ones (also ADO-1) | `TestFewInvalidMessagesDelayNoBatchConsumer` |
+| [COG-3](bugs/bug-COG-3-hanging-call-stops-the-group.md) | fixed | One hanging message removed every member for good | `TestHangingCallEndsAsADeadLetterAndDelaysNoOtherTopic` |
+| [COG-4](bugs/bug-COG-4-gateway-restart-stops-all-topics.md) | fixed | A gateway's restart stopped a member's topics for its longest call (also ADO-2) | `TestRestartOfAGatewayDelaysNoTopicBehindASlowCall` |
 | [COG-5](bugs/bug-COG-5-slow-call-blocks-retries.md) | fixed | A slow call blocked another topic's retry, or all of the member's topics | `TestLastAttemptOfABatchHandlerStopsNoTopicBehindASlowCall` |
 | [COG-6](bugs/bug-COG-6-late-seek-delivers-less.md) | fixed | A seek during a failover delivers less than was asked for | `TestSeekDeliversNoLessAfterALateAnswer`, `TestDiscardEndsAfterAPauseOfItsGateway`, `TestGatewayCountsTheDelayOfAGroupCommand` |
 | [COG-7](bugs/bug-COG-7-purged-messages-reach-the-handler.md) | fixed | A group's member gets purged messages from its gateway's queues | `TestPurgeReachesTheQueuesOfAMember`, `TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted` |
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
+| [COG-10](bugs/bug-COG-10-short-calls-time-out.md) | fixed | Calls within the timeout timed out | `TestCallsWithinTheTimeoutDoNotTimeOut` |
 | [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
 | [COG-12](bugs/bug-COG-12-result-beyond-a-dropped-report.md) | fixed | A call's result beyond a dropped report makes the next owner panic | `TestResultBeyondTheStoredProgressIsDeliveredAgain` |
 | [CON-1](bugs/bug-CON-1-slow-seek-skips-messages.md) | fixed | Beside a hung node, `group seek --to DURATION` skips messages of that time | `TestSeekCountsTheSearchForAGateway` |
@@ -237,7 +241,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K48](bugs/bug-K48-service-falls-behind.md) | open | A service falls behind after its round trip jumps | `TestServiceKeepsUpAfterItsRoundTripJumps`, `TestNewDelayWithARisingDemandHoldsNoPhone` |
 | [K49](bugs/bug-K49-pauses-on-busy-machines.md) | fixed | A capped broker on a saturated machine pauses for over 2 s | `TestCappedBrokerOnABusyMachine` |
 | [K50](bugs/bug-K50-link-stall.md) | not reproduced | A healthy link stalled for 1 s | `TestStalledLinkBesideAFailover` |
-| [K51](bugs/bug-K51-dead-gateway-holds-leases.md) | fixed | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway` |
+| [K51](bugs/bug-K51-dead-gateway-holds-leases.md) | fixed | A dead gateway's group members hold their topics for up to 3.5 s | `TestGroupMovesTheTopicsOfADeadGateway`, `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [K52](bugs/bug-K52-refusals-after-an-overload.md) | not reproduced | Refusals continued for over 10 s after an overload | `TestOverloadKeepsTheGoodput` |
 | [K53](bugs/bug-K53-light-clients-share-the-queues.md) | open | Light clients wait in an overload | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
 | [K54](bugs/bug-K54-large-payloads-delay-small-topics.md) | open | Large payloads delay small topics | `TestLargeMessagesDelayNoSmallTopic` |
@@ -336,7 +340,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | open | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
 | [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md) | fixed | MQTT and HTTP clients waited on an isolated gateway for up to 3 s | `TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit`, `TestIsolatedGatewayClosesANewConnectionAtOnce`, `TestIsolatedGatewayRefusesRequestsWithoutWaiting` |
 | [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | fixed | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
-| [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | open | A member that leaves through a silent gateway pauses its topics for 2.5 s | `TestMemberLeavesWhileItsGatewayIsSilent` |
+| [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | fixed | A member's leave was lost with its silent gateway (also RCK-5, RCK-6, U1 and U3) | `TestMemberLeavesWhileItsGatewayIsSilent` |
 | [PAU-15](bugs/bug-PAU-15-late-report-and-a-home-without-a-leader.md) | fixed | Topics stopped after a late report while the home had no leader | `TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments` |
 | [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
 | [PAU-16](bugs/bug-PAU-16-late-reports-with-many-tokens.md) | fixed | Late reports with many tokens stopped a gateway | `TestDigestsWithDistinctTokensCauseFewEvictions`, `TestRepeatedDigestAddsOneTopic` |
@@ -411,6 +415,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RCK-2](bugs/bug-RCK-2-history-hides-the-loss-of-saved-messages.md) | fixed | Saved messages vanished, and neither a history nor `status` said so | `TestLossOfSavedMessagesIsReported` |
 | [RCK-4](bugs/bug-RCK-4-shutdown-misses-a-starting-gateway.md) | fixed | `shutdown` did not drain a gateway that had just started | `TestShutdownDrainsAGatewayThatTheCatalogDoesNotList`, `TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd` |
 | [REC7-1](bugs/bug-REC7-1-history-since-skips-after-an-outage.md) | fixed | After a short outage, a history with `since` omitted messages | `TestHistorySkipsNoMessageBeforeAHeldOne` |
+| [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestMembersGetTimeToReturnOnlyAfterALongOutage` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
@@ -525,6 +530,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
+| [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |

@@ -196,7 +196,7 @@ func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batc
 	if ctx.Err() != nil || e.hasFailed {
 		return false, nil
 	}
-	if err := e.options.runShellCommand(batch, e.output, e.diagnostics); errors.Is(err, errRetryRequested) {
+	if err := e.options.runShellCommand(batch, e.output, e.diagnostics, 0); errors.Is(err, errRetryRequested) {
 		return false, err
 	} else if err != nil {
 		e.hasFailed = true
@@ -205,13 +205,14 @@ func (e *batchExecutor) runCommand(ctx context.Context, source *execSource, batc
 	return true, nil
 }
 
-func (o *subOptions) runShellCommand(input []byte, output, diagnostics io.Writer) error {
+// runShellCommand takes 0 for no timeout.
+func (o *subOptions) runShellCommand(input []byte, output, diagnostics io.Writer, timeout time.Duration) error {
 	process := exec.Command("/bin/sh", "-c", o.exec)
 	process.Stdin, process.Stdout, process.Stderr = bytes.NewReader(input), output, diagnostics
 	// In its own process group the command does not get the terminal's SIGINT, after which it might exit
 	// with code 0 in the middle of the batch.
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := runWithWatchdog(process, &o.sockets); process.ProcessState.ExitCode() == exitTemporaryFailure {
+	if err := runWithWatchdog(process, &o.sockets, timeout); process.ProcessState.ExitCode() == exitTemporaryFailure {
 		return errRetryRequested
 	} else if err != nil {
 		return fmt.Errorf("--exec: %w", err)

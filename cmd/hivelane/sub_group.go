@@ -31,7 +31,8 @@ type groupFlags struct {
 func (f *groupFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.name, "group", "", "share the filter's topics with the other members of the consumer group `NAME`; a new group starts at the oldest message")
-	flags.DurationVar(&f.timeout, "group-timeout", wire.DefaultGroupTimeout, "give this member's topics to others if one batch takes longer than `DURATION`")
+	flags.DurationVar(&f.timeout, "group-timeout", wire.DefaultGroupTimeout,
+		"kill a group's command and repeat its batch if it takes longer than `DURATION`")
 	flags.IntVar(&f.maxAttemptCount, "max-attempts", wire.DefaultMaxAttemptCount,
 		"publish a message to dead-letter/NAME/TOPIC after `N` failed attempts, if other messages succeed")
 	flags.IntVar(&f.concurrency, "concurrency", 1,
@@ -93,7 +94,12 @@ func (o *subOptions) runGroup(ctx context.Context, command *cobra.Command, stop 
 		if lines.Len() == 0 {
 			return nil
 		}
-		err := o.runShellCommand(lines.Bytes(), output, diagnostics)
+		err := o.runShellCommand(lines.Bytes(), output, diagnostics, o.group.timeout)
+		if errors.Is(err, errCommandTimedOut) {
+			fmt.Fprintf(diagnostics, "--exec: killed after --group-timeout %v, so %d messages are repeated\n",
+				o.group.timeout, len(messages))
+			return client.RetryAfter(0)
+		}
 		if errors.Is(err, errRetryRequested) {
 			return client.RetryAfter(0)
 		}

@@ -77,6 +77,7 @@ func TestConsumerGroups(t *testing.T) {
 	t.Run("a rolling deploy repeats nothing", func(t *testing.T) { testRollingDeploy(ctx, t, f) })
 	t.Run("a leaving member frees its idle shards", func(t *testing.T) { testLeaveDuringACall(ctx, t, f) })
 	t.Run("a hung handler loses its share", func(t *testing.T) { testHungHandler(ctx, t, f) })
+	t.Run("a hung command is killed", func(t *testing.T) { testHungCommand(ctx, t, f) })
 	t.Run("a failing command gives a dead letter", func(t *testing.T) { testFailingCommand(ctx, t, f) })
 	t.Run("exit code 75 repeats a batch", func(t *testing.T) { testRetryExitCode(ctx, t, f) })
 	t.Run("concurrent calls keep the order through retries", func(t *testing.T) { testConcurrentRetries(ctx, t, f) })
@@ -133,6 +134,7 @@ func testHungHandler(ctx context.Context, t *testing.T, f *groupFixture) {
 	f.publish(ctx, t, "hung/1", "job")
 	hungMember, deliveries := f.join(ctx, t, "hung/+", client.WithGroupTimeout(200*time.Millisecond)), make(chan client.GroupMessage, 1)
 	hungContext, stop := context.WithCancel(ctx)
+	defer stop()
 	var workers errgroup.Group
 	workers.Go(func() error {
 		return hungMember.Consume(hungContext, func(message client.GroupMessage, _ *client.GapError) error {
@@ -148,9 +150,20 @@ func testHungHandler(ctx context.Context, t *testing.T, f *groupFixture) {
 		}
 		return errHandled
 	})
-	stop()
-	if hungErr := workers.Wait(); !errors.Is(err, errHandled) || hungErr != nil {
-		t.Errorf("Consume returned %v and %v, expected the handler's error and nil", err, hungErr)
+	hungErr := workers.Wait()
+	if !errors.Is(err, errHandled) || !strings.Contains(fmt.Sprint(hungErr), "have not returned") {
+		t.Errorf("Consume returned %v and %v, expected the handler's error and one about the hung call", err, hungErr)
+	}
+}
+
+func testHungCommand(ctx context.Context, t *testing.T, f *groupFixture) {
+	f.publish(ctx, t, "kill/1", "job")
+	// The descendant in another process group would keep the command's output open.
+	const script = `if mkdir %q 2>/dev/null; then timeout 600 sleep 600; fi; cat`
+	output := f.runSub(ctx, t, exitSuccess, "kill/+", "--group", "kill", "--group-timeout", "2s", "--count", "1",
+		"--exec", fmt.Sprintf(script, filepath.Join(t.TempDir(), "hung")))
+	if output != "job\n" {
+		t.Errorf("the command handled %q, expected job", output)
 	}
 }
 

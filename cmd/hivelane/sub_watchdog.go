@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +18,7 @@ import (
 // descriptor $1, the marker, which is the other end of its pipe 5. It omits daemons, which have another session.
 // That search visits every process, so it waits until all watchdogs have closed descriptor 4.
 // Meanwhile a subshell keeps the sharedSockets, from descriptor 6, open while any process has the marker, and then ends the search.
+// The second line "kill" has the same effect at once.
 // The script lists descendants before it signals their ancestor, since the kernel hangs up an orphaned group that has a stopped process.
 const watchdogScript = `
 list_targets() {
@@ -35,16 +38,21 @@ list_orphans() {
 			[ "$(print_session "$process")" = "$(print_session /proc/$$)" ] && list_targets "${process#/proc/}"
 	done
 }
-if ! { read -r group && read -r _; }; then
+if ! { read -r group && read -r action; }; then
 	[ -n "$group" ] && kill -s KILL -- $(list_targets "$group")
 	{ exec 4>&-; read -r _ <&5; kill -s KILL -- -$$; } &
 	exec 6>&- 7>&- 8>&- 9>&- 4>&-
 	read -r _ <&3
 	kill -s KILL -- $(list_orphans "$1") -$$
+elif [ "$action" = kill ]; then
+	kill -s KILL -- $(list_targets "$group")
+	kill -s KILL -- $(list_orphans "$1")
 fi`
 
 // minMarkerDescriptor is above the descriptors that scripts redirect.
 const minMarkerDescriptor = 100
+
+var errCommandTimedOut = errors.New("the command has timed out")
 
 // markerMutex keeps the processes of one command from inheriting the marker of a concurrent one.
 var markerMutex sync.Mutex
@@ -78,7 +86,8 @@ func openMarker() (reader *os.File, marker int, err error) {
 
 // runWithWatchdog runs process, a shell that must lead a process group, and has that group killed if this process dies meanwhile.
 // The command would otherwise handle its batch beside the next consumer. Pdeathsig would reach only its shell, and only on Linux.
-func runWithWatchdog(process *exec.Cmd, sockets *sharedSockets) error {
+// It is also killed after timeout, unless that is 0, and the error is then errCommandTimedOut.
+func runWithWatchdog(process *exec.Cmd, sockets *sharedSockets, timeout time.Duration) error {
 	markerMutex.Lock()
 	markerReader, marker, err := openMarker()
 	if err != nil {
@@ -117,5 +126,13 @@ func runWithWatchdog(process *exec.Cmd, sockets *sharedSockets) error {
 	}
 	fmt.Fprintln(input, process.Process.Pid)
 	closeMarker()
-	return process.Wait()
+	if timeout == 0 {
+		return process.Wait()
+	}
+	killTimer := time.AfterFunc(timeout, func() { fmt.Fprintln(input, "kill") })
+	err = process.Wait()
+	if hasFired := !killTimer.Stop(); hasFired && err != nil {
+		return errCommandTimedOut
+	}
+	return err
 }

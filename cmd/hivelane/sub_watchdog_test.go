@@ -59,7 +59,7 @@ func TestWatchdogIgnoresTheShellsReadTimeout(t *testing.T) {
 	t.Setenv("TMOUT", "1")
 	process := exec.Command("bash", "-c", "sleep 1.5")
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := runWithWatchdog(process, new(sharedSockets)); err != nil {
+	if err := runWithWatchdog(process, new(sharedSockets), 0); err != nil {
 		t.Errorf("runWithWatchdog() = %v, expected nil", err)
 	}
 }

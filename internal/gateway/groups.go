@@ -31,6 +31,7 @@ func (c *Client) JoinGroup(sink group.Sink, request group.JoinRequest) (*group.M
 		return nil, &Refusal{Status: wire.StatusBusy, Detail: "the gateway is shutting down"}
 	}
 	request.Principal, request.Label = string(c.AppendPrincipal(nil)), c.formatLabel()
+	request.FollowsIsolation = c.gateway.Clock.Now < c.gateway.mover.recoveryEndsAt
 	request.ListRetentionRules = c.gateway.ListRetentionRules
 	if request.MaxAttemptCount >= wire.DefaultMaxAttemptCount {
 		request.MinFailureDuration = wire.MinGroupFailureDuration

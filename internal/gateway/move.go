@@ -43,6 +43,10 @@ type mover struct {
 	drainPeriod time.Duration
 	// exitAt is the end of the shutdown's timeout, or 0.
 	exitAt time.Duration
+	// recoveryEndsAt is stream.Never during an isolation, and then recoveryDuration after its end.
+	recoveryEndsAt time.Duration
+	// isClusterRunning is set by StopAlone.
+	isClusterRunning bool
 	// detail tells a client that is disconnected why.
 	detail string
 	// searches has the producers that were rejected. It is nil while the gateway is healthy.
@@ -61,6 +65,13 @@ func (g *Gateway) Drain(period time.Duration) {
 	g.mover.drainPeriod = period
 	g.Health.StartDraining()
 }
+
+// StopAlone precedes a Drain during which the other gateways continue.
+func (g *Gateway) StopAlone() { g.mover.isClusterRunning = true }
+
+// MayMoveRunningCalls reports whether this gateway drains, and the workers of groups need not finish their calls here.
+// In a shutdown of the cluster they must, or the next gateway could refuse a worker that has left this one.
+func (g *Gateway) MayMoveRunningCalls() bool { return g.mover.isClusterRunning && g.isDraining() }
 
 // StartShutdownTimeout announces that the process exits after timeout, even with clients left.
 func (g *Gateway) StartShutdownTimeout(timeout time.Duration) { g.mover.exitAt = g.Clock.Now + timeout }
@@ -90,7 +101,12 @@ func (g *Gateway) CheckIsolation(shard wire.ShardID) *Refusal {
 }
 
 func (g *Gateway) handleHealthChange(status health.Status) {
+	// The clients that have searched during an isolation arrive within recoveryDuration.
+	const recoveryDuration = 2 * time.Second
 	m := &g.mover
+	if m.recoveryEndsAt = min(m.recoveryEndsAt, g.Clock.Now+recoveryDuration); status.State == health.Isolated {
+		m.recoveryEndsAt = stream.Never
+	}
 	if status.State == health.Healthy {
 		m.remaining, m.searches = nil, nil
 		return

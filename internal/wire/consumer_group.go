@@ -104,8 +104,9 @@ type JoinGroup struct {
 	// been reported.
 	OrdersByTopic bool
 	RunningCalls  []GroupCall
-	// AcceptsBatchLimits is absent from the frames of earlier SDKs, which ignore a GroupBatchLimit.
-	AcceptsBatchLimits bool
+	// AcceptsBatchLimits and TimesCalls are absent from the frames of earlier SDKs. The former promises to obey a
+	// GroupBatchLimit. The latter promises a GroupResult for each call that exceeds the timeout.
+	AcceptsBatchLimits, TimesCalls bool
 }
 
 // IsJoinGroup reports whether the body of a TypeSubscribeFilter frame is a JoinGroup.
@@ -118,7 +119,8 @@ func (f *JoinGroup) Append(buffer []byte) []byte {
 	buffer = AppendUint16(AppendUint16(buffer, f.MaxAttemptCount), f.Slot)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Name)
 	buffer = AppendBool(AppendBool(buffer, f.AcceptsShardLists), f.OrdersByTopic)
-	return EndFrame(AppendBool(AppendGroupCalls(buffer, f.RunningCalls), f.AcceptsBatchLimits), start)
+	buffer = AppendBool(AppendGroupCalls(buffer, f.RunningCalls), f.AcceptsBatchLimits)
+	return EndFrame(AppendBool(buffer, f.TimesCalls), start)
 }
 
 // Decode parses the frame's body.
@@ -134,6 +136,7 @@ func (f *JoinGroup) Decode(body []byte) error {
 		f.RunningCalls = r.ReadGroupCalls()
 	}
 	f.AcceptsBatchLimits = r.HasMore() && r.ReadBool()
+	f.TimesCalls = r.HasMore() && r.ReadBool()
 	return r.Finish("join group frame")
 }
 

@@ -247,6 +247,9 @@ const (
 	GroupHasRenewed
 	// GroupHasDeadLetters means that the group may have stored one.
 	GroupHasDeadLetters
+	// GroupFollowsOutage means that the sender has been unable to reach the coordinator for longer than a failover. Log
+	// time does not show that, since it stops without a leader. A shard ignores the flag before Version7.
+	GroupFollowsOutage
 )
 
 // GroupCommand is one input of a group's coordinator.

@@ -1,8 +1,8 @@
 # K51: a dead gateway's group members hold their topics for up to 3.5 s
 
 - **State:** fixed
-- **Test:** `TestGroupMovesTheTopicsOfADeadGateway`, `TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout` in `internal/testing/sim`
-- **Change:** An SDK member that dies with its gateway is replaced after 1.5 s. An MQTT member or an earlier SDK still takes 3 s.
+- **Test:** `TestGroupMovesTheTopicsOfADeadGateway`, `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` in `internal/testing/sim`
+- **Change:** An SDK member that dies with its gateway is replaced after 1.5 s. So is an MQTT member, since [UNL-45](bug-UNL-45-mqtt-member-holds-its-topics.md).
 
 After a gateway's death, the topics of its consumer group members paused for up to 3.5 s.
 

@@ -1,15 +1,18 @@
-# PAU-14: a member's leave is lost with its silent gateway
+# PAU-14: a member's leave was lost with its silent gateway (also RCK-5, RCK-6, U1 and U3)
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestMemberLeavesWhileItsGatewayIsSilent` in `internal/testing/sim`
-- **Known issue:** If an SDK member leaves its group in the second before it has noticed that its gateway is silent, the leave is lost. Its topics move after about 2.5 s, and what it acknowledged last is repeated.
 
-Found by an independent model tester. In its [record](../release-record.md), a member's context ended just after its gateway's host had fallen silent. That paused its topics for 2.3 s, and repeated its last messages.
-Four seeds of the simulator have 2.3 to 2.5 s, and less than 2 s if the member stays.
+Independent model testers found these in their [records](../release-record.md). A member's context ended just after its gateway had fallen silent:
 
-**Cause.** The member sends its leave to the silent gateway, and its standby connection goes on sending keepalives. After 0.9 s the client moves, and `resetMember` ends a leaving member instead of joining again.
-The coordinator then waits for 1.5 s from the last keepalive.
+- Its topics paused for 2.3 s, and its last messages were repeated (PAU-14).
+- The gateway later took the close for a crash, so 25 to 38 messages had the attempt 2 (RCK-5, U1; `TestLeaveThroughAnInterruptedConnectionCountsNoAttempt`).
+- If the gateway's isolation ended meanwhile, its late detach restarted the member's timeout, and the pause was 3.9 s (RCK-6, U3; `TestLateDetachPostponesNoTimeout`).
 
-**Failed attempt.** Joining again in order to leave would also report the successes. Doing so only while the standby is connected keeps `Consume` from waiting when no gateway is reachable.
-That left the simulator's pause at 2.3 s, probably because its worker repeats the leave at each event, which ends that wait. It was not traced.
-Sending no keepalive for a leaving member was not tried, since it helps only if the leave comes early in the silence.
+**Cause.** Only the old gateway could learn of the leave. The SDK ended a leaving member when its connection ended.
+
+**Fix.** The member joins through its next gateway, reports its successes, and leaves there. That join also voids whatever the old gateway sends later. The simulator's pause is 0.9 s. From peer protocol 7 on, a detach does not extend a timeout of which less than 0.75 s are left.
+
+**Failed attempt.** An earlier one did the same, but a second call of `LeaveGroup` ended the wait, and the simulator's worker calls it at each event. The wait now has its own deadline.
+
+**Cost.** If no gateway is reachable, a leave waits for 1.5 s, or for 5 s if it has successes to report. Go programs must be rebuilt.

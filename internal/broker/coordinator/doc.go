@@ -30,7 +30,7 @@
 //  5. The shares of the active members differ by one shard at most, and a change of members moves no more than
 //     that requires.
 //  6. Members time out by the group's own clock, which stops unless commands arrive. So an outage of the home shard
-//     removes no member.
+//     removes no member. After a long one, the members get further time to find a gateway that has recovered.
 //
 // A Store retains no argument.
 package coordinator

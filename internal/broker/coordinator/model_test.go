@@ -32,10 +32,11 @@ type fixture struct {
 	ledger          ledger
 	store, restored coordinator.Store
 	now             time.Duration
+	version         int
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, restored: coordinator.NewStore(1, new(ledger))}
+	f := &fixture{T: t, version: wire.MinPeerProtocolVersion, restored: coordinator.NewStore(1, new(ledger))}
 	f.store = coordinator.NewStore(1, &f.ledger)
 	return f
 }
@@ -53,8 +54,8 @@ func (f *fixture) apply(command wire.GroupCommand) (wire.Status, wire.Position, 
 	if err := command.Decode(command.Append(nil)); err != nil {
 		f.Fatal(err)
 	}
-	status, position, value := f.store.Apply(f.now, &command)
-	restoredStatus, _, restoredValue := f.restored.Apply(f.now, &command)
+	status, position, value := f.store.Apply(f.now, f.version, &command)
+	restoredStatus, _, restoredValue := f.restored.Apply(f.now, f.version, &command)
 	snapshot := encodeStore(&f.restored)
 	if status != restoredStatus || !bytes.Equal(value, restoredValue) || !bytes.Equal(snapshot, encodeStore(&f.store)) {
 		f.Fatalf("a restored store differs after %+v", command)

@@ -13,7 +13,7 @@ func TestAddingAResultCopiesNeitherTheOthersNorTheProgress(t *testing.T) {
 	const resultCount, maxBytesPerResult = 4000, 2000
 	store := coordinator.NewStore(1, new(ledger))
 	start := wire.ShardReport{ShardProgress: wire.ShardProgress{Digests: make([]byte, 64<<10)}}
-	store.Apply(0, &wire.GroupCommand{
+	store.Apply(0, wire.Version7, &wire.GroupCommand{
 		Operation: wire.GroupCreate, GroupID: groupID, Shards: []wire.ShardReport{start}, Fence: wire.Position{Epoch: 1},
 	})
 	join := wire.GroupCommand{
@@ -22,7 +22,7 @@ func TestAddingAResultCopiesNeitherTheOthersNorTheProgress(t *testing.T) {
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	store.Apply(0, &join)
+	store.Apply(0, wire.Version7, &join)
 	runtime.ReadMemStats(&after)
 	storedCount, bytesPerResult := len(store.CollectResults(groupID)[0]), (after.TotalAlloc-before.TotalAlloc)/resultCount
 	if storedCount != resultCount || bytesPerResult > maxBytesPerResult {

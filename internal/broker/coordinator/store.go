@@ -79,8 +79,8 @@ func (s *Store) CountChargedBytes() int64 { return s.byteCount }
 // GetRevision returns a number that rises with each change of an assignment.
 func (s *Store) GetRevision() uint64 { return s.revision }
 
-// Apply executes a command at the log time now.
-func (s *Store) Apply(now time.Duration, command *wire.GroupCommand) (wire.Status, wire.Position, []byte) {
+// Apply executes a command at the log time now, and at the version of the shard.
+func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand) (wire.Status, wire.Position, []byte) {
 	g, position := s.findGroup(command.GroupID), wire.Position{Epoch: uint64(s.generation), Sequence: s.revision}
 	switch {
 	case command.Operation > wire.GroupEvict || len(command.Calls) > wire.MaxGroupCallCount:
@@ -96,7 +96,9 @@ func (s *Store) Apply(now time.Duration, command *wire.GroupCommand) (wire.Statu
 	}
 	var update wire.GroupUpdate
 	g.revision = &s.revision
-	g.advanceClock(now)
+	if g.advanceClock(now); version >= wire.Version7 {
+		command = g.adjustTimeouts(command)
+	}
 	status := g.applyCommand(now, command, &update)
 	g.collectChangedWorkers(command.Worker, &update)
 	s.updateCharge(g)

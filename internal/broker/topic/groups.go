@@ -31,7 +31,7 @@ func (s *Shard) applyGroup(encoded []byte) (wire.Status, wire.Position, []byte) 
 		s.updateDeadline()
 		return wire.StatusConflict, wire.Position{}, nil
 	}
-	status, position, value := s.groups.Apply(s.now, &command)
+	status, position, value := s.groups.Apply(s.now, s.GetVersion(), &command)
 	switch {
 	case isCreation && status == wire.StatusAcknowledged:
 		s.records.remove(s.findVersion5Membership(command.GroupID))

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// A worker that sends its own signs of life is replaced after workerLiveness without one. For any other, only its
-	// gateway is heard, and gatewayLiveness leaves a stock client the time to reconnect.
-	workerLiveness  = wire.GroupWorkerLiveness
+	// A member is replaced after workerLiveness without a sign of life. Unless it is a TopicWorker, those are its
+	// gateway's.
+	workerLiveness = wire.GroupWorkerLiveness
+	// gatewayLiveness leaves any other native worker the time to announce its calls through another gateway.
 	gatewayLiveness = 3 * time.Second
 )
 
@@ -68,6 +69,9 @@ func (m *Member) attachToCoordinator() {
 	}
 	m.coordination, m.group = a, &link.localGroup
 	link.members, link.principal = append(link.members, m), m.request.Principal
+	if !m.request.FollowsIsolation {
+		a.outageAt = t.getTime() + minHomeOutage
+	}
 	a.declareCalls()
 	a.requestHeartbeat()
 	t.scheduleAligned(heartbeatInterval, a.runTick)
@@ -75,10 +79,13 @@ func (m *Member) attachToCoordinator() {
 
 // computeLiveness returns how much longer the member is to last without a further sign of life.
 func (a *attachment) computeLiveness() time.Duration {
-	if worker := a.member.request.TopicWorker; worker != nil && a.member.state < memberClosed {
-		return max(workerLiveness-worker.MeasureSilence(), 0)
+	switch m := a.member; {
+	case m.request.TopicWorker == nil && m.CanAnnounceCalls():
+		return gatewayLiveness
+	case m.request.TopicWorker != nil && m.state < memberClosed:
+		return max(workerLiveness-m.request.TopicWorker.MeasureSilence(), 0)
 	}
-	return gatewayLiveness
+	return workerLiveness
 }
 
 func (a *attachment) isValid() bool          { return a.member.tier.getTime() < a.validUntil }

@@ -124,7 +124,7 @@ func (m *Member) getDelivery(sequence uint64) *delivery {
 func (m *Member) isAwaitingWorker() bool { return m.pendingCount > 0 || m.isSinkFull }
 
 func (m *Member) getAcknowledgmentDeadline() time.Duration {
-	if !m.isAwaitingWorker() {
+	if !m.isAwaitingWorker() || (m.request.TimesCalls && m.credit.granted > 0) {
 		return stream.Never
 	}
 	return m.progressedAt + m.request.Timeout
@@ -349,7 +349,14 @@ func (m *Member) retireDeliveries() {
 // abandonDeliveries resolves the pending deliveries of a closed member.
 func (m *Member) abandonDeliveries(reason CloseReason) {
 	lastSequence := m.getLastSequence()
+	if reason == timedOut && !m.request.LacksRecall {
+		reason = Failed
+	}
 	switch reason {
+	case timedOut:
+		// Such a worker has one message in each call.
+		report := &failureReport{startedSequence: lastSequence, isSingle: true, callSize: 1, hasTimedOut: true}
+		m.resolveDeliveries(1, m.retiredCount+1, deliveryFailed, report)
 	case Failed:
 		report := &failureReport{startedSequence: lastSequence, isSingle: m.pendingCount == 1, isCrash: true}
 		report.hadOneIsolated = m.pendingIsolatedCount == 1

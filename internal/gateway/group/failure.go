@@ -243,7 +243,7 @@ func (s *strand) recordFailure(failed *delivery) {
 		s.setDelay(max(report.delay, min(max(2*f.delay, minBackoff), missing)))
 	case report.delay > 0:
 		s.setDelay(report.delay)
-	case f.count == 1 && report.isCrash:
+	case f.count == 1 && (report.isCrash || report.hasTimedOut):
 		s.setDelay(0)
 	case report.callSize > 1 && !m.hasOutage():
 		// The next attempt is another batch, and most of its messages are valid.

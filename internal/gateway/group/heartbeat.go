@@ -15,6 +15,8 @@ const (
 	heartbeatInterval = wire.GroupHeartbeatInterval
 	// maxPendingHeartbeatCount limits the unanswered ones, which then cover more than any liveness.
 	maxPendingHeartbeatCount = 16
+	// minHomeOutage is the time without an answer from which a command has wire.GroupFollowsOutage.
+	minHomeOutage = 2500 * time.Millisecond
 	// shardReportBytes estimates an encoded wire.ShardReport besides its lists.
 	shardReportBytes = 50
 	// maxCursorAge limits the time between two reports of a shard that has no message for the group.
@@ -32,6 +34,8 @@ type heartbeatSender struct {
 	// storedFrameCount is the last argument of TopicWorker.ConfirmResults.
 	storedFrameCount  uint64
 	cursorsReportedAt time.Duration
+	// outageAt is minHomeOutage after the last answer.
+	outageAt time.Duration
 	// detachTimeout, unless it is 0, keeps the member after the attachment. keepsShards then leaves it its shards.
 	detachTimeout time.Duration
 	keepsShards   bool
@@ -172,6 +176,7 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 		}
 	}
 	setFlag(wire.GroupIsLeaving, a.wasLeaving)
+	setFlag(wire.GroupFollowsOutage, m.tier.getTime() >= a.outageAt)
 	setFlag(wire.GroupHasRenewed, a.hasRenewed)
 	setFlag(wire.GroupHasDeadLetters, m.hasStoredDeadLetter)
 	sent := &sentHeartbeat{sequence: a.sequence, validUntil: m.tier.getTime() + command.Timeout, hasRenewed: a.hasRenewed}
@@ -244,7 +249,7 @@ func (a *attachment) handleAnswer(sent *sentHeartbeat, answer result) {
 		}
 		return
 	case answer.status == wire.StatusAcknowledged:
-		a.failureCount = 0
+		a.failureCount, a.outageAt = 0, m.tier.getTime()+minHomeOutage
 		a.handleAcknowledgment(sent, answer)
 	case sent.operation == wire.GroupJoin:
 		a.handleRejectedJoin(answer)

@@ -51,6 +51,8 @@ const (
 	ClosedInDrain
 	// interrupted counts no attempt, and delays the shards whose calls may still be running.
 	interrupted
+	// timedOut counts an attempt only for the overdue delivery, unless the worker may have others in its call.
+	timedOut
 )
 
 // memberState only increases.
@@ -102,9 +104,13 @@ type JoinRequest struct {
 	ListRetentionRules func() []wire.RetentionRule
 	// SetBatchLimit sends a wire.GroupBatchLimit. It is nil unless the worker obeys those.
 	SetBatchLimit func(limit uint32)
+	// TimesCalls means that the worker applies Timeout to its calls, from its first Member.GrantCredit on.
+	TimesCalls bool
 	// FindQueueProgress may be nil. It returns the last time at which the worker finished a delivery of another
 	// subscription that it had to handle before this member's. Timeout counts from then.
 	FindQueueProgress func() time.Duration
+	// FollowsIsolation means that this gateway is isolated, or was a moment ago.
+	FollowsIsolation bool
 	// StartsAtEnd makes a new group skip the messages that precede it.
 	StartsAtEnd bool
 	// IsResumed means that the worker has joined the group before, so the group is new only if it was deleted.
@@ -141,6 +147,8 @@ type coordination interface {
 	// countOtherMembers counts those that can borrow a shard.
 	countOtherMembers() int
 	countShards() int
+	// hasDeclaredCalls reports whether the worker still runs a call of an earlier join.
+	hasDeclaredCalls() bool
 	// mayFindGap reports whether a shard that waits for no other member has yet to be read.
 	mayFindGap() bool
 	// findReader returns nil unless the shard's feed is open.
@@ -279,7 +287,7 @@ func (m *Member) Close(reason CloseReason, done func()) {
 // leave their shards to the heartbeat's expiry, after which other members would overlap the running calls.
 func (t *Groups) InterruptMembers() {
 	for _, m := range t.listMembers() {
-		if m.pendingCount == 0 {
+		if !m.hasRunningCalls() {
 			continue
 		}
 		t.config.Logger.Warn("a group member did not finish its deliveries within --shutdown-timeout",
@@ -359,6 +367,11 @@ func (m *Member) scheduleTick() {
 	}
 }
 
+func (m *Member) logTimeout() {
+	m.tier.config.Logger.Warn("a group member timed out",
+		"group", m.request.Name, "member", m.request.Label, "timeout", m.request.Timeout)
+}
+
 // runTick ends a member that has stopped acknowledging. It runs only while the member has messages.
 func (m *Member) runTick() {
 	m.isTickScheduled = false
@@ -369,8 +382,9 @@ func (m *Member) runTick() {
 		m.progressedAt = max(m.progressedAt, m.request.FindQueueProgress())
 	}
 	if m.tier.getTime() >= m.getAcknowledgmentDeadline() {
-		m.tier.config.Logger.Warn("a group member timed out", "group", m.request.Name, "member", m.request.Label, "timeout", m.request.Timeout)
-		m.fail(Failed, wire.StatusRetry, fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
+		m.logTimeout()
+		m.fail(timedOut, wire.StatusRetry,
+			fmt.Sprintf("the member of group %q acknowledged nothing for %s", m.request.Name, m.request.Timeout))
 		return
 	}
 	m.excludeStalledQueues()

@@ -69,5 +69,9 @@ func (t *Groups) HasGroups() bool { return len(t.links) > 0 }
 
 // HasPendingDeliveries reports whether a worker has yet to report the result of a delivery.
 func (t *Groups) HasPendingDeliveries() bool {
-	return slices.ContainsFunc(t.listMembers(), func(m *Member) bool { return m.pendingCount > 0 })
+	return slices.ContainsFunc(t.listMembers(), (*Member).hasRunningCalls)
+}
+
+func (m *Member) hasRunningCalls() bool {
+	return m.pendingCount > 0 || (m.state < memberClosed && m.coordination.hasDeclaredCalls())
 }

@@ -28,6 +28,8 @@ func (a *attachment) declareCalls() {
 	}
 }
 
+func (a *attachment) hasDeclaredCalls() bool { return len(a.declaredCalls) > 0 }
+
 // endPreviousCalls follows the confirmation of a worker that has no running call when it joins, but reports their
 // results only after that.
 func (a *attachment) endPreviousCalls() {

@@ -162,6 +162,9 @@ func (m *Member) recordCallFailure(failed *delivery) {
 	}
 	m.unreportedCount = max(failed.report.callSize, 1) - 1
 	m.extendFailureSeries(failed.strand)
+	if failed.report.hasTimedOut && m.state < memberClosed {
+		m.logTimeout()
+	}
 	switch failed.lane {
 	case laneLimited:
 		m.recoveryLimit = min(m.recoveryLimit, int(failed.report.callSize)) / 2

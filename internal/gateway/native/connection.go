@@ -253,7 +253,12 @@ func (c *connection) SendFailure(status wire.Status, detail string) {
 }
 
 // SendGoAway implements gateway.Protocol.
-func (c *connection) SendGoAway() { c.HandOverMembers(c.filters.listMembers(), c.writeGoAway) }
+func (c *connection) SendGoAway() {
+	c.HandOverMembers(c.filters.listMembers(), c.writeGoAway)
+	if c.gateway.MayMoveRunningCalls() {
+		c.filters.announceDrain()
+	}
+}
 
 func (c *connection) writeGoAway() {
 	c.Conn.Commit(wire.AppendEmptyFrame(c.Conn.Buffer(0), wire.TypeGoAway), stream.Normal)

@@ -67,7 +67,7 @@ func (c *connection) handleJoinGroup(body []byte) error {
 	}
 	if sink.isCoordinated = request.OrdersByTopic; sink.isCoordinated {
 		join.TopicWorker, join.RunningCalls = sink, request.RunningCalls
-		if request.AcceptsBatchLimits {
+		if join.TimesCalls = request.TimesCalls; request.AcceptsBatchLimits {
 			join.SetBatchLimit = sink.setBatchLimit
 		}
 	}
@@ -108,6 +108,15 @@ func (f *filterSet) listMembers() (members []*group.Member) {
 		}
 	}
 	return members
+}
+
+// announceDrain lets the workers take their running calls to another gateway, if they find one.
+func (f *filterSet) announceDrain() {
+	for _, id := range f.listIDs() {
+		if sink := f.findMember(id); sink != nil && sink.isCoordinated {
+			sink.sendEvent(wire.TypeGroupGatewayDrain)
+		}
+	}
 }
 
 func (c *connection) handleGroupAcknowledgment(body []byte) error {

@@ -69,6 +69,8 @@ type Connection struct {
 	acceptsLatestOnly    bool
 	// isStandby marks standbyState.connection.
 	isStandby bool
+	// isDraining follows a wire.TypeGroupGatewayDrain.
+	isDraining bool
 	// isHelloTokenReplaced means that a refusal of the handshake does not apply to the current token.
 	isHelloTokenReplaced bool
 
@@ -217,7 +219,6 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 	case wire.TypeReadResult:
 		return c.core.handleReadResult(body)
 	case wire.TypeGoAway:
-		c.recordGoAway()
 		return errGoAway
 	default:
 		// A server without the egress role refuses an early resume.

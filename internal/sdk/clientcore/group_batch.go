@@ -49,6 +49,9 @@ type GroupBatch struct {
 	runningIndex int
 	join         *groupJoin
 	startedAt    time.Duration
+	// state advances at deadline (group_timeouts.go).
+	state    callState
+	deadline time.Duration
 	// recallCount is that of join at startedAt.
 	recallCount int
 	// noticeClusterID is set, instead of join, in the notice that the cluster has been replaced by that one.
@@ -103,6 +106,9 @@ func (c *Core) handleGroupMessage(s *Subscription, body []byte) error {
 	if j.failedKeys[key] {
 		c.addResult(s, wire.GroupResult{Outcome: wire.GroupReturned}, frame.Sequence)
 		c.FlushResults(s)
+		return nil
+	}
+	if c.failRepetition(s, &frame, key) {
 		return nil
 	}
 	if !j.hasDeliveries() && len(s.group.running) == 0 {
@@ -165,10 +171,11 @@ func (s *Subscription) HasDeliveries() bool { return s.group.join.hasDeliveries(
 func (c *Core) TakeBatch(now time.Duration, s *Subscription, maxCount int, batch *GroupBatch) bool {
 	g := s.group
 	// A gateway of an earlier release takes only cumulative acknowledgments, so the calls must end in order.
-	if !s.isSent || g.isLeaving || (len(g.running) > 0 && !g.join.acceptsResults) {
+	if !s.isSent || g.isLeaving || g.leavesAfterJoin || (len(g.running) > 0 && !g.join.acceptsResults) {
 		return false
 	}
 	*batch = GroupBatch{Messages: batch.Messages[:0], keys: batch.keys[:0], startedAt: now, runningIndex: len(g.running)}
+	batch.deadline = now + g.getTimeout()
 	if !c.fillBatch(s, batch, maxCount) {
 		return false
 	}
@@ -217,11 +224,11 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 	last := g.running[len(g.running)-1]
 	last.runningIndex, g.running[batch.runningIndex] = batch.runningIndex, last
 	g.running = g.running[:len(g.running)-1]
-	if j == nil || !c.IsBatchCurrent(s, batch) {
+	g.releaseTopics(batch)
+	if j == nil || !c.IsBatchCurrent(s, batch) || batch.state != callRunning {
 		c.finishUnlinkedBatch(now, s, batch, outcome)
 		return true
 	}
-	j.freeKeys(batch)
 	switch {
 	case outcome == wire.GroupAcknowledged:
 		return c.acknowledgeBatch(now, s, batch)
@@ -233,7 +240,7 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 	return true
 }
 
-// finishUnlinkedBatch takes a batch that has no deliveries of the current join.
+// finishUnlinkedBatch takes a batch that has no pending deliveries of the current join.
 func (c *Core) finishUnlinkedBatch(now time.Duration, s *Subscription, batch *GroupBatch, outcome wire.GroupOutcome) {
 	g := s.group
 	switch {
@@ -245,11 +252,14 @@ func (c *Core) finishUnlinkedBatch(now time.Duration, s *Subscription, batch *Gr
 		if outcome == wire.GroupAcknowledged {
 			g.late.addBatch(batch, g.hasTimedOut(now, batch.startedAt))
 		}
-		g.late.endedCalls = batch.appendCalls(g.late.endedCalls)
+		// The topics of a call that has timed out may be in another by now, unless the member has paused.
+		if batch.state == callRunning || s.isPaused {
+			g.late.endedCalls = batch.appendCalls(g.late.endedCalls)
+		}
 		c.finishRunningCall(now, s, batch, outcome)
 		c.sendLateReports(s)
 	}
-	if len(g.running) == 0 {
+	if s.isPaused && !g.mustPause(now) {
 		c.SetPaused(s, false)
 	}
 }
@@ -284,7 +294,7 @@ func (c *Core) reportFailure(s *Subscription, batch *GroupBatch, retryDelay time
 	result := wire.GroupResult{
 		Outcome: wire.GroupFailed, DelayMillis: uint32((retryDelay + time.Millisecond - 1).Milliseconds()),
 		StartedSequence: j.startedSequence, IsSingle: len(batch.Messages) == 1,
-		CallSize: uint32(len(batch.Messages)),
+		CallSize: uint32(len(batch.Messages)), HasTimedOut: batch.state != callRunning,
 	}
 	for index := range batch.Messages {
 		c.addResult(s, result, batch.Messages[index].Sequence)

@@ -20,8 +20,6 @@ const (
 	// The dials of a standby back off between these delays. On a single host, none can succeed.
 	minStandbyDialDelay = 100 * time.Millisecond
 	maxStandbyDialDelay = time.Minute
-	// callTimeoutMargin lets the gateway time a call out first if it can, since operators read its log.
-	callTimeoutMargin = 100 * time.Millisecond
 )
 
 // standbyState is the standby of a Core with members.
@@ -51,7 +49,7 @@ func (c *Core) pollMembers(now time.Duration) time.Duration {
 		c.members = slices.DeleteFunc(c.members, func(s *Subscription) bool { return s.id == 0 })
 		c.memberCheckAt, c.hasCoordinator = stream.Never, false
 		for _, s := range c.members {
-			c.memberCheckAt = min(c.memberCheckAt, c.timeOutCalls(now, s))
+			c.memberCheckAt = min(c.memberCheckAt, c.timeOutCalls(now, s), c.timeOutLeave(now, s))
 			c.hasCoordinator = c.hasCoordinator || s.group.hasCoordinator
 		}
 	}
@@ -62,28 +60,6 @@ func (c *Core) pollMembers(now time.Duration) time.Duration {
 		c.standby.connection.release()
 	}
 	return c.memberCheckAt
-}
-
-// timeOutCalls ends the join as failed if a call has exceeded the member's timeout. A gateway does not know when a
-// concurrent call, or one of an earlier join, has started.
-func (c *Core) timeOutCalls(now time.Duration, s *Subscription) (deadline time.Duration) {
-	g := s.group
-	if now < g.timeoutCheckAt {
-		return g.timeoutCheckAt
-	}
-	timeout := g.getTimeout() + callTimeoutMargin
-	if g.timeoutCheckAt = g.findOldestStart(now) + timeout; now < g.timeoutCheckAt {
-		return g.timeoutCheckAt
-	}
-	if !s.isPaused && !g.isLeaving {
-		c.GetLogger().Warn("a call of a group's handler timed out", "group", g.request.Name, "timeout", g.getTimeout())
-		c.FlushResults(s)
-		c.SetPaused(s, true)
-		c.resetMember(s)
-	}
-	// The member stays paused until its last call has returned.
-	g.timeoutCheckAt = now + timeout
-	return g.timeoutCheckAt
 }
 
 // sendHeartbeat keeps the egress connection from being silent, since its gateway takes any input as a sign of life.

@@ -119,7 +119,16 @@ func (q *deliveryQueue) takeDeliveries(batch *GroupBatch, arrivals *arrivalQueue
 	}
 }
 
-// freeKeys follows the end of a batch.
+// holdKeys makes later deliveries wait for a batch of an earlier join.
+func (q *deliveryQueue) holdKeys(batch *GroupBatch) {
+	for _, key := range batch.keys {
+		if _, isBusy := q.busyKeys[key]; !isBusy {
+			q.busyKeys[key] = busyKey{batch: batch}
+		}
+	}
+}
+
+// freeKeys follows the end of a batch. A second call has no effect.
 func (q *deliveryQueue) freeKeys(batch *GroupBatch) {
 	for index := 0; len(q.busyKeys) > 0 && index < len(batch.keys); index++ {
 		switch key, busy := batch.keys[index], q.busyKeys[batch.keys[index]]; {

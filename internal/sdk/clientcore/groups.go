@@ -5,9 +5,13 @@ import (
 	"math"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
+
+// LeaveTimeout limits the wait of a leave. It outlasts a failover.
+const LeaveTimeout = 5 * time.Second
 
 // groupState belongs to a Subscription that is a member of a consumer group. The cluster has its cursors,
 // so after a reconnect it joins as a new member.
@@ -20,6 +24,8 @@ type groupState struct {
 	running []*GroupBatch
 	// timeoutCheckAt is never later than the timeout of one of them.
 	timeoutCheckAt time.Duration
+	// unreportedTimeouts has the size of the call for each digest of a message whose call has timed out after its join.
+	unreportedTimeouts map[uint64]int
 	// hasCoordinator is that of the last confirmed join, whose gateway was last heard at about answeredAt.
 	hasCoordinator bool
 	answeredAt     time.Duration
@@ -30,8 +36,10 @@ type groupState struct {
 	clusterID          uint64
 	needsClusterNotice bool
 	late               lateAcknowledgments
-	// leavesAfterJoin means that the member joins only to send late.
+	// leavesAfterJoin means that the member joins only to report its successes and to leave. It has tried that since
+	// leaveStartedAt, which is 0 until the next Poll.
 	leavesAfterJoin bool
+	leaveStartedAt  time.Duration
 }
 
 func newGroupJoin() *groupJoin {
@@ -39,34 +47,18 @@ func newGroupJoin() *groupJoin {
 	return &groupJoin{deliveryQueue: queue, failedKeys: make(map[wire.TopicKey]bool)}
 }
 
-func (g *groupState) getTimeout() time.Duration {
-	return time.Duration(g.request.TimeoutMillis) * time.Millisecond
-}
-
-// hasTimedOut allows for the gateway's timeout, which starts a little before the call.
-func (g *groupState) hasTimedOut(now, startedAt time.Duration) bool {
-	return now+callTimeoutMargin >= startedAt+g.getTimeout()
-}
-
-// findOldestStart returns now if no batch is running.
-func (g *groupState) findOldestStart(now time.Duration) time.Duration {
-	for _, batch := range g.running {
-		now = min(now, batch.startedAt)
-	}
-	return now
-}
-
 // JoinGroup opens a subscription as a member. It sets the request's ID, Slot and options.
 func (c *Core) JoinGroup(request wire.JoinGroup, context any) (*Subscription, error) {
 	if err := cmp.Or(c.closeErr, filter.Validate(request.Filter), wire.ValidateGroupName(request.Name)); err != nil {
 		return nil, err
 	}
-	request.AcceptsShardLists, request.OrdersByTopic, request.AcceptsBatchLimits = true, true, true
+	request.AcceptsShardLists, request.OrdersByTopic = true, true
+	request.AcceptsBatchLimits, request.TimesCalls = true, true
 	request.Slot = 0
 	for c.isSlotUsed(&request) {
 		request.Slot++
 	}
-	group := &groupState{request: request, join: newGroupJoin()}
+	group := &groupState{request: request, join: newGroupJoin(), unreportedTimeouts: make(map[uint64]int)}
 	member := c.addSubscription(&Subscription{context: context, topic: request.Filter, group: group})
 	c.members, c.memberCheckAt = append(c.members, member), 0
 	return member, nil
@@ -109,38 +101,67 @@ func (c *Core) DrainMember(s *Subscription) {
 	}
 }
 
-// LeaveGroup ends a member with an EventSubscriptionEnded, once its acknowledgments are committed or its
-// connection has ended. hasFailed counts a failed attempt for its unacknowledged messages.
+// LeaveGroup ends a member with an EventSubscriptionEnded, once its acknowledgments are committed. hasFailed counts a
+// failed attempt for its unacknowledged messages.
 //
-// A member that its gateway has ended during a successful call first joins again to report it. A second call ends that wait.
+// A member whose join ends before that joins again in order to leave. Otherwise its successes would be repeated, its
+// shards would wait for its timeout, and its old gateway could take it for crashed. timeOutLeave limits that wait.
 func (c *Core) LeaveGroup(s *Subscription, hasFailed bool) {
-	switch {
-	case s.id == 0 || s.group.isLeaving:
-	case s.group.mustJoinBeforeLeave():
-		s.group.leavesAfterJoin = true
+	switch g := s.group; {
+	case s.id == 0 || g.isLeaving:
+	case s.isConfirmed && !g.join.isConfirmed && !s.isPaused:
+		g.leavesAfterJoin, c.memberCheckAt = true, 0
 	case !s.isSent:
 		c.endSubscription(s, nil)
 	default:
-		c.FlushResults(s)
-		s.group.isLeaving = true
+		g.isLeaving = true
+		c.sendLeave(s, hasFailed)
+	}
+}
+
+func (c *Core) sendLeave(s *Subscription, hasFailed bool) {
+	if c.FlushResults(s); s.isSent {
 		c.egress.control = (&wire.LeaveGroup{ID: s.id, HasFailed: hasFailed}).Append(c.egress.control)
 	}
 }
 
-// resetMember follows the end of a join. A member with a coordinator joins again at once, and names its running calls.
-// One whose call has timed out may be hung, and would then stop a share again. It stays paused until its last batch
-// has finished, as any member without a coordinator does.
+// timeOutLeave ends a member that cannot join in order to leave, and otherwise returns the next deadline. Without a
+// success to report, that is of no use once the coordinator has removed it.
+func (c *Core) timeOutLeave(now time.Duration, s *Subscription) (deadline time.Duration) {
+	g := s.group
+	if !g.leavesAfterJoin || g.isLeaving {
+		return stream.Never
+	}
+	g.leaveStartedAt = cmp.Or(g.leaveStartedAt, now)
+	if deadline = g.leaveStartedAt + wire.GroupWorkerLiveness; len(g.late.interrupted)+len(g.late.unstored) > 0 {
+		deadline = g.leaveStartedAt + LeaveTimeout
+	}
+	if now >= deadline {
+		c.sendLeave(s, false)
+		c.endSubscription(s, nil)
+	}
+	return deadline
+}
+
+// resetMember follows the end of a join. The member joins again at once and names its running calls, unless it could
+// take no delivery. It would then stop a share of the topics, so it stays paused until a call has returned.
 func (c *Core) resetMember(s *Subscription) {
 	switch g := s.group; {
 	case g == nil:
-	case g.isLeaving && !g.mustJoinBeforeLeave():
+	case g.isLeaving && !s.isConfirmed:
 		c.endSubscription(s, nil)
 	default:
-		g.isLeaving, g.leavesAfterJoin = false, g.leavesAfterJoin || g.isLeaving
+		if g.isLeaving {
+			g.isLeaving, g.leavesAfterJoin, c.memberCheckAt = false, true, 0
+		}
 		g.keepUnstoredSuccesses()
 		g.join = newGroupJoin()
-		mayBeHung := g.hasTimedOut(c.now, g.findOldestStart(c.now))
-		if s.isPaused = len(g.running) > 0 && (s.isPaused || !g.hasCoordinator || mayBeHung); s.isPaused {
+		for _, batch := range g.running {
+			if batch.state == callTimedOut {
+				g.join.holdKeys(batch)
+			}
+		}
+		if s.isPaused = g.mustPause(c.now); s.isPaused {
 			g.late.hasAnnounced = true
 			c.addRunningCalls(s)
 		}
@@ -161,6 +182,9 @@ func (c *Core) handleGroupFrame(s *Subscription, frameType wire.Type, body []byt
 		err := frame.Decode(body)
 		s.group.join.batchLimit = frame.Limit
 		return err
+	case wire.TypeGroupGatewayDrain:
+		c.egress.isDraining = true
+		c.selector.moveToEnd(c.egress.server)
 	case wire.TypeGroupRecall:
 		return c.handleGroupRecall(s, body)
 	case wire.TypeGroupTopicRecall:

@@ -2,11 +2,9 @@ package clientcore
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/timer"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // An isolated gateway admits a client that has found no other, and says so in its welcome and pongs. The client keeps
@@ -54,12 +52,8 @@ func (c *Connection) getIsolationPingDeadline() (deadline time.Duration, found b
 	return deadline, c.isIsolated() && c.lastPingAt < deadline
 }
 
-// wouldInterruptCall reports whether a move to a server with roles would give the messages of a running call to another member.
-func (c *Core) wouldInterruptCall(roles wire.Roles) bool {
-	if c.egress == nil || c.egress.isUsable() || !c.egress.server.roles.Has(roles) {
-		return false
-	}
-	return slices.ContainsFunc(c.subscriptions.list(), func(s *Subscription) bool {
-		return s.group != nil && s.isSent && len(s.group.running) > 0
-	})
+// mustMoveMembers reports whether the egress connection answers, but gives its members no message. They lose their
+// shards if others reach the coordinator first, so the client tries all servers as if it had no connection.
+func (c *Core) mustMoveMembers() bool {
+	return c.hasCoordinator && c.egress.isAnswering() && !c.egress.isUsable()
 }

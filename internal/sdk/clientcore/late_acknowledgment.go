@@ -35,8 +35,6 @@ type lateAcknowledgments struct {
 	hasAnnounced bool
 	// endedCalls are those of the batches of earlier joins that have finished since the last report.
 	endedCalls []wire.GroupCall
-	// wasEndedByGateway means that the last join ended with a failure frame or a GoAway, after which a lease may wait for reports.
-	wasEndedByGateway bool
 }
 
 func (a *lateAcknowledgments) addBatch(batch *GroupBatch, hasTimedOut bool) {
@@ -84,7 +82,9 @@ func (g *groupState) listUnreportedCalls() []wire.GroupCall {
 	}
 	calls := slices.Clone(g.late.endedCalls)
 	for _, batch := range g.running {
-		calls = batch.appendCalls(calls)
+		if batch.state == callRunning {
+			calls = batch.appendCalls(calls)
+		}
 	}
 	slices.SortFunc(calls, wire.GroupCall.Compare)
 	return wire.LimitGroupCalls(slices.Compact(calls))
@@ -112,7 +112,8 @@ func (c *Core) sendLateReports(s *Subscription) {
 		}
 	}
 	ended := g.late.endedCalls
-	if !slices.ContainsFunc(g.running, func(batch *GroupBatch) bool { return batch.join != j }) {
+	isListed := func(batch *GroupBatch) bool { return batch.join != j && batch.state == callRunning }
+	if !slices.ContainsFunc(g.running, isListed) {
 		// These differ from the batches' own calls if there were too many to name.
 		ended, g.request.RunningCalls = g.request.RunningCalls, nil
 	}
@@ -122,20 +123,4 @@ func (c *Core) sendLateReports(s *Subscription) {
 		}
 	}
 	g.late = lateAcknowledgments{}
-}
-
-// mustJoinBeforeLeave is false during a call, since the join would wait for it and a leave must not.
-func (g *groupState) mustJoinBeforeLeave() bool {
-	return g.late.wasEndedByGateway && len(g.late.interrupted) > 0 && len(g.running) == 0 && !g.leavesAfterJoin
-}
-
-func (c *Connection) recordGoAway() {
-	if c.core.egress != c {
-		return
-	}
-	for _, s := range c.core.subscriptions.list() {
-		if s.group != nil && len(s.group.running) > 0 {
-			s.group.late.wasEndedByGateway = true
-		}
-	}
 }

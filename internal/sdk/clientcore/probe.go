@@ -136,13 +136,15 @@ func (c *Connection) endProbe(now time.Duration) {
 func (c *Connection) isAnswering() bool { return c != nil && c.probe.state != probeSuspected }
 
 // isUsable reports whether a role's connection needs no replacement.
-func (c *Connection) isUsable() bool { return c.isAnswering() && !c.isIsolated() }
+func (c *Connection) isUsable() bool { return c.isAnswering() && !c.isIsolated() && !c.isDraining }
 
-// closeReplacedConnections closes the suspected or isolated connections that have one of replacement's roles.
+// closeReplacedConnections closes the unusable connections that have one of replacement's roles.
 func (c *Core) closeReplacedConnections(now time.Duration, replacement *Connection) {
 	for _, connection := range slices.Clone(c.connections) {
 		switch {
 		case connection.isUsable() || !connection.server.roles.Has(replacement.server.roles):
+		case connection.isDraining:
+			connection.HandleClose(now, errGoAway)
 		case connection.isAnswering():
 			connection.HandleClose(now, errIsolated)
 		default:

@@ -61,7 +61,8 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if c.findMissingRoles() != 0 {
 		c.failUnavailableRoles(now)
 	}
-	if c.findMissingRoles() == 0 || c.findUnansweredRoles() == 0 && !c.selector.isIsolationDialDue {
+	isReplacementDue := c.selector.isIsolationDialDue || c.mustMoveMembers()
+	if c.findMissingRoles() == 0 || (c.findUnansweredRoles() == 0 && !isReplacementDue) {
 		return stream.Never
 	}
 	pendingCount := 0
@@ -160,7 +161,13 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 		return &StatusError{Status: wire.StatusWrongRole}
 	}
 	selected.isRefusing = false
-	if !welcome.Roles.Has(c.findUnansweredRoles()) && (welcome.IsIsolated || c.wouldInterruptCall(welcome.Roles)) {
+	switch {
+	case welcome.Roles.Has(c.findUnansweredRoles()):
+	case c.mustMoveMembers() && !welcome.Roles.Has(wire.RoleEgress):
+		return &StatusError{Status: wire.StatusWrongRole}
+	case c.mustMoveMembers() && welcome.IsIsolated:
+		return errIsolated
+	case welcome.IsIsolated:
 		connection.release()
 		return nil
 	}

@@ -247,9 +247,6 @@ func (c *Core) handleSubscribeFailure(now time.Duration, s *Subscription, body [
 		return err
 	}
 	s.isSent = false
-	if s.group != nil && frame.Status == wire.StatusRetry {
-		s.group.late.wasEndedByGateway = true
-	}
 	c.resetMember(s)
 	if s.id == 0 {
 		return nil

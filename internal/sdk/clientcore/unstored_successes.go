@@ -55,6 +55,9 @@ func (g *groupState) keepUnstoredSuccesses() {
 		lastTokens[entry.call] = entry.token
 	}
 	for _, batch := range g.running {
+		if batch.state != callRunning {
+			continue
+		}
 		for index, key := range batch.keys {
 			call := wire.GroupCall{Shard: batch.Messages[index].Shard, Key: key}
 			lastTokens[call], isRunning[call] = batch.Messages[index].Token, true

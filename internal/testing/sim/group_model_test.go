@@ -13,7 +13,7 @@ import (
 
 // groupModel is what the workers of a group may observe of each topic, besides the order that checkOrder requires:
 //
-//   - One worker has a topic in one call at a time.
+//   - One worker has a topic in one call at a time, unless the earlier one has run for twice its timeout.
 //   - Two workers overlap only if the earlier one is dead, hung or past its timeout, or if the scenario cuts
 //     workers off.
 //   - A topic's fencing token rises whenever another worker takes it. Only a worker that was cut off sees it fall.
@@ -47,6 +47,7 @@ func (g *groupService) checkCallStart(w *groupWorker, message *wire.GroupMessage
 		switch other := running.worker; {
 		case other == w && w.batchKeys[topicPosition{topic, running.position}] && running.position != call.position:
 			return
+		case other == w && call.startedAt-running.startedAt >= 2*g.timeout:
 		case other == w:
 			s.failf("one worker has %q in two calls", topic)
 		case !other.isKilled && !other.isHung && !g.permitsOverlaps && call.startedAt-running.startedAt < g.timeout:

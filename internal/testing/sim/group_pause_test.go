@@ -114,41 +114,37 @@ func measureDelayWithoutHome(t *testing.T, prepare func(s *Simulation, g *groupS
 
 func TestMemberLeavesWhileItsGatewayIsSilent(t *testing.T) {
 	t.Parallel()
-	measureDelay := func(isLeaving bool) (delay time.Duration) {
+	for _, name := range []string{"stays", "leaves"} {
 		configure := func(config *Config) { config.ShardCount, config.GatewayCount = 16, 3 }
-		measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
-			g := newGroupService(s)
-			worker := g.startConfirmedWorker(s.getGateway(0), s.getGateway(1))
-			silent := s.getGateway(0)
-			if silent.engine.Gateway.Groups.GetStatistics().MemberCount == 0 {
-				silent = s.getGateway(1)
-			}
-			g.startConfirmedWorker(s.getGateway(2))
-			g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
-			s.runFor(time.Second)
-			silent.process.Pause()
-			if s.runFor(500 * time.Millisecond); isLeaving {
-				worker.stop()
-			}
-			s.runFor(2 * failover.MaxPause)
-			silent.process.Resume()
-			delay = g.finish()
+		t.Run(name, func(t *testing.T) {
+			testScenario(t, configure, func(s *Simulation) {
+				g, worker, silent := startGroupWithMovableWorker(s)
+				silent.process.Pause()
+				if s.runFor(500 * time.Millisecond); name == "leaves" {
+					worker.stop()
+				}
+				s.runFor(2 * failover.MaxPause)
+				silent.process.Resume()
+				g.expect(failover.MaxPause, 0)
+			})
 		})
-		return delay
 	}
-	if delay := measureDelay(false); delay > failover.MaxPause {
-		t.Errorf("without a leave, a message took %s, expected at most %s", delay, failover.MaxPause)
-	}
-	delay := measureDelay(true)
-	if bound := failover.MaxPause + 750*time.Millisecond; delay > bound {
-		t.Errorf("a message took %s, expected at most %s", delay, bound)
-	}
-	expectKnownPause(t, "PAU-14", delay)
 }
 
-// docs/groups.md gives an MQTT member 3 s to reconnect. If it does not, its topics wait that long and no longer.
-func TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout(t *testing.T) {
-	const reconnectTimeout, tolerance = 3 * time.Second, 500 * time.Millisecond
+// startGroupWithMovableWorker needs three gateways. It returns one of two busy workers, and its gateway.
+func startGroupWithMovableWorker(s *Simulation) (g *groupService, worker *groupWorker, gateway *node) {
+	g, gateway = newGroupService(s), s.getGateway(0)
+	worker = g.startConfirmedWorker(s.getGateway(0), s.getGateway(1))
+	if gateway.engine.Gateway.Groups.GetStatistics().MemberCount == 0 {
+		gateway = s.getGateway(1)
+	}
+	g.startConfirmedWorker(s.getGateway(2))
+	g.startPublishing(func() time.Duration { return 10 * time.Millisecond })
+	s.runFor(time.Second)
+	return g, worker, gateway
+}
+
+func TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath(t *testing.T) {
 	testScenario(t, func(config *Config) { config.ShardCount = 16 }, func(s *Simulation) {
 		g := newGroupService(s)
 		g.startConfirmedWorker(s.getGateway(1))
@@ -158,9 +154,7 @@ func TestTopicsOfAnMQTTMemberMoveAfterItsReconnectTimeout(t *testing.T) {
 		s.runFor(time.Second)
 		s.getGateway(0).crash(false)
 		worker.kill()
-		s.runFor(2 * reconnectTimeout)
-		if delay := g.finish(); (delay - reconnectTimeout).Abs() > tolerance {
-			s.abortf("the longest delay of a message is %s, expected %s within %s", delay, reconnectTimeout, tolerance)
-		}
+		s.runFor(2 * failover.MaxPause)
+		g.expect(failover.MaxPause, 100)
 	})
 }

@@ -48,6 +48,8 @@ type groupService struct {
 	tokenHolders         map[shardToken]*groupWorker
 	gapCounts            map[wire.ShardID]int
 	poisonAttempts       []uint16
+	// maxValidAttempt is the highest attempt of any other message.
+	maxValidAttempt uint16
 	groupModel
 	// removals is nil in a scenario with other causes of gaps. A notice then excuses every message of its shards.
 	removals *removalModel
@@ -85,6 +87,8 @@ func (g *groupService) recordStart(w *groupWorker, message *wire.GroupMessage) {
 	g.tokenHolders[shardToken{message.Shard, message.Token}] = w
 	if g.isPoison(key) {
 		g.poisonAttempts = append(g.poisonAttempts, message.Attempt)
+	} else {
+		g.maxValidAttempt = max(g.maxValidAttempt, message.Attempt)
 	}
 	if message.Gap == wire.GapNone {
 		g.checkOrder(key, w)

@@ -19,6 +19,8 @@ type groupHandler struct {
 	// A failed call asks for a retry if requestsRetry. Otherwise it kills the worker, which restarts after restartDelay.
 	restartDelay  time.Duration
 	requestsRetry bool
+	// hangsOnPoison makes a call with an invalid message never return.
+	hangsOnPoison bool
 	// failsAtOnce makes a failed call take a millisecond.
 	failsAtOnce bool
 	// failureProbability is 1 for a broken worker.
@@ -46,7 +48,7 @@ type groupWorker struct {
 	batchKeys      map[topicPosition]bool
 	assignedShards map[int]bool
 
-	isConfirmed, isHung, isStopping, isKilled bool
+	isConfirmed, isHung, isStopping, isKilled, hasEnded bool
 }
 
 func (g *groupService) startWorker(servers ...*node) *groupWorker {
@@ -129,6 +131,7 @@ func (w *groupWorker) handleGroupEvent(event clientcore.Event) {
 			w.sim.failf("liveness: a member has ended: %v", event.Err)
 		}
 		w.service.forgetWorker(w)
+		w.hasEnded = true
 	}
 	w.sim.world.Schedule(0, func() { w.process.Call(w.startCalls) })
 }
@@ -174,7 +177,8 @@ func (w *groupWorker) startCall(messages []wire.GroupMessage, sendResult func(ha
 		key := getMessageKey(&messages[index])
 		hasFailed = hasFailed || g.isPoison(key) || (g.needsFailedService != nil && g.needsFailedService(key))
 	}
-	if !w.isHung {
+	isPoison := func(message wire.GroupMessage) bool { return g.isPoison(getMessageKey(&message)) }
+	if !w.isHung && (!w.hangsOnPoison || !slices.ContainsFunc(messages, isPoison)) {
 		duration := w.minHandlingTime + s.world.DrawDuration(g.maxHandlingTime)
 		if hasFailed && w.failsAtOnce {
 			duration = time.Millisecond
