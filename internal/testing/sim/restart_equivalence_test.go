@@ -64,15 +64,7 @@ func (h *restartHistory) drawTopic() string { return chooseOne(h.plan, equivalen
 func (h *restartHistory) publish(topic string, flags wire.PublishFlags) {
 	h.messageCount++
 	request := producer.Request{Topic: []byte(topic), Flags: flags, Payload: fmt.Append(nil, "m", h.messageCount)}
-	publisher := h.startSDKReader("", func(r *sdkReader) error {
-		_, err := r.core.Publish(r.process.Clock.Now, &request)
-		return err
-	})
-	if !h.runUntil(livenessTimeout, func() bool { return !publisher.publishedAt.IsZero() }) {
-		h.abortf("liveness: a publish to %q has no acknowledgment", topic)
-	}
-	publisher.process.Kill()
-	h.positions[topic] = append(h.positions[topic], publisher.publishedAt)
+	h.positions[topic] = append(h.positions[topic], h.publishFromNewClient(&request))
 	h.lines = append(h.lines, fmt.Sprintf("publish %s to %s with flags %d", request.Payload, topic, flags))
 }
 

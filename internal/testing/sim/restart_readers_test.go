@@ -13,6 +13,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -79,6 +80,19 @@ func (s *Simulation) startSDKReader(topic string, open func(r *sdkReader) error)
 	r.open = func() error { return open(r) }
 	r.call(r.open)
 	return r
+}
+
+// publishFromNewClient waits for the acknowledgment. A new client does not back off after a shutdown.
+func (s *Simulation) publishFromNewClient(request *producer.Request) wire.Position {
+	publisher := s.startSDKReader("", func(r *sdkReader) error {
+		_, err := r.core.Publish(r.process.Clock.Now, request)
+		return err
+	})
+	if !s.runUntil(livenessTimeout, func() bool { return !publisher.publishedAt.IsZero() }) {
+		s.abortf("liveness: a publish to %q has no acknowledgment", request.Topic)
+	}
+	publisher.process.Kill()
+	return publisher.publishedAt
 }
 
 // call runs operation after the current event.

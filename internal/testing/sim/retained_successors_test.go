@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -96,5 +97,70 @@ func TestSuccessorsDoNotWaitForABackfill(t *testing.T) {
 		}
 		c.expectState(expected)
 		removeCap()
+	})
+}
+
+// Readers start at any time and pause often, so their pages and fetches meet shutdowns, repairs and replacements.
+func TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.BrokerCount, config.ShardCount, config.Retention = 3+int(config.Seed%2), 3, time.Hour
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		// published has the sequences of each topic, and retainedIndexes the index of its last retained one.
+		published, retainedIndexes := make(map[string][]uint64), make(map[string]int)
+		publishBurst := func(topic string) {
+			for index := range 1 + s.random.IntN(20) {
+				request := producer.Request{Topic: []byte(topic), Payload: make([]byte, 1+s.random.IntN(40_000))}
+				if len(published[topic]) == 0 || (index == 0 && s.random.IntN(3) == 0) {
+					request.Flags = wire.PublishRetain
+					retainedIndexes[topic] = len(published[topic])
+				}
+				published[topic] = append(published[topic], s.publishFromNewClient(&request).Sequence)
+			}
+		}
+		var readers []*stateClient
+		for range 40 {
+			switch step := s.random.IntN(12); {
+			case step < 1:
+				s.saveCluster(false)
+				s.stopAllNodes(true)
+				s.startAllNodes(time.Second)
+				s.waitUntilRepaired()
+			case step < 3:
+				n := chooseOne(s.random, s.nodes...)
+				s.waitUntilRepaired()
+				s.catalog.oracle.isCrashTolerated(n.info.ID)
+				n.crash(false)
+				n.start()
+				// The simulator's shutdown and its test for a repair need the catalog to know the new process.
+				s.runFor(200 * time.Millisecond)
+			case step < 6:
+				readers = append(readers, s.addStateClient(s.world.DrawDuration(2*time.Second)))
+				readers[len(readers)-1].subscribeToState()
+			default:
+				publishBurst(fmt.Sprint("state/", s.random.IntN(5)))
+			}
+			s.runFor(s.world.DrawDuration(300 * time.Millisecond))
+		}
+		for _, c := range readers {
+			c.pauseDuration = time.Millisecond
+		}
+		s.runFor(time.Minute)
+		for readerIndex, c := range readers {
+			if len(c.sequences[""]) > 0 || c.markerCount != 1 {
+				s.abortf("reader %d has %d notices and %d markers, expected none and one",
+					readerIndex, len(c.sequences[""]), c.markerCount)
+			}
+			for topic, sequences := range published {
+				// A replacement that precedes the topic's turn lets it start at the cursor, which precedes that one.
+				received := c.sequences[topic]
+				firstIndex, lastRetainedIndex := len(sequences)-len(received), retainedIndexes[topic]
+				if firstIndex < 0 || firstIndex > lastRetainedIndex || !slices.Equal(received, sequences[firstIndex:]) {
+					s.abortf("reader %d has the sequences %v of %s, expected a suffix of %v from index %d or earlier",
+						readerIndex, received, topic, sequences, lastRetainedIndex)
+				}
+			}
+		}
 	})
 }
