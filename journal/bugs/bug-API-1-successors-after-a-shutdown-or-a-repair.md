@@ -1,7 +1,7 @@
 # API-1: `WithRetained` skips the messages after a retained one across a shutdown
 
 - **State:** fixed
-- **Test:** `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns` and `TestSuccessorsDoNotWaitForABackfill` in `internal/testing/sim`
+- **Test:** `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill` and `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` in `internal/testing/sim`
 - **Change:** After `finalize`, `WithRetained` reads the messages after a retained one from the archives and from other replicas.
 
 An independent model tester found it, with API-3 and API-6, which have the same cause.
@@ -16,4 +16,4 @@ An independent model tester found it, with API-3 and API-6, which have the same 
 
 **Cost.** Each such topic takes one more round trip, and the topics of one shard take turns. A retained message with archived successors keeps a whole topic record in the new generation.
 
-**Limits.** After a loss beyond f, the surviving successors still get a `lost` notice in their place. A subscription whose cursor precedes a missing range still waits for the backfill, if the answering replica cannot tell on which side of the cursor a retained message is.
+**Limits.** After a loss beyond f, the surviving successors still get a `lost` notice in their place. A subscription whose cursor precedes a missing range still waits, if the answering replica cannot tell on which side of the cursor a retained message is. The backfill copies the newest ranges first, so that wait ends when it reaches the cursor.

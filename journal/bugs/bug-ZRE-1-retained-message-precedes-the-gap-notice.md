@@ -4,7 +4,7 @@
 - **Test:** `TestGapNoticeFollowsTheRetainedMessages` in `internal/gateway/mqtt`
 - **Behavior:** An MQTT wildcard that reads its retained messages while it is behind the window gets them before the gap notice, even those that are newer than a missed message. The notice follows unless the client unsubscribes first.
 
-Found by an independent model tester, with `zre1_retained_precedes_gap_notice.py`.
+It is open as [UNL-21](bug-UNL-21-notice-follows-retained-messages.md). Found by an independent model tester, with `zre1_retained_precedes_gap_notice.py`.
 
 **Cause.** A shard lists a retained message whose live copy has left the stream ([MQTT-8](bug-MQTT-8-omitted-retained.md)). The cursor is held until the shard's last page, and meets the gap only then.
 

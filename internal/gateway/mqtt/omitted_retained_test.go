@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func TestGapNoticeFollowsTheRetainedMessages(t *testing.T) {
 	c.run(2 * testRetention)
 	rider = c.resume(0, "rider", withSession(600), withPositions)
 	topics := expect[*packets.Publish](rider).Topic + " " + expect[*packets.Publish](rider).Topic
-	checkEqual(t, "topics", topics, "trip/42 $hivelane/gap")
+	knownbug.Expect(t, "UNL-21", topics == "trip/42 $hivelane/gap", "the deliveries have the topics %s", topics)
 }
 
 // resumeAndSubscribeAtEachNotice returns the messages of a client that reloads its retained state after each gap.

@@ -12,6 +12,7 @@ import (
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -24,6 +25,7 @@ const (
 	equivalenceRetention = 100 * time.Second
 	shortWaitDuration    = equivalenceRetention * 11 / 20
 	longWaitDuration     = 3 * equivalenceRetention
+	ruleRetention        = shortWaitDuration * 3 / 4
 	readDuration         = time.Second
 )
 
@@ -38,6 +40,8 @@ type restartHistory struct {
 	// plan draws the same steps in both runs, unlike the simulation's generator.
 	plan         *rand.Rand
 	hasShutdowns bool
+	// hasPurges needs a cluster of one shard.
+	hasPurges, hasRule bool
 	// positions has those of each topic's messages.
 	positions    map[string][]wire.Position
 	messageCount int
@@ -76,6 +80,12 @@ func (h *restartHistory) restart() {
 		h.waitUntilRepaired()
 	}
 	h.publishUntilAcknowledged(h.clients[0], "probe")
+}
+
+func (h *restartHistory) purge(topic string) {
+	h.lines = append(h.lines, "purge "+topic)
+	h.purgeFilter(topic)
+	h.runFor(readDuration / 4)
 }
 
 func (h *restartHistory) wait(duration time.Duration) {
@@ -153,6 +163,9 @@ func (h *restartHistory) startFilterReads(pattern string) (reads []namedRead) {
 func (h *restartHistory) finishReads(reads []namedRead) {
 	h.runFor(readDuration)
 	for _, read := range reads {
+		if h.hasPurges || h.hasRule {
+			read.transcript.mergeRemovalNotices()
+		}
 		h.lines = append(h.lines, fmt.Sprintf("    %s: %s", read.name, read.transcript))
 		if read.finish != nil {
 			read.finish()
@@ -178,6 +191,8 @@ func (h *restartHistory) runPhase() {
 			readCount++
 			reads := h.startTopicReads(h.drawTopic())
 			h.finishReads(append(reads, h.startFilterReads(chooseOne(h.plan, equivalenceFilters...))...))
+		case step == 5 && h.hasPurges:
+			h.purge(h.drawTopic())
 		default:
 			h.publish(h.drawTopic(), chooseOne(h.plan, 0, 0, wire.PublishRetain))
 		}
@@ -190,6 +205,14 @@ func runRestartHistory(t *testing.T, seed uint64, hasShutdowns bool) (lines []st
 	_, err := runScenario(config, nil, func(s *Simulation) {
 		s.waitUntilRepaired()
 		h := s.newRestartHistory(hasShutdowns)
+		if h.hasPurges, h.hasRule = seed%4 == 0, seed%8 > 4; h.hasRule {
+			rule := wire.RetentionRule{Filter: "state/+/1", Retention: ruleRetention}
+			change, err := s.catalog.state.SetRetention(rule, 0)
+			if err != nil {
+				s.abortf("set the retention rule: %v", err)
+			}
+			s.catalog.commit(change)
+		}
 		connectedReads := []namedRead{
 			h.startRead("a connected topic", "state/c", func(r *sdkReader) error {
 				return r.subscribeToTopic(wire.StartNext, wire.Position{})
@@ -231,17 +254,20 @@ func TestEveryReadIsEqualWithAndWithoutShutdowns(t *testing.T) {
 	}
 }
 
-// expectRead compares the latest read whose name starts with prefix.
-func (h *restartHistory) expectRead(prefix, expected string) {
+// findRead returns what the latest read whose name starts with prefix has received.
+func (h *restartHistory) findRead(prefix string) (received string) {
 	for _, line := range slices.Backward(h.lines) {
 		if name, received, _ := strings.Cut(strings.TrimSpace(line), ": "); strings.HasPrefix(name, prefix) {
-			if received != expected {
-				h.abortf("%s has received %s, expected %s", name, received, expected)
-			}
-			return
+			return received
 		}
 	}
-	h.abortf("no read has a name with the prefix %q", prefix)
+	return ""
+}
+
+func (h *restartHistory) expectRead(prefix, expected string) {
+	if received := h.findRead(prefix); received != expected {
+		h.abortf("%s has received %q, expected %q", prefix, received, expected)
+	}
 }
 
 func TestNewConsumerAfterAShutdownGetsEveryMessageAndNoNotice(t *testing.T) {
@@ -296,5 +322,19 @@ func TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns(t *te
 				h.expectRead(prefix, "map[] with the notices []")
 			}
 		}
+	})
+}
+
+func TestNewCheckpointAfterAShutdownAndAPurge(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		h := s.newRestartHistory(true)
+		h.publish("state/c", 0)
+		h.restart()
+		h.publish("state/a/1", 0)
+		h.purge("state/a/1")
+		h.finishReads(h.startFilterReads("state/#"))
+		received := h.findRead("the checkpoint new")
+		isRepeated := received == "map[state/c:[m1]] with the notices [no_checkpoint purged]"
+		knownbug.Expect(t, "REL-1b", isRepeated, "the checkpoint has received %s", received)
 	})
 }

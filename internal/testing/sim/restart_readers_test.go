@@ -48,6 +48,17 @@ func (t *transcript) addNotice(topic, reason string) {
 	}
 }
 
+// mergeRemovalNotices keeps only whether a filter was told of a removal. Such a notice covers one generation, so a
+// shutdown can add a second one, or change the reason (TestNewCheckpointAfterAShutdownAndAPurge).
+func (t *transcript) mergeRemovalNotices() {
+	for _, reason := range []wire.GapReason{wire.GapExpired, wire.GapPurged, wire.GapNoCheckpoint} {
+		if t.notices[reason.String()] {
+			delete(t.notices, reason.String())
+			t.notices["removal"] = true
+		}
+	}
+}
+
 func (t *transcript) String() string {
 	return fmt.Sprint(t.byTopic, " with the notices ", slices.Sorted(maps.Keys(t.notices)))
 }
