@@ -216,7 +216,8 @@ func (b *Broker) handleInheritanceReply(peer link.Session, body []byte) error {
 	switch order := compareOffers(&reply, &a.offer); {
 	case len(a.unasked) > 0:
 		a.unasked = slices.DeleteFunc(a.unasked, func(survivor wire.NodeID) bool { return survivor == peer.GetInfo().ID })
-		if order > 0 {
+		// The previous release truncates an entry above wire.MaxEncodableBodyBytes.
+		if order > 0 || (order == 0 && a.source != 0 && peer.GetVersion() >= wire.Version7) {
 			a.source, a.offer = peer.GetInfo().ID, reply
 		}
 	case order != 0:

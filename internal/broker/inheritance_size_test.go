@@ -13,8 +13,10 @@ import (
 const inheritedRunBytes = 36
 
 // newLargeProducerFixture returns four brokers. The shard on the first three has one inherited entry of entryBytes.
-func newLargeProducerFixture(t *testing.T, entryBytes, finalizedVersion int) (f *fixture, expected []byte) {
-	f = newFixture(t, 1, Config{}, func(f *fixture) { f.finalizedVersion = finalizedVersion })
+func newLargeProducerFixture(
+	t *testing.T, entryBytes, finalizedVersion int, options ...func(*fixture),
+) (f *fixture, expected []byte) {
+	f = newFixture(t, 1, Config{}, append(options, func(f *fixture) { f.finalizedVersion = finalizedVersion })...)
 	f.addBroker()
 	// Counters that are not consecutive take one run each.
 	for index := range uint64(entryBytes / inheritedRunBytes) {
@@ -109,6 +111,17 @@ func TestOversizedEntryMakesOnlyItsShardWaitForFinalization(t *testing.T) {
 	f.gateway.Call(func() { f.gateway.links.Finalize(wire.Version7) })
 	f.run(oversizedPartRetryInterval + 5*time.Second)
 	f.checkInheritedProducer(expected, 4, 1, 3)
+}
+
+func TestUpgradedSurvivorIsPreferredToAnEqualOneOfThePreviousRelease(t *testing.T) {
+	f, _ := newLargeProducerFixture(t, wire.MaxPeerBodyBytes+1<<10, wire.MinPeerProtocolVersion, func(f *fixture) {
+		f.maxVersions = map[int]int{2: wire.MinPeerProtocolVersion}
+	})
+	f.recreateShard([]wire.NodeID{2, 3}, 4, 1, 3)
+	f.publishTable()
+	if source := f.brokers[3].broker.inheritances.attempts[0].source; source != 3 {
+		t.Fatalf("the source is broker %d, expected 3", source)
+	}
 }
 
 // rawFrame is sent without the check of wire.EndFrame, as by the previous release.

@@ -27,4 +27,5 @@ entries, and its frame has a limit of 4 MiB. Above 16 MiB, `wire.EndFrame` also 
 **Cost.** While a part is in fragments, its source and each heir hold its encoding once more.
 
 **Limit.** A 9bf675b9 source truncates the size of an entry above 16 MiB. That ends its link once, and the heir lacks the
-entry. It takes a loss beyond f, or a shutdown, in the middle of the rolling upgrade.
+entry. It takes a loss beyond f, or a shutdown, in the middle of the rolling upgrade, and no upgraded survivor with the
+same state, which the leader prefers.
