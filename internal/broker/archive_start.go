@@ -153,7 +153,9 @@ func (b *Broker) describeLoad(id wire.ShardID, generation wire.Generation) wire.
 func (a *archive) delaysReaders() bool {
 	b := a.broker
 	if a.awaitsAge() {
-		return b.clock.Now >= a.pausedUntil || a.isLoading()
+		// Only an archive that knows its age applies a new rule.
+		hasOldRules := a.state.GetRetentionVersion() < b.sweep.retentionPolicy.Version
+		return b.clock.Now >= a.pausedUntil || a.isLoading() || hasOldRules
 	}
 	// A member with a complete stopped archive answers alone, and a stalled one copies the rest from it.
 	if !a.isLoading() || a.state.IsStopped() {

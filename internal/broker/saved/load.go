@@ -7,16 +7,20 @@ import (
 	"time"
 )
 
-// loadStallTimeout is the duration from which a read counts as stalled. A file has about batchBytes.
-const loadStallTimeout = 30 * time.Second
+const (
+	// loadStallTimeout is the duration from which a read counts as stalled.
+	loadStallTimeout = 30 * time.Second
+	// maxReadFileCount files take about a second on a disk that seeks.
+	maxReadFileCount = 64
+)
 
-// loader reads the message files of earlier processes, one at a time.
+// loader reads the message files of earlier processes, a batch at a time.
 type loader struct {
-	// unread is oldest first. Its first file is being read since readStartedAt while isReading is set.
+	// unread is oldest first. Its first files are being read since readStartedAt while isReading is set.
 	unread        []*file
 	isReading     bool
 	readStartedAt time.Duration
-	// messages are those of the last file that the caller has yet to take.
+	// messages are those of the last batch that the caller has yet to take.
 	messages []Messages
 }
 
@@ -120,19 +124,41 @@ func (s *Store) TakeMessages() *Messages {
 		return &taken
 	}
 	if !l.isReading && len(l.unread) > 0 {
-		l.isReading, l.readStartedAt = true, s.config.Clock.Now
-		f := l.unread[0]
-		var decoded content
-		var err error
-		s.config.Disk.Run(func() { decoded, err = s.readFile(f.name) }, func() {
-			l.isReading, l.unread, l.messages = false, l.unread[1:], decoded.messages
-			f.isUnread = !s.noteDamage(f.name, &decoded, err)
+		s.startRead()
+	}
+	return nil
+}
+
+// startRead reads files of about batchBytes. Reads and writes take turns, so with one small file at a time, the writes
+// would get nearly all of a slow disk.
+func (s *Store) startRead() {
+	type result struct {
+		content
+		err error
+	}
+	l := &s.loader
+	l.isReading, l.readStartedAt = true, s.config.Clock.Now
+	unread := l.unread
+	var results []result
+	s.config.Disk.Run(func() {
+		for byteCount := 0; byteCount < batchBytes && len(results) < min(len(unread), maxReadFileCount); {
+			decoded, err := s.readFile(unread[len(results)].name)
+			results = append(results, result{decoded, err})
 			for _, messages := range decoded.messages {
+				byteCount += len(messages.Data)
+			}
+		}
+	}, func() {
+		l.isReading, l.unread = false, unread[len(results):]
+		for index, read := range results {
+			f := unread[index]
+			f.isUnread = !s.noteDamage(f.name, &read.content, read.err)
+			for _, messages := range read.messages {
 				if entry := s.FindEntry(messages.Key); entry != nil {
 					f.addRange(entry, messages.Offset+uint64(len(messages.Data)))
 				}
 			}
-		})
-	}
-	return nil
+			l.messages = append(l.messages, read.messages...)
+		}
+	})
 }

@@ -159,3 +159,25 @@ func TestShardThatLoadsFirstIsReadableAndAgesWithTheLast(t *testing.T) {
 		}
 	})
 }
+
+// With SaveAll, the old files are small, and each new one is large while the disk is behind.
+func TestSavesDoNotStarveTheLoad(t *testing.T) {
+	const messageCount, payloadBytes, bytesPerSecond = 200, 50_000, 1 << 20
+	configure := func(config *Config) {
+		configureSaves(broker.SaveAll)(config)
+		config.Broker.Save.Interval = 500 * time.Millisecond
+	}
+	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
+		first, last := s.publishSeveral(1, 100), wire.Position{}
+		for range messageCount {
+			last = s.publishSeveral(1, payloadBytes)
+			s.runFor(s.config.Broker.Save.Interval)
+		}
+		s.shutDown()
+		s.limitDiskRates(bytesPerSecond)
+		s.startAndWait()
+		s.fillBrokers(10, 100_000, 0)
+		s.expectSavedMessages(first, last, 3*messageCount*payloadBytes/bytesPerSecond*time.Second)
+		s.limitDiskRates(0)
+	})
+}
