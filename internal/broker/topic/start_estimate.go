@@ -3,6 +3,7 @@ package topic
 import (
 	"unsafe"
 
+	"github.com/hivelane/hivelane/internal/broker/retention"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -14,10 +15,10 @@ func (s *Shard) EstimateHeirBytes(version int) (tableBytes, headBytes int64) {
 	if version < wire.Version7 {
 		return tableBytes + s.topics.getMemoryBytes() + s.topics.longNameBytes + topicCount*restartMarkBytes, 0
 	}
-	// The heads' hash index is as large as that of the records and of the earlier heads.
+	// The heads' hash index is as large as that of the records and of the earlier heads. Their last page is not full.
 	headBytes = topicCount * inheritedHeadBytes
 	heirBytes := topicCount*int64(unsafe.Sizeof(inheritedHead{})) + s.topics.countBucketBytes() +
-		s.earlierHeads.getMemoryBytes()
+		s.earlierHeads.getMemoryBytes() + min(topicCount, 1)*retention.ChunkBytes
 	return tableBytes + max(heirBytes-headBytes-s.countHeadBytes(), 0), headBytes
 }
 

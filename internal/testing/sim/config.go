@@ -70,6 +70,8 @@ type Config struct {
 	DiskFaultInterval time.Duration
 	// ShutdownCount shutdowns of the cluster precede the faults.
 	ShutdownCount int
+	// MaxLoadDuration, if not 0, bounds the random time that each disk needs for its files after those.
+	MaxLoadDuration time.Duration
 	// PermitLoss lets more than f replicas of a group crash.
 	PermitLoss bool
 	// MaxPause, if not 0, is enforced. Each fault then waits for the repair of the one before.

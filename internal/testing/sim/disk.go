@@ -30,6 +30,8 @@ type disk struct {
 	isFailing     bool
 	// bytesPerSecond limits the reads and writes within Run, unless it is 0. transferredBytes counts them.
 	bytesPerSecond, transferredBytes int
+	// limitedUntil, unless it is 0, ends that limit, also for the running operation.
+	limitedUntil time.Duration
 }
 
 func (s *Simulation) newDisk() *disk { return &disk{sim: s, files: map[string][]byte{}} }
@@ -97,9 +99,18 @@ func (d *disk) Run(operation, done func()) {
 			return
 		}
 		duration := time.Duration(d.transferredBytes) * time.Second / time.Duration(d.bytesPerSecond)
+		if d.limitedUntil > 0 {
+			duration = min(duration, max(d.limitedUntil-world.Now(), 0))
+		}
 		d.busyUntil = max(d.busyUntil, world.Now()) + duration
 		world.Schedule(d.busyUntil-world.Now(), func() { process.Call(done) })
 	})
+}
+
+// slowDownLoad limits the disk for as long as it then needs to read its present files, which is duration.
+func (d *disk) slowDownLoad(duration time.Duration) {
+	d.bytesPerSecond = 1 + int(float64(d.countBytes())/max(duration, time.Millisecond).Seconds())
+	d.limitedUntil = d.sim.world.Now() + duration
 }
 
 // damageFile replaces a random file by the result of damage, which may modify its argument.

@@ -115,3 +115,17 @@ func (s *Simulation) runFullStart() {
 func TestSeedsWithFullBrokersAndSlowDisks(t *testing.T) {
 	runSeedsWith(t, *seedCount/40, (*Simulation).runFullStart, drawFullStartConfig)
 }
+
+func addSlowShutdowns(config Config) Config {
+	config = addShutdowns(config)
+	config.MaxLoadDuration = 20 * time.Second
+	return config
+}
+
+func TestSeedsWithShutdownsAndSlowDisks(t *testing.T) {
+	runSeeds(t, *seedCount/30, func(seed uint64) Config { return addSlowShutdowns(DrawConfig(seed)) })
+}
+
+func TestMQTTSeedsWithShutdownsAndSlowDisks(t *testing.T) {
+	runSeeds(t, *mqttSeedCount/60, func(seed uint64) Config { return addSlowShutdowns(DrawMQTTConfig(seed)) })
+}

@@ -80,6 +80,11 @@ func (s *Simulation) restartCluster() {
 	if s.random.IntN(3) == 0 {
 		absent = append(absent, chooseOne(s.random, s.selectNodes(wire.RoleBroker)...))
 	}
+	if s.config.MaxLoadDuration > 0 {
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.disk.slowDownLoad(s.world.DrawDuration(s.config.MaxLoadDuration))
+		}
+	}
 	s.startAllNodes(time.Second, absent...)
 	for _, n := range absent {
 		s.publishUntilAcknowledged(s.clients[0], s.topics[0])
