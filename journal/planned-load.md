@@ -25,6 +25,9 @@ A snapshot already charges its messages to their principals, so clients cannot t
 The checks can be bypassed, and the files of 9bf675b9 have no recorded size. Such a broker loads everything and exceeds its limit. In a first trial it then refused its readers at 106%, so the reserve for light clients now ends an eighth of the limit above what the start has stored.
 A floor that ignored the archives would have let anonymous clients add as much again.
 
+The [inherited heads](inherited-heads.md) still add 48 B per topic. On real processes, 1.2 million topics went from 69% to 75%, and in the simulator tiny messages went from 76% to 85%, where every publish was refused. So heads of up to 10% of the limit take from the reserve. More would reach the 88% at which heavy publishers wait.
+The shutdown's check uses 78% instead of 80%: the inheritance holds a part of the state twice, and a broker that has passed 80% resumes only at 78%. A first estimate from the charges alone was 5 points too low, since it lacked the spare buckets of the heir's hash tables.
+
 ## Time
 
 | Option | Result |
@@ -34,11 +37,13 @@ A floor that ignored the archives would have let anonymous clients add as much a
 | Each holder ages from its own load | The heir could not tell `expired` from `lost`, and would forget heads before their messages expire |
 | One clock in the log, started by an entry | **Chosen** |
 
-An archive already waited for its age from the leader. The leader now answers only once the clock runs, so a message is readable exactly when it ages.
+An archive already waited for its age from the leader. The leader now answers only once the clock runs.
 
+- **The clock starts with a holder's last file, not with the shard's.** The first version started each shard's clock as soon as that shard was loaded. A consumer that waited for the cluster to settle then missed 173 of 200 messages, which had been readable for 15 s. A shard that is loaded early is still served early.
 - **The leader asks the holders.** If the first holder to finish started the clock, one with empty or older files would start it for all. If none had an archive, nothing would.
-- **A load that makes progress has no timeout.** The design proposed one window, which would lose messages whenever the disks need longer. Only stalled or unreachable holders end the wait after a window.
+- **A load that makes progress has no timeout.** The design proposed one window, which would lose messages whenever the disks need longer. Only stalled or unreachable holders end the wait after a window. A stalled holder of a stopped archive goes on delaying its readers: when it did not, 1 of 80 seeds reported a loss while a slow read was still running.
 - **New messages age as usual.** Holding them too would let a busy topic with a short rule fill the brokers. The cost is that a reader that waits for the archive can miss new messages of a rule that is shorter than the load. It gets `expired` for those.
+- **Reads come in batches of 4 MiB.** With one file per read, the writes of a busy broker got nearly all of the disk, and a simulated load of about 100 s had not ended after 540 s.
 - **The catalog records the delay** in steps of 20 s. A quick start therefore adds no change to it.
 
 ## A frozen disk

@@ -8,7 +8,7 @@ Found by an independent model tester, with one host whose files did not answer a
 
 **Cause.** A broker reports to the catalog before it has read its states, so it never counted as down, and a shard waited for it without a timeout. A broker that was reading messages made readers wait, also without one.
 
-**Fix.** The catalog repairs around a broker that is still reading its states after the repair delay. A shard starts without it once most members have reported: after 5 s for a shutdown, and after 30 s for a power cut. The late broker then serves its messages as an earlier survivor. A shard whose only files are on slow disks still waits. Readers skip a holder whose disk has not answered for 30 s.
+**Fix.** The catalog repairs around a broker that is still reading its states after the repair delay. A shard starts without it once most members have reported: after 5 s for a shutdown, and after 30 s for a power cut. The late broker then serves its messages as an earlier survivor. A shard whose only files are on slow disks still waits. A holder whose disk has not answered for 30 s copies a stopped archive from the others, and the readers of a lost generation skip it.
 
 **Failed attempt.** A broker's first complete report also started a round of planning. That added learners to a shard just before its fence, and the readers then waited for those empty survivors (11 of 40 seeds of an existing test).
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -21,8 +23,8 @@ func drawFullStartConfig(seed uint64) Config {
 }
 
 // startFromSlowDisks starts the cluster on disks that need up to two windows of a minute. It returns the broker that
-// stays absent, or that has yet to read its states.
-func (s *Simulation) startFromSlowDisks() (late *node) {
+// has yet to read its states, or that stays absent after a shutdown.
+func (s *Simulation) startFromSlowDisks(isPowerCut bool) (late *node) {
 	brokers := s.selectNodes(wire.RoleBroker)
 	if s.random.IntN(2) == 0 {
 		late = chooseOne(s.random, brokers...)
@@ -31,7 +33,7 @@ func (s *Simulation) startFromSlowDisks() (late *node) {
 	for _, n := range brokers {
 		seconds := (loadDuration + s.world.DrawDuration(loadDuration/2)).Seconds()
 		n.disk.bytesPerSecond = int(float64(s.config.Broker.MemoryLimitBytes) / seconds)
-		if n != late || s.random.IntN(2) == 0 {
+		if n != late || s.random.IntN(2) == 0 || isPowerCut {
 			n.startProcess()
 		}
 		if n != late {
@@ -40,6 +42,9 @@ func (s *Simulation) startFromSlowDisks() (late *node) {
 	}
 	s.startAllNodes(time.Second, brokers...)
 	s.runFor(loadDuration / 8)
+	if isPowerCut && late != nil {
+		s.runFor(control.AbsentBrokerTimeout)
+	}
 	s.expectPublishWithin(15 * time.Second)
 	return late
 }
@@ -56,7 +61,8 @@ func (s *Simulation) finishLateStart(late *node) {
 	s.runFor(time.Second)
 }
 
-// runFullStart stops nearly full brokers once or twice. The cluster must then serve every message and accept publishes.
+// runFullStart stops nearly full brokers once or twice, or cuts their power. The cluster must then serve every message
+// and accept publishes.
 func (s *Simulation) runFullStart() {
 	const topicCount, messageCount = 24, 3
 	s.waitUntilRepaired()
@@ -73,7 +79,14 @@ func (s *Simulation) runFullStart() {
 		}
 	}
 	var late *node
-	for range 1 + s.random.IntN(2) {
+	isPowerCut := s.config.Broker.Save.Mode == broker.SaveAll && s.config.Seed%3 == 0
+	shutdownCount := 1 + s.random.IntN(2)
+	if isPowerCut {
+		s.runFor(oneDiskLoss)
+		s.stopAllNodes(false)
+		late, shutdownCount = s.startFromSlowDisks(true), 0
+	}
+	for range shutdownCount {
 		s.finishLateStart(late)
 		if estimate, isFull := s.estimateStart(); isFull {
 			s.logger.Info("the shutdown is refused", "percent", estimate)
@@ -81,7 +94,7 @@ func (s *Simulation) runFullStart() {
 		}
 		s.limitDiskRates(0)
 		s.shutDown()
-		late = s.startFromSlowDisks()
+		late = s.startFromSlowDisks(false)
 		s.runFor(s.world.DrawDuration(10 * time.Second))
 	}
 	if restarted := chooseOne(s.random, s.listRunningNodes(wire.RoleBroker)...); late == nil && s.random.IntN(2) == 0 {
