@@ -106,7 +106,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
-| [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
+| [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestFullClusterStartsFromSlowDisksOrIsRefused`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
 | [DUR-4](bugs/bug-DUR-4-frozen-disk-blocks-the-cluster.md) | fixed | One frozen disk blocks a start, a repair or the readers | `TestFrozenDiskBlocksNoStartAfterAShutdown`, `TestFrozenDiskBlocksNoStartAfterAPowerCut`, `TestFrozenDiskBlocksNoRepair`, `TestFrozenMessageFilesBlockNoReaderAfterAPowerCut`, `TestShardWaitsForSlowDisksThatHaveItsOnlyFiles` |
 | [DUR-5](bugs/bug-DUR-5-restart-loads-removed-messages.md) | fixed | A restarted broker filled with the removed messages of its files | `TestRestartedReplicaErasesThePurgedMessagesOfItsFiles`, `TestBackfillErasesRemovedMessagesWhenMemoryIsShort` |
@@ -273,7 +273,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | fixed | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
 | [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
-| [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
+| [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |

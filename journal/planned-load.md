@@ -49,3 +49,5 @@ An archive already waited for its age from the leader. The leader now answers on
 ## A frozen disk
 
 Marking every broker that is still reading as down would turn a shard with three slow disks into a loss. So the wait depends on the other members: a shard starts once most have reported and one has a state. Every timeout counts from the last broker that started or finished, so a cluster whose disks are all slow waits for them.
+
+After a power cut, a reader cannot tell that the slow broker has nothing more, so it waited a further minute for it. With a window of a minute, 10 of 92 seeds then lost messages that the majority had loaded. So each wait for a slow holder now precedes the clock's start, and no reader repeats it.

@@ -44,6 +44,8 @@ type archive struct {
 	adoptedAt, ageKnownAt time.Duration
 	// Until pausedUntil, the leader vouches that the archive has missed no time (archive_start.go).
 	pausedUntil time.Duration
+	// wasAwaited is set if a leader has asked for the archive's load before it started the archive clock.
+	wasAwaited bool
 	// hasSkippedRange is set if the load had no memory for a part of the messages.
 	hasSkippedRange bool
 }

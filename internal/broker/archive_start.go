@@ -14,15 +14,15 @@ import (
 // wire.CommandStartArchives as soon as one of these holds:
 //
 //   - A holder has every message of the stopped generation that precedes this one.
-//   - Most holders that have messages have read their files.
+//   - Most holders that have messages have read their files, and the others have had lateLoadTimeout more.
 //   - No holder is reading, and one has messages or none is stalled. An unreachable holder counts as stalled.
 //   - There have been only stalled holders for a window. Their memory would otherwise never be freed.
 //
 // The question proves that the generation just stopped has not aged, so a holder serves that as soon as it has it.
 
 const (
-	// lateLoadTimeout is how long the readers of a lost generation wait for a holder that is slower than most others.
-	// They wait as long for an unreachable one.
+	// lateLoadTimeout is the wait for a slow holder of a lost generation, which may have its last seconds. Readers wait
+	// as long for an unreachable one.
 	lateLoadTimeout = time.Minute
 	// pausedAgeLifetime spans several of the leader's questions, which each sweep repeats.
 	pausedAgeLifetime = 4 * sweepPeriod
@@ -38,6 +38,8 @@ type archiveStart struct {
 	nextRequestAt time.Duration
 	// progressAt is the time of the first question, or of the last answer wire.LoadRunning.
 	progressAt time.Duration
+	// majorityAt is the time at which most holders had read their files, or 0.
+	majorityAt time.Duration
 	isProposed bool
 }
 
@@ -89,10 +91,14 @@ func (s *shard) areArchivesReadable() bool {
 			runningCount++
 		}
 	}
-	if runningCount > 0 {
-		return endedCount > runningCount+stalledCount
+	start, now := &s.archiveStart, s.broker.clock.Now
+	if start.majorityAt == 0 && endedCount > runningCount+stalledCount {
+		start.majorityAt = now
 	}
-	isOverdue := s.broker.clock.Now >= s.archiveStart.progressAt+s.broker.getMaxArchiveLifetime()
+	if runningCount > 0 {
+		return start.majorityAt != 0 && now >= start.majorityAt+lateLoadTimeout
+	}
+	isOverdue := now >= start.progressAt+s.broker.getMaxArchiveLifetime()
 	return endedCount > 0 || stalledCount == 0 || isOverdue
 }
 
@@ -104,6 +110,9 @@ func (b *Broker) handleArchiveLoad(peer link.Session, body []byte) error {
 	if frame.State == wire.LoadRequested {
 		if a := b.findPrecedingArchive(frame.Shard, frame.Generation); a != nil {
 			a.pausedUntil = b.clock.Now + pausedAgeLifetime
+		}
+		for _, a := range b.archives[frame.Shard] {
+			a.wasAwaited = true
 		}
 		frame.State = b.describeLoad(frame.Shard, frame.Generation)
 		peer.Send(&frame)
@@ -160,6 +169,10 @@ func (a *archive) delaysReaders() bool {
 	// A member with a complete stopped archive answers alone, and a stalled one copies the rest from it.
 	if !a.isLoading() || a.state.IsStopped() {
 		return a.isLoading()
+	}
+	// The messages age by now, so readers do not repeat a wait that the leader or the catalog has ended.
+	if a.wasAwaited || slices.Contains(b.memory.absent.records[a.id].StateOnlySurvivors, b.self) {
+		return false
 	}
 	return !b.saver.store.IsLoadStalled() && b.clock.Now < a.ageKnownAt+lateLoadTimeout
 }

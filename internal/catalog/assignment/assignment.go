@@ -71,7 +71,8 @@ type Shard struct {
 	// inheriting. They serve its messages until the retention window has passed. A later process of a member or of a
 	// survivor takes its place, if it has files.
 	Survivors []wire.NodeID `json:"survivors,omitempty"`
-	// StateOnlySurvivors are those of Survivors whose files have no messages, so that no reader waits for them.
+	// StateOnlySurvivors are the survivors whose files have no messages, or that were too late with theirs and have yet
+	// to read them. No reader waits for them.
 	StateOnlySurvivors []wire.NodeID `json:"state_only_survivors,omitempty"`
 	// EarlierSurvivors may still serve messages of the generations before the previous one, or have copied a stopped
 	// generation as members. Nothing is inherited from them.

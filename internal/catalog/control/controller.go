@@ -165,6 +165,7 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	if report.ListsArchives && !o.report.ListsArchives {
 		c.lastRegistrationUptime = c.uptime
 	}
+	c.hasNewEvidence = c.hasNewEvidence || (report.LoadingBytes == 0 && o.report.LoadingBytes > 0)
 	if !report.HasFastLinks {
 		o.slowLinksUptime = c.uptime
 	}

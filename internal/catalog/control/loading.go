@@ -80,8 +80,27 @@ func (v *View) addLoadingSurvivors(id wire.ShardID, next *assignment.Shard) {
 	for _, successor := range v.listSuccessors(id) {
 		if v.isLoading(successor) && !slices.Contains(next.ListArchiveHolders(), successor) {
 			next.EarlierSurvivors = append(next.EarlierSurvivors, successor)
+			if !v.isStopped(id) {
+				// The readers of a lost generation would wait for it, while the others' messages age.
+				next.StateOnlySurvivors = append(next.StateOnlySurvivors, successor)
+			}
 		}
 	}
+}
+
+// updateLoadedSurvivors removes the brokers that have loaded messages of the shard from its StateOnlySurvivors, and
+// records the delay of its archives. It reports whether it has changed shard.
+func (v *View) updateLoadedSurvivors(id wire.ShardID, shard *assignment.Shard) bool {
+	hasLoaded := func(survivor wire.NodeID) bool {
+		return v.nodes[survivor].report.LoadingBytes == 0 && len(v.listArchives(id, survivor)) > 0
+	}
+	delaySeconds := v.findArchiveDelay(id)
+	if delaySeconds <= shard.ArchiveDelaySeconds && !slices.ContainsFunc(shard.StateOnlySurvivors, hasLoaded) {
+		return false
+	}
+	shard.ArchiveDelaySeconds = max(shard.ArchiveDelaySeconds, delaySeconds)
+	shard.StateOnlySurvivors = slices.DeleteFunc(slices.Clone(shard.StateOnlySurvivors), hasLoaded)
+	return true
 }
 
 // findArchiveDelay returns the leader's assignment.ReplicaReport.ArchiveDelaySeconds, or 0.

@@ -44,16 +44,11 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 		case view.isInheritanceEndUnrecorded(id):
 			c.hasNewEvidence = true
-		case view.updateArchiveHolders(id, &shard):
+		case view.updateArchiveHolders(id, &shard) || view.updateLoadedSurvivors(id, &shard):
 			if c.hasNewEvidence = true; canDelete {
 				c.nextDeletionUptime = c.uptime + deletionInterval
 				change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 			}
-		case view.findArchiveDelay(id) > shard.ArchiveDelaySeconds && canDelete:
-			shard.ArchiveDelaySeconds, c.nextDeletionUptime = view.findArchiveDelay(id), c.uptime+deletionInterval
-			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
-		case view.findArchiveDelay(id) > shard.ArchiveDelaySeconds:
-			c.hasNewEvidence = true
 		case len(shard.Members) == len(shard.Target):
 			// A batch limits the copies that start at once, as it does for new targets.
 			if index := view.findReplaceableMember(id); index >= 0 && canDelete && len(change.Shards) < maxBatchShardCount {

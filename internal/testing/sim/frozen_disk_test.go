@@ -150,3 +150,36 @@ func TestFrozenMessageFilesBlockNoRepair(t *testing.T) {
 		}
 	})
 }
+
+// The oldest message cannot be told without each holder's answer, and the window is shorter than the wait for one.
+func TestMessagesDoNotAgeWhileReadersWaitForAFrozenDiskAfterAPowerCut(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveAll)(config)
+		config.Retention = 25 * time.Second
+	}
+	testScenarioSeeds(t, 1, 4, configure, func(s *Simulation) {
+		last := s.publishSeveral(5, 100)
+		s.runFor(oneDiskLoss)
+		s.stopAllNodes(false)
+		frozen, isStateFrozen := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...), s.config.Seed%2 == 0
+		if isStateFrozen {
+			frozen.startProcess()
+			s.startAndWait(frozen)
+		} else {
+			frozen.disk.busyUntil = s.world.Now() + 2*time.Minute
+			s.startAndWait()
+		}
+		reader := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartEarliest})
+		if s.waitForCursor(reader, last, 35*time.Second); reader.messageCount != 5 {
+			s.abortf("the reader had %d messages and the gaps %v, expected 5", reader.messageCount, reader.gapReasons)
+		}
+		if !isStateFrozen {
+			return
+		}
+		frozen.process.Call(frozen.startEngine)
+		s.runFor(3 * time.Second)
+		if shard := &s.catalog.state.Shards[0]; len(shard.StateOnlySurvivors) > 0 {
+			s.abortf("no reader asks %v, expected the late broker to be a holder", shard.StateOnlySurvivors)
+		}
+	})
+}
