@@ -415,7 +415,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RCK-2](bugs/bug-RCK-2-history-hides-the-loss-of-saved-messages.md) | fixed | Saved messages vanished, and neither a history nor `status` said so | `TestLossOfSavedMessagesIsReported` |
 | [RCK-4](bugs/bug-RCK-4-shutdown-misses-a-starting-gateway.md) | fixed | `shutdown` did not drain a gateway that had just started | `TestShutdownDrainsAGatewayThatTheCatalogDoesNotList`, `TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd` |
 | [REC7-1](bugs/bug-REC7-1-history-since-skips-after-an-outage.md) | fixed | After a short outage, a history with `since` omitted messages | `TestHistorySkipsNoMessageBeforeAHeldOne` |
-| [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestMembersGetTimeToReturnOnlyAfterALongOutage` |
+| [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestStagedRecoveryOfTheHomeRemovesNoMember` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |

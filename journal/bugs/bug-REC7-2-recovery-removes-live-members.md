@@ -1,7 +1,7 @@
 # REC7-2: the end of a long partition removed live members
 
 - **State:** fixed
-- **Test:** `TestMembersGetTimeToReturnOnlyAfterALongOutage` in `internal/broker/coordinator`
+- **Test:** `TestStagedRecoveryOfTheHomeRemovesNoMember` in `internal/testing/sim`
 
 An independent model tester cut all hosts off from each other for 12 s, and returned three gateway hosts 6 s after the others. 1 to 9 acknowledged calls were repeated. An earlier record had 17 such calls, which had not been traced.
 

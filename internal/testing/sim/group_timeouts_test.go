@@ -125,9 +125,10 @@ func TestLeaveThroughAnInterruptedConnectionCountsNoAttempt(t *testing.T) {
 	})
 }
 
-// The brokers lose each other. One gateway reaches them again at once, and the other only 2.2 s later.
+// The brokers lose each other. One gateway reaches them again at once, and the other only 1 to 2 s after they have
+// leaders.
 func TestStagedRecoveryOfTheHomeRemovesNoMember(t *testing.T) {
-	testScenario(t, func(config *Config) { config.ShardCount, config.BrokerCount = 16, 3 }, func(s *Simulation) {
+	testScenario(t, func(config *Config) { config.ShardCount, config.BrokerCount = 2, 3 }, func(s *Simulation) {
 		g := newGroupService(s)
 		g.timeout = time.Minute
 		g.handler = groupHandler{concurrency: groupTopicCount, minHandlingTime: 30 * time.Second}
@@ -143,8 +144,11 @@ func TestStagedRecoveryOfTheHomeRemovesNoMember(t *testing.T) {
 		heal := s.blockTraffic(all, brokers, false)
 		s.runFor(12 * time.Second)
 		heal()
-		s.runUntil(livenessTimeout, func() bool { return !s.getGateway(0).engine.Gateway.IsIsolated() })
-		s.runFor(2200 * time.Millisecond)
+		s.runUntil(livenessTimeout, func() bool {
+			routes := s.getGateway(0).engine.Routes
+			return routes.GetLeader(0) != nil && routes.GetLeader(1) != nil
+		})
+		s.runFor(1200 * time.Millisecond)
 		healLateGateway()
 		g.expect(time.Minute, 0)
 	})
