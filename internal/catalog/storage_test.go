@@ -204,10 +204,10 @@ func TestStatusNamesTheDisksThatFailAtAStartOfAllVoters(t *testing.T) {
 		broker.kill()
 	}
 	for _, broker := range c.brokers {
-		// No file can replace a directory.
+		// Without its storage, no voter can be elected before the probe fails, which cannot replace a directory.
+		checkNoError(t, os.RemoveAll(filepath.Dir(broker.getLogPath())))
 		checkNoError(t, os.MkdirAll(filepath.Join(broker.config.DataDirectory, probeFileName, "obstacle"), 0o700))
 		broker.start()
-		broker.recordDiskFailure(syscall.ENOSPC)
 	}
 	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(listFailedDisks(status)) == 3 })
 	if !strings.Contains(status.Problems[0]+status.Problems[1], "repair the failed disks") {
