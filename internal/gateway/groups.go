@@ -93,7 +93,8 @@ func (c *Client) GetMemberCloseReason() group.CloseReason {
 		return group.Moved
 	case c.isMoving && c.gateway.isDraining():
 		return group.ClosedInDrain
-	case c.isMoving:
+	case c.isMoving || clock.Now < c.gateway.mover.recoveryEndsAt:
+		// A client that was admitted during an isolation moves without a request, even just after its end.
 		return group.Moved
 	}
 	return group.Failed

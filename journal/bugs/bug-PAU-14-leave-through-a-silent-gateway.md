@@ -13,6 +13,8 @@ Independent model testers found these in their [records](../release-record.md). 
 
 **Fix.** The member joins through its next gateway, reports its successes, and leaves there. That join also voids whatever the old gateway sends later. The simulator's pause is 0.9 s. From peer protocol 7 on, a detach does not extend a timeout of which less than 0.75 s are left.
 
+A member can also leave an isolated gateway just as that recovers, which was U1 as first described. It showed in one of ten staged recoveries. So a close within 2 s after an isolation counts no attempt (`TestCloseJustAfterAnIsolationCountsNoAttempt`).
+
 **Failed attempt.** An earlier one did the same, but a second call of `LeaveGroup` ended the wait, and the simulator's worker calls it at each event. The wait now has its own deadline.
 
 **Cost.** If no gateway is reachable, a leave waits for 1.5 s, or for 5 s if it has successes to report. Go programs must be rebuilt.

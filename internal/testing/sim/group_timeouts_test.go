@@ -153,3 +153,24 @@ func TestStagedRecoveryOfTheHomeRemovesNoMember(t *testing.T) {
 		g.expect(time.Minute, 0)
 	})
 }
+
+// The kill stands for a worker that has found another gateway just as its own recovers, which gives the same close.
+func TestCloseJustAfterAnIsolationCountsNoAttempt(t *testing.T) {
+	testScenario(t, nil, func(s *Simulation) {
+		g, gateway := newGroupService(s), s.getGateway(0)
+		g.timeout, g.handler.minHandlingTime = time.Minute, time.Second
+		w := g.startConfirmedWorker(gateway)
+		heal := s.blockTraffic(listAddresses(gateway), listAddresses(s.selectNodes(wire.RoleBroker)...), false)
+		s.runFor(8 * time.Second)
+		heal()
+		g.publish("job/1")
+		if !s.runUntil(livenessTimeout, func() bool { return w.runningCount > 0 }) {
+			s.abortf("liveness: the worker has no call after %s", livenessTimeout)
+		}
+		w.kill()
+		g.startWorker(s.getGateway(1))
+		if g.finish(); g.maxValidAttempt != 1 {
+			s.abortf("the message had attempt %d, expected 1", g.maxValidAttempt)
+		}
+	})
+}
