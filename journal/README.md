@@ -85,7 +85,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [cluster-time](cluster-time.md) | A shared monotonic clock, so that no expiry depends on wall clocks | |
 | [mqtt-session-present](mqtt-session-present.md) | When a session is present, and how an incomplete one ends | |
 | [mqtt-session-capacity](mqtt-session-capacity.md) | A session reserves the space of its deliveries | |
-| [mqtt-holds](mqtt-holds.md) | A gateway holds its sessions and wills instead of renewing them; batched saves; wills in a storm | |
+| [mqtt-holds](mqtt-holds.md) | A gateway holds its sessions and wills instead of renewing them; batched saves; wills in a storm | mqtt-presence: the timeout of a hold |
+| [mqtt-presence](mqtt-presence.md) | Who decides a will: takeovers, pauses, leader changes and power cuts | |
 | [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
 | [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |
 | [credentials](credentials.md) | Token keys that are unavailable, and `sub --exec` | |

@@ -30,6 +30,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [ADM-13](bugs/bug-ADM-13-rebuild-misses-a-running-broker.md) | fixed | `recover --catalog` failed on an outdated route or after a pause | `TestRebuildFindsABrokerBehindALoopOfRelays`, `TestRebuildSurvivesOrExplainsALostConnection` |
 | [ADM-14](bugs/bug-ADM-14-shutdown-omits-a-new-gateway.md) | fixed | `shutdown` omitted a gateway that had just started | `TestShutdownEndsAGatewayThatTheCatalogListsLate` |
+| [ADO-3](bugs/bug-ADO-3-orphaned-will-after-a-power-cut.md) | fixed | An orphaned will marked a connected phone as offline | `TestWillThatItsSessionDoesNotNameMarksNoConnectedClient` |
 | [ADO-5](bugs/bug-ADO-5-manuals-worker-awaits-its-own-publish.md) | fixed | The manual's MQTT.js worker hung on its own publish | `TestManualsMQTTJSWorkerCanAwaitAPublish` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill`, `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` |
 | [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
@@ -271,8 +272,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
 | [LEA-2](bugs/bug-LEA-2-python-worker-and-invalid-numbers.md) | fixed | The Python example offered a ride for a location of NaN | `TestDriverSurvivesInvalidMessages` |
 | [LEA-3](bugs/bug-LEA-3-second-fairly-shared-cap.md) | fixed | A second capped leader can pause delivery for over 2 s | `TestFairlySharedCapOnOneBroker` |
+| [LEAD-4](bugs/bug-LEAD-4-wills-wait-for-a-rolling-restart.md) | fixed | A dead gateway's wills waited for a rolling restart | `TestChangesOfTheLeaderPostponeNoWill` |
 | [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
+| [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
@@ -524,6 +527,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
 | [UNL-13](bugs/bug-UNL-13-short-outage-makes-dead-letters.md) | fixed | A short outage of one service made dead letters | `TestShortOutageOfOneServiceMakesNoDeadLetter` |
+| [UNL-14](bugs/bug-UNL-14-will-of-an-unread-disconnect.md) | open | A will follows a DISCONNECT that its gateway could not act on | `TestPublishOfTheNextConnectionLeavesAWillToItsPausedGateway` |
+| [UNL-15](bugs/bug-UNL-15-wills-of-live-clients-after-a-pause.md) | fixed | A pause of 8 to 10 s published the wills of connected clients | `TestPauseBelowTheHolderTimeoutPublishesNoWill` |
 | [UNL-16](bugs/bug-UNL-16-qos2-stored-twice-behind-a-slow-link.md) | fixed | A QoS 2 publish was stored twice behind a slow link | `TestQoS2PublishWhoseRetryMeetsAQuotaIsStoredOnce` |
 | [UNL-17](bugs/bug-UNL-17-counter-is-forgotten-within-the-window.md) | fixed | A counter was forgotten within the window | `TestCounterIsRememberedForTheWindow` |
 | [UNL-21](bugs/bug-UNL-21-notice-follows-retained-messages.md) | open | A wildcard's gap notice follows newer retained messages | `TestGapNoticeFollowsTheRetainedMessages` |

@@ -6,14 +6,16 @@ import (
 )
 
 // A gateway holds the records of its open MQTT connections, so that it need not renew them. A held record does not
-// expire. Its time to live starts when the hold ends: because the gateway has been silent for HolderTimeout, or no
-// longer lists the hold.
+// expire. Its time to live starts when the hold ends: because the gateway has been silent for MaxHolderSilence, or
+// no longer lists the hold.
 
 const (
 	// HolderKeepaliveInterval is the time between a gateway's keepalives to each shard on which it holds a record.
 	HolderKeepaliveInterval = 2 * time.Second
-	// HolderTimeout is the log time without a keepalive after which a leader ends a gateway's holds.
-	HolderTimeout = 10 * time.Second
+	// HolderTimeout is the log time from a missed keepalive until a leader ends the gateway's holds, and
+	// MaxHolderSilence that from the last keepalive.
+	HolderTimeout    = 10 * time.Second
+	MaxHolderSilence = HolderKeepaliveInterval + HolderTimeout
 	// MaxHoldListCount is above the number of records that a shard can store, and keeps a HoldList within a command.
 	MaxHoldListCount = 1 << 16
 )

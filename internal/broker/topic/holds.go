@@ -18,8 +18,8 @@ import (
 //	lapsed    a log time     its expiry, or a wire.CommandReclaim that lists it, to active
 //
 // Each write replaces the hold, and a wire.CommandReclaim that omits it removes it. Neither command changes the
-// record's version, so the holder's next conditional write succeeds. The time at which a gateway was last heard is
-// local to the leader.
+// record's version, so the holder's next conditional write succeeds. The leader decides when a gateway is lost
+// (broker/holders.go).
 
 // recordHold is zero in a record that nobody holds.
 type recordHold struct {

@@ -214,6 +214,9 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 	if record != nil && (status == wire.StatusConflict || command.Operation == wire.RecordGet) {
 		return status, wire.Position(s.getRecordVersion(record)), record.value
 	}
+	if record != nil && status == wire.StatusAcknowledged && command.Operation == wire.RecordSwap {
+		return status, wire.Position(s.getRecordVersion(record)), s.listEarlierWills(record)
+	}
 	return status, wire.Position(s.getRecordVersion(record)), nil
 }
 

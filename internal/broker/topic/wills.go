@@ -78,6 +78,28 @@ func (s *Shard) publishWillsOfEndedSessions(written *keyedRecord) {
 	}
 }
 
+// listEarlierWills returns the encoded wire.EarlierWill values for the creation of written, which need not be a will.
+func (s *Shard) listEarlierWills(written *keyedRecord) (list []byte) {
+	_, fence := written.splitWill()
+	if s.version < wire.Version7 || len(s.records.willsBySession[fence.Session]) < 2 {
+		return nil
+	}
+	getCounter := func(will *keyedRecord) uint64 {
+		_, other := will.splitWill()
+		return other.Counter
+	}
+	wills := slices.SortedFunc(slices.Values(s.records.willsBySession[fence.Session]), func(a, b *keyedRecord) int {
+		return cmp.Or(cmp.Compare(getCounter(a), getCounter(b)), cmp.Compare(a.key, b.key))
+	})
+	for _, will := range wills[:min(len(wills), wire.MaxListedWillCount)] {
+		if getCounter(will) < fence.Counter {
+			hasDelay := will.hold.Node == 0 || will.hold.timeToLive > 0
+			list = wire.EarlierWill{Key: []byte(will.key), HasDelay: hasDelay}.Append(list)
+		}
+	}
+	return list
+}
+
 // getWillRetainedLimit has a reserve above retainedLimit, since a will can no longer be refused.
 func (s *Shard) getWillRetainedLimit() usage {
 	return retainedLimit.add(usage{retainedLimit.count / 8, retainedLimit.bytes / 8})

@@ -158,10 +158,18 @@ func (c *connection) continueClosing() {
 		return
 	}
 	c.client.closing = closingWill
-	c.will.settle(func() {
-		c.will.hold.release()
-		c.releaseSession()
-	})
+	settleWill := func(bool) {
+		c.will.settle(func() {
+			c.will.hold.release()
+			c.releaseSession()
+		})
+	}
+	// Otherwise, the undecided wills have the rest of their verdictTimeout.
+	if c.session.ownership != recordUnclaimed && (c.will.isDue() || c.client.phase == phaseRefused) {
+		c.will.publishUndecidedWills(settleWill)
+	} else {
+		settleWill(false)
+	}
 }
 
 // discardWill cancels the will at once. The gateway may die during the connection's last publishes.

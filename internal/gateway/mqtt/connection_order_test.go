@@ -114,8 +114,12 @@ func TestDelayedConnectReplacesAnEarlierConnection(t *testing.T) {
 func TestPublishOfAPausedGatewayDoesNotFollowTheWill(t *testing.T) {
 	t.Parallel()
 	for name, publishWill := range map[string]func(c *cluster){
-		"lease ends":        func(c *cluster) { c.run(17 * time.Second) },
-		"client reconnects": func(c *cluster) { c.connect(1, "driver") },
+		"lease ends":                      func(c *cluster) { c.run(17 * time.Second) },
+		"client reconnects and publishes": func(c *cluster) { c.connect(1, "driver").publish("location", "1") },
+		"client reconnects and waits": func(c *cluster) {
+			c.connect(1, "driver")
+			c.run(verdictTimeout + 100*time.Millisecond)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(10) {

@@ -47,7 +47,7 @@ const maxClientIDBytes = 1024
 //	claimSession        swaps the record. A conflict leads to prepareTakeover, which leads back here (takeover.go)
 //	confirmCleanStart   makes a session resumable that a Clean Start has created
 //	storeWill           creates the will's record
-//	cancelEarlierWills  cancels the delayed wills that this connection replaces
+//	cancelEarlierWills  cancels the delayed wills that this connection replaces (earlier_wills.go)
 //	accept              sends the CONNACK
 //
 // Invariants:
@@ -247,6 +247,7 @@ func (h *handshake) storeWill() {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
 		if answer.isAcknowledged() {
 			h.will.hold.recordWrite(startedAt)
+			h.adoptListedWills(answer.value)
 			h.activate()
 			return
 		}

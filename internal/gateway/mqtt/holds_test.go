@@ -130,7 +130,7 @@ func TestWillsAndSessionsEndAfterTheirGateway(t *testing.T) {
 	c.run(10 * time.Minute)
 	c.gateways[0].Kill()
 
-	c.run(wire.HolderTimeout - wire.HolderKeepaliveInterval)
+	c.run(wire.MaxHolderSilence - wire.HolderKeepaliveInterval)
 	dispatch.expectPayloads()
 	c.run(wire.HolderKeepaliveInterval + time.Second)
 	checkEqual(t, "wills after the timeout", len(dispatch.received), 1)

@@ -39,7 +39,7 @@ func (s *session) getRememberedSeconds() uint32 {
 		return 0
 	}
 	// The session can be saved without the outcome until the publish times out.
-	lifetime := s.getStateLifetime() + wire.HolderTimeout + server.getSessionLease() + producer.DefaultTimeout
+	lifetime := s.getStateLifetime() + wire.MaxHolderSilence + server.getSessionLease() + producer.DefaultTimeout
 	return uint32(min(max(lifetime, server.gateway.Cluster.Retention)/time.Second, math.MaxUint32))
 }
 

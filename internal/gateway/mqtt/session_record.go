@@ -49,7 +49,7 @@ type sessionRecord struct {
 	clockReadings      []clockReading
 	// timestampLeadMicro (version 6) is the window's value. It refers to the cluster time of clusterEpoch (version 6).
 	timestampLeadMicro, clusterEpoch int64
-	// earlierWills (extended) are the delayed wills that the latest handshake may not have cancelled.
+	// earlierWills (extended) are the wills that the latest connection may not have settled.
 	earlierWills []willReference
 	// willToken is 0 if no will is pending.
 	willToken uint64
@@ -167,7 +167,7 @@ func (r *sessionRecord) appendExtension(buffer []byte) []byte {
 	}
 	buffer = append(wire.AppendUint64(buffer, uint64(r.writtenAtUnixMicro)), byte(len(r.earlierWills)))
 	for _, earlier := range r.earlierWills {
-		buffer = wire.AppendUint16(wire.AppendUint64(buffer, earlier.token), uint16(earlier.shard))
+		buffer = earlier.append(buffer)
 	}
 	buffer = append(buffer, byte(len(r.clockReadings)))
 	for _, reading := range r.clockReadings {
@@ -182,9 +182,7 @@ func (r *sessionRecord) readExtension(reader *wire.Reader) {
 	r.expiry = time.Duration(reader.ReadUint64())
 	r.writtenAtUnixMicro = int64(reader.ReadUint64())
 	for range reader.ReadUint8() {
-		r.earlierWills = append(r.earlierWills, willReference{
-			token: reader.ReadUint64(), shard: wire.ShardID(reader.ReadUint16()),
-		})
+		r.earlierWills = append(r.earlierWills, readWillReference(reader))
 	}
 	for range reader.ReadUint8() {
 		r.clockReadings = append(r.clockReadings, readClockReading(reader))

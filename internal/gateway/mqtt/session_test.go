@@ -131,9 +131,15 @@ func TestWill(t *testing.T) {
 		{"reconnect within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); reconnect(c) }, -1, 0},
 		{"clean start within the delay", 20, func(c *cluster, driver *client) { driver.closeSocket(); c.connect(1, "driver") }, 0, time.Second},
 		{"gateway dies", 0, func(c *cluster, _ *client) { c.gateways[0].Kill() }, 0, 16 * time.Second},
-		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, 0, time.Millisecond},
+		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) {
+			c.gateways[0].Kill()
+			reconnect(c)
+		}, verdictTimeout - 10*time.Millisecond, 20 * time.Millisecond},
 		{"gateway dies and client reconnects within the delay", 20, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, -1, 0},
-		{"gateway dies and client starts clean", 20, func(c *cluster, _ *client) { c.gateways[0].Kill(); c.connect(1, "driver") }, 0, time.Millisecond},
+		{"gateway dies and client starts clean", 20, func(c *cluster, _ *client) {
+			c.gateways[0].Kill()
+			c.connect(1, "driver")
+		}, verdictTimeout - 10*time.Millisecond, 20 * time.Millisecond},
 		{"takeover", 0, func(c *cluster, _ *client) { c.connect(1, "driver") }, 0, time.Millisecond},
 		{"takeover on the same gateway", 0, func(c *cluster, _ *client) { c.connect(0, "driver") }, 0, time.Millisecond},
 		{"takeover within the delay", 20, func(c *cluster, _ *client) { reconnect(c) }, -1, 0},
@@ -152,7 +158,7 @@ func TestWill(t *testing.T) {
 			driver.closeSocket()
 			reconnect(c)
 			c.gateways[0].Resume()
-		}, 0, time.Millisecond},
+		}, 0, 100 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})

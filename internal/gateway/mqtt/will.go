@@ -68,8 +68,8 @@ type will struct {
 	isUnsettled bool
 	// replacesEarlier is set once the handshake cancels a delayed will. This one then stands even without a CONNACK.
 	replacesEarlier bool
-	// earlier are the delayed wills that the handshake has yet to cancel, or nil if there is none.
-	earlier *[]willReference
+	// earlier is nil unless a will of an earlier connection has yet to be settled (earlier_wills.go).
+	earlier *earlierWillSet
 	version wire.RecordVersion
 	delay   time.Duration
 	// hold is nil before the first write.
@@ -106,13 +106,19 @@ func (w *will) getReleasedTimeToLive() (timeToLive time.Duration) {
 	if c := w.session.client; w.isUnsettled && c.phase == phaseConnected {
 		timeToLive = max(timeToLive, c.server.gateway.GetConfig().MaxSessionExpiry)
 	}
+	if undecided, _ := splitWills(w.listEarlierWills()); len(undecided) > 0 {
+		// The record of a dead gateway, which this one has replaced, would have lasted as long.
+		timeToLive = max(timeToLive, w.session.client.server.getSessionLease())
+	}
 	if w.record == willPending {
 		timeToLive = max(timeToLive, w.getLease())
 	}
 	return timeToLive
 }
 
-func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte("mqtt/will/"), token) }
+const willKeyPrefix = "mqtt/will/"
+
+func formatWillKey(token uint64) []byte { return wire.AppendUint64([]byte(willKeyPrefix), token) }
 
 // isRefused reports whether the will must be cancelled because its handshake has failed.
 func (w *will) isRefused() bool { return w.session.client.phase == phaseRefused && !w.replacesEarlier }
@@ -156,7 +162,7 @@ func (w *will) getDelay() time.Duration { return min(w.delay, w.session.getState
 
 // getLease returns the time after which a will is published if the gateway does nothing more for it.
 func (w *will) getLease() time.Duration {
-	return wire.HolderTimeout + willLeaseSlack + w.getPostponedDelay()
+	return wire.MaxHolderSilence + willLeaseSlack + w.getPostponedDelay()
 }
 
 // handleEnd closes a connection whose will is no longer pending on its shard.
@@ -240,7 +246,8 @@ func (w *will) settle(done func()) {
 		w.cancel(s.clock.Now+w.getLease(), done)
 	default:
 		scheduled := scheduledWill{
-			willReference: willReference{c.token, w.shard}, scheduledAt: s.clock.Now, postponedDelay: w.getPostponedDelay(),
+			willReference: willReference{token: c.token, shard: w.shard},
+			scheduledAt:   s.clock.Now, postponedDelay: w.getPostponedDelay(),
 		}
 		if s.isInStorm() {
 			w.delay = scheduled.postponedDelay
