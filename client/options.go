@@ -49,7 +49,8 @@ func WithKeepalive(interval time.Duration) Option {
 
 // WithPublishTimeout bounds the time for which a publish is retried. The default is 30 s and the
 // limit is 2 minutes. A publish that is still unsent at half of the timeout is refused. So are the
-// oldest ones, earlier, while an overload keeps a backlog growing that has not filled the buffer.
+// oldest ones, earlier, while an overload keeps a backlog growing that has not filled the buffer. The timeout
+// does not run while a publish waits behind others that are being acknowledged, as on a slow link.
 func WithPublishTimeout(timeout time.Duration) Option {
 	return func(s *connSettings) { s.core.PublishTimeout = timeout }
 }

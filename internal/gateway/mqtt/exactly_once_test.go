@@ -133,6 +133,7 @@ func TestInheritedReceiptOutlastsABrokenConnection(t *testing.T) {
 	c.storeWithoutAnswer(fare, 3600)
 	c.recreateShards(0)
 	c.resume(1, c.clientID, withSession(3600)).closeSocket()
+	c.resume(1, c.clientID, withSession(3600)).expectPlainClose()
 	// The inherited session has ended, and Paho repeats its publishes all the same.
 	checkEqual(t, "second copies", c.repeatOnConnection(c.connect(1, c.clientID, withSession(3600)), fare), 0)
 }

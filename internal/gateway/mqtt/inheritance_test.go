@@ -86,8 +86,11 @@ func TestSessionsWillsAndRetainedMessagesOutliveTheirGeneration(t *testing.T) {
 	c.recreateShards(0, 1, 2, 3)
 
 	sleeper = c.resume(1, "sleeper", withSession(60), withPositions)
-	checkEqual(t, "first payload", string(expect[*packets.Publish](sleeper).Payload), "survived")
-	if notice := expect[*packets.Publish](sleeper); notice.Topic != "$hivelane/gap" || !strings.Contains(string(notice.Payload), "lost") {
+	first, notice := expect[*packets.Publish](sleeper), expect[*packets.Publish](sleeper)
+	checkEqual(t, "first payload", string(first.Payload), "survived")
+	sleeper.send(&packets.Puback{PacketID: first.PacketID})
+	sleeper.send(&packets.Puback{PacketID: notice.PacketID})
+	if notice.Topic != "$hivelane/gap" || !strings.Contains(string(notice.Payload), "lost") {
 		t.Fatalf("received %s on %q, expected a gap notice", notice.Payload, notice.Topic)
 	}
 	sleeper.expectPlainClose()

@@ -13,6 +13,7 @@ func (c *connection) buildRecord(isReleased bool) *sessionRecord {
 			record.expiry = c.session.expiry
 		}
 	}
+	c.session.limitRecordExpiry(record)
 	record.timestampLeadMicro, record.lastPooledID = w.timestampLeadMicro, w.pool.getSavedID(isReleased)
 	record.subscriptionBytes, record.exactlyOnceWindow = c.subscriptions.savedBytes, w.getExactlyOnceWindow()
 	if record.isResumable {
@@ -43,6 +44,7 @@ func (c *connection) reduceSubscriptions(stored recordCapacity) (hasReduced, has
 	case hasNewSubscriptions && pipeline.hasResumedRequest() && c.session.isPersistent():
 		// A close would leave the pending entry in the record, and each resume would fail in the same way.
 		c.outbox.endSessionForEntry("its shard has no space for the session")
+		c.session.end() // The record then has no subscriptions, and fits.
 	default:
 		return false, hasNewSubscriptions
 	}

@@ -57,7 +57,7 @@ type continuity uint8
 
 const (
 	sessionIntact continuity = iota
-	// sessionIncomplete is found by a handshake, and lasts until its CONNACK.
+	// sessionIncomplete can be resumed only for its final deliveries (session_loss.go).
 	sessionIncomplete
 	// sessionEnded cannot be resumed. The client's next connection gets Session Present = 0.
 	sessionEnded
@@ -95,6 +95,8 @@ type session struct {
 	waiters      []func(isSaved bool)
 	confirmation confirmation
 	capacity     recordCapacity
+	// finalDeadlineSeconds is the end of the final deliveries, or 0 before they begin.
+	finalDeadlineSeconds uint32
 
 	shard      wire.ShardID
 	ownership  ownership
@@ -331,18 +333,16 @@ type lossCause struct {
 // endAndDisconnect tells a client at once that its session cannot be continued.
 func (s *session) endAndDisconnect(err *packet.Error) {
 	if !s.client.IsClosed() {
-		s.end(lossCause{err: err})
+		s.markIncomplete(lossCause{err: err})
+		s.end()
 		s.client.disconnect(err)
 	}
 }
 
 // end saves at once. Until then the stored cursors precede the gap, so a resume meets it again.
-func (s *session) end(cause lossCause) {
+func (s *session) end() {
 	if s.continuity == sessionEnded {
 		return
-	}
-	if !cause.isRefusal {
-		s.client.server.statistics.LostSessionCount++
 	}
 	s.continuity = sessionEnded
 	s.endedExpiry, s.expiry = s.expiry, 0

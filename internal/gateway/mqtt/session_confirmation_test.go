@@ -278,6 +278,7 @@ func TestEndedSessionDoesNotReturnAfterAGatewaysDeath(t *testing.T) {
 
 	dispatch := c.connect(1, "dispatch")
 	dispatch.subscribe("fares")
+	c.resume(1, "driver", withSession(600)).expectPlainClose()
 	driver = c.connect(1, "driver", withSession(600))
 	// The identifier is free since its PUBCOMP, so this is a new message, whose first copy was lost.
 	fare.Duplicate = true

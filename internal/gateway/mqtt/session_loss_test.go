@@ -149,3 +149,51 @@ func TestEndOfAnIncompleteSessionKeepsTheWillDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestEndingSessionAwaitsTheAcknowledgmentsOfItsBacklog(t *testing.T) {
+	c, rider := startRiderWithBacklog(t)
+	rider.closeSocket()
+	rider = c.resume(1, "phone", withToken("inbox"), withSession(600))
+	for range 3 {
+		message := expect[*packets.Publish](rider)
+		c.run(10 * time.Second)
+		checkEqual(t, "closed before the PUBACK", rider.isClosed, false)
+		rider.send(&packets.Puback{PacketID: message.PacketID})
+	}
+	rider.expectPlainClose()
+}
+
+func TestEndingSessionContinuesItsBacklogAfterABreak(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"broken connection", "killed gateway"} {
+		t.Run(fault, func(t *testing.T) {
+			c, rider := startRiderWithBacklog(t)
+			rider.closeSocket()
+			rider = c.resume(0, "phone", withToken("inbox"), withSession(600), withReceiveMaximum(1))
+			c.run(time.Second)
+			if fault == "killed gateway" {
+				c.gateways[0].Kill()
+			} else {
+				rider.closeSocket()
+			}
+			c.run(20 * time.Second)
+			// The wider token shows that the record has the mark.
+			rider = c.resume(1, "phone", withToken("inbox trip"), withSession(600))
+			rider.expectPayloads("1", "2", "3")
+			rider.expectPlainClose()
+			c.connect(1, "phone", withToken("inbox"), withSession(600))
+		})
+	}
+}
+
+func TestShortConnectionsDoNotProlongAnEndingSession(t *testing.T) {
+	c, rider := startRiderWithBacklog(t)
+	for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += 7 * time.Second {
+		rider.closeSocket()
+		var answer *packets.Connack
+		rider, answer = c.tryConnect(1, "phone", withToken("inbox"), withSession(600))
+		checkEqual(t, fmt.Sprint("Session Present after ", elapsed), answer.SessionPresent, elapsed < time.Minute)
+		rider.closeSocket()
+		c.run(7 * time.Second)
+	}
+}

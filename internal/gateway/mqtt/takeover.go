@@ -132,8 +132,13 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 	}
 	h.session.shiftProvisionalCursors(stored)
 	isExpired := stored.expiry > 0 && recordAge >= stored.expiry
+	// A session that the gateway has ended keeps its will's delay.
+	isWillDue := h.client.hasCleanStart || (isExpired && !stored.hasFinalDeadline())
 	stored.isResumable = stored.isResumable && !isExpired
-	h.settleStoredWills(stored, h.client.hasCleanStart || isExpired, func() { h.claimSession(current, stored) })
+	if stored.hasFinalDeadline() {
+		stored.expiry -= recordAge
+	}
+	h.settleStoredWills(stored, isWillDue, func() { h.claimSession(current, stored) })
 }
 
 // readSession continues with prepareTakeover. Only a cluster with an extended record can read its age.
@@ -211,6 +216,10 @@ func (h *handshake) adoptSession(stored *sessionRecord, isInherited bool) {
 	}
 	if h.lossCause != nil {
 		s.continuity = sessionIncomplete
+	}
+	s.finalDeadlineSeconds = 0
+	if h.kept == continueSession && stored.hasFinalDeadline() {
+		s.setFinalTimeout(stored.expiry)
 	}
 	if h.kept == continueSession {
 		s.confirmation.entries, h.savedAtUnixMicro = stored.pendingEntries, stored.writtenAtUnixMicro

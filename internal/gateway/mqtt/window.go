@@ -168,11 +168,15 @@ func (w *window) areDeliveriesComplete() bool {
 // awaitsAnswers excludes the deliveries of shared subscriptions, whose handover has had its own wait.
 func (w *window) awaitsAnswers() bool {
 	for _, sent := range w.inFlight {
-		if sent.stage != stageAwaitsPuback || (sent.subscription != nil && sent.kind != kindShared) {
+		if sent.awaitsAnswer() {
 			return true
 		}
 	}
 	return false
+}
+
+func (d *sentDelivery) awaitsAnswer() bool {
+	return d.stage != stageAwaitsPuback || (d.subscription != nil && d.kind != kindShared)
 }
 
 // updateCrashReset chooses how the kernel ends a TLS connection if this process dies. libmosquitto stops for good at an

@@ -46,6 +46,18 @@ func (b *backlogMeter) computeBytesIn(duration time.Duration) int {
 	return int(float64(b.bytesPerSecond) * duration.Seconds())
 }
 
+// restartTimeout keeps the timeout of an unsent publish from running while the publishes ahead of it are acknowledged.
+// The buffer accepts a burst before the link's rate is known, and a slow link would otherwise lose the end of it.
+func (p *Producer) restartTimeout(entry *publish) {
+	if p.config.IsRemote && entry.attempt == 0 && !entry.isAmbiguous {
+		progressedAt := p.acknowledgedAt
+		if entry.topic.failureCount > 0 {
+			progressedAt = entry.topic.progressedAt
+		}
+		entry.deadline = max(entry.deadline, progressedAt+p.config.Timeout)
+	}
+}
+
 // measureBacklog takes an acknowledged publish.
 func (p *Producer) measureBacklog(now time.Duration, entry *publish) {
 	b := &p.backlog
@@ -106,7 +118,7 @@ func (p *Producer) shouldShed(now time.Duration, entry *publish) bool {
 }
 
 func (p *Producer) getAge(now time.Duration, entry *publish) time.Duration {
-	return now - (entry.deadline - p.config.Timeout)
+	return now - entry.addedAt
 }
 
 // GetOldestAge returns the age of the first unresolved publish, or 0.

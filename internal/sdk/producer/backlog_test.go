@@ -72,3 +72,51 @@ func TestSheddingEndsAfterAPeriodWithoutARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstOnASlowLinkIsAcknowledged(t *testing.T) {
+	const step, publishCount, timeout = 100 * time.Millisecond, 20_000, 10 * time.Second
+	for _, test := range []struct{ topicCount, bufferBytes int }{{1, 0}, {1, 2 << 20}, {publishCount, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			var outcomeCounts [Unknown + 1]int
+			h := &harness{Producer: New(Config{
+				IsRemote: true, Timeout: timeout, MaxBufferedBytes: test.bufferBytes,
+				HandleOutcome: func(outcome Outcome) { outcomeCounts[outcome.Kind]++ },
+			})}
+			var unread []attempt
+			for addedCount := 0; h.now < 10*timeout; h.now += step {
+				for ; addedCount < publishCount && !h.IsFull(); addedCount++ {
+					h.addPublishes(t, fmt.Sprint(addedCount%test.topicCount))
+				}
+				unread = append(unread, h.takeAttempts()...)
+				for range min(len(unread), 40) {
+					h.answerAttempt(unread[0], wire.StatusAcknowledged)
+					unread = unread[1:]
+				}
+			}
+			if expected := [...]int{publishCount, 0, 0}; outcomeCounts != expected {
+				t.Errorf("acknowledged, refused and unknown publishes = %v, expected %v", outcomeCounts, expected)
+			}
+		})
+	}
+}
+
+func TestOtherTopicsDoNotProlongTheTimeoutOfAFailingOne(t *testing.T) {
+	const timeout = 10 * time.Second
+	h := &harness{Producer: New(Config{IsRemote: true, Timeout: timeout, HandleOutcome: func(Outcome) {}})}
+	for range 1000 {
+		h.addPublishes(t, "failing")
+	}
+	for ; h.now < timeout; h.now += 100 * time.Millisecond {
+		h.addPublishes(t, "working")
+		for _, next := range h.takeAttempts() {
+			status := wire.StatusAcknowledged
+			if next.topic == "failing" {
+				status = wire.StatusBusy
+			}
+			h.answerAttempt(next, status)
+		}
+	}
+	if count := h.CountUnresolved(); count > 1 {
+		t.Errorf("%d publishes are unresolved after the timeout, expected at most the latest one", count)
+	}
+}

@@ -60,7 +60,8 @@ type Config struct {
 	MaxBufferedBytes int
 	// IsRemote means that the attempts travel on a connection, which an overloaded gateway does not read. The Producer
 	// then limits its unanswered attempts, and refuses a publish that has no attempt with a possible effect at half
-	// of Timeout: a later attempt might not be answered in time.
+	// of Timeout: a later attempt might not be answered in time. Until its first attempt, the timeout of a publish
+	// restarts at each acknowledgment, unless its own topic fails.
 	IsRemote bool
 	// HandleOutcome is called exactly once for each added publish. It must not call the Producer.
 	HandleOutcome func(outcome Outcome)
@@ -81,6 +82,8 @@ type Producer struct {
 	window                    attemptWindow
 	bypass                    bypass
 	backlog                   backlogMeter
+	// acknowledgedAt is the time of the latest acknowledgment.
+	acknowledgedAt time.Duration
 	// abandoned is indexed by counter.
 	abandoned map[uint64]abandonedPublish
 }
@@ -105,7 +108,7 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	counter = cmp.Or(request.Counter, p.lastCounter+1)
 	p.lastCounter = max(p.lastCounter, counter)
 	entry := newPublish(request, counter)
-	entry.deadline = now + min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
+	entry.addedAt, entry.deadline = now, now+min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
 	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
 	if entry.isAmbiguous {
 		p.adoptAbandoned(entry)
@@ -158,6 +161,7 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 	for p.HasAttempt() {
 		topic := p.ready.head.owner
 		entry := topic.nextUnsent
+		p.restartTimeout(entry)
 		// Poll may be late, and no attempt may be older than wire.MaxRetryAge.
 		if p.isExpired(now, entry) || p.shouldShed(now, entry) {
 			p.backlog.shedBytes += entry.countBytes()
@@ -216,6 +220,7 @@ func (p *Producer) HandleResult(now time.Duration, result *wire.PublishResult) {
 	isRecorded := result.Status == wire.StatusAcknowledged || result.Status == wire.StatusConditionFailed
 	topic := entry.topic
 	if isRecorded {
+		p.acknowledgedAt = now
 		p.window.recordAcknowledgment(now, entry)
 		p.measureBacklog(now, entry)
 	}
@@ -253,7 +258,9 @@ func selectRestartWindow(status wire.Status, topic *topicQueue) int32 {
 
 // delayTopic applies the backoff. The first repetition is immediate unless the cluster is overloaded.
 func (p *Producer) delayTopic(now time.Duration, topic *topicQueue, result *wire.PublishResult) {
-	topic.failureCount++
+	if topic.failureCount++; topic.failureCount == 1 {
+		topic.progressedAt = p.acknowledgedAt
+	}
 	limit, queue := maxRetryDelay, &p.delayed
 	if result.Status == wire.StatusBusy {
 		limit, queue = maxBusyDelay, &p.delayedAfterBusy
@@ -359,7 +366,7 @@ func (p *Producer) expirePublishes(now time.Duration) {
 	for link := p.unresolved.head; link != nil; {
 		entry := link.owner
 		link = link.next
-		if p.isExpired(now, entry) {
+		if p.restartTimeout(entry); p.isExpired(now, entry) {
 			p.resolveWithError(now, entry, ErrTimeout)
 		} else {
 			earliestDeadline = min(earliestDeadline, p.getSendDeadline(entry))

@@ -61,6 +61,7 @@ type publish struct {
 	data         []byte
 	topicBytes   uint16
 	headersBytes uint16
+	addedAt      time.Duration
 	deadline     time.Duration
 	firstSentAt  time.Duration
 	// windowOffset is attemptWindow.sentCost after the latest attempt.

@@ -3,6 +3,7 @@ package producer
 import (
 	"math"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -37,6 +38,8 @@ type topicQueue struct {
 	window int32
 	// failureCount counts rewinds since the last answered publish.
 	failureCount int32
+	// progressedAt is Producer.acknowledgedAt at the first of those.
+	progressedAt time.Duration
 	state        topicState
 	// hadNoLeader is set if an election caused the latest of those. A follower on the gateway's host rejects attempts
 	// throughout it, which says nothing about the window that the new leader can take.
