@@ -129,9 +129,20 @@ func (s *session) checkPresentSession() {
 		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a DISCONNECT with an expiry of 0")
 	case isFaultFree && c.DialedAt > expiresAt:
 		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1, but the session expired before %s", expiresAt)
-	case isFaultFree && s.untoldGap != nil && s.untoldGap.Time+s.getStepTimeout() < c.DialedAt:
+	case isFaultFree && s.untoldGap != nil && s.haveFinalDeliveriesEnded():
 		s.report(RuleSessionEnded, c, c.acceptedAt, "Session Present is 1 after a gap: %s", s.untoldGap.Detail)
 	}
+}
+
+// haveFinalDeliveriesEnded reports whether a session with an untoldGap had to end before the current connection: the
+// server has closed the previous one without a fault, or the documented minute has passed.
+func (s *session) haveFinalDeliveriesEnded() bool {
+	previous, dialedAt := s.accepted, s.current.DialedAt
+	isClosedByServer := previous.disconnect == nil &&
+		previous.ClosedByServerAt < min(previous.BrokenAt, previous.ClosedAt, dialedAt) &&
+		s.mustServe(previous.ClosedByServerAt, previous.ClosedByServerAt)
+	knownAt := s.untoldGap.Time + s.getStepTimeout()
+	return (isClosedByServer && knownAt < dialedAt) || knownAt+time.Minute < dialedAt
 }
 
 func (s *session) checkAbsentSession() {
