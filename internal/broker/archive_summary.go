@@ -40,7 +40,9 @@ func (a *archive) requestSummaries() {
 }
 
 func (a *archive) sendSummary(peer link.Session, isReply bool) {
-	if a.broker.links.GetFinalizedVersion() >= wire.Version7 && !a.isHalted() {
+	// A survivor without an archive is asked in each sweep, and has no use for the removals.
+	completeness, isKnown := a.completeness[peer.GetInfo().ID]
+	if a.broker.links.GetFinalizedVersion() >= wire.Version7 && !a.isHalted() && (!isKnown || completeness > 0) {
 		a.sendRemovals(peer)
 	}
 	peer.Send(&wire.ArchiveSummary{

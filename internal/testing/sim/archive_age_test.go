@@ -69,10 +69,7 @@ func TestAgeingArchiveRewritesNoStateAndStaysAgedAfterAPowerCut(t *testing.T) {
 		config.Broker.Save.Mode, config.Retention = broker.SaveAll, 3*time.Minute
 	}
 	testScenario(t, configure, func(s *Simulation) {
-		// The long names give the state 100,000 bytes.
-		for index := range 100 {
-			s.mustPublish(s.clients[0], strings.Repeat("a", 900+index))
-		}
+		s.publishLongNames(100)
 		first := s.publishSeveral(1, 100)
 		for range 12 {
 			s.runFor(10 * time.Second)

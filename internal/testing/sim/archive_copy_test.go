@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -35,6 +36,13 @@ func (s *Simulation) publishAndShutDown() savedRun {
 	}
 	s.shutDown()
 	return run
+}
+
+// publishLongNames adds about 1,000 bytes per topic to the shard's snapshot.
+func (s *Simulation) publishLongNames(topicCount int) {
+	for index := range topicCount {
+		s.mustPublish(s.clients[0], fmt.Sprintf("%0950d", index))
+	}
 }
 
 func (s *Simulation) publishAndRestart() savedRun {
@@ -303,6 +311,7 @@ func TestEventsDuringTheCopyOfAnArchive(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			testScenario(t, configureDedicatedBrokers, func(s *Simulation) {
+				s.publishLongNames(300)
 				s.setRule(test.ruleRetention)
 				run := s.publishAndRestart()
 				if test.ruleRetention > 0 {
@@ -310,7 +319,7 @@ func TestEventsDuringTheCopyOfAnArchive(t *testing.T) {
 					s.pollUntil(test.ruleRetention, func() bool { return s.checkArchives(run) < savedMessageCount })
 				}
 				added, removeCaps := s.startSlowCopy(run)
-				// The product of two draws reaches the few milliseconds of the snapshot too.
+				// The product of two draws often ends within the transfer of the snapshot.
 				s.checkArchivesFor(run, s.world.DrawDuration(s.world.DrawDuration(3*time.Second)))
 				if test.runEvent != nil {
 					test.runEvent(s, run, added)
@@ -334,6 +343,27 @@ func TestEventsDuringTheCopyOfAnArchive(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestArchiveThatExpiresDuringItsCopyIsNoLoss(t *testing.T) {
+	configure := func(config *Config) {
+		configureDedicatedBrokers(config)
+		config.Retention = 10 * time.Second
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.publishLongNames(300)
+		run := s.publishAndRestart()
+		s.runFor(3*time.Second + s.world.DrawDuration(7*time.Second))
+		_, removeCaps := s.startSlowCopy(run)
+		for range 200 {
+			if s.runFor(50 * time.Millisecond); s.hasLostMessages() {
+				s.abortf("the status reports lost messages")
+			}
+		}
+		removeCaps()
+		s.waitUntilRepaired()
+		s.expectResume(run.first, 0, wire.GapExpired, wire.GapRestart)
+	})
 }
 
 func TestRolledBackDiskSuppliesNoPurgedMessageToACopy(t *testing.T) {
