@@ -63,7 +63,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [COG-3](bugs/bug-COG-3-hanging-call-stops-the-group.md) | fixed | One hanging message removed every member for good | `TestHangingCallEndsAsADeadLetterAndDelaysNoOtherTopic` |
 | [COG-4](bugs/bug-COG-4-gateway-restart-stops-all-topics.md) | fixed | A gateway's restart stopped a member's topics for its longest call (also ADO-2) | `TestRestartOfAGatewayDelaysNoTopicBehindASlowCall` |
 | [COG-5](bugs/bug-COG-5-slow-call-blocks-retries.md) | fixed | A slow call blocked another topic's retry, or all of the member's topics | `TestLastAttemptOfABatchHandlerStopsNoTopicBehindASlowCall` |
-| [COG-6](bugs/bug-COG-6-late-seek-delivers-less.md) | fixed | A seek during a failover delivers less than was asked for | `TestSeekDeliversNoLessAfterALateAnswer`, `TestDiscardEndsAfterAPauseOfItsGateway`, `TestGatewayCountsTheDelayOfAGroupCommand` |
+| [COG-6](bugs/bug-COG-6-late-seek-delivers-less.md) | fixed | A seek during a failover delivers less than was asked for | `TestSeekDeliversNoLessAfterALateAnswer`, `TestDiscardEndsAfterAPauseOfItsGateway`, `TestGatewayCountsTheDelayOfAGroupCommand`, `TestSeekCountsAPauseOfTheAdminNode` |
 | [COG-7](bugs/bug-COG-7-purged-messages-reach-the-handler.md) | fixed | A group's member gets purged messages from its gateway's queues | `TestPurgeReachesTheQueuesOfAMember`, `TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted` |
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |

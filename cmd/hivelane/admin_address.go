@@ -17,7 +17,9 @@ const adminProbeInterval = 250 * time.Millisecond
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 func newAdminClient(tlsConfig *tls.Config, dial dialFunc) *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true, DialContext: dial}}
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: tlsConfig, DisableKeepAlives: true, DialContext: dial, ExpectContinueTimeout: storageTimeout,
+	}}
 }
 
 func newFixedDialer(address string) dialFunc {

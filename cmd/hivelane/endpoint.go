@@ -138,6 +138,10 @@ func (f *adminFlags) call(ctx context.Context, method, path string, request, res
 		return newUsageError("--admin %q: %w", f.address, err)
 	}
 	httpRequest.Header.Set("Content-Type", "application/json")
+	if isEncoded {
+		// A paused node thereby gets the body only once it runs again, and not at all if the caller has given up.
+		httpRequest.Header.Set("Expect", "100-continue")
+	}
 	if f.token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+strings.TrimSpace(f.token))
 	}

@@ -131,7 +131,7 @@ func sendGroupCommand(
 	return result, flags.call(ctx, http.MethodPost, admin.GroupCommandPath, body, result)
 }
 
-// groupCommandBody encodes command at its first read, which follows the search for an admin address that answers.
+// groupCommandBody encodes command at its first read, which waits until the admin node asks for it.
 type groupCommandBody struct {
 	command  admin.GroupCommand
 	issuedAt time.Time

@@ -188,9 +188,9 @@ func TestRedeliveryFreesTheQuotaOfDeadLetters(t *testing.T) {
 	_, err := h.redeliverDeadLetters()
 	h.checkEqual("error", err, nil)
 	h.checkEqual("error of a seek", h.seekGroup(0), nil)
-	w = h.startFailingWorker()
+	h.startFailingWorker()
 	h.publishContents(findTopics(0, limitCount+1)[limitCount], wire.Content{Payload: make([]byte, wire.MaxPayloadBytes)})
-	h.runFor(3 * time.Minute)
-	w.takeBatch()
+	h.publish(1, "valid")
+	h.runFor(3 * time.Second)
 	h.checkEqual("dead letters", h.countStoredDeadLetters(), limitCount+1)
 }

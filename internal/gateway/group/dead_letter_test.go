@@ -216,7 +216,7 @@ func TestDeadLettersBeyondTheLimitOfRecentOnesWait(t *testing.T) {
 	}
 	h.runFor(15 * time.Second)
 	h.checkEqual("dead letters before the first is saved", h.countStoredDeadLetters(), recentLimit)
-	h.runFor(time.Minute)
+	h.runFor(40 * time.Second)
 	h.checkEqual("dead letters", h.countStoredDeadLetters(), messageCount)
 	home, _ := h.broker.FindLedState(wire.HashToShard([]byte(wire.GroupMembersPrefix+workGroupID), shardCount))
 	h.checkEqual("bytes in the progress", len(maps.Collect(home.GetGroups().ListProgress(workGroupID))[0].Topics), 0)
