@@ -10,10 +10,13 @@ import (
 // starts and resumes with the newest stored message of each topic. A topic's next message is chosen once the handler
 // has returned, or the ReceiveMessages loop has continued, so neither a slow link nor a slow handler builds a backlog.
 //
-// Positions increase and may skip. Skipped, expired and purged messages cause no *GapError; only GapLost is reported.
-// WithResumeAfter and WithCursor omit what is not newer, although a Cursor may repeat a topic's newest message.
-// With WithRetained, every message is delivered up to ErrEndOfRetained. A checkpoint never skips, so WithCheckpoint is
-// refused, as is WithEarliest.
+// Positions increase and may skip. Skipped, expired and purged messages cause no *GapError. If a topic's newest message
+// was published with WithRetain, it arrives even after it has left the retention window, also as a removal. A *GapError
+// says that the state may be outdated nevertheless: after a loss, or after an absence that a shard cannot account for.
+//
+// WithResumeAfter and WithCursor omit what is not newer, although a filter may repeat a topic's newest message after a
+// resume. With WithRetained, each topic's current value and its successors precede ErrEndOfRetained, and live messages
+// follow it. A checkpoint never skips, so WithCheckpoint is refused, as is WithEarliest.
 func WithLatestOnly() SubscribeOption {
 	return func(s *subscribeSettings) { s.isLatestOnly = true }
 }

@@ -75,6 +75,8 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 		s.state, err = c.core.SubscribeFilter(topic, settings.start, settings.checkpoint, s.progress.cursor.Clone(), s)
 		if err == nil && settings.requestsSuccessors {
 			s.state.RequestSuccessors()
+		} else if err == nil && settings.start == wire.StartRetained {
+			s.state.RequestCurrentValues() // ReadRetained ends at the marker.
 		}
 	} else {
 		s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)

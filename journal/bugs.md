@@ -35,6 +35,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill`, `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` |
 | [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
 | [API-5](bugs/bug-API-5-slow-link-refuses-a-bulk-producer.md) | fixed | A bulk producer on a slow link loses messages | `TestBurstOnASlowLinkIsAcknowledged` |
+| [API-9](bugs/bug-API-9-state-of-a-slow-consumer-is-starved.md) | fixed | Live messages starved the retained state of a slow latest-only consumer | `TestLatestOnlyStateHasCurrentValuesAndNoLiveMessageBeforeTheMarker` |
+| [API-14](bugs/bug-API-14-latest-only-filter-delivers-a-purged-message.md) | fixed | A latest-only filter delivered a purged message | `TestLatestOnlyFilterDropsAPurgedMessageThatWaits` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
 | [APP-2](bugs/bug-APP-2-sub-stops-saving.md) | fixed | One unavailable shard stops the periodic saves of `sub --checkpoint` | `TestSubKeepsSavingBesideAnUnavailableShard` |
 | [APP-3](bugs/bug-APP-3-save-writes-nothing.md) | fixed | `SaveCheckpoint` succeeds without a write after another client has changed the checkpoint | `TestExplicitSaveRestoresUnmovedCursors` |
@@ -286,7 +288,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LOG-3](bugs/bug-LOG-3-disconnect-behind-waiting-subscribe.md) | fixed | In a failover, a reconnect published the will after a DISCONNECT | `TestDisconnectBehindAWaitingPublishCancelsTheWillAtATakeover` |
 | [LOG-4](bugs/bug-LOG-4-retained-precedes-survivors.md) | fixed | After a re-creation, a wildcard got a retained message and then older ones | `TestInheritedRetainedMessageDoesNotPrecedeOlderSurvivingOnes` |
 | [MOB-1](bugs/bug-MOB-1-ending-session-cuts-its-backlog.md) | fixed | An ending session closes in the middle of its backlog | `TestEndingSessionAwaitsTheAcknowledgmentsOfItsBacklog` |
+| [MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md) | fixed | A latest-only subscriber kept replaced and removed retained state | `TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence` |
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
+| [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

@@ -85,3 +85,18 @@ A pin recorded that a forgotten topic had matched, but not which one. So a sessi
 
 A topic counts by the rules at the time at which it is forgotten, or its cluster is shut down.
 After a shutdown, even a wholly latest-only wildcard had got that gap once the archive had expired, since only the scans within a generation knew the mode.
+
+## State that has left the stream
+
+A retained message outlasts the stream message that announces it, so a subscriber that returned after the window kept an old value ([MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md)). These options were judged by reading, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Report each expired message, as for an ordinary subscription | A missed location would end an MQTT session again |
+| Read the retained pages again after a gap | A page cannot tell what the reader has had, or whether a later message exists. It repeats the whole state, can go back, and shows no removal |
+| A flag with which the SDK asks for notices | It fixes neither MQTT, HTTP nor programs that are not rebuilt |
+| Give the scan's message the offset at which it was stored | A forgotten topic has none, and an offset in an erased range is invalid on a replica that has not erased it yet |
+| One offset per shard for its last removal, and a notice for each reader behind it | Where each trip's end removes its state, every short absence would end a session |
+| **The scan returns each topic's last message with an empty span, and removals have tombstones** | Chosen. The cursor moves only after them, so a resume repeats what a client lacks, and no session record changes |
+
+Only a topic's last message counts. A retained message with an expired successor could be older than one that the client has had, since a session's saved cursor lags.

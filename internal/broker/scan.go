@@ -89,8 +89,7 @@ func addRestart(result wire.ScanResult) wire.ScanResult {
 func (s *shard) scanCurrentState(
 	cursor wire.ShardCursor, request *scanRequest, limit *wire.ScanAgeLimit,
 ) wire.ScanResult {
-	end := wire.ShardCursor{Generation: s.generation, Offset: s.state.GetEndOffset()}
-	if s.lacksAnyPurge() || end.Compare(request.minEnd) < 0 {
+	if s.lacksAnyPurge() || !s.hasReached(request.minEnd) {
 		return wire.ScanResult{Status: wire.FetchUnavailable}
 	}
 	var limiter *ageLimiter
@@ -228,7 +227,7 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 		// The excess lets a reader catch up with a topic that is being published to.
 		return m.state.Scan(offset, 2*int(rangeBytes), acceptLoss, m.addMessage)
 	}
-	finder, stepBytes := m.state.NewMatchFinder(m.selector, m.latest.filters, offset), maxScanStepBytes
+	finder, stepBytes := m.state.NewMatchFinder(m.selector, m.latest.unreported, offset), maxScanStepBytes
 	if finder != nil {
 		stepBytes = minScanStepBytes
 	}

@@ -31,6 +31,8 @@ type scanRequest struct {
 	// latestOnly, minEnd and acknowledgedEnd are zero without a wire.LatestScan.
 	latestOnly              filter.List
 	minEnd, acknowledgedEnd wire.ShardCursor
+	// acceptsExpiredState is set for a gateway of wire.Version7. reportsRemovals is set once that state cannot be listed.
+	acceptsExpiredState, reportsRemovals bool
 	// hasAllArchives is set by scanShard before it reads them.
 	hasAllArchives bool
 }
@@ -66,7 +68,7 @@ func (b *Broker) registerScanHandlers() {
 }
 
 func (b *Broker) queueScan(peer link.Session, frame wire.RawFrame) error {
-	request := new(scanRequest)
+	request := &scanRequest{acceptsExpiredState: peer.GetVersion() >= wire.Version7}
 	if err := request.decode(frame); err != nil {
 		return err
 	}
@@ -84,7 +86,7 @@ func (b *Broker) runScanStep() (hasMoreWork bool) {
 		b.statistics.FetchCount++
 		result := wire.ScanResult{Status: wire.FetchUnavailable}
 		if scan.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/readBacklogDivisor {
-			result = b.scanShard(scan.request)
+			result = b.scanWithExpiredState(scan.request)
 		}
 		scan.peer.Commit(result.Append(scan.peer.Buffer(len(result.Messages))), stream.Immediate)
 	}

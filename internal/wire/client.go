@@ -96,6 +96,8 @@ type Welcome struct {
 	AcceptsRetainedReads bool
 	// AcceptsLatestOnly permits SubscribeLatest.
 	AcceptsLatestOnly bool
+	// AcceptsCurrentValues permits CurrentValuesRequestKey.
+	AcceptsCurrentValues bool
 }
 
 // Append appends the frame.
@@ -106,7 +108,8 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBool(AppendBool(buffer, f.IsIsolated), f.AcceptsRunningCalls)
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
 	buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine)
-	return EndFrame(AppendBool(AppendBool(buffer, f.AcceptsRetainedReads), f.AcceptsLatestOnly), start)
+	buffer = AppendBool(AppendBool(buffer, f.AcceptsRetainedReads), f.AcceptsLatestOnly)
+	return EndFrame(AppendBool(buffer, f.AcceptsCurrentValues), start)
 }
 
 // Decode parses the frame's body.
@@ -125,6 +128,7 @@ func (f *Welcome) Decode(body []byte) error {
 	}
 	f.AcceptsRetainedReads = r.HasMore() && r.ReadBool()
 	f.AcceptsLatestOnly = r.HasMore() && r.ReadBool()
+	f.AcceptsCurrentValues = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 

@@ -197,16 +197,20 @@ type FilterMessage struct {
 	ID uint32
 	// IsRedelivery marks the copy of a dead letter inside a gateway. It is not encoded.
 	IsRedelivery bool
-	Span         Span
-	Position     Position
-	Topic        []byte
+	// IsExpiredState marks a LatestScan's message with an empty span inside a gateway. It is not encoded.
+	IsExpiredState bool
+	Span           Span
+	Position       Position
+	Topic          []byte
 	// Content is an encoded Content.
 	Content []byte
 }
 
 // IsRetained reports whether the message is a retained one, or a successor, from before the cursor. Its Span is empty.
 // A shard's retained messages precede its other messages, and are in order of topic name.
-func (f *FilterMessage) IsRetained() bool { return f.Span.StartOffset == f.Span.EndOffset }
+func (f *FilterMessage) IsRetained() bool {
+	return f.Span.StartOffset == f.Span.EndOffset && !f.IsExpiredState
+}
 
 // Append appends the frame.
 func (f *FilterMessage) Append(buffer []byte) []byte {

@@ -102,7 +102,8 @@ func (f *LatestAcknowledgment) Decode(body []byte) error {
 }
 
 // LatestScan is a scan that omits some topics' messages unless they are the newest, and reports no expiry or purge of
-// those topics.
+// those topics. On a link of Version7, the result's messages start with the retained messages and removals that are the
+// newest of those topics and have expired in the stream. Their spans are empty.
 type LatestScan struct {
 	// Filters select the topics. There are at most MaxRetentionRuleCount.
 	Filters [][]byte
@@ -157,4 +158,25 @@ func (c ShardCursor) append(buffer []byte) []byte {
 
 func (r *Reader) readShardCursor() ShardCursor {
 	return ShardCursor{Generation: Generation(r.ReadUint32()), Offset: r.ReadUint64()}
+}
+
+// RecordReadLatestState encodes a LatestStateCommand. It needs Version7.
+const RecordReadLatestState RecordOperation = 110
+
+// LatestStateCommand returns a RetainedList with a topic's last message, if that had PublishRetain, also as a removal.
+// If that message may be a removal after After that the shard has forgotten, the list has a MakeSuccessorGap instead.
+type LatestStateCommand struct {
+	Topic []byte
+	After Position
+}
+
+// Append implements Command.
+func (c LatestStateCommand) Append(buffer []byte) []byte {
+	encoded := RecordCommand{Operation: RecordReadLatestState, Key: c.Topic, Expected: RecordVersion(c.After)}
+	return encoded.Append(buffer)
+}
+
+// ConvertToLatestState returns the command of a RecordReadLatestState.
+func (c *RecordCommand) ConvertToLatestState() LatestStateCommand {
+	return LatestStateCommand{Topic: c.Key, After: Position(c.Expected)}
 }

@@ -13,6 +13,9 @@ import (
 const (
 	// SuccessorRequestKey, as the first name of a RetainedProgress, asks for successors. It precedes every topic name.
 	SuccessorRequestKey = keySeparator
+	// CurrentValuesRequestKey, as a name of shard 0, asks for pages that omit nothing, and for no live message. A page's
+	// messages can then follow the cursor. It precedes every topic name too.
+	CurrentValuesRequestKey = keySeparator + keySeparator
 	// keySeparator is in no topic name.
 	keySeparator = "\x00"
 	// keySuffixBytes is the size of two ordered integers.

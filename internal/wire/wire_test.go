@@ -92,7 +92,7 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 				charged.Update.Added = make([]byte, 2*spanBytes)
 			}
 			if message, isMessage := value.(*FilterMessage); isMessage {
-				message.IsRedelivery = false // It is not encoded.
+				message.IsRedelivery, message.IsExpiredState = false, false // They are not encoded.
 			}
 			if closed, isClosed := value.(*FeedClosed); isClosed && closed.Refusal == StatusAcknowledged {
 				closed.Principal, closed.Detail = nil, "" // Only a refusal has them.

@@ -38,6 +38,8 @@ const (
 	inheritedTopic
 	// inheritedTopicHead is inheritedTopic for a topic without a record (inherited_heads.go). It needs wire.Version7.
 	inheritedTopicHead
+	// inheritedTombstones has all of them (expired_state.go). It needs wire.Version7.
+	inheritedTombstones
 )
 
 // minInheritedWillLease lets a connection that has outlasted the outage renew its will before it is published.
@@ -104,6 +106,9 @@ func (s *Shard) BuildInheritanceIn(buffer []byte, firstEntry, maxBytes int) (par
 		}
 	}
 	part.IsFirst, part.IsLast = firstEntry == 0, nextEntry >= entryCount
+	if part.IsLast && !s.retained.tombstones.isZero() {
+		part.Entries = s.retained.tombstones.append(append(part.Entries, inheritedTombstones))
+	}
 	return part, nextEntry
 }
 
@@ -192,6 +197,9 @@ func (s *Shard) inheritEntry(r *wire.Reader) (isValid bool) {
 	}
 	if kind == inheritedTopicHead && s.version >= wire.Version7 {
 		return s.inheritRestartEntry(r, kind)
+	}
+	if kind == inheritedTombstones && s.version >= wire.Version7 {
+		return s.retained.tombstones.read(r)
 	}
 	if kind == inheritedMarks {
 		return s.inheritMarks(r)

@@ -142,6 +142,7 @@ func (s *Shard) clearRecordsAndRetained() {
 		s.records.remove(s.records.queue[len(s.records.queue)-1])
 	}
 	s.retained.removeMessages(func(*retainedEntry) bool { return true })
+	s.retained.tombstones = tombstoneSet{}
 	s.deadLetters.Clear()
 	s.groups.Clear()
 }

@@ -207,7 +207,7 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	record.expiresAt = max(record.expiresAt, s.now+s.topicLifetime)
 	position := s.getHead(record)
 	if publish.Flags&wire.PublishRetain != 0 {
-		s.retained.put(s.makeRetainedEntry(publish, position))
+		s.storeRetained(s.makeRetainedEntry(publish, position), offset)
 		s.deadline = min(s.deadline, s.retained.deadline)
 	}
 	if s.config.Observer != nil {

@@ -29,6 +29,7 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 func (s *Shard) releasePurged(pattern []byte) (purgedBytes int64) {
 	purgedBytes = s.releaseStreamCharges(func(charge streamCharge) bool { return filter.Match(pattern, s.findChargedTopic(charge)) })
 	purgedBytes += s.deadLetters.Purge(pattern)
+	s.retained.tombstones.removeMatches(pattern)
 	return purgedBytes + s.retained.removeMessages(func(entry *retainedEntry) bool { return filter.Match(pattern, entry.Topic) })
 }
 

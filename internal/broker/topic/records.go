@@ -165,6 +165,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		return status, head, value
 	case wire.RecordReadRetained:
 		return s.applyRetainedRead(command.Key)
+	case wire.RecordReadLatestState:
+		return s.applyLatestStateRead(command.ConvertToLatestState())
 	case wire.RecordFindHistory:
 		s.restoreInheritedTopic(command.Key)
 		// The broker adds the result of FindHistory.

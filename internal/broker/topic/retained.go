@@ -56,6 +56,7 @@ type retainedSet struct {
 	forgottenEpoch uint64
 	// maxValueBytes, unless 0, is the argument of Shard.LimitRetainedValue.
 	maxValueBytes int
+	tombstones    tombstoneSet
 	// usageAccount charges each message to its publisher.
 	usageAccount
 }

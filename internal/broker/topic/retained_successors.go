@@ -101,6 +101,7 @@ func (s *Shard) findFollowedRetained(name []byte, head wire.Position) *retainedE
 
 // recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
 func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
+	s.retained.tombstones.removeSuperseded(name, head)
 	if retained := s.findFollowedRetained(name, head); retained != nil {
 		s.retained.markForgottenSuccessor(retained, head.Epoch)
 	}

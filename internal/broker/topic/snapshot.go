@@ -27,6 +27,7 @@ var version7SnapshotSections = slices.Concat(version6SnapshotSections, []snapsho
 	unfinishedPartSnapshotSection,
 	inheritedHeadSnapshotSection,
 	archiveClockSnapshotSection,
+	tombstoneSnapshotSection,
 })
 
 // version6SnapshotSections is the format of wire.MinSavedVersion. Saved files have it, so it never changes.

@@ -18,7 +18,9 @@ var (
 		wire.CommandStartArchives,
 	}
 
-	version7RecordOperations = []wire.RecordOperation{}
+	version7RecordOperations = []wire.RecordOperation{
+		wire.RecordReadLatestState,
+	}
 )
 
 func (s *Shard) isKnownKind(kind wire.CommandKind) bool {

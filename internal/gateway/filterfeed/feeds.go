@@ -104,6 +104,8 @@ type Feeds struct {
 	sharedReads   map[string]*sharedRead
 	answeredReads fifo.Queue[*sharedRead]
 	readJob       stream.Job
+	// purges wait for applyPurges, by filter.
+	purges map[string]*Purge
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
 	message wire.FilterMessage

@@ -20,11 +20,13 @@ type latestSelection struct {
 	minEnds map[int]wire.ShardCursor
 	// acknowledgedEnds has the wire.LatestScan.AcknowledgedEnd of some shards.
 	acknowledgedEnds map[wire.ShardID]wire.ShardCursor
+	// deliveredStates is indexed as minEnds is.
+	deliveredStates map[int]*deliveredState
 }
 
 // SkipSuperseded makes the topics that match filters latest-only: a catch-up delivers only the newest message of each,
-// and reports no expiry or purge of them. Live messages are all delivered. The call retains filters, and replaces
-// those of an earlier one.
+// and reports no expiry or purge of them, unless the shard cannot list their expired state. Live messages are all
+// delivered. The call retains filters, and replaces those of an earlier one.
 //
 // acknowledgedEnds, which it retains too, has the shards in which the sink has had the other topics' messages up to a
 // later cursor than the subscription's. Their expiry or purge is not reported either.
@@ -34,6 +36,7 @@ func (s *Subscription) SkipSuperseded(filters filter.List, acknowledgedEnds map[
 	}
 	s.latest = &latestSelection{
 		filters: filters, coversFilter: filters.Matches([]byte(s.feed.filter)), acknowledgedEnds: acknowledgedEnds,
+		deliveredStates: make(map[int]*deliveredState),
 	}
 	if s.start != wire.StartNext {
 		s.latest.minEnds = make(map[int]wire.ShardCursor)
@@ -57,13 +60,18 @@ func (s *Subscription) mayBeOutdated(index int, message *wire.FilterMessage, isS
 	if l.minEnds == nil || !s.cursors[index].canAdvance(message.Span) || !l.filters.Matches(message.Topic) {
 		return false
 	}
-	minEnd, isKnown := l.minEnds[index]
-	if !isKnown {
-		s.cursors[index].isHeld = true
-		s.feed.tier.schedule(0, (&endRead{s, l, index}).propose)
+	return !s.ensureMinEnd(index) || (!isScanned && message.Span.GetEnd().Compare(l.minEnds[index]) < 0)
+}
+
+// ensureMinEnd returns false if it has started the read of an unknown end, which holds the shard's cursor.
+func (s *Subscription) ensureMinEnd(index int) bool {
+	l := s.latest
+	if _, isKnown := l.minEnds[index]; isKnown || l.minEnds == nil {
 		return true
 	}
-	return !isScanned && message.Span.GetEnd().Compare(minEnd) < 0
+	s.cursors[index].isHeld = true
+	s.feed.tier.schedule(0, (&endRead{s, l, index}).propose)
+	return false
 }
 
 // endRead reads the end of one shard's stream, while that shard's cursor is held.

@@ -21,7 +21,9 @@ var streamEnd = wire.ShardCursor{Generation: math.MaxUint32, Offset: math.MaxUin
 // retainedRead pages through the retained messages that precede a shard's cursor. One that follows the
 // cursor is omitted and arrives as a live message, so none is repeated or out of order.
 //
-// A first page that is read before the confirmation chooses the cursor, and so omits nothing.
+// A first page that is read before the confirmation chooses the cursor, and so omits nothing. With
+// startup.readsCurrentValues, no page omits anything and no live message follows, since those would compete with the
+// pages of other shards.
 type retainedRead struct {
 	// isFirstPage is set while the read is to choose the cursor, and start once it has.
 	isFirstPage bool
@@ -57,13 +59,16 @@ func (s *Subscription) startRetained(progress wire.RetainedProgress) {
 	keys := make([][]byte, len(s.cursors))
 	for shard, key := range progress.All() {
 		isOwnShard := int(shard) < s.feed.tier.shardCount && s.feed.partition.Contains(shard)
-		if s.start != wire.StartNext && isOwnShard && string(key) != wire.SuccessorRequestKey {
+		if string(key) == wire.CurrentValuesRequestKey {
+			s.startup.readsCurrentValues = true
+		} else if s.start != wire.StartNext && isOwnShard && string(key) != wire.SuccessorRequestKey {
 			keys[s.feed.partition.GetShardIndex(shard)] = append([]byte{}, key...)
 		}
 	}
 	for index, key := range keys {
 		if end, hasEnded := wire.ParseShardEndKey(key); hasEnded {
 			s.startup.shards[index].retained.end = end
+			s.cursors[index].isHeld = s.startup.readsCurrentValues
 		} else {
 			s.startup.holdShard(index).retained = retainedRead{afterTopic: key, needsStreamEnd: key != nil}
 		}
@@ -104,6 +109,8 @@ func (p *shardStartup) preparePageCommand() wire.ListRetainedCommand {
 		command.Before = streamEnd
 	case p.retained.needsStreamEnd:
 		command.Before, command.AfterTopic = streamEnd, []byte(wire.AfterAllTopics)
+	case p.startup.readsCurrentValues:
+		command.Before = streamEnd
 	case p.retained.omissions.isReading():
 		command.Before, command.AfterTopic = p.retained.omissions.before, p.retained.omissions.afterTopic
 	default:
@@ -132,7 +139,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	switch {
 	case read.isFirstPage:
 		read.start = cursor
-	case !read.omissions.acceptPage(&list), p.startPreview(list.Messages):
+	case !read.omissions.acceptPage(&list), !u.readsCurrentValues && p.startPreview(list.Messages):
 		return false
 	case cursor.Compare(read.end) > 0:
 		read.end = cursor
@@ -173,6 +180,15 @@ func (p *shardStartup) deliverPage() bool {
 	}
 	p.releasePage(read.pageEnd)
 	return true
+}
+
+// getPageEnd returns the cursor before which the page has each topic's messages.
+func (p *shardStartup) getPageEnd() wire.ShardCursor {
+	cursor := p.startup.subscription.cursors[p.shardIndex].get()
+	if p.startup.readsCurrentValues && cursor.Compare(p.retained.end) < 0 {
+		return p.retained.end
+	}
+	return cursor
 }
 
 // releasePage makes the next page start after afterTopic.
@@ -258,7 +274,7 @@ func (p *shardStartup) deliverShardEnd() bool {
 // deliverRetainedEnd follows the last page, and reports whether the sink took the end marker.
 func (u *startup) deliverRetainedEnd() bool {
 	s := u.subscription
-	for index := range u.shards {
+	for index := 0; index < len(u.shards) && !u.readsCurrentValues; index++ {
 		if s.canDeliver() && s.cursors[index].get().Compare(u.shards[index].retained.end) < 0 {
 			u.isScheduled = true
 			s.feed.tier.schedule(retainedEndPollInterval, u.advance)

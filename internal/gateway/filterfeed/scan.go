@@ -403,6 +403,10 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 			sc.smallestLoss = start
 		}
 		return scanFailed
+	case !s.deliverExpiredState(index, result):
+		if s.isBlocked {
+			return scanDiscarded
+		}
 	default:
 		// A cutoff ends a result long before the head, so the share is that of the backlog, which the next scan has too.
 		scannedBytes := int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes))
@@ -433,6 +437,7 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 
 // deliverRange delivers as much of a result as the sink takes. The sink has had the notice of any gap.
 func (s *Subscription) deliverRange(index int, result *wire.ScanResult) {
+	defer s.releaseDeliveredState(index)
 	defer s.updateRemovalCheck(index, result.Check)
 	t, rest := s.feed.tier, result.Range
 	if rest.GetStart() != s.cursors[index].get() {

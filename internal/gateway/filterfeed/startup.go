@@ -60,7 +60,7 @@ type startup struct {
 	// previewer is nil until a shard needs an archivePreview.
 	previewer *Subscription
 
-	readsRetained, readsSuccessors, readsInHashOrder, sendsShardEnds, isScheduled bool
+	readsRetained, readsSuccessors, readsCurrentValues, readsInHashOrder, sendsShardEnds, isScheduled bool
 }
 
 // shardStartup has one read at a time.
@@ -95,7 +95,7 @@ func (u *startup) releaseShard(index int) {
 	if !u.subscription.cursors[index].isHeld || u.heldCount == 0 {
 		invariant.Panicf("filter %q: cursor %d is released without a hold; heldCount=%d", u.subscription.feed.filter, index, u.heldCount)
 	}
-	u.subscription.cursors[index].isHeld = false
+	u.subscription.cursors[index].isHeld = u.readsCurrentValues
 	u.shards[index].retained.preview = archivePreview{}
 	u.heldCount--
 	u.subscription.catchUp(index)

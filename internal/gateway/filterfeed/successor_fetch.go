@@ -44,7 +44,7 @@ func (p *shardStartup) fetchSuccessors() {
 	f := p.retained.fetch
 	f.smallestLoss, f.request = nil, wire.Fetch{
 		Topic: bytes.Clone(successors.Topic), After: after, MaxBytes: successorFetchBytes,
-		End:                     s.cursors[p.shardIndex].get(),
+		End:                     p.getPageEnd(),
 		HasNoForgottenSuccessor: after.Sequence == 0 || successors.HasNoForgottenSuccessor(),
 	}
 	s.feed.tier.reader.StartRound(&f.round, p.getShard(), wire.GetGeneration(after))

@@ -1,6 +1,7 @@
 package httppublish
 
 import (
+	"cmp"
 	"net/http"
 	"net/url"
 	"time"
@@ -38,7 +39,7 @@ func (c *connection) startLatestEvents() {
 	c.readThroughLog(readHead, func(head wire.Position, _ []byte) {
 		e := &latestEvents{eventFormat: c.newEventStream()}
 		if request.Head = head; e.admit(e.eventFormat) {
-			e.latestReader = latest.NewTopicReader(g.Egress, e, &request)
+			e.latestReader = latest.NewTopicReader(g.Egress, g.Filters, e, &request)
 			e.latestReader.Start()
 		}
 	})
@@ -73,12 +74,8 @@ func (e *latestEvents) pollTransit() {
 func (e *latestEvents) HandleStart(cursor wire.Position) { e.confirm(cursor) }
 
 // HandleGap implements latest.TopicSink.
-func (e *latestEvents) HandleGap(cursor wire.Position, isLost bool) {
-	if isLost {
-		e.reportGap(wire.GapLost, cursor)
-	} else {
-		e.reportGap(wire.GapRestart, cursor) // That only sets the ID.
-	}
+func (e *latestEvents) HandleGap(cursor wire.Position, notice wire.GapReason) {
+	e.reportGap(cmp.Or(notice, wire.GapRestart), cursor) // wire.GapRestart only sets the ID.
 }
 
 // HandleFailure implements latest.TopicSink.

@@ -6,7 +6,8 @@
 // topics of a filter. A Transit supplies the acknowledgments for a protocol that has none.
 //
 // Invariants: a topic's positions increase from one Send to the next, and its newest message is sent once the previous
-// one is acknowledged, unless it has expired, was purged or is lost.
+// one is acknowledged, unless it has expired, was purged or is lost. A message with the retain flag is sent even
+// after it has left the stream.
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package latest

@@ -2,8 +2,10 @@ package latest
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/hivelane/hivelane/internal/gateway/egress"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -12,9 +14,10 @@ type TopicSink interface {
 	Sink
 	// HandleStart is the first call, unless the subscription fails.
 	HandleStart(cursor wire.Position)
-	// HandleGap moves the cursor past messages that cannot be delivered. The client is told only if isLost, which means
-	// that more than f replicas have failed.
-	HandleGap(cursor wire.Position, isLost bool)
+	// HandleGap moves the cursor past messages that cannot be delivered. The client is told unless notice is
+	// wire.GapNone: of wire.GapLost if more than f replicas have failed, and of wire.GapExpired if the shard may have
+	// forgotten a removal of the retained message.
+	HandleGap(cursor wire.Position, notice wire.GapReason)
 	// HandleFailure is the last call.
 	HandleFailure(status wire.Status, detail string)
 	// AppendPrincipal is that of egress.Sink.
@@ -35,25 +38,34 @@ type TopicRequest struct {
 // the subscribers of a hot topic share the copy in the cache of egress.
 type TopicReader struct {
 	egress     *egress.Egress
+	feeds      *filterfeed.Feeds
 	subscriber egress.Subscriber
 	sink       TopicSink
 	topic      []byte
 	head       wire.Position
 	// lastSent is the position of the last message, or else TopicRequest.After.
 	lastSent wire.Position
-	// archived is nil, or the last message so far from the generations before a re-creation. Only the gap that ends
-	// those shows that it is the newest.
+	// passedEnd is the position up to which a gap needs no stateRead.
+	passedEnd wire.Position
+	// stateRead is nil unless the gap waits for the topic's retained message, which the gap may have taken.
+	// needsStateRead is set until the sink can take that message.
+	stateRead      *filterfeed.StateRead
+	needsStateRead bool
+	// archived is nil, or the result of stateRead, or the last message so far from the generations before a re-creation.
+	// Only the gap that ends those shows that it is the newest.
 	archived *Message
 	// gapEnd is zero unless a gap awaits its HandleGap. That follows archived.
 	gapEnd wire.Position
+	notice wire.GapReason
 
-	isLost, isInFlight, isClosed bool
+	isInFlight, isClosed bool
 }
 
 // NewTopicReader returns a reader that has yet to Start. It does not retain request.
-func NewTopicReader(tier *egress.Egress, sink TopicSink, request *TopicRequest) *TopicReader {
+func NewTopicReader(tier *egress.Egress, feeds *filterfeed.Feeds, sink TopicSink, request *TopicRequest) *TopicReader {
 	r := &TopicReader{
-		egress: tier, sink: sink, topic: bytes.Clone(request.Topic), head: request.Head, lastSent: request.After,
+		egress: tier, feeds: feeds, sink: sink, topic: bytes.Clone(request.Topic), head: request.Head,
+		lastSent: request.After, passedEnd: cmp.Or(request.After, request.Head),
 	}
 	r.subscriber.Sink, r.subscriber.Skip = (*egressSink)(r), egress.SkipToNewest
 	return r
@@ -66,6 +78,8 @@ func (r *TopicReader) Start() {
 	switch {
 	case r.lastSent.IsZero():
 		request.Start, request.After = wire.StartLatest, r.head
+	case r.head.Sequence == 0:
+		// The topic's last message is of a forgotten epoch, whose gap leads to the stateRead.
 	case wire.GetGeneration(r.lastSent) == wire.GetGeneration(r.head) && r.lastSent.Before(beforeHead):
 		// A cursor of an earlier generation stays, so that egress finds out whether messages were lost.
 		request.After = beforeHead
@@ -89,7 +103,32 @@ func (r *TopicReader) Resume() {
 // Close ends the subscription. The sink gets no further call but AppendPrincipal.
 func (r *TopicReader) Close() {
 	r.egress.RemoveSubscriber(&r.subscriber)
+	r.cancelStateRead()
 	r.isClosed = true
+}
+
+func (r *TopicReader) cancelStateRead() {
+	r.stateRead.Cancel()
+	r.stateRead, r.needsStateRead = nil, false
+}
+
+// handleState takes the result of stateRead. A message after gapEnd arrives from egress.
+func (r *TopicReader) handleState(state *wire.RetainedList) {
+	r.stateRead = nil
+	hasMessage := false
+	for _, message := range state.Messages {
+		if reason := message.GetGapReason(); reason != wire.GapNone {
+			r.notice = r.notice.Merge(reason)
+		} else if r.passedEnd.Before(message.Position) && !r.gapEnd.Before(message.Position) {
+			r.archived = &Message{Topic: r.topic, Position: message.Position, Content: bytes.Clone(message.Content)}
+			hasMessage = true
+		}
+	}
+	r.flushGap()
+	if hasMessage && r.archived != nil {
+		// A purge could remove the message while it waits for the sink.
+		r.archived, r.needsStateRead = nil, true
+	}
 }
 
 // send reports whether the message was sent, or is not needed.
@@ -103,19 +142,26 @@ func (r *TopicReader) send(message *Message) bool {
 	if r.lastSent.Epoch == message.Position.Epoch {
 		message.SkippedCount = message.Position.Sequence - r.lastSent.Sequence - 1
 	}
-	r.isInFlight, r.lastSent = true, message.Position
+	r.isInFlight, r.lastSent, r.passedEnd = true, message.Position, message.Position
 	r.sink.Send(*message, r)
 	return true
 }
 
 // flushGap reports the pending gap, once that has reached the head's epoch and archived has been sent.
 func (r *TopicReader) flushGap() {
-	if r.gapEnd.IsZero() || r.gapEnd.Epoch < r.head.Epoch || (r.archived != nil && !r.send(r.archived)) {
+	if r.gapEnd.IsZero() || r.gapEnd.Epoch < r.head.Epoch {
 		return
 	}
-	gapEnd, isLost := r.gapEnd, r.isLost
-	r.archived, r.gapEnd, r.isLost = nil, wire.Position{}, false
-	r.sink.HandleGap(gapEnd, isLost)
+	if r.needsStateRead && !r.isInFlight && r.sink.CanSend() {
+		command := wire.LatestStateCommand{Topic: r.topic, After: r.passedEnd}
+		r.stateRead, r.needsStateRead = r.feeds.ReadLatestState(command, r.handleState), false
+	}
+	if r.needsStateRead || r.stateRead != nil || (r.archived != nil && !r.send(r.archived)) {
+		return
+	}
+	gapEnd, notice := r.gapEnd, r.notice
+	r.archived, r.gapEnd, r.notice, r.passedEnd = nil, wire.Position{}, wire.GapNone, gapEnd
+	r.sink.HandleGap(gapEnd, notice)
 }
 
 // egressSink keeps the methods of egress.Sink out of TopicReader's interface.
@@ -133,6 +179,7 @@ func (k *egressSink) DeliverMessage(source *egress.Subscription, sequence uint64
 		newest = r.head
 	}
 	r.archived = nil
+	r.cancelStateRead()
 	switch {
 	case !position.Before(newest):
 		r.flushGap()
@@ -144,8 +191,15 @@ func (k *egressSink) DeliverMessage(source *egress.Subscription, sequence uint64
 }
 
 func (k *egressSink) ReportGap(source *egress.Subscription, reason wire.GapReason) {
-	k.gapEnd, k.isLost = source.GetCursor(), k.isLost || reason == wire.GapLost
-	(*TopicReader)(k).flushGap()
+	r := (*TopicReader)(k)
+	switch r.gapEnd = source.GetCursor(); {
+	case reason == wire.GapLost:
+		r.notice = reason
+	case reason != wire.GapRestart && r.passedEnd.Before(r.gapEnd):
+		r.cancelStateRead()
+		r.needsStateRead = true
+	}
+	r.flushGap()
 }
 
 func (k *egressSink) FailSubscription(_ *egress.Subscription, status wire.Status, detail string) {

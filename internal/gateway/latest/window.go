@@ -9,7 +9,9 @@ import (
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 const (
@@ -156,8 +158,7 @@ func (s *slot) Acknowledge() {
 	if s.sent = (Charge{}); s.element != nil {
 		w.ready.Push(s)
 	} else {
-		delete(w.slots, s.topic)
-		w.chargeBytes(-slotBytes - len(s.topic))
+		w.removeSlot(s)
 	}
 }
 
@@ -173,13 +174,44 @@ func (w *Window) Resume() (hasDrained bool) {
 }
 
 func (w *Window) sendHeld(s *slot) {
+	message := w.takeHeld(s)
+	w.send(s, &message)
+}
+
+func (w *Window) takeHeld(s *slot) Message {
 	message, held := s.held, w.heldByShard[s.held.Span.Shard]
 	if held.Remove(s.element); held.Len() == 0 {
 		delete(w.heldByShard, message.Span.Shard)
 	}
 	s.held, s.element, message.Topic = Message{}, nil, []byte(s.topic)
 	w.chargeBytes(-len(message.Content))
-	w.send(s, &message)
+	return message
+}
+
+func (w *Window) removeSlot(s *slot) {
+	delete(w.slots, s.topic)
+	w.chargeBytes(-slotBytes - len(s.topic))
+}
+
+// DropPurgedMessages discards the held messages that purge has removed. If it has any, Resume must follow.
+func (w *Window) DropPurgedMessages(purge *filterfeed.Purge) (hasDropped bool) {
+	for _, s := range w.slots {
+		isPurged := s.element != nil && s.held.Span.GetEnd().Compare(purge.Ends[s.held.Span.Shard]) <= 0 &&
+			filter.Match(purge.Filter, []byte(s.topic))
+		if !isPurged {
+			continue
+		}
+		w.takeHeld(s)
+		if hasDropped = true; s.sent.ByteCount == 0 {
+			w.removeSlot(s)
+		}
+	}
+	for range w.ready.Len() {
+		if s := w.ready.Pop(); s.element != nil {
+			w.ready.Push(s)
+		}
+	}
+	return hasDropped
 }
 
 // Flush sends all held messages, whatever is in flight, for a subscription that stops being latest-only. Close must

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
 	"github.com/hivelane/hivelane/internal/gateway/latest"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -217,7 +218,7 @@ func (l *latestSource) startTopic(head wire.Position) {
 	c, topic := l.outbox.client, []byte(l.subscription.filter)
 	if !head.IsZero() {
 		request := latest.TopicRequest{Topic: topic, After: l.subscription.cursors[0], Head: head}
-		l.reader = latest.NewTopicReader(c.server.gateway.Egress, l, &request)
+		l.reader = latest.NewTopicReader(c.server.gateway.Egress, c.server.gateway.Filters, l, &request)
 		l.reader.Start()
 		return
 	}
@@ -235,11 +236,19 @@ func (l *latestSource) startTopic(head wire.Position) {
 
 // offerLatestMessage is HandleFilterMessage for a live message that source selects.
 func (s *subscription) offerLatestMessage(source *latestSource, message *wire.FilterMessage) (isAccepted bool) {
-	if isAccepted = source.window.Offer(message); isAccepted {
+	if isAccepted = source.window.Offer(message); isAccepted && !message.IsExpiredState {
 		s.recordLiveDelivery(message.Span.Shard, message.Content)
 		s.advanceCursor(message.Span)
 	}
 	return isAccepted
+}
+
+// DropPurgedMessages implements filterfeed.PurgeSink.
+func (s *subscription) DropPurgedMessages(purge *filterfeed.Purge) {
+	o := s.set.outbox
+	if source := o.latest.find(s); source != nil && source.window.DropPurgedMessages(purge) && source.markAcknowledged() {
+		o.client.server.schedule(0, o.resumeDeliveries)
+	}
 }
 
 // resume accepts a nil receiver.
@@ -346,19 +355,21 @@ func (l *latestSource) Send(message latest.Message, receipt latest.Receipt) {
 		next.cursorBefore, next.cursorAfter, s.cursors[0] = s.cursors[0], message.Position, message.Position
 	}
 	l.isSending = true
-	o.sendOrQueue(&next)
+	if !o.withholdAfterEarlier(&next) {
+		o.sendOrQueue(&next)
+	}
 	l.isSending = false
 	o.client.CountSkippedMessages(message.SkippedCount)
 	o.session.countCursorChange()
 }
 
 // HandleStart implements latest.TopicSink.
-func (l *latestSource) HandleStart(cursor wire.Position) { l.HandleGap(cursor, false) }
+func (l *latestSource) HandleStart(cursor wire.Position) { l.HandleGap(cursor, wire.GapNone) }
 
 // HandleGap implements latest.TopicSink.
-func (l *latestSource) HandleGap(cursor wire.Position, isLost bool) {
+func (l *latestSource) HandleGap(cursor wire.Position, notice wire.GapReason) {
 	s, o := l.subscription, l.outbox
-	if s.cursors[0].Before(cursor) && (!isLost || o.reportGap(s, wire.GapLost, cursor, nil)) {
+	if s.cursors[0].Before(cursor) && (notice == wire.GapNone || o.reportGap(s, notice, cursor, nil)) {
 		s.skipGap(cursor)
 		o.session.countCursorChange()
 	}

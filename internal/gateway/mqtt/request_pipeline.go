@@ -337,6 +337,9 @@ func (q *requestPipeline) activateEntry(granted *entry) {
 	case !readsAllShards(target.filter) && (granted.isNew || hasChangedMode || target.isSuspended()):
 		q.client.server.gateway.Egress.Unsubscribe(&q.client.subscriber, target.id)
 		q.set.startTopic(target, granted.head)
+		if hasChangedMode && !granted.isNew {
+			q.set.outbox.resumeOtherTopics()
+		}
 	case readsAllShards(target.filter) || q.set.outbox.latest.find(target) != nil:
 		q.set.outbox.requestTurn(target) // It may have been refused a message while it was held.
 	}

@@ -99,3 +99,22 @@ func (o *outbox) releaseWithheldDeliveries(source *subscription, shard wire.Shar
 	o.client.server.schedule(0, o.resumeDeliveries)
 	return true
 }
+
+// withholdAfterEarlier keeps a message of a latest.Window in order with the withheld ones. It returns false if the
+// message's shard has none.
+func (o *outbox) withholdAfterEarlier(next *delivery) bool {
+	b := o.backlog
+	if b.getWithheldBytes() == 0 {
+		return false
+	}
+	withheld := b.withheld[withheldKey{next.subscription, next.cursorIndex}]
+	if withheld == nil {
+		return false
+	}
+	copied, topic := o.copyDelivery(*next), string(next.topic)
+	withheld.deliveries = append(withheld.deliveries, copied)
+	withheld.byTopic[topic] = append(withheld.byTopic[topic], copied)
+	b.withheldBytes += copied.countBytes()
+	o.client.UpdateUsage()
+	return true
+}

@@ -96,7 +96,7 @@ func (c *connection) openLatestTopic(request *wire.Subscribe, head wire.Position
 	entry := &filterSink{connection: c, id: request.ID, pattern: string(request.Topic)}
 	entry.latest = &latestSink{filterSink: entry}
 	topicRequest := latest.TopicRequest{Topic: request.Topic, After: request.After, Head: head}
-	entry.latest.reader = latest.NewTopicReader(c.gateway.Egress, entry.latest, &topicRequest)
+	entry.latest.reader = latest.NewTopicReader(c.gateway.Egress, c.gateway.Filters, entry.latest, &topicRequest)
 	filters.byID[request.ID] = entry
 	filters.latestTopicCount++
 	entry.addUsage(1)
@@ -185,6 +185,10 @@ func (k *latestSink) Send(message latest.Message, receipt latest.Receipt) {
 			readCursor = frame.End
 		}
 		frame.Resume = k.window.FindResumeCursor(frame.Shard, readCursor)
+		if message.Span.GetStart() == frame.End {
+			// A resume at the cursor of an expired message repeats it, so the SDK must remember it until after that.
+			frame.End.Offset++
+		}
 	}
 	buffer := c.BeginDelivery(len(frame.Topic), len(message.Content))
 	c.FinishDelivery(wire.ExtendFrame(frame.Append(buffer), len(buffer), len(message.Content)), message.Content)
@@ -200,9 +204,10 @@ func (k *latestSink) HandleStart(cursor wire.Position) {
 }
 
 // HandleGap implements latest.TopicSink.
-func (k *latestSink) HandleGap(cursor wire.Position, isLost bool) {
+func (k *latestSink) HandleGap(cursor wire.Position, notice wire.GapReason) {
 	conn, gap := k.connection.Conn, wire.Gap{ID: k.id, Reason: wire.GapExpired, Cursor: cursor}
-	if isLost {
+	if notice != wire.GapNone {
+		// The SDK passes no other reason to the application.
 		gap.Reason = wire.GapLost
 	}
 	conn.Commit(gap.Append(conn.Buffer(0)), stream.Normal)
@@ -239,15 +244,23 @@ func (k *latestSink) HandleFilterMessage(message wire.FilterMessage) bool {
 	return isAccepted
 }
 
+// DropPurgedMessages implements filterfeed.PurgeSink.
+func (k *latestSink) DropPurgedMessages(purge *filterfeed.Purge) {
+	if k.window.DropPurgedMessages(purge) {
+		k.resume()
+	}
+}
+
 // HandleFilterProgress implements filterfeed.Sink.
 func (k *latestSink) HandleFilterProgress(progress wire.FilterProgress) bool {
+	isNotice := progress.Gap != wire.GapNone && progress.Gap != wire.GapRestart
 	for span := range progress.Spans.All() {
-		k.progress.advanceCursor(span, progress.Gap != wire.GapLost)
+		k.progress.advanceCursor(span, !isNotice)
 	}
 	if progress.Kind == wire.ProgressConfirmation {
 		// The cursors of a wide filter would fill a slow link for seconds. A resume without them only costs more.
 		k.sendProgress(&wire.FilterProgress{Kind: wire.ProgressConfirmation})
-	} else if progress.Gap == wire.GapLost {
+	} else if isNotice {
 		k.sendProgress(&progress)
 	}
 	k.sendWatermark()

@@ -3,6 +3,7 @@
 package engine
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -120,7 +121,9 @@ func New(config Config) *Engine {
 			Self: config.Self.ID, Clock: clock, Random: config.Random, Logger: logger, Routes: e.Routes, Ingress: proposer, Egress: e.Egress, Filters: e.Filters,
 			MaxDrainDuration: config.MaxDrainDuration,
 		})
-		e.Links.Handle(wire.TypePurged, e.Groups.HandlePurged)
+		e.Links.Handle(wire.TypePurged, func(peer link.Session, body []byte) error {
+			return cmp.Or(e.Filters.HandlePurged(body), e.Groups.HandlePurged(peer, body))
+		})
 		e.tiers = append(e.tiers, e.Egress, e.Filters, e.Groups)
 	}
 	e.Gateway = gateway.New(gateway.Dependencies{

@@ -62,11 +62,12 @@ type Connection struct {
 	serverClockMillis uint32
 	serverClockReadAt time.Duration
 
-	// machine, acceptsRunningCalls, acceptsRetainedReads and acceptsLatestOnly are those fields of the welcome.
+	// machine and the fields that start with accepts are those of the welcome.
 	machine              uint64
 	acceptsRunningCalls  bool
 	acceptsRetainedReads bool
 	acceptsLatestOnly    bool
+	acceptsCurrentValues bool
 	// isStandby marks standbyState.connection.
 	isStandby bool
 	// isDraining follows a wire.TypeGroupGatewayDrain.
@@ -239,6 +240,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	}
 	c.machine, c.acceptsRunningCalls = welcome.Machine, welcome.AcceptsRunningCalls
 	c.acceptsRetainedReads, c.acceptsLatestOnly = welcome.AcceptsRetainedReads, welcome.AcceptsLatestOnly
+	c.acceptsCurrentValues = welcome.AcceptsCurrentValues
 	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now

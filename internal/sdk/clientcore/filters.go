@@ -21,6 +21,8 @@ type filterState struct {
 	// retained is set from a wire.StartRetained to its end marker.
 	retained           subscription.RetainedCursor
 	requestsSuccessors bool
+	// requestsCurrentValues ends at a gateway that lacks them, since only live messages complete its pages.
+	requestsCurrentValues bool
 	// provisionalShards got a provisional cursor from the confirmation at confirmedAt.
 	provisionalShards map[wire.ShardID]bool
 	confirmedAt       time.Duration
@@ -68,6 +70,9 @@ func (f *filterState) appendSubscribe(buffer []byte, s *Subscription, egress *Co
 	if f.retained != nil {
 		if f.requestsSuccessors {
 			frame.Retained = frame.Retained.Add(0, wire.SuccessorRequestKey)
+		}
+		if f.requestsCurrentValues = f.requestsCurrentValues && egress.acceptsCurrentValues; f.requestsCurrentValues {
+			frame.Retained = frame.Retained.Add(0, wire.CurrentValuesRequestKey)
 		}
 		frame.Retained = append(frame.Retained, f.retained.EncodeProgress(frame.CountSpareBytes())...)
 	} else if s.isConfirmed {

@@ -20,6 +20,8 @@ type latestState struct {
 	position wire.Position
 	// delivered has a filter's messages that follow their shard's cursor, by topic. A resume sends them again.
 	delivered map[string]deliveredMessage
+	// pageValues is nil unless the subscription starts with the retained messages.
+	pageValues map[wire.ShardID]*pageValues
 	// pruneAtCount is the size of delivered at which the entries that the cursors have passed are removed.
 	pruneAtCount int
 	// unprocessedCount events await AcknowledgeEvent. The oldest obsoleteCount of them precede the last subscribe frame.
@@ -37,6 +39,10 @@ type deliveredMessage struct {
 func (s *Subscription) RequestLatestOnly() {
 	s.latest = &latestState{pruneAtCount: minPrunedCount}
 	_, s.latest.position = s.cursor.GetStart()
+	if s.isReadingRetained() {
+		s.latest.pageValues = make(map[wire.ShardID]*pageValues)
+		s.RequestCurrentValues()
+	}
 }
 
 // AcknowledgeEvent says that the application has processed the oldest such event with NeedsAcknowledgment.
@@ -74,7 +80,7 @@ func (c *Core) appendLatestSubscribe(buffer []byte, s *Subscription) []byte {
 
 func (c *Core) handleLatestFrame(s *Subscription, frameType wire.Type, body []byte) error {
 	if s.isReadingRetained() {
-		err := c.handleFilterFrame(c.now, s, frameType, body)
+		err := c.handleRetainedFrame(s, frameType, body)
 		if !s.isReadingRetained() {
 			c.resubscribe(c.now, s)
 		}
@@ -138,8 +144,9 @@ func (s *Subscription) decodeLatestMessage(event *Event, body []byte) error {
 	event.NeedsAcknowledgment = true
 	if s.filter != nil {
 		resume := wire.MakeEmptySpan(frame.Shard, frame.Resume)
-		isNew := s.recordLatestMessage(&frame)
+		isNew := !s.latest.hasPageValue(frame.Shard, frame.Topic, frame.Position) && s.recordLatestMessage(&frame)
 		s.filter.cursor.Advance(resume)
+		s.releasePageValues(frame.Shard)
 		if !isNew {
 			event.Content = wire.Spans(nil).Add(resume)
 			return nil
@@ -187,5 +194,8 @@ func (s *Subscription) decodeLatestProgress(event *Event, body []byte) error {
 		event.NeedsAcknowledgment = true
 	}
 	s.filter.cursor.AdvanceAll(frame.Spans)
+	for span := range frame.Spans.All() {
+		s.releasePageValues(span.Shard)
+	}
 	return nil
 }

@@ -1,0 +1,116 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// describeMessages acknowledges the deliveries until none follows for a second, and returns them as sorted
+// TOPIC=PAYLOAD.
+func (c *client) describeMessages() string {
+	var texts []string
+	for messages, _ := c.receiveWithoutPuback(); len(messages) > 0; messages, _ = c.receiveWithoutPuback() {
+		for _, message := range messages {
+			texts = append(texts, message.Topic+"="+string(message.Payload))
+		}
+		c.acknowledgeAll(messages)
+	}
+	slices.Sort(texts)
+	return strings.Join(texts, " ")
+}
+
+func (c *client) retainAtQoS1(topic, payload string) {
+	answer := c.tryPublish(packets.Publish{Topic: topic, Payload: []byte(payload), Retain: true, QoS: 1})
+	checkEqual(c.t, "PUBACK reason", answer.ReasonCode, 0)
+}
+
+func TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence(t *testing.T) {
+	topics := []string{"trip/1/location", "trip/2/location", "trip/3/location", "trip/4/location"}
+	for _, absence := range []time.Duration{3 * locationRetention, 2 * testRetention, testRetention + 11*time.Minute} {
+		for _, filters := range [][]string{topics, {"trip/+/location"}, {"trip/#"}} {
+			t.Run(fmt.Sprint(absence, filters[0]), func(t *testing.T) {
+				c := newClusterWithLocationRule(t)
+				rider, driver := c.connect(0, "rider", withSession(7200)), c.connect(1, "driver")
+				for _, filter := range filters {
+					rider.subscribe(filter)
+				}
+				for _, topic := range topics {
+					driver.retainAtQoS1(topic, "old")
+				}
+				checkEqual(t, "messages before the absence", strings.Count(rider.describeMessages(), "=old"), len(topics))
+				rider.closeSocket()
+				c.run(time.Second)
+				driver.retainAtQoS1(topics[0], "replaced")
+				driver.retainAtQoS1(topics[0], "new")
+				driver.retainAtQoS1(topics[1], "")
+				// The retained message is older than this one, and so is not the newest.
+				driver.publish(topics[2], "expired")
+				c.run(absence)
+				rider = c.resume(1, "rider", withSession(7200))
+				// A wildcard cannot tell whether the client has had the message of a forgotten topic.
+				received := strings.TrimSuffix(rider.describeMessages(), " trip/4/location=old")
+				checkEqual(t, "messages after the absence", received, "trip/1/location=new trip/2/location=")
+				rider.closeSocket()
+				rider = c.resume(0, "rider", withSession(7200))
+				checkEqual(t, "messages after the next resume", rider.describeMessages(), "")
+				checkEqual(t, "isClosed", rider.isClosed, false)
+			})
+		}
+	}
+}
+
+func TestUnacknowledgedExpiredStateIsRepeated(t *testing.T) {
+	const topicCount = 200
+	c := newClusterWithLocationRule(t)
+	rider, driver := c.connect(0, "rider", withSession(7200)), c.connect(1, "driver")
+	rider.subscribe("trip/+/location")
+	rider.closeSocket()
+	for index := range topicCount {
+		driver.retainAtQoS1(fmt.Sprintf("trip/%d/location", index), strings.Repeat("l", 1000))
+	}
+	c.run(3 * locationRetention)
+	rider = c.resume(1, "rider", withSession(7200))
+	rider.receiveWithoutPuback()
+	rider.closeSocket()
+	checkEqual(t, "messages", strings.Count(c.resume(0, "rider", withSession(7200)).describeMessages(), "="), topicCount)
+}
+
+func TestForgottenRemovalIsAGapForLatestOnly(t *testing.T) {
+	for _, filter := range []string{"trip/1/location", "trip/+/location"} {
+		c := newClusterWithLocationRule(t)
+		rider, driver := c.connect(0, "rider", withSession(7200), withPositions), c.connect(1, "driver")
+		rider.subscribe(filter)
+		driver.retainAtQoS1("trip/1/location", "old")
+		rider.describeMessages()
+		rider.closeSocket()
+		driver.retainAtQoS1("trip/1/location", "")
+		for index := range 100 * testShardCount {
+			driver.retainAtQoS1(fmt.Sprint("other/", index, strings.Repeat("x", 600)), "")
+		}
+		c.run(3 * locationRetention)
+		received := c.resume(1, "rider", withSession(7200), withPositions).describeMessages()
+		if !strings.Contains(received, `"reason":"expired"`) {
+			t.Errorf("the subscription to %q got %q, expected a gap notice", filter, received)
+		}
+	}
+}
+
+func TestChangeOfTheDeliveryModeKeepsATopicInOrder(t *testing.T) {
+	c := newClusterWithLocationRule(t)
+	withOneInFlight := func(request *packets.Connect) { request.Properties.ReceiveMaximum = new(uint16(1)) }
+	rider, driver := c.connect(0, "rider", withOneInFlight), c.connect(1, "driver")
+	rider.subscribeWithDelivery("price/+", 1, "latest")
+	rider.subscribe("inbox")
+	driver.publish("inbox", "hello")
+	unacknowledged, _ := rider.receiveWithoutPuback()
+	driver.publish("price/1", "1", "2", "3")
+	c.run(time.Second)
+	rider.subscribeWithDelivery("price/+", 1, "all")
+	rider.acknowledgeAll(unacknowledged)
+	rider.expectPayloads("1", "3")
+}
