@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -178,6 +179,25 @@ func TestSavesDoNotStarveTheLoad(t *testing.T) {
 		s.startAndWait()
 		s.fillBrokers(10, 100_000, 0)
 		s.expectSavedMessages(first, last, 3*messageCount*payloadBytes/bytesPerSecond*time.Second)
+		s.limitDiskRates(0)
+	})
+}
+
+func TestReaderThatWaitsForTheLoadGetsTheNewMessages(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.Retention = 10 * time.Second
+	}
+	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
+		first, last := s.shutDownForSlowLoad(30 * time.Second)
+		s.startAndWait()
+		reader := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
+		s.waitForCursor(reader, s.publishSeveral(1, 100), time.Minute)
+		savedCount := int(last.Sequence - first.Sequence)
+		if reader.messageCount < savedCount {
+			s.abortf("the reader had %d messages, expected the %d saved ones", reader.messageCount, savedCount)
+		}
+		knownbug.Expect(t, "LIM-3b", reader.messageCount == savedCount, "the reader had the gaps %v", reader.gapReasons)
 		s.limitDiskRates(0)
 	})
 }
