@@ -353,7 +353,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | fixed | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
 | [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | fixed | A member's leave was lost with its silent gateway (also RCK-5, RCK-6, U1 and U3) | `TestMemberLeavesWhileItsGatewayIsSilent` |
 | [PAU-15](bugs/bug-PAU-15-late-report-and-a-home-without-a-leader.md) | fixed | Topics stopped after a late report while the home had no leader | `TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments` |
-| [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
+| [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestBusyTopicContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
 | [PAU-16](bugs/bug-PAU-16-late-reports-with-many-tokens.md) | fixed | Late reports with many tokens stopped a gateway | `TestDigestsWithDistinctTokensCauseFewEvictions`, `TestRepeatedDigestAddsOneTopic` |
 | [PAU-17](bugs/bug-PAU-17-links-return-late-after-rejections.md) | open | Links return late after a firewall's rejections | `TestGatewayLinksAgainAfterAFirewallHasRejectedIt` |
 | [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |

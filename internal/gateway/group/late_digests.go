@@ -16,6 +16,9 @@ const (
 	maxDigestBytes = maxDigestCount * wire.MessageDigestBytes
 	// maxEvictionCount limits the scans of makeRoom between two checks, since a worker chooses the tokens of its reports.
 	maxEvictionCount = 16
+	// removeEarlierDigests tries maxSearchDistance positions of a topic in vain, and maxSearchCount between two checks.
+	maxSearchDistance = 1024
+	maxSearchCount    = 16 << 10
 	// digestCheckInterval exceeds any lag of an open feed, so an idle shard has then read all acknowledged messages.
 	digestCheckInterval = 15 * time.Second
 )
@@ -40,8 +43,9 @@ type lateDigests struct {
 	// unkeyedDropVersion is the first ownedShard.version without the digests with anyTopicKey, or 0.
 	unkeyedDropVersion uint64
 	reportCount        uint32
-	// evictionCount counts the scans of makeRoom since the last check.
-	evictionCount int
+	// evictionCount counts the scans of makeRoom since the last check, and searchCount the misses of
+	// removeEarlierDigests.
+	evictionCount, searchCount int
 }
 
 type lateSuccess struct {
@@ -122,6 +126,7 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
 	kept, needsAllEntries := *newLateDigests(), false
 	kept.reportCount, kept.unkeyedDropVersion, kept.evictionCount = l.reportCount, l.unkeyedDropVersion, l.evictionCount
+	kept.searchCount = l.searchCount
 	for digest, success := range l.unread {
 		if !isKept(success) {
 			continue
@@ -293,7 +298,7 @@ func (o *ownedShard) scheduleDigestCheck(late *lateDigests) {
 		if o.late != late || m.state >= memberClosed {
 			return
 		}
-		late.evictionCount = 0
+		late.evictionCount, late.searchCount = 0, 0
 		hasPassed := head.Generation != 0 && o.findOldestCursor().Compare(head) >= 0
 		if hasPassed || len(late.topicTokens) > maxDigestCount {
 			*late = late.filterDigests(func(success lateSuccess) bool {
@@ -344,6 +349,20 @@ func computeEarlierDigest(topic []byte, position wire.Position, distance uint64)
 	return wire.ComputeMessageDigest(topic, position)
 }
 
+// removeEarlierDigests drops those of a topic's messages before position. A digest does not tell its position, so this
+// tries them in turn. Another member may have handled some in between.
+func (l *lateDigests) removeEarlierDigests(key wire.TopicKey, topic []byte, position wire.Position) {
+	for distance, missCount := uint64(1), 0; distance < position.Sequence; distance++ {
+		if l.removeDigest(computeEarlierDigest(topic, position, distance)) {
+			continue
+		}
+		if l.digestCounts[key] == 0 || missCount == maxSearchDistance || l.searchCount == maxSearchCount {
+			return
+		}
+		missCount, l.searchCount = missCount+1, l.searchCount+1
+	}
+}
+
 // recordPass takes a message for which canPass holds.
 func (o *ownedShard) recordPass(key wire.TopicKey, digest uint64) {
 	o.late.raiseToken(key, o.late.unread[digest].token)
@@ -361,12 +380,10 @@ func (o *ownedShard) prepareDelivery(s *strand, head *entry, topic []byte) {
 		o.settledEnd = selectLater(o.settledEnd, s.cursor)
 	}
 	o.markDigestsChanged()
-	// After a deploy, many topics have only digests of the messages directly before head. Those need no write, which
-	// would stop the topic while the home has no leader.
+	// After a deploy or a worker's pause, many topics have only digests of messages before head. Those need no write,
+	// which would stop the topic while the home has no leader.
 	l := o.late
-	for distance := uint64(1); l.removeDigest(computeEarlierDigest(topic, head.position, distance)); {
-		distance++
-	}
+	l.removeEarlierDigests(s.key, topic, head.position)
 	switch {
 	case len(l.unread) == 0:
 		o.late = nil

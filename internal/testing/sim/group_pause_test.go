@@ -51,25 +51,41 @@ func TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments(t *testing.T) {
 	})
 }
 
-// The worker reports each topic's first message after another member has handled that and the next one.
 func TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
+	testGroupWithoutItsHome(t, func(s *Simulation, g *groupService) { g.reportAfterRemoval(0) })
+}
+
+func TestBusyTopicContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
 	t.Parallel()
-	delay := measureDelayWithoutHome(t, func(s *Simulation, g *groupService) {
-		g.permitsOverlaps = true
-		paused := g.workers[0]
-		for index := range 2 * groupTopicCount {
-			g.publish(fmt.Sprint("job/", index%groupTopicCount))
+	expectKnownPause(t, "PAU-15b", measureDelayWithoutHome(t, func(_ *Simulation, g *groupService) {
+		g.reportAfterRemoval(1100)
+	}))
+}
+
+// reportAfterRemoval lets a worker report each topic's first message after another member has handled that and the next
+// one, and laterCount more of four topics.
+func (g *groupService) reportAfterRemoval(laterCount int) {
+	s, paused := g.sim, g.workers[0]
+	g.permitsOverlaps = true
+	for index := range 2 * groupTopicCount {
+		g.publish(fmt.Sprint("job/", index%groupTopicCount))
+	}
+	s.runUntil(livenessTimeout, func() bool { return len(g.finishedAt) == 2*groupTopicCount })
+	s.findMembersGateway(nil).crash(false)
+	paused.process.Pause()
+	g.startConfirmedWorker()
+	s.runFor(2 * wire.GroupWorkerLiveness)
+	maxDelay := time.Second
+	if laterCount > 0 {
+		for index := range 4 * laterCount {
+			g.publish(fmt.Sprint("job/", index%4))
 		}
-		s.runUntil(livenessTimeout, func() bool { return len(g.finishedAt) == 2*groupTopicCount })
-		s.findMembersGateway(nil).crash(false)
-		paused.process.Pause()
-		g.startConfirmedWorker()
-		s.runFor(2 * wire.GroupWorkerLiveness)
-		paused.process.Resume()
-		s.runFor(2 * time.Second)
-		g.expect(time.Second, 2*groupTopicCount)
-	})
-	expectKnownPause(t, "PAU-15b", delay)
+		maxDelay = g.finish()
+	}
+	paused.process.Resume()
+	s.runFor(2 * time.Second)
+	g.expect(maxDelay, 2*groupTopicCount)
+	g.acknowledged = nil
 }
 
 func testGroupWithoutItsHome(t *testing.T, prepare func(s *Simulation, g *groupService)) {
