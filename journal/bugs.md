@@ -46,6 +46,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
+| [CLI7-3](bugs/bug-CLI7-3-throttled-client-outlives-its-token.md) | fixed | A throttled connection outlived its token, and got no deliveries | `TestBacklogAtAnExpiryIsLimitedUnlessItHasARefresh` |
+| [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |
@@ -138,7 +140,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FMQ-3](bugs/bug-FMQ-3-failover-makes-a-connect-look-late.md) | fixed | A failover made a client ID's newest CONNECT look late | `TestReconnectInAFailoverIsNotTakenForALateConnect` |
 | [FMQ-4](bugs/bug-FMQ-4-qos2-resume-at-full-brokers.md) | fixed | At full brokers, a QoS 2 session was closed at each resume until its messages had expired | `TestQoS2SessionResumesAtFullBrokers` |
 | [FMQ-4b](bugs/bug-FMQ-4b-no-room-for-one-delivery.md) | fixed | A session's record may have no room for a single QoS 2 delivery | `TestQoS2SessionResumesAtBrokersWithoutAReserve` |
-| [FMQ-4c](bugs/bug-FMQ-4c-earlier-session-has-no-reservation.md) | open | A session of the previous release has no space for QoS 2 at full brokers | `TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers` |
+| [FMQ-4c](bugs/bug-FMQ-4c-earlier-session-has-no-reservation.md) | fixed | A session of an earlier release had no space for QoS 2 at full brokers | `TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers` |
 | [FOP-1](bugs/bug-FOP-1-drained-host-gains-brokers.md) | fixed | A drained host took replicas after a restart with more cores | `TestNewBrokerOfADrainedHostIsDrained` |
 | [FOP-2](bugs/bug-FOP-2-finished-copy-delays-an-alert.md) | fixed | After a restart, `HivelaneRedundancyLost` took three minutes instead of one |  |
 | [FOP-3](bugs/bug-FOP-3-no-health-metrics-without-a-voter.md) | fixed | A large cluster without a running voter exported no health | `TestLargeClusterExportsItsHealthWithoutAVoter` |
@@ -291,7 +293,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [MOB-1](bugs/bug-MOB-1-ending-session-cuts-its-backlog.md) | fixed | An ending session closes in the middle of its backlog | `TestEndingSessionAwaitsTheAcknowledgmentsOfItsBacklog` |
 | [MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md) | fixed | A latest-only subscriber kept replaced and removed retained state | `TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence` |
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
+| [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
+| [MOB-9](bugs/bug-MOB-9-short-rule-ends-sessions-at-a-crash.md) | fixed | A short retention rule ended sessions at a crash | `TestCrashGivesNoGapForAcknowledgedShortLivedMessages` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |
@@ -539,11 +543,13 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-15](bugs/bug-UNL-15-wills-of-live-clients-after-a-pause.md) | fixed | A pause of 8 to 10 s published the wills of connected clients | `TestPauseBelowTheHolderTimeoutPublishesNoWill` |
 | [UNL-16](bugs/bug-UNL-16-qos2-stored-twice-behind-a-slow-link.md) | fixed | A QoS 2 publish was stored twice behind a slow link | `TestQoS2PublishWhoseRetryMeetsAQuotaIsStoredOnce` |
 | [UNL-17](bugs/bug-UNL-17-counter-is-forgotten-within-the-window.md) | fixed | A counter was forgotten within the window | `TestCounterIsRememberedForTheWindow` |
+| [UNL-20](bugs/bug-UNL-20-deep-filter-ends-a-session.md) | fixed | A deep filter ended a session that had missed nothing | `TestDeepFilterHasExactGaps` |
 | [UNL-21](bugs/bug-UNL-21-notice-follows-retained-messages.md) | open | A wildcard's gap notice follows newer retained messages | `TestGapNoticeFollowsTheRetainedMessages` |
 | [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
+| [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |

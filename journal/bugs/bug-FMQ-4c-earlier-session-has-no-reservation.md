@@ -1,18 +1,13 @@
-# FMQ-4c: a session of the previous release has no space for QoS 2 at full brokers
+# FMQ-4c: a session of an earlier release had no space for QoS 2 at full brokers
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers` in `internal/gateway/mqtt`
-- **Known issue:** An MQTT session that the previous release has stored has no space reserved for QoS 2 until it resumes with free memory. If the brokers are full by then, it can be closed at each QoS 2 delivery, and gets a gap if that lasts for a window. Free memory or raise `--memory-limit`.
 
-The rest of [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md). The test removes the padding from 32 records, as d4d5e483 stores them, and fills the brokers. Two sessions then get no message. The messages stay stored.
+The rest of [FMQ-4b](bug-FMQ-4b-no-room-for-one-delivery.md). d4d5e483 granted QoS 2 without reserving space, so such a session could be closed at each delivery while the brokers were full.
 
-**No complete fix is possible.** d4d5e483 has granted QoS 2 without the space, and the brokers can be full before any node is upgraded. A delivery needs a larger record, so one of these must give way:
+**Failed attempt.** Exempting that growth was first rejected, since a leader of d4d5e483 refused it anyway, and since an exemption had caused [HMQ-1](bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md).
+An independent model reviewer noted that neither holds any more: no such leader can run, and no new record of format 5 can arise.
 
-| Option | Why not |
-|---|---|
-| Deliver without the save, or at QoS 1 | A message can then arrive twice (M13) |
-| Exempt that growth from the limits | A leader of d4d5e483 refuses it anyway, and so does every replica's `Apply` at a limit of the shard. At the memory limit it breaks X19. Below it, a share of the reserve only moves the limit, and caused [HMQ-1](bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) |
-| Pad all records at `finalize` | That needs the same free memory |
-| Evict messages for it | G8 forbids that |
+**Fix.** A leader admits from its reserve a write that replaces a record of an earlier format and adds at most 2 KiB. The test now stores format 5, and not format 6 without its padding.
 
-The bug ends for a session at its first resume with free memory, and for a cluster once no such session is left.
+**Cost.** Up to 2 KiB of the reserve for each such session, once. A shard's own limits still apply, and so does the refusal of a heavy client when the reserve is low.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice` in `internal/gateway/group`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` in `internal/gateway/mqtt`
-- **Known issue:** If a gateway fails before it has stored an acknowledgment, and the message expires or is purged before it can be repeated, a group or an MQTT session gets a gap although it has missed nothing. Only an SDK worker that survives reports its success again. Keep a topic's retention above a group's longest call, and above a session's 10 s between saves plus its reconnect.
+- **Known issue:** If a gateway fails before it has stored an acknowledgment, and the message expires or is purged before it can be repeated, a group or an MQTT session gets a gap although it has missed nothing. Only an SDK worker that survives reports its success again. Keep a topic's retention above a group's longest call. A session is saved within 10 s, or a tenth of a shorter retention.
 
 What remains of [RTY-3](bug-RTY-3-expired-call-of-a-failed-gateway.md).
 

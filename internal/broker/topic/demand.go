@@ -132,6 +132,9 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		demand.ExemptBytes = max(int64(len(command.Value)-len(stored.value)), 0)
 	}
 	isSession := bytes.HasPrefix(command.Key, []byte(wire.SessionKeyPrefix))
+	if isSession && isWrite && isFirstPadding(s.records.byKey[string(command.Key)], command.Value) {
+		demand.ByteCount, demand.ExemptBytes = 0, demand.ExemptBytes+demand.ByteCount
+	}
 	demand.IsOptional = isWrite && len(command.WillTopic) == 0 && command.WillFlags&wire.RecordGrowsOptionally != 0
 	demand.FollowsUnappliedWrite = command.Operation == wire.RecordSwap && s.isUnappliedVersion(command.Expected)
 	isNewAndSmall := isWrite && s.records.byKey[string(command.Key)] == nil && demand.ByteCount < recordGrowthStepBytes
@@ -140,6 +143,14 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 		demand.ByteCount, demand.ExemptBytes = 0, demand.ByteCount
 	}
 	return demand
+}
+
+// isFirstPadding reports whether value gives a session the space for its QoS 2 deliveries, which the formats before 6
+// lack. No gateway writes those any more, so this growth happens once for each such record. stored may be nil.
+func isFirstPadding(stored *keyedRecord, value []byte) bool {
+	const firstPaddedFormat, maxGrowthBytes = 6, 2 << 10
+	return stored != nil && len(stored.value) > 0 && stored.value[0] < firstPaddedFormat &&
+		len(value) <= len(stored.value)+maxGrowthBytes
 }
 
 // isUnappliedVersion can be true on a leader, since a follower acknowledges a write before the leader applies it.

@@ -19,6 +19,8 @@ type packetHandler interface {
 	handleOversizedPublish(oversized *oversizedPublish) (isHandled bool, err *packet.Error)
 	// handleSkippedPacket takes the packets at inputSkipped.
 	handleSkippedPacket(request packet.Packet)
+	// checkDeferral follows the verification of expiredToken.successor.
+	checkDeferral(state *expiredToken)
 	// closeAfterOutcomes follows the last packet that arrived before the token expired.
 	closeAfterOutcomes(cause *packet.Error)
 }

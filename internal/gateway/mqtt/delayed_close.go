@@ -97,6 +97,7 @@ func (i *inbox) withholdPublish(topic []byte, payloadBytes int, lastCounter uint
 // reportReconnectLoop names a withheld publish that the gateway itself has refused, if the client will repeat it.
 func (i *inbox) reportReconnectLoop(request *packet.Publish) {
 	if request.Duplicate || i.session.isPersistent() {
+		i.client.server.recordWithheldPublish(string(i.session.key))
 		i.client.ReportRefusal("an MQTT 3.1.1 publish that is forbidden or invalid", fmt.Sprintf(
 			"reconnects in a loop: MQTT 3.1.1 cannot tell it that its publish to %.128q is forbidden or invalid; "+
 				"see `hivelane clients --closed` and --mqtt-forbidden-publish", request.Topic))

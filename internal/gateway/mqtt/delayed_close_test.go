@@ -213,3 +213,23 @@ func TestRepeatedInvalidRetryRequestIsAnsweredBeforeTheClose(t *testing.T) {
 	checkEqual(t, "PUBACK reason", answer.ReasonCode, packets.PubackImplementationSpecificError)
 	worker.expectDisconnect(packets.DisconnectImplementationSpecificError)
 }
+
+func TestReconnectLoopEndsWithARefusingConnack(t *testing.T) {
+	for _, isTokenRenewed := range []bool{false, true} {
+		c := newClusterWithAction(t, gateway.ForbiddenPublishClose)
+		var returnCodes []int
+		for index := range 6 {
+			token := narrowToken
+			if isTokenRenewed && index >= 3 {
+				token = "bob"
+			}
+			phone := c.dialLegacy(0, "MQTT", 4, token)
+			forbidden := packet.Publish{QoS: 1, PacketID: 1, Topic: []byte("ann/fares"), Duplicate: index > 0}
+			_, _ = phone.Write(forbidden.Append(nil, packet.Version311))
+			c.waitUntil("close", func() bool { return phone.isClosed })
+			returnCodes = append(returnCodes, int(phone.rawReceived[3]))
+		}
+		expected := map[bool]string{false: "[0 0 0 0 5 0]", true: "[0 0 0 0 0 0]"}[isTokenRenewed]
+		checkEqual(t, "return codes", fmt.Sprint(returnCodes), expected)
+	}
+}

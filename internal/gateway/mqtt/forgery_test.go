@@ -65,3 +65,11 @@ func TestClientCannotMarkAMessageAsARedelivery(t *testing.T) {
 		checkEqual(t, "properties", message.Properties.String(), makeUser("a", "1").String())
 	}
 }
+
+func TestPublisherCannotForgeThePossiblyStaleMark(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	rider := c.connect(0, "rider")
+	rider.subscribe("trip")
+	c.connect(1, "driver").tryPublish(packets.Publish{Topic: "trip", Properties: makeUser("possibly_stale", "true")})
+	checkEqual(t, "possibly_stale", getUser(expect[*packets.Publish](rider).Properties, "possibly_stale"), "")
+}

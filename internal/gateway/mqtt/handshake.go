@@ -62,6 +62,7 @@ type handshake struct {
 
 	clientID     string
 	isIDAssigned bool
+	tokenDigest  uint64
 	// isExpiryCapped means that the CONNACK must state the session expiry.
 	isExpiryCapped bool
 	kept           continuation
@@ -86,7 +87,7 @@ type handshake struct {
 }
 
 func (h *handshake) authenticate(request *packet.Connect) *packet.Error {
-	h.clientID = string(request.ClientID)
+	h.clientID, h.tokenDigest = string(request.ClientID), xxhash.Sum64(request.Password)
 	h.client.keepAliveSeconds = request.KeepAliveSeconds
 	if err := h.applyRequest(request); err != nil {
 		return err
@@ -154,6 +155,11 @@ func (h *handshake) begin() {
 	s.subscribeToNotices()
 	if refusal := s.gateway.CheckIsolation(h.session.shard); refusal != nil {
 		h.abort("claim the session", refusal.Status)
+		return
+	}
+	if refusal := h.checkReconnectLoop(); refusal != nil {
+		h.client.disconnect(refusal)
+		h.abort("admit the connection", wire.StatusForbidden)
 		return
 	}
 	h.admitWill(0, func() {

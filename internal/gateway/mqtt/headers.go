@@ -156,7 +156,8 @@ func appendProperties(
 		switch index := findPropertyHeader(name); {
 		case string(name) == headerOrigin:
 			verdict.origin = value
-		case string(name) == wire.ExpiryStartHeader, slices.Contains(serverNames, string(name)):
+		case string(name) == wire.ExpiryStartHeader, string(name) == propertyPossiblyStale:
+		case slices.Contains(serverNames, string(name)):
 		case index == len(propertyHeaders):
 			if needsEscape(name) {
 				name = name[1:]

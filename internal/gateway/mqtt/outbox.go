@@ -187,6 +187,7 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 		o.writeLatestAtQoS0(&message, packetBytes, next, content.UnixMicro)
 	} else {
 		o.window.write(&message, packetBytes, next, content.UnixMicro)
+		o.window.saveEarlyIfShortLived(next, &message)
 	}
 	if o.backlog.hasTurns() && o.backlog.turns.Get(0) == next.subscription.turn {
 		o.backlog.hasSent = true
@@ -212,7 +213,8 @@ func (o *outbox) isOwnMessage(messageOrigin, publisher []byte) bool {
 
 // hasOutputCapacity reports whether another delivery can be written. If not, resumeDeliveries follows.
 func (o *outbox) hasOutputCapacity() bool {
-	return o.client.expiredToken == nil && o.window.hasCapacity() && o.client.CanDeliver(int(o.subscriptionCount))
+	return o.client.expiredToken.permitsDeliveries() && o.window.hasCapacity() &&
+		o.client.CanDeliver(int(o.subscriptionCount))
 }
 
 // expediteAcknowledgments follows a read. Paho and libmosquitto leave Nagle's algorithm on, so they hold an answer

@@ -254,6 +254,10 @@ func (p *pinner) continuePins() {
 func (p *pinner) writePin(target *subscription, done func(isComplete bool)) {
 	s := p.set.client.server
 	if filter.HasWildcard(target.filter) {
+		if pattern := []byte(target.filter); !filter.HasExactPinKey(pattern) {
+			finish := done
+			done = func(isPinned bool) { p.writeDeepPin(pattern, func(isComplete bool) { finish(isPinned && isComplete) }) }
+		}
 		s.gateway.Filters.Pin(&filterfeed.PinRequest{
 			Filter: target.filter, Principal: p.set.client.AppendPrincipal(nil), Lifetime: p.getFilterPinLifetime(),
 			IsAwaited:        p.queue.handleCompletion != nil,

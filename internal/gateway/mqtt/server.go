@@ -67,6 +67,8 @@ type Server struct {
 	lateSaves map[wire.ShardID][]*connection
 	// clockDeadlines has, by a session's key, the end of its handshakes' recent wait in awaitsClockReading.
 	clockDeadlines map[string]time.Duration
+	// reconnectLoops is indexed by a session's key.
+	reconnectLoops map[string]*reconnectLoop
 	// lateBytes is the memory of the closed connections with late publishes.
 	lateBytes int64
 
@@ -97,6 +99,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 		clockDeadlines: make(map[string]time.Duration), batches: batcher{open: make(map[wire.ShardID]*recordBatch)},
+		reconnectLoops: make(map[string]*reconnectLoop),
 	}
 	s.notices.initialize(s)
 	s.tasks.job = stream.Job{Class: stream.Handshake, RunStep: s.tasks.runNext}

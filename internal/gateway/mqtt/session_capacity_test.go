@@ -13,7 +13,6 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/ingress"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -150,7 +149,7 @@ func TestQoS2SessionOfThePreviousReleaseResumesAtFullBrokers(t *testing.T) {
 		checkEqual(t, "closed", rider.isClosed, len(*delivered) == 0)
 		refusedCount += 1 - len(*delivered)
 	}
-	knownbug.Expect(t, "FMQ-4c", refusedCount > 0, "%d of %d sessions got no message", refusedCount, sessionCount)
+	checkEqual(t, "sessions without a message", refusedCount, 0)
 }
 
 func TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher(t *testing.T) {

@@ -134,6 +134,10 @@ func FuzzSessionRecord(f *testing.F) {
 }
 
 // RemoveRecordPadding returns a session's record as the previous release stores it.
-func RemoveRecordPadding(value []byte) []byte { return decodeSessionRecord(value).encode() }
+func RemoveRecordPadding(value []byte) []byte {
+	record := decodeSessionRecord(value)
+	record.isVersion6 = false
+	return record.encode()
+}
 
 func (r *sessionRecord) encode() []byte { return r.encodeIn(nil) }

@@ -2,12 +2,49 @@ package mqtt
 
 import (
 	"cmp"
+	"slices"
+	"time"
 
+	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // DeferExpiry implements gateway.ExpiryDeferrer.
 func (c *connection) DeferExpiry(detail string) bool { return c.decoder.deferExpiry(detail, c) }
+
+// checkDeferral implements packetHandler. It runs every deferralCheckInterval, so successor must outlast that.
+func (c *connection) checkDeferral(state *expiredToken) {
+	if c.client.expiredToken != state {
+		return
+	}
+	clock, next := c.client.server.clock, state.successor
+	isValid := next != nil && !next.IsRevoked() &&
+		next.ExpiresAt.After(time.UnixMicro(clock.UnixMicro).Add(deferralCheckInterval))
+	state.isDelivering = isValid && !slices.ContainsFunc(c.subscriptions.byID, func(existing *subscription) bool {
+		return existing != nil && !permitsFilter(next, existing.filter)
+	})
+	switch {
+	case isValid:
+		state.closeAt = clock.Now + maxExpiryDeferral
+		c.outbox.resumeDeliveries()
+	case clock.Now >= state.closeAt:
+		c.closeAfterOutcomes(state.cause)
+	}
+}
+
+// permitsFilter takes a filter that checkFilter has accepted.
+func permitsFilter(identity *auth.Identity, text string) bool {
+	switch {
+	case isShared(text):
+		name, pattern := splitShared(text)
+		return identity.CanJoinGroup([]byte(name)) && identity.CanFilter([]byte(pattern))
+	case filter.HasWildcard(text):
+		return identity.CanFilter([]byte(text))
+	default:
+		return identity.CanSubscribe([]byte(text))
+	}
+}
 
 // refreshToken replaces the connection's token with the payload of a publish to tokenTopic. Its answer precedes
 // any close, because the client would otherwise repeat the publish on each of its next connections.

@@ -55,6 +55,8 @@ type window struct {
 	isSentUntilEstimated bool
 	// isSavingLead is set until the record has timestampLeadMicro.
 	isSavingLead bool
+	// hasEarlySave is set while a save is scheduled for a short-lived message (early_save.go).
+	hasEarlySave bool
 	// sentUntilUnixMicro bounds the timestamps of the messages that the session has sent at QoS 1.
 	sentUntilUnixMicro int64
 	// timestampLeadMicro bounds how far those of this connection are ahead of the cluster time (duplicate_flag.go).
