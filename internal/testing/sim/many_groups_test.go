@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// Each join is answered with a grant for every shard, so the joins of many groups queue on a gateway with little spare
+// CPU time.
+func TestManyGroupsContinueOnABusyGatewayAfterAKill(t *testing.T) {
+	t.Parallel()
+	const groupCount = 300
+	var pause time.Duration
+	measurePause(t, *firstScenarioSeed, func(config *Config) { config.ShardCount, config.HostCount = 64, 6 }, func(s *Simulation) {
+		worker, confirmedCount, receivers := s.newClient(s.getGateway(0)), 0, make(map[any]bool)
+		worker.core = clientcore.New(clientcore.Config{
+			Servers: listAddresses(s.getGateway(0), s.getGateway(1)), Driver: &worker.sockets,
+			Random: rand.New(rand.NewPCG(1, 0)),
+			HandleEvent: func(event clientcore.Event) {
+				if event.Kind == clientcore.EventSubscribed {
+					confirmedCount++
+				} else if event.Kind == clientcore.EventGroupMessage {
+					receivers[event.Context] = true
+				}
+			},
+		})
+		worker.process.Call(func() {
+			for index := range groupCount {
+				request := wire.JoinGroup{
+					Filter: "job/+", Name: fmt.Sprint(index),
+					TimeoutMillis: 60_000, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+				}
+				if _, err := worker.core.JoinGroup(request, index); err != nil {
+					s.failf("join group %d: %v", index, err)
+				}
+			}
+		})
+		if !s.pollUntil(time.Minute, func() bool { return confirmedCount == groupCount }) {
+			s.abortf("%d joins are confirmed, expected %d", confirmedCount, groupCount)
+		}
+		s.runFor(time.Second)
+		killed := s.findMembersGateway(nil)
+		budget := simnet.Budget{KibibyteCost: 1500 * time.Microsecond, MaxReadBytes: 16 << 10}
+		for _, n := range s.selectNodes(wire.RoleEgress) {
+			s.world.SetBudget(n.info.Machine, budget)
+		}
+		killedAt := s.world.Now()
+		killed.crash(false)
+		s.mustPublish(s.clients[0], "job/1")
+		if !s.pollUntil(time.Minute, func() bool { return len(receivers) == groupCount }) {
+			s.abortf("%d groups have the message, expected %d", len(receivers), groupCount)
+		}
+		pause = s.world.Now() - killedAt
+		s.setHostBudgets(simnet.Budget{})
+	})
+	expectKnownPause(t, "UNL-47", pause)
+}
