@@ -552,6 +552,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
+| [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |

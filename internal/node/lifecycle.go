@@ -149,11 +149,13 @@ func (n *node) drainNode(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, n.config.ShutdownTimeout)
 	defer cancel()
 	var tiers sync.WaitGroup
-	tiers.Go(func() {
-		// drainGateway reports the failure of its own call.
-		_ = n.callEngine(ctx, func(e *engine.Engine) { e.Gateway.StopAlone() })
-		n.drainGateway(ctx)
-	})
+	if n.config.servesClients() {
+		tiers.Go(func() {
+			// drainGateway reports the failure of its own call.
+			_ = n.callEngine(ctx, func(e *engine.Engine) { e.Gateway.StopAlone() })
+			n.drainGateway(ctx)
+		})
+	}
 	if n.config.isBroker() {
 		tiers.Go(func() {
 			if err := n.transferLeaderships(ctx); err != nil {
