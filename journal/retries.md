@@ -35,6 +35,8 @@ Only the chosen ones were built; the others were rejected by reasoning.
 
 ## What failed
 
+- **20 s for each invalid message** let a topic with one every 4 s fall behind until half of the window. A message that has waited behind a dead letter now counts that wait too (`TestTopicWithManyInvalidMessagesKeepsUp`).
+
 The property test `TestGroupWithSpareCapacityKeepsUp` failed 14 of its first 40 seeds with the old code. The first version of this design still failed 21 of 200, nearly all with calls of 3 s or more, because invalid messages never got evidence. Two changes together ended that:
 
 - **Evidence was ordered by a member's sequence numbers,** which restart with each loan of the shard. A loan is shorter than a long call, so no member ever had a success "since the failure". It now also compares times.

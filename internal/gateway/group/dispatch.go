@@ -1,6 +1,10 @@
 package group
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // A strand sends up to 1/turnsPerCredit of the credit in one turn, and at least one message.
 const turnsPerCredit = 32
@@ -27,6 +31,8 @@ type dispatcher struct {
 	turns [laneCount]turnQueue
 	retryWindows
 	failureSeries
+	// deadLetterTimes has the last dead letter of topics that had later messages waiting.
+	deadLetterTimes map[wire.GroupCall]time.Duration
 	// retentionRules are those that can apply to the member's topics.
 	retentionRules []wire.RetentionRule
 	// queuedBytes is the sum over the strands' queues, of which stalledBytes do not count toward maxQueuedBytes.

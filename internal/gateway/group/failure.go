@@ -20,6 +20,8 @@ const (
 	// maxKindChangeCount limits the restarts of a message's evidence. One that crashes a worker, while another returns a
 	// failure for it, changes its failureKind with every attempt.
 	maxKindChangeCount = 4
+	// maxDeadLetterTimeCount limits dispatcher.deadLetterTimes, which is then cleared.
+	maxDeadLetterTimeCount = 1024
 )
 
 // evidence says whether a message or an outage is the likely cause of the message's failures.
@@ -188,13 +190,28 @@ func (s *strand) needsExclusiveAttempt() bool {
 
 // computeMissingDuration returns how much longer the message must have failed to become a dead letter, so that it
 // outlasts a short outage of a service that other messages do not need. A topic with many invalid messages would fall
-// behind without limit, so the rule ends once its backlog is urgent.
+// behind by that much for each. So the whole age counts if the message has waited behind a dead letter, or if its
+// topic has an urgent backlog.
 func (s *strand) computeMissingDuration() time.Duration {
 	m, f := s.member, s.failure
-	if s.lastEnd.Compare(f.failedEnd) > 0 && m.tier.measureAge(f.messageUnixMicro) >= s.retention/2 {
-		return 0
+	duration, age := f.duration, m.tier.measureAge(f.messageUnixMicro)
+	givenUpAt, hasDeadLetter := m.deadLetterTimes[s.getCall()]
+	hasWaited := hasDeadLetter && m.tier.getTime()-givenUpAt < min(age, permitInterval)
+	if hasWaited || (s.lastEnd.Compare(f.failedEnd) > 0 && age >= s.retention/2) {
+		duration = max(duration, age)
 	}
-	return max(min(m.request.MinFailureDuration, s.retention/4)-f.duration, 0)
+	return max(min(m.request.MinFailureDuration, s.retention/4)-duration, 0)
+}
+
+// recordDeadLetterTime precedes the pass of a dead letter.
+func (s *strand) recordDeadLetterTime() {
+	m := s.member
+	if m.deadLetterTimes == nil || len(m.deadLetterTimes) == maxDeadLetterTimeCount {
+		m.deadLetterTimes = make(map[wire.GroupCall]time.Duration)
+	}
+	if s.lastEnd.Compare(s.queue.getHead().end) > 0 {
+		m.deadLetterTimes[s.getCall()] = m.tier.getTime()
+	}
 }
 
 // hasMemberSucceeded reports whether the member has handled a message that it started after the first failure. Only the

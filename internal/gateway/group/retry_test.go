@@ -154,3 +154,25 @@ func TestCatchUpServesTheOldestMessagesFirst(t *testing.T) {
 		h.runFor(max(stepEnd-h.world.Now(), 0))
 	}
 }
+
+// Each invalid message would block the topic for 20 s, and one arrives every 4 s.
+func TestTopicWithManyInvalidMessagesKeepsUp(t *testing.T) {
+	const stepDuration, maxLag = time.Second, wire.MinGroupFailureDuration + 10*time.Second
+	h := newHarness(t, 0, 0)
+	w := &worker{harness: h, isValid: func(payload string) bool { return payload == "valid" }}
+	h.runOnGateway(func() {
+		w.member, _ = h.gateway.Groups.Join(w, group.JoinRequest{
+			Filter: "job/+", Name: "work", Principal: "service", Client: 1, Timeout: wire.DefaultGroupTimeout,
+			MaxAttemptCount: wire.DefaultMaxAttemptCount, MinFailureDuration: wire.MinGroupFailureDuration,
+			LacksRecall: true,
+		})
+	})
+	for step := range 180 {
+		h.publishWithTimestamp(findTopic(0), []string{"invalid", "valid", "valid", "valid"}[step%4])
+		h.publishWithTimestamp(findTopic(1), "valid")
+		h.runFor(stepDuration)
+		if lag := time.Duration(w.member.Describe().LagMillis) * time.Millisecond; lag > maxLag {
+			t.Fatalf("the lag is %v at step %d, expected at most %v", lag, step, maxLag)
+		}
+	}
+}
