@@ -195,9 +195,9 @@ func TestShardsWaitForUnreadableFiles(t *testing.T) {
 	c.startWithoutWaiting(c.Nodes...)
 	c.waitForOutput("cannot read its saved state", "status")
 	c.run(1, "cannot read its saved state", "status", "--wait", "--timeout", "8s")
-	for _, undo := range undos {
-		undo()
-	}
+	// The third broker's files stay unreadable, which delays nothing that the others have.
+	undos[0]()
+	undos[1]()
 	c.waitUntilSettled()
 	c.expectRetained(false)
 	c.checkGapCount(0)
