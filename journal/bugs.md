@@ -528,6 +528,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TMQ-1](bugs/bug-TMQ-1-unread-disconnect-misses-a-takeover.md) | fixed | An unread DISCONNECT missed a takeover on another gateway | `TestDisconnectBehindAWaitingPublishPrecedesATakeoverOnAnotherGateway` |
 | [TOP-1](bugs/bug-TOP-1-oversized-inherited-entry.md) | fixed | A large inherited entry makes brokers panic in a loop | `TestEntryAboveTheLimitOfAFrameIsInherited` |
 | [TOP-1b](bugs/bug-TOP-1b-other-encoders-exceed-their-limits.md) | fixed | A scan result, a heartbeat and a saved state can exceed their formats | `TestScanOfTheSmallestMessagesOnTheLongestTopicFitsAFrame`, `TestLargestHeartbeatAndItsUpdateFitTheirFrames`, `TestRecordAbove4GiBStatesItsLength` |
+| [TOP-3](bugs/bug-TOP-3-growth-aligns-replica-sets.md) | fixed | Growth from the founders aligned the replica sets | `TestGrowthSharesAtMostTwiceAsManyGroupsAsANewCluster`, `TestAlignedClusterIsStaggeredByARebalanceOnly` |
 | [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |

@@ -42,7 +42,7 @@ type Input struct {
 	// order of priority; a list may be shorter or longer than ReplicaCount.
 	Previous Placement
 	// Rebalance also moves replicas between included brokers, to even the load and restore the zone
-	// spread and the lanes. Without it, only missing and excluded replicas move.
+	// spread, the lanes and the limit on shared groups. Without it, only missing and excluded replicas move.
 	Rebalance bool
 	// Memory limits the new replicas, unless it is nil.
 	Memory *Memory
@@ -63,6 +63,7 @@ func Compute(input Input) (Placement, error) {
 		p.balanceReplicas(movesToLanes)
 		p.balanceReplicas(movesToAnyBroker)
 		hasAligned = p.alignReplicas(false) || p.isRealignmentDue() && p.alignReplicas(true)
+		hasAligned = hasAligned || (input.Rebalance && (p.staggerReplicas(false) || p.staggerReplicas(true)))
 	}
 	p.keepExcludedReplicas()
 	if input.Previous == nil {

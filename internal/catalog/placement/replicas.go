@@ -7,7 +7,7 @@ import (
 )
 
 // Weights of the greedy cost. Load outweighs one shared group only at a difference of two replicas,
-// because balanceReplicas corrects load afterwards and nothing corrects sharing.
+// because balanceReplicas corrects load afterwards exactly, and staggerReplicas corrects only gross sharing.
 const (
 	loadWeight        = 8
 	brokerPairWeight  = 12
