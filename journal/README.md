@@ -121,6 +121,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [rings](rings.md) | Links in shared memory within a machine | |
 | [trunks](trunks.md) | Few connections between two machines | Its own second design |
 | [mqtt-stock-clients](mqtt-stock-clients.md) | What a stock MQTT client does after a close | |
+| [send-window](send-window.md) | Limiting a connection's queue to a second of its rate |
 | [slow-links](slow-links.md) | Frames, records and expiry notices for a client that is behind | |
 | [mqtt-overtaking](mqtt-overtaking.md) | Publishes that overtake their library's queue | |
 | [independent-mqtt-and-group-test](independent-mqtt-and-group-test.md) | Omitted gap notices, latest-only wildcards and unread DISCONNECTs under faults | |

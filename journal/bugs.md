@@ -293,7 +293,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [MOB-1](bugs/bug-MOB-1-ending-session-cuts-its-backlog.md) | fixed | An ending session closes in the middle of its backlog | `TestEndingSessionAwaitsTheAcknowledgmentsOfItsBacklog` |
 | [MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md) | fixed | A latest-only subscriber kept replaced and removed retained state | `TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence` |
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
+| [MOB-4](bugs/bug-MOB-4-catch-up-fills-the-send-queue.md) | fixed | Offers and answers wait behind a backlog in the send queue | `TestOfferPassesABacklogOnASlowLink` |
 | [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
+| [MOB-7](bugs/bug-MOB-7-framing-repeats-qos-0-messages.md) | fixed | The overhead of TLS and WebSocket repeats QoS 0 messages | `TestUnacknowledgedBytesExcludeTheFraming` |
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
 | [MOB-9](bugs/bug-MOB-9-short-rule-ends-sessions-at-a-crash.md) | fixed | A short retention rule ended sessions at a crash | `TestCrashGivesNoGapForAcknowledgedShortLivedMessages` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |

@@ -65,7 +65,7 @@ type Client struct {
 	gateway *Gateway
 	// driverBytes and messageBytes are the buffers of the driver and of the protocol, which last shrank or
 	// were empty at progressedAt. charged is the connection's part of account.
-	driverBytes, messageBytes int64
+	driverBytes, messageBytes int32
 	progressedAt              time.Duration
 	charged                   holdings
 	account                   *account
@@ -92,7 +92,10 @@ type Client struct {
 	// heldDeliveryCount deliveries wait for nextWriteAt.
 	heldDeliveryCount uint8
 	heapIndex         int32
-	nextWriteAt       time.Duration
+	// windowCredit is a part of the room in window, which deliveries use without a check.
+	windowCredit int32
+	window       *sendWindow
+	nextWriteAt  time.Duration
 	// turnRequestedAt is the start of the client's latest wait in the fairQueue, or 0.
 	turnRequestedAt time.Duration
 

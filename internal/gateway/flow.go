@@ -26,14 +26,21 @@ func computeDeliveryLimit(subscriptionCount int) int {
 	return min(MinDeliveryQueueBytes+subscriptionCount*deliveryQueueSubscriptionBytes, maxDeliveryQueueBytes)
 }
 
-// CanDeliver reports whether the send queue has room for a message. If not, HandleDrain follows.
+// CanDeliver reports whether the send queue and the send window have room for a message. If not, HandleDrain follows.
 func (c *Client) CanDeliver(subscriptionCount int) bool {
 	queuedBytes := c.Conn.CountQueuedBytes()
 	if queuedBytes == 0 || queuedBytes < computeDeliveryLimit(subscriptionCount) && !c.isAboveBufferShare() {
-		return true
+		return c.windowCredit > 0 || c.checkSendWindow()
 	}
 	c.Conn.NotifyWhenDrained()
 	return false
+}
+
+// CanAnswer reports whether the send queue has room for an answer that contains a message.
+func (c *Client) CanAnswer(subscriptionCount int) bool {
+	queuedBytes := c.Conn.CountQueuedBytes()
+	hasRoom := queuedBytes < computeDeliveryLimit(subscriptionCount)+maxAnswerQueueBytes
+	return queuedBytes == 0 || (hasRoom && !c.isAboveBufferShare())
 }
 
 // NoteData is the first call of HandleData. It restarts the idle timeout, and pauses the reads of a
@@ -46,8 +53,12 @@ func (c *Client) NoteData(subscriptionCount int) {
 	}
 }
 
-// NoteDrain is the first call of HandleDrain.
-func (c *Client) NoteDrain() { c.resumeReads(pausedForSendQueue) }
+// NoteDrain is the first call of HandleDrain. If it returns false, the send window is still full, and HandleDrain
+// follows again.
+func (c *Client) NoteDrain() (canDeliver bool) {
+	c.resumeReads(pausedForSendQueue)
+	return c.pollSendWindow()
+}
 
 // CanRead reports whether HandleData may process another frame.
 func (c *Client) CanRead() bool { return c.pauseReasons == 0 && !c.isClosed }

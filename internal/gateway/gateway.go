@@ -93,6 +93,8 @@ type Gateway struct {
 	// clients has every open connection.
 	clients deadlineHeap
 	yielded fifo.Queue[*Client]
+	// windowPolls has the clients that wait for their send window.
+	windowPolls timer.Queue[*Client]
 	// tokenRetries repeats the verifications that wait for a key.
 	tokenRetries     timer.Queue[func()]
 	pendingRefreshes map[*Client]*pendingRefresh
@@ -157,5 +159,6 @@ func (g *Gateway) Poll() time.Duration {
 	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
 	g.evictClients()
-	return min(pacingDeadline, moveDeadline, g.controlOverload(), g.Quotas.Poll(), g.retryTokens(), g.clients.getDeadline())
+	deadline := min(pacingDeadline, moveDeadline, g.pollSendWindows())
+	return min(deadline, g.controlOverload(), g.Quotas.Poll(), g.retryTokens(), g.clients.getDeadline())
 }

@@ -113,13 +113,13 @@ func (c *Client) ChargeBuffers(heldBytes, allocatedBytes int) {
 	if heldBytes < 0 || c.driverBytes == 0 {
 		c.progressedAt = c.gateway.Clock.Now
 	}
-	c.driverBytes += int64(heldBytes)
+	c.driverBytes += int32(heldBytes)
 	c.gateway.memory.buffers.Used += int64(allocatedBytes)
 	c.chargeAccountBuffers()
 }
 
 func (c *Client) chargeAccountBuffers() {
-	if bufferBytes := (c.driverBytes + c.messageBytes) &^ (bufferUnitBytes - 1); bufferBytes != c.charged.bufferBytes {
+	if bufferBytes := int64(c.driverBytes+c.messageBytes) &^ (bufferUnitBytes - 1); bufferBytes != c.charged.bufferBytes {
 		c.account.bufferBytes += bufferBytes - c.charged.bufferBytes
 		c.charged.bufferBytes = bufferBytes
 	}
@@ -128,12 +128,12 @@ func (c *Client) chargeAccountBuffers() {
 // UpdateUsage charges the result of Protocol.MeasureUsage. A protocol calls it after that has changed.
 func (c *Client) UpdateUsage() {
 	m, usage := &c.gateway.memory, c.protocol.MeasureUsage()
-	if growth := int64(usage.MessageBytes) - c.messageBytes; growth != 0 {
+	if growth := int32(usage.MessageBytes) - c.messageBytes; growth != 0 {
 		if growth < 0 || c.driverBytes+c.messageBytes == 0 {
 			c.progressedAt = c.gateway.Clock.Now
 		}
 		c.messageBytes += growth
-		m.buffers.Used += growth
+		m.buffers.Used += int64(growth)
 		c.chargeAccountBuffers()
 	}
 	growth := holdings{stateBytes: -c.charged.stateBytes, cursorCount: -c.charged.cursorCount}
@@ -260,6 +260,7 @@ func (g *Gateway) evictClients() {
 // BeginDelivery returns the buffer to which the caller appends a delivery of up to headerBytes, without its
 // payload. FinishDelivery must follow.
 func (c *Client) BeginDelivery(headerBytes, payloadBytes int) []byte {
+	c.windowCredit = max(c.windowCredit, 0) - int32(headerBytes+payloadBytes+deliveryFramingBytes)
 	if c.findSharer(payloadBytes) != nil {
 		return c.gateway.deliveryHeader[:0]
 	}

@@ -66,6 +66,8 @@ func appendToChunk(c *chunk, data []byte) *chunk {
 type sendQueue struct {
 	head, tail *chunk
 	byteCount  int
+	// discardedBytes is the total that has left the queue.
+	discardedBytes uint64
 	// expectedBytes is the size of the last write. A chunk with twice that room usually holds the whole
 	// next one, which makes its system call cheaper.
 	expectedBytes int
@@ -148,6 +150,7 @@ func (q *sendQueue) gather(vectors [][]byte, maxBytes int) (gathered [][]byte, b
 // discard removes the first byteCount bytes, and any chunk that is empty then.
 func (q *sendQueue) discard(byteCount int) {
 	q.byteCount -= byteCount
+	q.discardedBytes += uint64(byteCount)
 	for q.head != nil {
 		first := q.head
 		size := len(first.getBytes())

@@ -30,8 +30,8 @@ func TestSendQueueMatchesByteSlice(t *testing.T) {
 			t.Fatalf("step %d: byteCount = %d, expected %d", step, queue.byteCount, len(expected))
 		}
 	}
-	if queue.clear(); queue != (sendQueue{}) {
-		t.Errorf("cleared queue = %+v, expected the zero value", queue)
+	if queue.clear(); queue != (sendQueue{discardedBytes: queue.discardedBytes}) {
+		t.Errorf("cleared queue = %+v, expected no chunk and no byte", queue)
 	}
 }
 

@@ -40,6 +40,8 @@ type codec struct {
 	websocket      *websocketDecoder // Nil without WebSocket.
 	// encoded holds whole records or frames that wait for the socket.
 	encoded sendQueue
+	// sentRecords has a client's latest records or frames, which include all that TCP has not acknowledged.
+	sentRecords []recordSize
 	// periodBytes is the plaintext that has been encoded in the second up to periodEnd.
 	periodBytes int
 	periodEnd   time.Duration
@@ -201,7 +203,14 @@ func (k *codec) encode(c *conn) {
 	byteCount := min(plain.byteCount, maxEncodeBytes/recordBytes*recordBytes)
 	k.periodBytes += byteCount
 	for byteCount > 0 {
-		byteCount -= k.encodeRecord(plain, &c.loop.writer, min(recordBytes, byteCount))
+		if !c.isPeer && len(k.sentRecords) == cap(k.sentRecords) {
+			k.reserveSentRecords(c.descriptor)
+		}
+		previousBytes := k.encoded.byteCount
+		plainBytes := k.encodeRecord(plain, &c.loop.writer, min(recordBytes, byteCount))
+		if byteCount -= plainBytes; !c.isPeer {
+			k.sentRecords = append(k.sentRecords, recordSize{uint16(plainBytes), uint16(k.encoded.byteCount - previousBytes)})
+		}
 	}
 }
 

@@ -104,12 +104,19 @@ func (c *conn) CountQueuedBytes() int {
 	return c.queue.byteCount
 }
 
+func (c *conn) CountCommittedBytes() uint64 {
+	return c.queue.discardedBytes + uint64(c.queue.byteCount)
+}
+
 func (c *conn) CountUnacknowledgedBytes() int {
 	if c.closed {
 		return c.abandonedBytes
 	}
 	if c.ring != nil {
 		return c.CountQueuedBytes() + c.ring.CountUnreadBytes()
+	}
+	if c.codec != nil && !c.isPeer && !c.isReset {
+		return c.abandonedBytes + c.queue.byteCount + c.codec.countUnacknowledgedPlaintext(c.descriptor)
 	}
 	return c.abandonedBytes + c.CountQueuedBytes() + countKernelSendBytes(c.descriptor)
 }

@@ -40,8 +40,10 @@ type Conn interface {
 	Commit(buffer []byte, urgency Urgency)
 	// CountQueuedBytes returns the number of committed bytes that the kernel has not accepted yet.
 	CountQueuedBytes() int
-	// CountUnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not
-	// acknowledged, plus their TLS and WebSocket framing. It costs a system call, and keeps its value after a close.
+	// CountCommittedBytes returns the total since the start of the connection.
+	CountCommittedBytes() uint64
+	// CountUnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not acknowledged. A
+	// client's TLS record or WebSocket frame counts whole. It costs a system call, and keeps its value after a close.
 	CountUnacknowledgedBytes() int
 	// NotifyWhenDrained requests one HandleDrain call once QueuedBytes is zero.
 	NotifyWhenDrained()

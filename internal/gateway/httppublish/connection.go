@@ -235,10 +235,10 @@ func (c *connection) closeConnection() {
 
 // HandleDrain implements stream.Handler.
 func (c *connection) HandleDrain() {
-	c.NoteDrain()
+	canDeliver := c.NoteDrain()
 	if c.flushTimer != nil {
 		c.closeConnection()
-	} else if c.stream != nil {
+	} else if canDeliver && c.stream != nil {
 		c.stream.resume()
 	}
 }

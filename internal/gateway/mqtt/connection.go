@@ -225,6 +225,7 @@ func (c *connection) SendHeartbeat() {}
 
 // HandleDrain implements stream.Handler.
 func (c *connection) HandleDrain() {
-	c.client.NoteDrain()
-	c.outbox.resumeDeliveries()
+	if c.client.NoteDrain() {
+		c.outbox.resumeDeliveries()
+	}
 }

@@ -57,7 +57,8 @@ func (w *window) ensureExactlyOnceQueue() *exactlyOnceQueue {
 // hasHoldCapacity reports whether another delivery can wait for a save. If not, resumeDeliveries follows.
 func (w *window) hasHoldCapacity() bool {
 	heldBytes := w.getHeldBytes()
-	if heldBytes < minHeldBytes || (heldBytes < maxHeldBytes && w.client.server.gateway.HasSpareBuffers(0)) {
+	hasMemory := heldBytes < minHeldBytes || (heldBytes < maxHeldBytes && w.client.server.gateway.HasSpareBuffers(0))
+	if hasMemory && (heldBytes == 0 || heldBytes < w.client.GetSendWindowBytes()) {
 		return true
 	}
 	w.exactlyOnce.isBlocked = true

@@ -81,16 +81,22 @@ type memoryConn struct {
 	written             []byte
 	isPaused, isClosed  bool
 	unacknowledgedBytes int
+	committedBytes      uint64
 }
 
-func (c *memoryConn) Buffer(int) []byte                      { return c.written }
-func (c *memoryConn) Commit(buffer []byte, _ stream.Urgency) { c.written = buffer }
-func (c *memoryConn) CountQueuedBytes() int                  { return 0 }
-func (c *memoryConn) CountUnacknowledgedBytes() int          { return c.unacknowledgedBytes }
-func (c *memoryConn) NotifyWhenDrained()                     {}
-func (c *memoryConn) SetReadPaused(isPaused bool)            { c.isPaused = isPaused }
-func (c *memoryConn) Close()                                 { c.isClosed = true }
-func (c *memoryConn) GetRemoteAddress() string               { return "memory" }
+func (c *memoryConn) Commit(buffer []byte, _ stream.Urgency) {
+	c.committedBytes += uint64(len(buffer) - len(c.written))
+	c.written = buffer
+}
+
+func (c *memoryConn) Buffer(int) []byte             { return c.written }
+func (c *memoryConn) CountCommittedBytes() uint64   { return c.committedBytes }
+func (c *memoryConn) CountQueuedBytes() int         { return 0 }
+func (c *memoryConn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
+func (c *memoryConn) NotifyWhenDrained()            {}
+func (c *memoryConn) SetReadPaused(isPaused bool)   { c.isPaused = isPaused }
+func (c *memoryConn) Close()                        { c.isClosed = true }
+func (c *memoryConn) GetRemoteAddress() string      { return "memory" }
 
 func (n *singleNode) open() *memoryConn {
 	conn := &memoryConn{node: n}

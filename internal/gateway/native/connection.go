@@ -230,8 +230,11 @@ func (c *connection) getClockMillis() uint32 { return wire.ConvertToClockMillis(
 
 // HandleDrain implements stream.Handler.
 func (c *connection) HandleDrain() {
-	c.NoteDrain()
+	if !c.NoteDrain() {
+		return
+	}
 	c.filters.resume()
+	c.ReserveSendWindow()
 	if c.gateway.Egress != nil {
 		c.gateway.Egress.ResumeSubscriber(&c.subscriber)
 	}

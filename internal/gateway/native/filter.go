@@ -28,8 +28,8 @@ type filterSet struct {
 	blocked   fifo.Queue[*filterSink]
 	saveCount int
 	saves     filterfeed.SaveHistory
-	// cursorCount is the sum over byID.
-	cursorCount int
+	// cursorCount and heldBytes are sums over byID.
+	cursorCount, heldBytes int
 	// memberBytes is what the members of consumer groups buffer.
 	memberBytes       int
 	runningCalls      group.RunningCallBudget
@@ -141,6 +141,7 @@ func (f *filterSet) unsubscribe(id uint32) {
 			sink.latest.close()
 		} else {
 			sink.subscription.Close()
+			sink.setHeldFrames(nil)
 		}
 		f.byID[id].addUsage(-1)
 		delete(f.byID, id)
@@ -173,14 +174,14 @@ func (f *filterSet) resume() {
 	if f == nil {
 		return
 	}
-	// A member sends at once, and may block again.
-	for range f.blocked.Len() {
+	// A sink that sends at once may block again. The ones that it leaves no room are then ahead of it.
+	for count := f.blocked.Len(); count > 0 && f.blocked.Get(0).hasCapacity(); count-- {
 		if sink := f.blocked.Pop(); sink.group != nil {
 			sink.group.resume()
 		} else if sink.latest != nil {
 			sink.latest.isBlocked = false
 			sink.latest.resume()
-		} else {
+		} else if sink.sendHeldFrames() {
 			sink.subscription.Resume()
 		}
 	}
@@ -196,6 +197,8 @@ type filterSink struct {
 	id           uint32
 	pattern      string
 	cursorCount  int
+	// heldFrames wait for the send window (held_frames.go).
+	heldFrames []byte
 }
 
 func (k *filterSink) isPermitted(identity *auth.Identity) bool {
@@ -210,40 +213,53 @@ func (k *filterSink) addUsage(sign int) {
 	k.connection.nameBytes += sign * len(k.pattern)
 }
 
+func (k *filterSink) hasCapacity() bool {
+	return k.connection.CanDeliver(k.connection.subscriber.CountSubscriptions() + filterQueueShareCount)
+}
+
 func (k *filterSink) checkCapacity() bool {
-	c := k.connection
-	hasCapacity := c.CanDeliver(c.subscriber.CountSubscriptions() + filterQueueShareCount)
+	hasCapacity := k.hasCapacity()
 	if !hasCapacity {
-		c.filters.blocked.Push(k)
+		k.connection.filters.blocked.Push(k)
 	}
 	return hasCapacity
 }
 
 // HandleFilterMessage implements filterfeed.Sink.
 func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
-	if !k.checkCapacity() {
+	c, content := k.connection, message.Content
+	isAccepted, isHeld := k.selectRoute(len(message.Topic) + len(content))
+	if !isAccepted {
 		return false
 	}
-	c, content := k.connection, message.Content
-	message.ID, message.Content = k.id, nil
-	buffer := c.BeginDelivery(len(message.Topic), len(content))
-	c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	if message.ID = k.id; isHeld {
+		k.setHeldFrames(message.Append(k.heldFrames))
+	} else {
+		message.Content = nil
+		buffer := c.BeginDelivery(len(message.Topic), len(content))
+		c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
+	}
 	c.CountDelivery(len(content), func() string { return string(message.Topic) })
 	return true
 }
 
 // HandleFilterProgress implements filterfeed.Sink.
 func (k *filterSink) HandleFilterProgress(progress wire.FilterProgress) bool {
-	if progress.Kind != wire.ProgressConfirmation && !k.checkCapacity() {
+	isAccepted, isHeld := true, false
+	if progress.Kind != wire.ProgressConfirmation {
+		isAccepted, isHeld = k.selectRoute(len(progress.Spans))
+	}
+	if !isAccepted {
 		return false
 	}
 	if progress.Kind != wire.ProgressGap || progress.Gap == wire.GapNoCheckpoint || k.connection.acceptsMergedGaps {
-		k.sendProgress(&progress)
+		k.routeProgress(&progress, isHeld)
 		return true
 	}
 	// The client would tell its application of only one of the shards.
 	for span := range progress.Spans.All() {
-		k.sendProgress(&wire.FilterProgress{Kind: wire.ProgressGap, Gap: progress.Gap, Spans: wire.Spans(nil).Add(span)})
+		gap := wire.FilterProgress{Kind: wire.ProgressGap, Gap: progress.Gap, Spans: wire.Spans(nil).Add(span)}
+		k.routeProgress(&gap, isHeld)
 	}
 	return true
 }

@@ -60,7 +60,7 @@ func (r *logRead) HandleResult(_ ingress.Tag, status wire.Status, position wire.
 	c.readCount--
 	switch {
 	case c.IsClosed():
-	case len(value) > 0 && !c.CanDeliver(c.subscriber.CountSubscriptions()):
+	case len(value) > 0 && !c.CanAnswer(c.subscriber.CountSubscriptions()):
 		// The send queue of a client that does not read must not take a message for each request.
 		r.sendResult(wire.StatusBusy, wire.Position{}, nil)
 	default:

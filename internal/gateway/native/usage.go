@@ -12,7 +12,7 @@ func (c *connection) MeasureUsage() gateway.Usage {
 		usage.SubscriptionCount += len(c.filters.byID)
 		usage.CursorCount = c.filters.cursorCount
 		usage.SubscriptionBytes += c.filters.saves.CountBytes()
-		usage.MessageBytes += c.filters.memberBytes + c.filters.windowBytes
+		usage.MessageBytes += c.filters.memberBytes + c.filters.windowBytes + c.filters.heldBytes
 	}
 	return usage
 }

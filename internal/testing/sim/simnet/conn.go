@@ -46,6 +46,7 @@ type conn struct {
 	isAwaitingArrival bool
 	// unacknowledgedBytes were committed and have not reached an open connection.
 	unacknowledgedBytes int
+	committedBytes      uint64
 
 	// input holds, in this order, bytes offered but not consumed, bytes that arrived, and segments.
 	input                      []byte
@@ -71,6 +72,7 @@ func (c *conn) Buffer(sizeHint int) []byte { return slices.Grow(c.queue, sizeHin
 
 func (c *conn) Commit(buffer []byte, urgency stream.Urgency) {
 	c.unacknowledgedBytes += len(buffer) - len(c.queue)
+	c.committedBytes += uint64(len(buffer) - len(c.queue))
 	if c.isClosed {
 		return
 	}
@@ -92,6 +94,8 @@ func (c *conn) chargeBuffers() {
 }
 
 func (c *conn) CountQueuedBytes() int { return len(c.queue) }
+
+func (c *conn) CountCommittedBytes() uint64 { return c.committedBytes }
 
 func (c *conn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
 

@@ -1,0 +1,129 @@
+package mqtt_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/base/fifo"
+	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/gateway/native"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+const (
+	linkStep = time.Millisecond
+	// slowLinkRate is 64 kbit/s.
+	slowLinkRate = 8000
+)
+
+// linkConn is a socket with an unlimited buffer, on a link with a rate and a round trip.
+type linkConn struct {
+	memoryConn
+	bytesPerSecond int
+	roundTrip      time.Duration
+	// sentBytes of written have crossed the link. sentTotals has that count for each step of the last round trip.
+	sentBytes, acknowledgedBytes int
+	sentTotals                   fifo.Queue[int]
+	isDrainRequested             bool
+}
+
+func (c *linkConn) CountUnacknowledgedBytes() int { return len(c.written) - c.acknowledgedBytes }
+func (c *linkConn) NotifyWhenDrained()            { c.isDrainRequested = true }
+
+func (n *singleNode) openLink(accept stream.Acceptor, bytesPerSecond int, roundTrip time.Duration) *linkConn {
+	conn := &linkConn{memoryConn: memoryConn{node: n}, bytesPerSecond: bytesPerSecond, roundTrip: roundTrip}
+	conn.handler = accept(conn)
+	return conn
+}
+
+func (c *linkConn) run(duration time.Duration) {
+	for range duration / linkStep {
+		c.sentBytes = min(c.sentBytes+c.bytesPerSecond/int(time.Second/linkStep), len(c.written))
+		if c.sentTotals.Push(c.sentBytes); c.sentTotals.Len() > int(c.roundTrip/linkStep) {
+			c.acknowledgedBytes = c.sentTotals.Pop()
+		}
+		if c.isDrainRequested {
+			c.isDrainRequested = false
+			c.handler.HandleDrain()
+		}
+		c.node.run(linkStep)
+	}
+}
+
+// expectArrival fails unless text crosses the link within timeout.
+func (c *linkConn) expectArrival(t *testing.T, text string, timeout time.Duration) {
+	t.Helper()
+	if c.run(timeout); !bytes.Contains(c.written[:c.sentBytes], []byte(text)) {
+		t.Fatalf("%q has not arrived within %s, and %d bytes are queued", text, timeout, len(c.written)-c.sentBytes)
+	}
+}
+
+func publishBacklog(t *testing.T, driver *memoryConn, topic string, messageCount int) {
+	for index := range messageCount {
+		payload := fmt.Appendf(nil, "%-200s", fmt.Sprintf("message %d.", index+1))
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: topic, Payload: payload}))
+	}
+}
+
+func TestOfferPassesABacklogOnASlowLink(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"city/prices", "city/#"} {
+		t.Run(filter, func(t *testing.T) {
+			n := newSingleNode(gateway.Config{})
+			phone, driver := n.openLink(n.engine.MQTT.Accept, slowLinkRate, 100*time.Millisecond), n.open()
+			driver.deliver(t, encodePackets(makeConnect("driver")))
+			phone.deliver(t, encodePackets(makeConnect("phone")))
+			topics := []packets.SubOptions{{Topic: filter}, {Topic: "offer"}}
+			phone.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: topics}))
+			publishBacklog(t, driver, "city/prices", 500)
+			phone.run(2 * time.Second)
+			driver.deliver(t, encodePackets(&packets.Publish{Topic: "offer", Payload: []byte("new trip")}))
+			phone.expectArrival(t, "new trip", 2*time.Second)
+			// The backlog alone needs 13.6 s.
+			phone.expectArrival(t, "message 500.", 10*time.Second)
+		})
+	}
+}
+
+func TestAnswersAndTopicsPassANativeFilterOnASlowLink(t *testing.T) {
+	t.Parallel()
+	n := newSingleNode(gateway.Config{})
+	accept := func(conn stream.Conn) stream.Handler { return native.Accept(n.engine.Gateway, conn) }
+	phone, driver := n.openLink(accept, slowLinkRate, 100*time.Millisecond), n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	driver.deliver(t, encodePackets(&packets.Publish{Topic: "state", Payload: []byte("stored value"), Retain: true}))
+	phone.deliver(t, (&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 60_000}).Append(nil))
+	phone.deliver(t, (&wire.Subscribe{ID: 1, Topic: []byte("offer")}).Append(nil))
+	publishBacklog(t, driver, "city/prices", 500)
+	filter := wire.SubscribeFilter{ID: 2, Start: wire.StartEarliest, Partition: wire.AllShards, Filter: []byte("city/#")}
+	phone.deliver(t, filter.Append(nil))
+	phone.run(2 * time.Second)
+
+	phone.deliver(t, (&wire.ReadRetained{ID: 3, Topic: []byte("state")}).Append(nil))
+	phone.expectArrival(t, "stored value", 2*time.Second)
+	driver.deliver(t, encodePackets(&packets.Publish{Topic: "offer", Payload: []byte("new trip")}))
+	phone.expectArrival(t, "new trip", 2*time.Second)
+	phone.expectArrival(t, "message 500.", 13*time.Second)
+	checkEqual(t, "messages of the filter", strings.Count(string(phone.written), "message "), 500)
+}
+
+func TestSendWindowGrowsOnALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	n := newSingleNode(gateway.Config{})
+	phone, driver := n.openLink(n.engine.MQTT.Accept, 10<<20, 300*time.Millisecond), n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	phone.deliver(t, encodePackets(makeConnect("phone")))
+	phone.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "map"}}}))
+	for range 100 {
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: "map", Payload: make([]byte, 10_000)}))
+	}
+	publishBacklog(t, driver, "map", 1)
+	// The first window would need 15 s.
+	phone.expectArrival(t, "message 1.", 3500*time.Millisecond)
+}
