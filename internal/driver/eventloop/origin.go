@@ -15,7 +15,7 @@ import (
 const anyOrigin = "*"
 
 var (
-	defaultPorts = map[string]string{"http": "80", "https": "443"}
+	defaultPorts = map[string]string{"http": "80", "https": "443", "ws": "80", "wss": "443"}
 	// A browser sends an international name in Punycode, so no other name could match.
 	hostNamePattern = regexp.MustCompile(`^[a-z0-9._-]+$`)
 )

@@ -101,6 +101,8 @@ func TestUpgradeChecksPathHostOriginAndSubprotocol(t *testing.T) {
 		{"other scheme", "/mqtt", "Host: a|Origin: http://example.com:443" + mqtt, []string{"https://example.com"}, 403},
 		{"IPv6", "/mqtt", "Host: a|Origin: http://[2001:db8::1]" + mqtt, []string{"http://[2001:DB8:0::1]:80"}, 101},
 		{"app", "/mqtt", "Host: a|Origin: capacitor://app" + mqtt, []string{"capacitor://app"}, 101},
+		{"own host with the scheme wss", "/mqtt", "Host: a:443|Origin: wss://a" + mqtt, []string{"http://b"}, 101},
+		{"own host with the scheme ws", "/mqtt", "Host: a|Origin: ws://a:80" + mqtt, []string{"http://b"}, 101},
 		{"own host with its port", "/mqtt", "Host: a:443|Origin: https://a|User-Agent: a" + mqtt, []string{"http://b"}, 101},
 		{"any page", "/mqtt", "Host: localhost|Origin: null" + mqtt, []string{"*"}, 101},
 		{"wrong path", "/", "Host: localhost" + mqtt, nil, 404},
