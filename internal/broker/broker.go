@@ -221,6 +221,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	isPeer := func(other link.Session) bool { return other == peer }
 	b.gateways, b.isCreditStale = slices.DeleteFunc(b.gateways, isPeer), true
 	b.witness.removeLinkedNode(peer.GetInfo())
+	b.announceLostGateway(peer)
 	b.setUnlinkedBrokers(peer, nil)
 	b.setSlowReport(peer, nil)
 	delete(b.routeLog.firstUnsent, peer)

@@ -75,6 +75,8 @@ type filterTable struct {
 	// wideCost is limited by maxWideFeedCost, and the gateways know announcedLimit.
 	wideCost       int
 	announcedLimit wire.WideFilterLimit
+	// gatewayLossEndsAt is the end of wire.WideFilterLimit.HasLostGateway.
+	gatewayLossEndsAt time.Duration
 	// These are scratch space.
 	matches         []*filterFeed
 	entries         []filterShard

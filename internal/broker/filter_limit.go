@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -14,6 +16,8 @@ const (
 	wideFeedCost    = 64
 	// maxWideSessionBytes is the size of 16,384 saved wildcards with 1,024 shards. They could all be resumed at once.
 	maxWideSessionBytes = 256 << 20
+	// gatewayLossDuration covers the keepalive and the backoff after which the clients of a lost gateway subscribe again.
+	gatewayLossDuration = 5 * time.Minute
 )
 
 // updateWideCost follows a change of the feed's number of entries.
@@ -31,6 +35,7 @@ func (b *Broker) announceWideFilterLimit() {
 	limit := wire.WideFilterLimit{
 		HasMaxFeeds:    b.filters.wideCost >= maxWideFeedCost,
 		HasMaxSessions: b.memory.ledger.WideSessionBytes >= maxWideSessionBytes,
+		HasLostGateway: b.clock.Now < b.filters.gatewayLossEndsAt,
 	}
 	if limit == b.filters.announcedLimit {
 		return
@@ -38,6 +43,14 @@ func (b *Broker) announceWideFilterLimit() {
 	b.filters.announcedLimit = limit
 	for _, peer := range b.gateways {
 		b.sendWideFilterLimit(peer)
+	}
+}
+
+// announceLostGateway follows the end of a session. Only a broker has a session with every gateway.
+func (b *Broker) announceLostGateway(peer link.Session) {
+	if peer.GetInfo().Roles.Has(wire.RoleEgress) {
+		b.filters.gatewayLossEndsAt = b.clock.Now + gatewayLossDuration
+		b.announceWideFilterLimit()
 	}
 }
 

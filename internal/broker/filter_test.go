@@ -100,7 +100,9 @@ func TestBrokerAnnouncesItsLimitOfWideFeeds(t *testing.T) {
 	f.run(time.Second)
 	f.gateway.Kill()
 	f.run(5 * time.Second)
-	expected := []wire.WideFilterLimit{{HasMaxFeeds: true}, {}}
+	// Each of the three brokers announces the lost gateway, and the first then that its feeds are gone.
+	lost := wire.WideFilterLimit{HasLostGateway: true}
+	expected := []wire.WideFilterLimit{{HasMaxFeeds: true}, {HasMaxFeeds: true, HasLostGateway: true}, lost, lost, lost}
 	if !slices.Equal(*limits, expected[:1]) || !slices.Equal(*laterLimits, expected) {
 		t.Errorf("limits = %+v, and %+v for a later gateway, expected %+v", *limits, *laterLimits, expected)
 	}

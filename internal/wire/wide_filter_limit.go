@@ -8,18 +8,23 @@ const TypeWideFilterLimit Type = 166
 type WideFilterLimit struct {
 	// HasMaxFeeds concerns the feeds that the broker serves, and HasMaxSessions the MQTT sessions that it stores.
 	HasMaxFeeds, HasMaxSessions bool
+	// HasLostGateway is set for some minutes after the broker's session with an egress node has ended. The previous
+	// release ignores it.
+	HasLostGateway bool
 }
 
 // Append appends the frame.
 func (f *WideFilterLimit) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeWideFilterLimit)
-	return EndFrame(AppendBool(AppendBool(buffer, f.HasMaxFeeds), f.HasMaxSessions), start)
+	buffer = AppendBool(AppendBool(buffer, f.HasMaxFeeds), f.HasMaxSessions)
+	return EndFrame(AppendBool(buffer, f.HasLostGateway), start)
 }
 
 // Decode parses the frame's body.
 func (f *WideFilterLimit) Decode(body []byte) error {
 	r := NewReader(body)
 	f.HasMaxFeeds, f.HasMaxSessions = r.ReadBool(), r.ReadBool()
+	f.HasLostGateway = r.HasMore() && r.ReadBool()
 	return r.Finish("wide filter limit frame")
 }
 

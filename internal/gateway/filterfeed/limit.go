@@ -15,6 +15,7 @@ import (
 // A wide subscription has more than one shard. When its node dies, another node opens it again on each of them, so a
 // node admits only as many as the others can resume within a failover's pause (journal/wildcards.md). Brokers have
 // limits too, which they announce. All of them refuse only a new subscription: one that resumes was admitted before.
+// A clean MQTT session cannot show that it was, so a node admits twice as many while a broker reports a lost gateway.
 const (
 	// wideCursorCapacity admits nearly 3,400 subscriptions of 1,024 shards, or 3,000 if they have one principal.
 	wideCursorCapacity = 3400 << 10
@@ -61,12 +62,25 @@ func (feeds *Feeds) admitSubscription(principal string, key feedKey) *RequestErr
 	l, cursorCount := &feeds.limit, key.partition.CountShards(feeds.shardCount)
 	switch {
 	case cursorCount <= 1:
-	case !l.cursors.Admits(l.heldCounts[principal], int64(cursorCount)):
+	case !l.admitsCursors(principal, cursorCount):
 		return feeds.refuseWideFilter(key.filter, "the gateway has as many wide filters as a failover can resume")
 	case len(l.brokers) > 0 && feeds.feedsByKey[key] == nil && slices.ContainsFunc(feeds.shards, feeds.hasFullSource):
 		return feeds.refuseWideFilter(key.filter, "a broker serves as many wide filters as a failover can move")
 	}
 	return nil
+}
+
+func (l *wideLimit) admitsCursors(principal string, cursorCount int) bool {
+	if l.cursors.Admits(l.heldCounts[principal], int64(cursorCount)) {
+		return true
+	}
+	doubled := fairshare.Pool{Capacity: 2 * l.cursors.Capacity, Used: l.cursors.Used}
+	for _, limit := range l.brokers {
+		if limit.HasLostGateway {
+			return doubled.Admits(l.heldCounts[principal], int64(cursorCount))
+		}
+	}
+	return false
 }
 
 func (feeds *Feeds) hasFullSource(shard shardState) bool {

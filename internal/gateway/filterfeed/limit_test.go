@@ -50,3 +50,25 @@ func TestBrokersLimitsRefuseOnlyNewWideSubscriptions(t *testing.T) {
 	f.RunFor(10 * time.Millisecond)
 	check("a stored filter after that broker's death", f.feeds.AdmitStoredSubscription("e/#") == nil, true)
 }
+
+func TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit(t *testing.T) {
+	f := newShardedFixture(t, 2)
+	f.feeds.limit.cursors.Capacity = 200
+	countAdmitted := func() (count int) {
+		request := wire.SubscribeFilter{Start: wire.StartNext, Filter: []byte("a/#"), Partition: wire.AllShards}
+		f.RunOn(f.gateway.Process, func() {
+			for range 1000 {
+				if _, err := f.feeds.Subscribe(&checkingSink{test: t}, "", &request); err == nil {
+					count++
+				}
+			}
+		})
+		return count
+	}
+	limitCount := countAdmitted()
+	f.SendFrames(f.Brokers[1], &wire.WideFilterLimit{HasLostGateway: true})
+	f.RunFor(10 * time.Millisecond)
+	if movedCount := countAdmitted(); movedCount < limitCount || movedCount > limitCount+1 {
+		t.Errorf("%d subscriptions are admitted after the loss, expected those of one gateway, %d", movedCount, limitCount)
+	}
+}
