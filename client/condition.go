@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -29,20 +30,46 @@ func WithExpectedRetained(position Position) PublishOption {
 // WithExpectedAbsent is WithExpectedRetained for a topic that has no retained message, or an expired one.
 func WithExpectedAbsent() PublishOption { return WithExpectedRetained(Position{}) }
 
+// WithStalenessReport sets *isPossiblyStale before a conditional publish gets its outcome. True means that it has
+// succeeded, but the shard has lost messages within 7 days, so that another publish may have met the same condition.
+func WithStalenessReport(isPossiblyStale *bool) PublishOption {
+	return PublishOption{isPossiblyStale: isPossiblyStale}
+}
+
+// stalenessReport is the context of a publish with WithStalenessReport, and has the one that it would have had.
+type stalenessReport struct {
+	isPossiblyStale *bool
+	receiver        any
+}
+
+// setReceiver sets the context that gets the outcome of request.
+func setReceiver(request *producer.Request, receiver any) {
+	if report, hasReport := request.Context.(*stalenessReport); hasReport {
+		request.Context = &stalenessReport{report.isPossiblyStale, receiver}
+	} else {
+		request.Context = receiver
+	}
+}
+
 // GetRetained returns the retained message of one topic, or an error that matches ErrNotFound. It reads through the
 // shard's log, so the result includes every publish that was acknowledged before the call, unless it has
-// Message.IsPossiblyStale. It needs the permission to subscribe, and waits for an unavailable shard until ctx ends.
+// Message.IsPossiblyStale, which can also accompany ErrNotFound. It needs the permission to subscribe, and waits for an
+// unavailable shard until ctx ends.
 func (c *Conn) GetRetained(ctx context.Context, topic string) (Message, error) {
 	answer, err := c.readUntilAnswered(ctx, func(waiter readWaiter) (uint32, error) {
 		return c.core.ReadRetained(topic, waiter)
 	})
+	var message Message
 	if err == nil && answer.Position.IsZero() {
-		err = ErrNotFound
+		if err = ErrNotFound; wire.HasMark(answer.Content, wire.PossiblyStaleState) {
+			message.IsPossiblyStale = true
+			err = fmt.Errorf("%w, but that is possibly stale, since its shard has lost messages", err)
+		}
 	}
 	if err != nil {
-		return Message{}, fmt.Errorf("get the retained message of topic %.200q: %w", topic, err)
+		return message, fmt.Errorf("get the retained message of topic %.200q: %w", topic, err)
 	}
-	message := Message{Topic: topic, Position: answer.Position}
+	message = Message{Topic: topic, Position: answer.Position}
 	message.setContent(answer.Content, new(nameCache))
 	return message, nil
 }

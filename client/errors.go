@@ -75,7 +75,7 @@ type GapError struct {
 	Shard int
 	// IsBeforeSubscribe means that WithRetained has missed only messages that were published before Subscribe and
 	// without WithRetain, and have expired. The retained state is complete, and a new subscription gets the notice again.
-	// With GapLost, it means instead that retained messages of the shard have Message.IsPossiblyStale.
+	// With GapLost, it means instead that retained messages have Message.IsPossiblyStale, or may be missing.
 	IsBeforeSubscribe bool
 	// encodedShards has two bytes per shard. A slice would make the type incomparable.
 	encodedShards string
@@ -109,8 +109,8 @@ func (e *GapError) Error() string {
 			"continuing with the oldest stored ones, which may repeat", e.Topic)
 	}
 	if e.IsBeforeSubscribe && e.Reason == GapLost {
-		return fmt.Sprintf("gap in filter %q: some retained messages precede a loss of their shards, and may have been "+
-			"replaced or removed; publish their current values again", e.Topic)
+		return fmt.Sprintf("gap in filter %q: after a loss of their shards, retained messages may be missing, or may "+
+			"have been replaced or removed; publish their current values again", e.Topic)
 	}
 	if e.IsBeforeSubscribe {
 		return fmt.Sprintf("gap in filter %q: messages between a retained message of shard %d and the subscription have expired", e.Topic, e.Shard)

@@ -18,6 +18,8 @@ type PublishOption struct {
 	isHeader    bool
 	name, value string
 	flags       wire.PublishFlags
+	// isPossiblyStale is the argument of WithStalenessReport.
+	isPossiblyStale *bool
 	// err is the fault of an invalid argument.
 	err error
 }
@@ -61,7 +63,7 @@ func (c *Conn) PublishAsync(ctx context.Context, topic string, payload []byte, d
 		return err
 	}
 	if done != nil {
-		request.Context = done
+		setReceiver(&request, done)
 	}
 	_, err = c.queuePublish(ctx, &request)
 	return err
@@ -94,7 +96,9 @@ func buildRequest(topic string, payload []byte, options []PublishOption) (produc
 		if option.err != nil {
 			return request, &PublishError{Topic: topic, Cause: option.err}
 		}
-		request.Flags |= option.flags
+		if request.Flags |= option.flags; option.isPossiblyStale != nil {
+			request.Context = &stalenessReport{isPossiblyStale: option.isPossiblyStale}
+		}
 		if !option.isHeader {
 			continue
 		}
@@ -114,7 +118,7 @@ func (c *Conn) publishAndWait(ctx context.Context, request *producer.Request) (P
 	}
 	defer c.spareWaiter.Store(spare)
 	waiter := *spare
-	request.Context = waiter
+	setReceiver(request, waiter)
 	counter, err := c.queuePublish(ctx, request)
 	if err != nil {
 		return Position{}, err
@@ -171,6 +175,9 @@ func (c *Conn) queuePublish(ctx context.Context, request *producer.Request) (cou
 // handleOutcome runs under mutex.
 func (c *Conn) handleOutcome(event *clientcore.Event) {
 	switch receiver := event.Context.(type) {
+	case *stalenessReport:
+		*receiver.isPossiblyStale, event.Context = event.IsPossiblyStale, receiver.receiver
+		c.handleOutcome(event)
 	case outcomeWaiter:
 		receiver <- publishOutcome{event.Position, event.Err}
 	case nil:

@@ -18,7 +18,7 @@ var ErrEndOfRetained = errors.New("end of the retained messages")
 // WithRetained starts with each topic's retained message (see WithRetain), and continues with the
 // messages that follow it, with no gap, repetition or reordering, also across reconnects. That includes
 // those from before the call; a *GapError with IsBeforeSubscribe reports that some of them have expired,
-// or with GapLost that a retained message is possibly stale.
+// or with GapLost that a retained message is possibly stale or missing.
 //
 // ErrEndOfRetained follows once, when every shard has answered. Live messages do not wait for it, and an
 // unavailable shard delays only the marker and its own topics. A retained message that is replaced while
@@ -34,7 +34,8 @@ func WithRetained() SubscribeOption {
 // ReadRetained returns the current retained messages of a topic or filter, in order of topic name. It
 // waits for an unavailable shard until ctx ends, and never returns a part.
 //
-// If a message has IsPossiblyStale, it returns all messages together with a *GapError with the reason GapLost.
+// If a message has IsPossiblyStale, or a shard's loss within 7 days may have taken one, it returns all messages
+// together with a *GapError with the reason GapLost.
 // A loss or a purge during the read can make it fail with another error.
 func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, error) {
 	collector := retainedCollector{byTopic: make(map[string]Message), result: make(chan error, 1)}
@@ -57,7 +58,8 @@ func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, erro
 	}
 	compareTopics := func(a, b Message) int { return strings.Compare(a.Topic, b.Topic) }
 	messages := slices.SortedFunc(maps.Values(collector.byTopic), compareTopics)
-	if slices.ContainsFunc(messages, func(message Message) bool { return message.IsPossiblyStale }) {
+	hasStaleMessage := slices.ContainsFunc(messages, func(message Message) bool { return message.IsPossiblyStale })
+	if hasStaleMessage || collector.mayLackMessages {
 		return messages, &GapError{Topic: filter, Reason: GapLost, IsBeforeSubscribe: true}
 	}
 	return messages, nil
@@ -65,14 +67,16 @@ func (c *Conn) ReadRetained(ctx context.Context, filter string) ([]Message, erro
 
 // retainedCollector belongs to the handler until it sends the result.
 type retainedCollector struct {
-	byTopic  map[string]Message
-	result   chan error
-	hasEnded bool
+	byTopic                   map[string]Message
+	result                    chan error
+	hasEnded, mayLackMessages bool
 }
 
 func (r *retainedCollector) handleMessage(message Message, err error) {
-	switch {
+	switch gap, isGap := errors.AsType[*GapError](err); {
 	case r.hasEnded:
+	case isGap && gap.IsBeforeSubscribe:
+		r.mayLackMessages = true
 	case err != nil:
 		r.hasEnded = true
 		r.result <- err

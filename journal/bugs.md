@@ -127,6 +127,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
 | [FIE-7](bugs/bug-FIE-7-full-disks-look-like-a-network-fault.md) | fixed | Full disks at a start were reported as a network fault | `TestStatusNamesTheDisksThatFailAtAStartOfAllVoters` |
+| [FIE-8](bugs/bug-FIE-8-http-preconditions-and-expiry.md) | fixed | HTTP reads refused preconditions, and a key hid another expiry | `TestKeyCoversTheExpiryUnlessItPrecedesTheUpgrade` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
 | [FLD-2](bugs/bug-FLD-2-topic-blocks-wildcards.md) | fixed | One client's topic name stops other clients' wildcard subscriptions | `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped` |
 | [FLD-3](bugs/bug-FLD-3-jwks-dead-connection.md) | fixed | A dead connection kept a removed key valid for 15 minutes | `TestFetchAfterATimeoutUsesANewConnection` |
@@ -199,7 +200,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [K9b](bugs/bug-K9b-committed-entries-unused.md) | fixed | Survivors discarded entries that their logs proved committed | `TestHeadsOfBothChainsKeepAMessageThatOnlyTheFailedReplicasHadApplied`, `TestFenceNamesOnlyAnEntryThatAQuorumHasStoredInItsTerm` |
 | [K9c](bugs/bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
 | [K9d](bugs/bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
-| [K9e](bugs/bug-K9e-lost-retained-message-without-a-mark.md) | open | Beyond f, the loss of a topic's only retained message has no notice | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
+| [K9e](bugs/bug-K9e-lost-retained-message-without-a-mark.md) | fixed | Beyond f, the loss of a topic's only retained message had no notice | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
+| [K9f](bugs/bug-K9f-lost-retained-message-without-positions.md) | open | Beyond f, an MQTT subscriber without positions is not told of a lost retained message | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
 | [K10](bugs/bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bugs/bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
@@ -294,6 +296,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md) | fixed | A latest-only subscriber kept replaced and removed retained state | `TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence` |
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
 | [MOB-4](bugs/bug-MOB-4-catch-up-fills-the-send-queue.md) | fixed | Offers and answers wait behind a backlog in the send queue | `TestOfferPassesABacklogOnASlowLink` |
+| [MOB-5](bugs/bug-MOB-5-two-clocks-expire-a-retained-message.md) | fixed | Subscribers and conditions disagreed about an expiring retained message | `TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage` |
 | [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
 | [MOB-7](bugs/bug-MOB-7-framing-repeats-qos-0-messages.md) | fixed | The overhead of TLS and WebSocket repeats QoS 0 messages | `TestUnacknowledgedBytesExcludeTheFraming` |
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
@@ -433,12 +436,13 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [RCK-4](bugs/bug-RCK-4-shutdown-misses-a-starting-gateway.md) | fixed | `shutdown` did not drain a gateway that had just started | `TestShutdownDrainsAGatewayThatTheCatalogDoesNotList`, `TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd` |
 | [REC7-1](bugs/bug-REC7-1-history-since-skips-after-an-outage.md) | fixed | After a short outage, a history with `since` omitted messages | `TestHistorySkipsNoMessageBeforeAHeldOne` |
 | [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestStagedRecoveryOfTheHomeRemovesNoMember` |
+| [REC7-3](bugs/bug-REC7-3-throttled-leader-prolongs-leases.md) | fixed | A throttled leader prolonged the leases of its shards | `TestThrottledLeaderProlongsNoLease` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
 | [REC-4](bugs/bug-REC-4-will-after-disconnect-in-outage.md) | fixed | A will followed a DISCONNECT if its shard was unavailable for over 2 minutes | `TestDisconnectInALongOutageCancelsTheWill` |
 | [REC-5](bugs/bug-REC-5-takeover-notice-refused.md) | fixed | A takeover left the first connection open for 50 s if its notice was refused | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable` |
-| [REC-6](bugs/bug-REC-6-expired-retained.md) | fixed | After an outage, the SDK reads expired retained messages | `TestExpiredRetainedMessageIsNotReadAfterAnOutage` |
+| [REC-6](bugs/bug-REC-6-expired-retained.md) | fixed | After an outage, the SDK reads expired retained messages | `TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage` |
 | [REC-7](bugs/bug-REC-7-named-and-plain-publishes.md) | fixed | A failover reordered publishes of which only some had a counter | `TestPublishesWithAndWithoutACounterKeepTheirOrder` |
 | [REC-8](bugs/bug-REC-8-reconnect-publishes-discarded-will.md) | fixed | A reconnect in a failover published the will that a DISCONNECT had discarded | `TestDisconnectWhileTheWillsShardIsUnreachable` |
 | [REC-9](bugs/bug-REC-9-lost-record-is-no-takeover.md) | fixed | A lost session record ended its connection with "session taken over" | `TestLostSessionRecordIsNoTakeover` |
@@ -447,6 +451,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md) | fixed | A kill among 9,000 wide filters stopped unrelated topics again | `TestWorkCausedByHandshakesDoesNotLengthenTheirTurn` |
 | [REL-1](bugs/bug-REL-1-false-notices-after-a-shutdown.md) | fixed | A new group or checkpoint gets `no_checkpoint` after a shutdown | `TestNewConsumerAfterAShutdownGetsEveryMessageAndNoNotice`, `TestMessageThatExpiredBeforeAShutdownIsNoLoss`, `TestEveryReadIsEqualWithAndWithoutShutdowns` |
 | [REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md) | open | A shutdown can add a second notice of a purge or a rule | `TestNewCheckpointAfterAShutdownAndAPurge` |
+| [REL-2](bugs/bug-REL-2-origin-with-a-default-port.md) | fixed | A WebSocket origin with the scheme wss had no default port | `TestUpgradeChecksPathHostOriginAndSubprotocol` |
 | [RES-1](bugs/bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RSM-1](bugs/bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
 | [RSM-2](bugs/bug-RSM-2-returning-brokers-isolate-a-gateway.md) | fixed | The return of an unavailable shard's brokers closed a healthy gateway's connections | `TestReturnOfAnUnavailableShardIsolatesNoNode` |
@@ -553,6 +558,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
+| [UNL-39](bugs/bug-UNL-39-clean-sessions-refused-after-a-kill.md) | fixed | After a kill, clean sessions with wide filters could not subscribe again | `TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |

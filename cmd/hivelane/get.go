@@ -25,8 +25,9 @@ func newGetCommand() *cobra.Command {
 		Long: `Print the payload of the retained message of TOPIC. It includes every publish that was acknowledged
 before. With --json, the line also has the position that 'pub --if-retained' takes.
 
-The exit code is 3 if the topic has no retained message. If the message is from before a loss of its
-shard, and so possibly stale, the command prints it and then fails.`,
+The exit code is 3 if the topic has no retained message, and the error says whether a loss of its shard
+may have taken one. If the message is from before a loss, and so possibly stale, the command prints it
+and then fails.`,
 		Example: `  hivelane get trip/42/state --json`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    options.run,

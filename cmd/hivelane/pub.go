@@ -129,7 +129,13 @@ func (o *pubOptions) run(command *cobra.Command, arguments []string) error {
 
 	ctx := command.Context()
 	if len(arguments) == 2 {
+		var isPossiblyStale bool
+		publishOptions = append(publishOptions, client.WithStalenessReport(&isPossiblyStale))
 		position, err := conn.Publish(ctx, topic, []byte(arguments[1]), publishOptions...)
+		if isPossiblyStale {
+			fmt.Fprintln(printer.diagnostics,
+				"warning: the condition held, but that is possibly stale, since the topic's shard has lost messages")
+		}
 		if *o.json || err == nil {
 			printer.print(&pendingLine{topic: topic, position: position, err: err})
 		}

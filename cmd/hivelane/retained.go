@@ -25,8 +25,8 @@ func newRetainedCommand() *cobra.Command {
 		Short: "Print the current retained messages of a filter",
 		Long: `Print the retained message of each topic that matches FILTER, in order of topic name, and exit.
 Each line has the topic, a space and the payload. If a shard does not answer in time, it prints
-nothing and fails. If a message is from before a loss of its shard, and so possibly stale, it prints
-all of them and then fails.`,
+nothing and fails. If a message is from before a loss of its shard, and so possibly stale, or if a loss
+within 7 days may have taken one, it prints all of them and then fails.`,
 		Example: `  hivelane retained 'city/7/driver/+/status'`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    options.run,

@@ -20,7 +20,7 @@ type archive struct {
 	// archivedAt is in the node's running time, like the log time that it continues.
 	archivedAt time.Duration
 	expiresAt  time.Duration
-	// pausedTime is that of the clock at archivedAt.
+	// pausedTime is the clock's FailoverPausedTime at archivedAt.
 	pausedTime time.Duration
 	// survivors are the brokers that may have archived this generation, in the same order on each of them.
 	survivors []wire.NodeID
@@ -51,7 +51,10 @@ type archive struct {
 }
 
 func (s *shard) buildArchive() *archive {
-	return &archive{shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.groups.GetRunningTime(), pausedTime: s.broker.clock.PausedTime}
+	return &archive{
+		shard: s, commitIndex: s.group.GetCommitIndex(), archivedAt: s.broker.groups.GetRunningTime(),
+		pausedTime: s.broker.clock.FailoverPausedTime,
+	}
 }
 
 // getMaxArchiveLifetime returns the lifetime of an archive on a broker without a replica of the next generation. Such
@@ -102,7 +105,7 @@ func (a *archive) expireMessages() {
 	}
 	a.state.AgeArchive(a.getAge()+a.missedLogTime, policy)
 	for _, rule := range policy.Rules {
-		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.PausedTime-a.pausedTime))
+		a.state.ExpireMatches(rule, a.findAgedOffset(rule, rule.Retention+clock.FailoverPausedTime-a.pausedTime))
 	}
 }
 

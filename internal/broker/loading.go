@@ -199,7 +199,8 @@ func (b *Broker) resolvePending(id wire.ShardID, record *assignment.Shard) {
 
 func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {
 	age := a.file.Age
-	a.archivedAt, a.pausedTime, a.survivors = b.groups.GetRunningTime()-age, b.clock.PausedTime, record.ListArchiveHolders()
+	a.archivedAt, a.pausedTime = b.groups.GetRunningTime()-age, b.clock.FailoverPausedTime
+	a.survivors = record.ListArchiveHolders()
 	// The margin covers the later start of the next generation's log time, by which that calls the messages expired.
 	a.expiresAt = b.clock.Now + b.cluster.Retention - age + minUnreplicatedArchiveLifetime
 	a.completeness, a.file = map[wire.NodeID]uint64{b.self: a.state.GetEndOffset()}, nil

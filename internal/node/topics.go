@@ -55,10 +55,6 @@ func (n *node) readTopicContent(ctx context.Context, request admin.TopicRequest)
 			_, holderNames = e.Broker.DescribeRecreation(id)
 			description = new(state.Describe(name, admin.MaxTopicMessageCount))
 			retained = state.CopyRetained(name)
-			clock := n.loop.GetClock()
-			if retained != nil && wire.HasMessageExpired(retained.Content, clock.GetClusterTime(), clock.UnixMicro) {
-				retained = nil
-			}
 			for _, start := range request.SuffixStarts {
 				count, oldest := state.CountMessagesSince(name, description, start)
 				suffixes = append(suffixes, admin.TopicSuffix{MessageCount: count, OldestUnixMicro: oldest})

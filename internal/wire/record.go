@@ -222,6 +222,8 @@ type RetainedList struct {
 	Messages      []RetainedMessage
 	// SkippedCount is the number of topics that the shard has compared and not listed.
 	SkippedCount uint16
+	// MayLackMessages means that the shard may have lost a retained message that matches. It needs Version7.
+	MayLackMessages bool
 }
 
 // skippedCountMarker precedes a SkippedCount other than 0. No ContinueAfter has that length.
@@ -229,6 +231,9 @@ const skippedCountMarker = "\xff\xff"
 
 // Append appends the list.
 func (l *RetainedList) Append(buffer []byte) []byte {
+	if l.MayLackMessages {
+		buffer = append(buffer, lackingListMarker...)
+	}
 	if l.SkippedCount > 0 {
 		buffer = AppendUint16(append(buffer, skippedCountMarker...), l.SkippedCount)
 	}
@@ -243,6 +248,7 @@ func (l *RetainedList) Append(buffer []byte) []byte {
 
 // Decode parses the Value of a Result.
 func (l *RetainedList) Decode(value []byte) error {
+	value, l.MayLackMessages = bytes.CutPrefix(value, []byte(lackingListMarker))
 	value, hasSkippedCount := bytes.CutPrefix(value, []byte(skippedCountMarker))
 	r := NewReader(value)
 	l.ContinueAfter, l.Messages, l.SkippedCount = nil, l.Messages[:0], 0

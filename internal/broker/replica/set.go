@@ -283,13 +283,14 @@ func (s *Set) runTimers() {
 // SetTimeFrozen stops or continues the log time of the groups that this node leads.
 func (s *Set) SetTimeFrozen(isFrozen bool) {
 	s.frozenTime, s.isTimeFrozen = s.GetRunningTime(), isFrozen
-	s.skippedTime = s.clock.GetRunningTime() - s.frozenTime
+	s.skippedTime = s.clock.Now - s.clock.FailoverPausedTime - s.frozenTime
 }
 
-// GetRunningTime returns the node's running time, without that for which it was frozen.
+// GetRunningTime returns the node's time without that for which it was frozen, or paused for as long as a failover.
+// Shorter pauses count, since a throttled leader keeps its shards, whose lifetimes would otherwise last longer.
 func (s *Set) GetRunningTime() time.Duration {
 	if s.isTimeFrozen {
 		return s.frozenTime
 	}
-	return s.clock.GetRunningTime() - s.skippedTime
+	return s.clock.Now - s.clock.FailoverPausedTime - s.skippedTime
 }

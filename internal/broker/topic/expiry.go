@@ -50,7 +50,7 @@ func (s *Shard) expire() {
 		s.producers.releaseSpareHistories()
 	}
 	s.expireInheritedHeads()
-	s.retained.expire(s.now)
+	s.retained.expire(s.now, s.GetVersion())
 	s.expirePins()
 	s.expireRecords()
 	s.expireDeadLetters()

@@ -158,7 +158,7 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 		if read.OmitsMessage {
 			return status, head, nil
 		}
-		readStatus, _, value := s.retained.encodeResult(head, s.retained.listOne(read.Topic))
+		readStatus, _, value := s.retained.encodeResult(head, s.omitExpiredRetained(s.retained.listOne(read.Topic)))
 		if readStatus != wire.StatusAcknowledged {
 			status = readStatus
 		}

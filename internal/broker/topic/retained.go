@@ -50,7 +50,7 @@ type retainedSet struct {
 	byTopic map[string]*retainedEntry
 	// byHash is nil, or has the same entries in the order of their hashes (retained_hash_order.go).
 	byHash []*retainedEntry
-	// deadline is never later than the earliest expiresAt.
+	// deadline is never later than the first sweep that removes a message.
 	deadline time.Duration
 	// forgottenEpoch is the latest epoch that has set a hasForgottenSuccessor. It outlasts that retained message.
 	forgottenEpoch uint64

@@ -1,34 +1,47 @@
 package topic
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Retained messages and filter pins expire at multiples of coarseExpiryInterval, which bounds how often
-// their sets are swept. A sweep removes only what has expired, so an early one changes no result.
+// Retained messages and filter pins are removed at multiples of coarseExpiryInterval, which bounds how often their sets
+// are swept. A sweep removes only what is due, so an early one changes no result. From wire.Version7 on, reads and
+// conditions find a retained message absent from its exact expiry.
 const coarseExpiryInterval = time.Second
 
 func (s *Shard) computeCoarseExpiry(lifetime time.Duration) time.Duration {
-	return (s.now + lifetime + coarseExpiryInterval - 1).Truncate(coarseExpiryInterval)
+	return roundUpExpiry(s.now + lifetime)
 }
 
-// computeRetainedExpiry returns the log time at which a retained message that is stored now is removed.
+func roundUpExpiry(expiresAt time.Duration) time.Duration {
+	if expiresAt == stream.Never {
+		return stream.Never
+	}
+	return (expiresAt + coarseExpiryInterval - 1).Truncate(coarseExpiryInterval)
+}
+
+// computeRetainedExpiry returns the log time at which a retained message that is stored now expires.
 func (s *Shard) computeRetainedExpiry(encodedContent []byte) time.Duration {
 	var content wire.Content
 	if content.Decode(encodedContent) != nil {
 		return stream.Never
 	}
-	if lifetime, found := content.Headers.GetMessageLifetime(); found {
+	switch lifetime, found := content.Headers.GetMessageLifetime(); {
+	case !found:
+		return stream.Never
+	case s.version >= wire.Version7:
+		return s.now + lifetime
+	default:
 		return s.computeCoarseExpiry(lifetime)
 	}
-	return stream.Never
 }
 
 // expire removes up to retainedExpiryBatchCount messages. If more have expired, the deadline stays due.
-func (s *retainedSet) expire(now time.Duration) {
+func (s *retainedSet) expire(now time.Duration, version int) {
 	const retainedExpiryBatchCount = 8 * sweepBatchCount
 	if now < s.deadline {
 		return
@@ -36,11 +49,25 @@ func (s *retainedSet) expire(now time.Duration) {
 	removedCount := 0
 	s.deadline = stream.Never
 	s.removeMessages(func(entry *retainedEntry) bool {
-		if entry.expiresAt > now || removedCount == retainedExpiryBatchCount {
-			s.deadline = min(s.deadline, entry.expiresAt)
+		dueAt := entry.expiresAt
+		if version >= wire.Version7 {
+			dueAt = roundUpExpiry(max(dueAt, 1)) // An inherited one can have expired before the log time 0.
+		}
+		if dueAt > now || removedCount == retainedExpiryBatchCount {
+			s.deadline = min(s.deadline, dueAt)
 			return false
 		}
 		removedCount++
 		return true
 	})
+}
+
+// omitExpiredRetained removes from list the messages that await their sweep, so that it agrees with findLiveRetained.
+func (s *Shard) omitExpiredRetained(list *wire.RetainedList) *wire.RetainedList {
+	if s.version >= wire.Version7 && s.retained.deadline <= s.now+coarseExpiryInterval {
+		list.Messages = slices.DeleteFunc(list.Messages, func(message wire.RetainedMessage) bool {
+			return s.findLiveRetained(message.Topic).Position.IsZero()
+		})
+	}
+	return list
 }

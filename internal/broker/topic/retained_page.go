@@ -94,7 +94,7 @@ func (s *Shard) listRetainedBefore(command wire.ListRetainedCommand) (wire.Statu
 		list = s.retained.listMatches(command.Filter, command.AfterTopic, true)
 	}
 	preceding := list.Messages[:0]
-	for _, message := range list.Messages {
+	for _, message := range s.omitExpiredRetained(list).Messages {
 		firstOffset := s.skipRemoved(message.Topic, firstOffset)
 		offset, gap := s.findRecentOffset(&message, firstOffset)
 		switch end := (wire.ShardCursor{Generation: s.config.Generation, Offset: offset + 1}); {

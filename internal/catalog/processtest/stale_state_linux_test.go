@@ -88,8 +88,30 @@ func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
 		break
 	}
 	c.retainMessages("state/kept")
-	if _, err := c.conn.ReadRetained(c.ctx, "state/#"); err != nil {
+	if _, err := c.conn.ReadRetained(c.ctx, "state/kept"); err != nil {
 		t.Fatalf("ReadRetained returned %v although the retained message was written again", err)
+	}
+	c.checkAbsenceIsMarked()
+}
+
+// checkAbsenceIsMarked follows a loss of every shard.
+func (c *processCluster) checkAbsenceIsMarked() {
+	message, err := c.conn.GetRetained(c.ctx, "lease/1")
+	if !errors.Is(err, client.ErrNotFound) || !message.IsPossiblyStale {
+		c.t.Errorf("GetRetained returned %+v and %v, expected ErrNotFound with IsPossiblyStale", message, err)
+	}
+	if _, err := c.conn.ReadRetained(c.ctx, "lease/+"); !errors.As(err, new(*client.GapError)) {
+		c.t.Errorf("ReadRetained returned %v, expected a gap", err)
+	}
+	// The first publish makes the topic's state certain.
+	var position client.Position
+	for _, expected := range []bool{true, false} {
+		var isPossiblyStale bool
+		position, err = c.conn.Publish(c.ctx, "lease/1", []byte("ann"), client.WithExpectedRetained(position),
+			client.WithStalenessReport(&isPossiblyStale))
+		if c.check(err); isPossiblyStale != expected {
+			c.t.Errorf("the publish at %s has isPossiblyStale=%t, expected %t", position, isPossiblyStale, expected)
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ type Clock struct {
 	Cluster clustertime.Clock
 	// PausedTime is the part of Now for which the node should have run and did not: it was stopped, or had no CPU.
 	PausedTime time.Duration
+	// FailoverPausedTime is the part of PausedTime in pauses of at least minFailoverPause.
+	FailoverPausedTime time.Duration
 	// PreemptedTime is the sum of the times of a few milliseconds or more for which the machine ran something else.
 	PreemptedTime time.Duration
 	// ResumedAt is the value of Now at the end of the latest pause.
@@ -53,6 +55,7 @@ func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 		c.ResumedAt = now
 		if delay >= minFailoverPause {
 			c.FailoverPauseEndedAt = now
+			c.FailoverPausedTime += delay
 		}
 		if delay >= MinLongPause {
 			c.LongPauseEndedAt = now

@@ -1,6 +1,9 @@
 package filterfeed
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
+)
 
 // reportPossiblyStale precedes the delivery of message. Once per shard, it tells a reader of successors that a retained
 // message is possibly stale. It reports whether the delivery can follow.
@@ -12,15 +15,33 @@ func (p *shardStartup) reportPossiblyStale(message *wire.RetainedMessage, span w
 	if !p.startup.readsSuccessors || p.retained.hasReportedStale || content.Decode(message.Content) != nil {
 		return true
 	}
-	if !content.IsPossiblyStale {
+	return !content.IsPossiblyStale || p.deliverStaleNotice(span)
+}
+
+// reportLackingMessages precedes the delivery of a page, and reports whether that can follow. Once per subscription, it
+// says that a shard may have lost a retained message. Any other reader than these would take the notice for a failure.
+func (p *shardStartup) reportLackingMessages(span wire.Span) bool {
+	u := p.startup
+	acceptsNotice := u.readsSuccessors || u.readsCurrentValues || u.sendsShardEnds
+	if !p.retained.mayLackMessages || !acceptsNotice || u.hasReportedLack {
 		return true
 	}
+	// A filter without wildcards can read every shard, although only one can have its topic.
+	if f := u.subscription.feed; !filter.HasWildcard(f.filter) && f.tier.routes.FindShard([]byte(f.filter)) != span.Shard {
+		return true
+	}
+	u.hasReportedLack = p.deliverStaleNotice(span)
+	return u.hasReportedLack
+}
+
+func (p *shardStartup) deliverStaleNotice(span wire.Span) bool {
 	s, spans := p.startup.subscription, wire.Spans(nil).Add(span)
 	notice := wire.FilterProgress{Kind: wire.ProgressExpiredSuccessors, Gap: wire.GapLost, Spans: spans}
 	if !s.sink.HandleFilterProgress(notice) {
 		return false
 	}
-	p.retained.hasReportedStale = true
-	s.feed.tier.statistics.GapCount++
+	if p.retained.hasReportedStale = true; !s.isClosed {
+		s.feed.tier.statistics.GapCount++
+	}
 	return !s.isClosed
 }

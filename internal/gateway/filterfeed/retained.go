@@ -46,8 +46,8 @@ type retainedRead struct {
 	// reportedGap is the reason of the last notice of missing successors, which covers the shard.
 	reportedGap wire.GapReason
 	preview     archivePreview
-	// hasReportedStale is set by reportPossiblyStale.
-	hasReportedStale bool
+	// mayLackMessages is that of the page. hasReportedStale is set by deliverStaleNotice.
+	mayLackMessages, hasReportedStale bool
 	// omissions is nil unless the sink has called FindOmittedMessages.
 	omissions *omissionSearch
 }
@@ -144,7 +144,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	case cursor.Compare(read.end) > 0:
 		read.end = cursor
 	}
-	read.page, read.pageBytes = list.Messages, len(value)
+	read.page, read.pageBytes, read.mayLackMessages = list.Messages, len(value), list.MayLackMessages
 	read.omitArchivedMessages()
 	read.pageEnd, read.isLastPage = list.ContinueAfter, len(list.ContinueAfter) == 0
 	u.chargePage(len(value))
@@ -155,6 +155,10 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 func (p *shardStartup) deliverPage() bool {
 	s, read := p.startup.subscription, &p.retained
 	span := wire.MakeEmptySpan(p.getShard(), s.cursors[p.shardIndex].get())
+	if !p.reportLackingMessages(span) {
+		s.isBlocked = !s.isClosed
+		return false
+	}
 	for ; len(read.page) > 0; read.page = read.page[1:] {
 		if read.awaitsSuccessors() {
 			return true
@@ -209,14 +213,9 @@ func (p *shardStartup) discardPage() {
 // deliverPageElement reports whether the sink took a message, or the notice of missing successors.
 func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wire.Span) (isAccepted bool) {
 	s, read := p.startup.subscription, &p.retained
-	statistics, clock := &s.feed.tier.statistics, s.feed.tier.clock
-	previousTopic, _, _ := wire.SplitMessageKey(read.afterTopic)
-	isSuccessor := bytes.Equal(previousTopic, message.Topic)
+	statistics := &s.feed.tier.statistics
 	switch reason := message.GetGapReason(); {
 	case reason == wire.GapRestart:
-		return true
-	case !isSuccessor && wire.HasMessageExpired(message.Content, clock.GetClusterTime(), clock.UnixMicro):
-		// A shard removes a retained message by log time, which stands still without a leader.
 		return true
 	case reason == wire.GapNone && !p.reportPossiblyStale(message, span):
 		return false

@@ -59,6 +59,8 @@ type startup struct {
 	pageBytes int
 	// previewer is nil until a shard needs an archivePreview.
 	previewer *Subscription
+	// hasReportedLack is set by reportLackingMessages.
+	hasReportedLack bool
 
 	readsRetained, readsSuccessors, readsCurrentValues, readsInHashOrder, sendsShardEnds, isScheduled bool
 }

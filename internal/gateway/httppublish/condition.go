@@ -2,6 +2,7 @@ package httppublish
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -16,6 +17,16 @@ var preconditionFields = [...]string{
 
 // formatEntityTag returns the ETag of the retained message at position.
 func formatEntityTag(position wire.Position) string { return `"` + position.String() + `"` }
+
+// containsEntityTag reports whether the values of a precondition list "*" or one of tags.
+func containsEntityTag(values []string, tags ...string) bool {
+	for listed := range strings.SplitSeq(strings.Join(values, ","), ",") {
+		if listed = strings.TrimSpace(listed); listed == "*" || slices.Contains(tags, listed) {
+			return true
+		}
+	}
+	return false
+}
 
 // parseCondition accepts one If-Match with one entity tag, or If-None-Match: *, in a retained publish. Any other
 // precondition gets 400, since 412 would tell the client that another publish has won.
@@ -41,11 +52,11 @@ func (r *request) parseCondition() *failure {
 
 func (r *request) isConditional() bool { return r.flags&wire.PublishConditional != 0 }
 
-func (c *connection) sendConflict(current wire.Position, deduplication field) {
+func (c *connection) sendConflict(current wire.Position, mark field) {
 	line := &jsonline.Failure{Outcome: "refused", Topic: c.request.topic, Error: wire.DescribeConflict(current)}
 	entityTag := field{name: "ETag"}
 	if !current.IsZero() {
 		line.Position, entityTag.value = current.String(), formatEntityTag(current)
 	}
-	c.sendResponse(http.StatusPreconditionFailed, line, entityTag, deduplication)
+	c.sendResponse(http.StatusPreconditionFailed, line, entityTag, mark)
 }

@@ -71,7 +71,6 @@ func TestConditionalPublishAndRead(t *testing.T) {
 		formatRequest(target, "x", "If-None-Match: *", "If-Match: "+tag): 400,
 		formatRequest("trip?expiry=15", "x"):                             400,
 		formatRequest("trip?expiry=0s", "x"):                             400,
-		formatRead("trip", "If-None-Match: "+tag):                        400,
 		formatRead("trip/+"):                                             400,
 		formatRead("trip?x"):                                             400,
 		formatRead("trip", "Origin: https://app.example.com"):            403,
@@ -80,4 +79,30 @@ func TestConditionalPublishAndRead(t *testing.T) {
 	} {
 		dialGateway(t, node, nil).expectResponse(request, expectedStatusCode, 0)
 	}
+}
+
+func TestReadEvaluatesPreconditions(t *testing.T) {
+	node := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1}).FindNodes(devcluster.RoleEgress)[0]
+	c := dialGateway(t, node, nil)
+	header, _ := c.expectStatus(formatRequest("trip?retain=true", "ann"), 200)
+	tag := header.Get("ETag")
+	for field, expectedStatusCode := range map[string]int{
+		"If-None-Match: " + tag: 304, `If-None-Match: "1:1", W/` + tag: 304, "If-None-Match: *": 304,
+		`If-None-Match: "1:1"`: 200, "If-Modified-Since: Thu, 01 Jan 2026 00:00:00 GMT": 200,
+		"If-Match: " + tag: 200, "If-Match: W/" + tag: 412,
+	} {
+		if header, _ = c.expectStatus(formatRead("trip", field), expectedStatusCode); header.Get("ETag") != tag {
+			t.Errorf("the ETag for %q is %q, expected %q", field, header.Get("ETag"), tag)
+		}
+	}
+	c.expectStatus(formatRead("absent", "If-None-Match: *"), 404)
+	_, _ = io.WriteString(c.conn, strings.Replace(formatRead("trip"), "GET", "HEAD", 1))
+	response, err := http.ReadResponse(c.reader, &http.Request{Method: http.MethodHead})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusOK || response.ContentLength != 3 {
+		t.Errorf("HEAD has status %d and %d bytes, expected 200 and 3", response.StatusCode, response.ContentLength)
+	}
+	c.expectStatus(formatRead("trip"), 200)
 }

@@ -24,25 +24,35 @@ const (
 
 // identifyMessage sets message's counter and returns its producer. An idempotency key is a producer with one
 // publish, so the shard answers a repetition, from any gateway, with the first position.
-func (c *connection) identifyMessage(message *producer.Request) (producerID uint64) {
+//
+// Before wire.Version7, a fingerprint omits the expiry. A retry can follow the finalize, or reach a gateway that has
+// yet to learn of it. So a key that conflicts is tried again with the other version's fingerprint.
+func (c *connection) identifyMessage(message *producer.Request, includesExpiry bool) (producerID uint64) {
 	key := c.request.idempotencyKey
 	if key == "" {
 		c.lastCounter++
 		message.Counter = c.lastCounter
 		return c.BindProducer(c.producer)
 	}
-	message.Counter = computeFingerprint(message, c.request.expectedRetained)
+	message.Counter = computeFingerprint(message, c.request, includesExpiry)
 	message.Flags |= wire.PublishFingerprint
 	digest := sha256.Sum256([]byte(key))
 	return c.BindProducer(binary.LittleEndian.Uint64(digest[:]))
 }
 
-// computeFingerprint omits the headers, because each attempt may have its own traceparent. The hash need not
+// computeFingerprint omits the other headers, because each attempt may have its own traceparent. The hash need not
 // resist collisions, since only the key's own subject could cause one.
-func computeFingerprint(message *producer.Request, expectedRetained wire.Position) uint64 {
-	digest := xxhash.NewWithSeed(uint64(message.Flags))
+func computeFingerprint(message *producer.Request, r *request, includesExpiry bool) uint64 {
+	seed := uint64(message.Flags)
+	if includesExpiry {
+		seed |= wire.Version7 << 32
+	}
+	digest := xxhash.NewWithSeed(seed)
 	if message.Flags&wire.PublishConditional != 0 {
-		_, _ = digest.Write(wire.AppendPosition(nil, expectedRetained))
+		_, _ = digest.Write(wire.AppendPosition(nil, r.expectedRetained))
+	}
+	if includesExpiry {
+		_, _ = digest.Write(wire.AppendBytes16(nil, r.expirySeconds))
 	}
 	_, _ = digest.Write(message.Payload) // A hash never fails.
 	return digest.Sum64()>>1 + wire.UnknownFingerprint + 1

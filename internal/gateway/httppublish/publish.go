@@ -25,15 +25,27 @@ type publish struct {
 	// attempt is the latest one. isBlocked is set from backpressure until ResumeProposals.
 	attempt              wire.Publish
 	isBlocked, isSending bool
+	// includesExpiry selects the fingerprint, and isSecondFingerprint says that the other one has conflicted.
+	includesExpiry, isSecondFingerprint bool
+	deadline                            time.Duration
 }
 
 func (c *connection) startPublish(headers wire.Headers, payload []byte) {
-	p := &publish{connection: c}
-	p.producer = producer.New(producer.Config{Timeout: publishTimeout, HandleOutcome: p.handleOutcome})
+	g := c.server.Gateway
+	p := &publish{
+		connection: c, deadline: g.Clock.Now + publishTimeout,
+		includesExpiry: g.Routes.GetFinalizedVersion() >= wire.Version7,
+	}
+	p.start(headers, payload)
+}
+
+func (p *publish) start(headers wire.Headers, payload []byte) {
+	c, timeout := p.connection, max(p.deadline-p.getTime(), time.Millisecond)
+	p.producer = producer.New(producer.Config{Timeout: timeout, HandleOutcome: p.handleOutcome})
 	message := producer.Request{
 		Topic: []byte(c.request.topic), Headers: headers, Payload: payload, Flags: c.request.flags,
 	}
-	p.producerID = c.identifyMessage(&message)
+	p.producerID = c.identifyMessage(&message, p.includesExpiry)
 	p.heldBytes = len(message.Headers) + len(payload)
 	c.publish = p
 	c.UpdateUsage()
@@ -106,7 +118,7 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 	c.publishTimer.Stop()
 	c.publish = nil
 	deduplication := field{name: deduplicationHeader}
-	if string(outcome.Detail) == wire.IncompleteDeduplication {
+	if wire.HasMark(outcome.Detail, wire.IncompleteDeduplication) {
 		deduplication.value = wire.IncompleteDeduplication
 	}
 	if outcome.Kind == producer.Acknowledged {
@@ -118,9 +130,14 @@ func (p *publish) handleOutcome(outcome producer.Outcome) {
 		return
 	}
 	// The shard has another message for the key, so it has accepted no earlier attempt either.
+	if outcome.Status == wire.StatusConflict && !p.isSecondFingerprint {
+		second := &publish{connection: c, deadline: p.deadline, includesExpiry: !p.includesExpiry, isSecondFingerprint: true}
+		second.start(outcome.Request.Headers, outcome.Request.Payload)
+		return
+	}
 	if outcome.Status == wire.StatusConflict {
 		c.sendFailure(newFailure(http.StatusUnprocessableEntity,
-			"Idempotency-Key %q was used for another body, retain option or condition", c.request.idempotencyKey))
+			"Idempotency-Key %q was used for another body, retain option, expiry or condition", c.request.idempotencyKey))
 		return
 	}
 	failure := convertRefusal(outcome.Status, cmp.Or(string(outcome.Detail), outcome.Status.String()))
@@ -145,5 +162,6 @@ func (c *connection) sendAcknowledgment(outcome *producer.Outcome, deduplication
 	}
 	line := append(jsonline.AppendAcknowledgment(c.server.line, r.topic, outcome.Position, condition), '\n')
 	c.server.line = line[:0]
-	c.writeResponse(http.StatusOK, jsonType, line, entityTag, deduplication)
+	staleness := makeStalenessField(wire.HasMark(outcome.Detail, wire.PossiblyStaleState))
+	c.writeResponse(http.StatusOK, jsonType, line, entityTag, deduplication, staleness)
 }

@@ -21,6 +21,7 @@ import (
 const (
 	initialReadRetryDelay = 2 * time.Millisecond
 	maxReadRetryDelay     = 200 * time.Millisecond
+	retainedPathPrefix    = "/retained/"
 )
 
 // readEndpoint describes one kind of GET request.
@@ -35,7 +36,7 @@ type readEndpoint struct {
 }
 
 var readEndpoints = []*readEndpoint{
-	{"/retained/", nil, nil, (*gateway.Client).CheckRetainedRead, (*connection).startRetainedRead},
+	{retainedPathPrefix, nil, nil, (*gateway.Client).CheckRetainedRead, (*connection).startRetainedRead},
 	{
 		"/messages/", []string{"after", "since", "limit"},
 		(*request).parseHistoryQuery, (*gateway.Client).CheckHistoryRead, (*connection).startHistory,
@@ -54,7 +55,7 @@ func (r *request) parseRead(endpoint *readEndpoint, topic string) *failure {
 	r.topic, r.read = topic, endpoint
 	query, err := url.ParseQuery(r.url.RawQuery)
 	switch {
-	case r.method != http.MethodGet && r.method != http.MethodOptions:
+	case !slices.Contains(r.listReadMethods(), r.method):
 		return newFailure(http.StatusMethodNotAllowed, "method is %.20q, expected GET", r.method)
 	case r.bodyBytes != 0:
 		return newFailure(http.StatusBadRequest, "a read has a body, expected none")
@@ -68,10 +69,20 @@ func (r *request) parseRead(endpoint *readEndpoint, topic string) *failure {
 				name, endpoint.pathPrefix, cmp.Or(strings.Join(endpoint.parameterNames, ", "), "none"))
 		}
 	}
-	if failure := r.parseCondition(); failure != nil || endpoint.parseQuery == nil {
-		return failure
+	switch {
+	case endpoint.pathPrefix != retainedPathPrefix && len(r.header["If-Match"]) > 0:
+		return newFailure(http.StatusPreconditionFailed, "%sTOPIC has no ETag for If-Match", endpoint.pathPrefix)
+	case endpoint.parseQuery == nil:
+		return nil
 	}
 	return endpoint.parseQuery(r, query)
+}
+
+func (r *request) listReadMethods() []string {
+	if r.read.pathPrefix == retainedPathPrefix {
+		return []string{http.MethodGet, http.MethodHead, http.MethodOptions}
+	}
+	return []string{http.MethodGet, http.MethodOptions}
 }
 
 // mayBeRebound reports whether a page could have sent the read by DNS rebinding, with which a browser sends no Origin

@@ -51,6 +51,18 @@ func TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation(t *testing.T) {
 			t.Errorf("%q: status %d with %+v, expected 412 and mayBeDuplicate=%t", fields, statusCode, line, expected)
 		}
 	}
+
+	// The loss may have taken a retained message of any topic.
+	c := dialGateway(t, cluster.FindNode("gateway-0"), nil)
+	expectStaleness := func(request string, statusCode int, expected string) {
+		t.Helper()
+		if header, _ := c.expectStatus(request, statusCode); header.Get("Hivelane-Possibly-Stale") != expected {
+			t.Errorf("%.40q has the header %v, expected Hivelane-Possibly-Stale: %s", request, header, expected)
+		}
+	}
+	expectStaleness(formatRead("lease"), 404, "true")
+	expectStaleness(formatRequest("lease?retain=true", "ann", "If-None-Match: *", "Idempotency-Key: ann"), 200, "true")
+	expectStaleness(formatRead("lease"), 200, "")
 }
 
 // waitUntilStored returns once broker has applied a message.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
@@ -63,7 +64,7 @@ func (c *connection) sendResponse(statusCode int, line *jsonline.Failure, fields
 func (c *connection) writeResponse(statusCode int, contentType string, body []byte, fields ...field) {
 	r := c.request
 	output := c.appendHeader(c.Conn.Buffer(usualHeaderBytes+len(body)), statusCode, contentType, fields...)
-	if statusCode != http.StatusNoContent {
+	if statusCode != http.StatusNoContent && statusCode != http.StatusNotModified {
 		output = append(strconv.AppendInt(append(output, "Content-Length: "...), int64(len(body)), 10), lineEnd...)
 	}
 	if output = append(output, lineEnd...); r.method != http.MethodHead {
@@ -112,9 +113,8 @@ func (c *connection) appendHeader(output []byte, statusCode int, contentType str
 		output = appendFields(output, field{"Access-Control-Allow-Origin", r.allowedOrigin},
 			field{"Access-Control-Expose-Headers", "ETag, " + deduplicationHeader + ", " + possiblyStaleHeader})
 	}
-	allowedMethods := "POST, OPTIONS"
 	if r.read != nil {
-		allowedMethods, output = "GET, OPTIONS", appendFields(output, field{"Cache-Control", "no-store"})
+		output = appendFields(output, field{"Cache-Control", "no-store"})
 	}
 	switch statusCode {
 	case http.StatusNoContent:
@@ -125,6 +125,10 @@ func (c *connection) appendHeader(output []byte, statusCode int, contentType str
 	case http.StatusUnauthorized:
 		output = appendFields(output, field{"WWW-Authenticate", "Bearer"})
 	case http.StatusMethodNotAllowed:
+		allowedMethods := "POST, OPTIONS"
+		if r.read != nil {
+			allowedMethods = strings.Join(r.listReadMethods(), ", ")
+		}
 		output = appendFields(output, field{"Allow", allowedMethods})
 	case http.StatusUnsupportedMediaType:
 		output = appendFields(output, field{"Accept-Encoding", "identity"})

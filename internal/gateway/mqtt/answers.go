@@ -28,6 +28,8 @@ type pendingAck struct {
 	// isRepetition means that the publish has the counter of an earlier connection.
 	isRepetition bool
 	isDuplicate  bool
+	// isPossiblyStale is set for a success with wire.PossiblyStaleState.
+	isPossiblyStale bool
 	// condition is nil for an unconditional publish. With isConflict, position is that of the retained message.
 	isConflict bool
 	condition  *wire.Position

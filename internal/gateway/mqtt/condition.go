@@ -65,5 +65,8 @@ func (s *Server) buildConditionProperties(ack *pendingAck) packet.Properties {
 	if ack.refusal == nil {
 		s.properties = s.properties.AddUser([]byte(propertyExpectedRetained), []byte(wire.FormatCondition(*ack.condition)))
 	}
+	if ack.isPossiblyStale {
+		s.properties = addPossiblyStaleProperty(s.properties)
+	}
 	return s.properties
 }

@@ -141,10 +141,9 @@ func addPossiblyStaleProperty(properties packet.Properties) packet.Properties {
 	return properties.AddUser([]byte(propertyPossiblyStale), []byte("true"))
 }
 
-// queuePossiblyStaleNotice follows the delivery of a marked message. The notice moves no cursor.
-func (o *outbox) queuePossiblyStaleNotice(sent *delivery) {
-	if o.client.sendsPositions {
-		source := sent.subscription.addPendingGap(wire.Spans{})
-		o.queueNotice(makeGapNotice(source, string(sent.topic), wire.GapLost.String(), wire.Position{}))
+// queueLossNotice follows the delivery of a marked message, or a read that may lack one. The notice moves no cursor.
+func (s *subscription) queueLossNotice(topic string) {
+	if s.set.client.sendsPositions {
+		s.set.outbox.queueNotice(makeGapNotice(s.addPendingGap(wire.Spans{}), topic, wire.GapLost.String(), wire.Position{}))
 	}
 }

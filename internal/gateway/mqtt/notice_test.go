@@ -179,7 +179,7 @@ func TestAcknowledgedNoticeIsNotRepeatedWhileAnotherIsPending(t *testing.T) {
 	}
 }
 
-func TestExpiredRetainedMessageIsNotReadAfterAnOutage(t *testing.T) {
+func TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	for topic, seconds := range map[string]string{"surge/expired": "15", "surge/current": "60"} {
 		c.storeMessage(topic, wire.Content{Flags: wire.PublishRetain, Headers: wire.Headers(nil).Add(wire.MessageExpiryHeader, seconds), Payload: []byte("x")})
@@ -190,9 +190,42 @@ func TestExpiredRetainedMessageIsNotReadAfterAnOutage(t *testing.T) {
 	c.brokers[0].Resume()
 	c.brokers[1].Resume()
 	c.run(5 * time.Second)
-	native := c.connectNatively()
-	_, _ = native.Write((&wire.SubscribeFilter{Start: wire.StartRetained, Partition: wire.AllShards, Filter: []byte("surge/#")}).Append(nil))
-	c.run(time.Second)
-	checkEqual(t, "current message is read", strings.Contains(string(native.rawReceived), "surge/current"), true)
-	checkEqual(t, "expired message is read", strings.Contains(string(native.rawReceived), "surge/expired"), false)
+	// The outage does not count, so the interval of 15 s has 10 s left.
+	for _, isPresent := range []bool{true, false} {
+		native := c.connectNatively()
+		request := wire.SubscribeFilter{Start: wire.StartRetained, Partition: wire.AllShards, Filter: []byte("surge/#")}
+		_, _ = native.Write(request.Append(nil))
+		c.run(time.Second)
+		checkEqual(t, "current message is read", strings.Contains(string(native.rawReceived), "surge/current"), true)
+		checkEqual(t, "older message is read", strings.Contains(string(native.rawReceived), "surge/expired"), isPresent)
+		for _, filter := range []string{"surge/expired", "+/expired"} {
+			checkEqual(t, "MQTT gets it for "+filter, len(c.describeRetained(filter)) == 1, isPresent)
+		}
+		answer := c.connect(0, "writer").tryPublish(packets.Publish{
+			Topic: "surge/expired", Payload: []byte("y"), Retain: true, QoS: 1,
+			Properties: makeUser("expected_retained", "none"),
+		})
+		checkEqual(t, "the condition conflicts", answer.ReasonCode != 0, isPresent)
+		c.run(10 * time.Second)
+	}
+}
+
+func TestThrottledLeaderProlongsNoLease(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	headers := wire.Headers(nil).Add(wire.MessageExpiryHeader, "10")
+	c.storeMessage("lease", wire.Content{Flags: wire.PublishRetain, Headers: headers, Payload: []byte("x")})
+	for range 60 {
+		for _, broker := range c.brokers {
+			broker.Pause()
+		}
+		c.run(150 * time.Millisecond)
+		for _, broker := range c.brokers {
+			broker.Resume()
+		}
+		c.run(50 * time.Millisecond)
+	}
+	answer := c.connect(0, "writer").tryPublish(packets.Publish{
+		Topic: "lease", Payload: []byte("y"), Retain: true, QoS: 1, Properties: makeUser("expected_retained", "none"),
+	})
+	checkEqual(t, "PUBACK reason 12 s after a lease of 10 s", answer.ReasonCode, 0)
 }

@@ -45,6 +45,8 @@ type delivery struct {
 	replacesRetained bool
 	// isAtMostOnce sends a gap notice at QoS 0.
 	isAtMostOnce bool
+	// outlastsExpiry is described at acceptShardExpiry.
+	outlastsExpiry bool
 }
 
 func (d *delivery) countBytes() int { return len(d.topic) + len(d.content) + queuedDeliveryBytes }
@@ -193,7 +195,7 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 		o.backlog.hasSent = true
 	}
 	if content.IsPossiblyStale {
-		o.queuePossiblyStaleNotice(next)
+		next.subscription.queueLossNotice(string(next.topic))
 	}
 	if next.kind != kindGapNotice {
 		o.client.CountDelivery(len(next.content), func() string { return string(next.topic) })
@@ -251,6 +253,7 @@ func (o *outbox) addProperties(message *packet.Publish, next *delivery, content 
 	}
 	if len(content.Headers) > 0 {
 		properties, verdict = appendProperties(properties, content, s.clock, serverNames)
+		verdict.isExpired = verdict.isExpired && !next.outlastsExpiry
 	}
 	s.properties, message.Properties = properties, properties
 	return verdict

@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,11 @@ func TestRetainedMessageFromBeforeALossIsMarkedUntilItIsReplaced(t *testing.T) {
 		t.Helper()
 		for _, filter := range []string{"state", "#"} {
 			checkEqual(t, filter, fmt.Sprint(c.describeRetained(filter)), expected)
-			checkEqual(t, filter+" with positions", fmt.Sprint(c.describeRetained(filter, withPositions)), expectedWithPositions)
+			// The shard may have lost another topic of the wildcard.
+			deliveries := slices.DeleteFunc(c.describeRetained(filter, withPositions), func(text string) bool {
+				return text == `{"type":"gap","topic":"#","reason":"lost"}`
+			})
+			checkEqual(t, filter+" with positions", fmt.Sprint(deliveries), expectedWithPositions)
 		}
 	}
 	retain("old")
@@ -64,6 +69,37 @@ func TestLossOfATopicsOnlyRetainedMessageIsReported(t *testing.T) {
 	answer := driver.tryPublish(packets.Publish{Topic: "state", Payload: []byte("first"), Retain: true, QoS: 1})
 	checkEqual(t, "PUBACK reason", answer.ReasonCode, 0)
 	c.recreateShards(shard)
-	deliveries := c.describeRetained("state", withPositions)
-	knownbug.Expect(t, "K9e", len(deliveries) == 0, "a new subscriber gets %q", deliveries)
+	for _, filter := range []string{"state", "#"} {
+		expected := fmt.Sprintf(`[{"type":"gap","topic":%q,"reason":"lost"}]`, filter)
+		checkEqual(t, filter, fmt.Sprint(c.describeRetained(filter, withPositions)), expected)
+	}
+	deliveries := c.describeRetained("state")
+	knownbug.Expect(t, "K9f", len(deliveries) == 0, "a new subscriber without positions gets %q", deliveries)
+}
+
+func TestConditionThatALossMayHaveDecidedIsMarked(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	writer, shard := c.connect(0, "writer"), wire.HashToShard([]byte("state"), testShardCount)
+	write := func(payload, condition, expectedMark string) (position string) {
+		t.Helper()
+		answer := writer.tryPublish(packets.Publish{
+			Topic: "state", Payload: []byte(payload), Retain: true, QoS: 1,
+			Properties: makeUser("expected_retained", condition),
+		})
+		checkEqual(t, "PUBACK reason", answer.ReasonCode, 0)
+		checkEqual(t, "possibly_stale of "+payload, getUser(answer.Properties, "possibly_stale"), expectedMark)
+		c.run(time.Second)
+		return getUser(answer.Properties, "position")
+	}
+	loseWrite := func(condition, expectedMark string) {
+		c.changeShards(c.brokers[:1], fenceShard, shard)
+		write("lost", condition, expectedMark)
+		c.recreateShards(shard)
+	}
+	loseWrite("none", "")
+	position := write("second owner", "none", "true")
+	write("", position, "")
+	position = write("after a removal", "none", "")
+	loseWrite(position, "")
+	write("second successor", position, "true")
 }

@@ -20,12 +20,24 @@ func (s *subscription) queueRetained(list *wire.RetainedList) {
 		if o := s.set.outbox; s.cursors[0].Before(message.Position) {
 			s.omittedRetained = new(message.Position)
 		} else {
-			o.queueDelivery(o.copyDelivery(delivery{
+			next := delivery{
 				origin: origin{subscription: s, kind: kindRetained}, topic: message.Topic, position: message.Position,
 				content: message.Content,
-			}))
+			}
+			next.acceptShardExpiry()
+			o.queueDelivery(o.copyDelivery(next))
 		}
 	}
+	if list.MayLackMessages {
+		s.queueLossNotice(s.filter)
+	}
+}
+
+// acceptShardExpiry takes a retained message that its shard has just returned. The shard's clock omits outages, and
+// decides for reads and conditions too. So the message is sent even if its interval has passed by this node's clock.
+func (d *delivery) acceptShardExpiry() {
+	clock := d.subscription.set.client.server.clock
+	d.outlastsExpiry = wire.HasMessageExpired(d.content, clock.GetClusterTime(), clock.UnixMicro)
 }
 
 // isRetainedOmittedAfter reports whether the live copy of an omitted retained message follows cursors.

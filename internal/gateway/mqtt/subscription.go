@@ -271,6 +271,7 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 	}
 	if message.IsRetained() {
 		next.kind = kindRetained
+		next.acceptShardExpiry()
 		next.cursorBefore = wire.Position{Sequence: s.recordRetainedDelivery(span.Shard, message.Topic)}
 	} else {
 		s.recordLiveDelivery(span.Shard, message.Content)
@@ -291,6 +292,14 @@ func (s *subscription) HandleFilterProgress(progress wire.FilterProgress) bool {
 	if progress.Kind == wire.ProgressGap &&
 		(!s.checkCapacity() || !s.set.outbox.reportGap(s, progress.Gap, wire.Position{}, progress.Spans)) {
 		return false
+	}
+	if progress.Kind == wire.ProgressExpiredSuccessors {
+		// It follows the SUBACK, as the page does.
+		isAccepted := !s.set.client.sendsPositions || s.checkCapacity()
+		if isAccepted {
+			s.queueLossNotice(s.filter)
+		}
+		return isAccepted
 	}
 	if progress.Kind == wire.ProgressRetainedShardEnd {
 		for span := range progress.Spans.All() {

@@ -99,6 +99,8 @@ type Event struct {
 	Reason wire.GapReason
 	// IsBeforeSubscribe marks the EventGap of a wire.ProgressExpiredSuccessors.
 	IsBeforeSubscribe bool
+	// IsPossiblyStale marks an EventPublished whose success has wire.PossiblyStaleState.
+	IsPossiblyStale bool
 	// NeedsAcknowledgment marks an EventMessage or EventProgress for which the caller must call AcknowledgeEvent.
 	NeedsAcknowledgment bool
 	// Context is the value given with the publish or the subscription.
@@ -242,7 +244,7 @@ func (c *Core) AbandonPublish(now time.Duration, counter uint64, cause error) {
 func (c *Core) handleOutcome(outcome producer.Outcome) {
 	event := Event{Kind: EventPublished, Context: outcome.Request.Context}
 	if outcome.Kind == producer.Acknowledged {
-		event.Position = outcome.Position
+		event.Position, event.IsPossiblyStale = outcome.Position, wire.HasMark(outcome.Detail, wire.PossiblyStaleState)
 	} else {
 		event.Err = c.RejectPublish(c.now, &outcome.Request, c.describeFailure(outcome))
 	}
