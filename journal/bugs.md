@@ -327,6 +327,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |
 | [OPS7-5](bugs/bug-OPS7-5-purge-fails-without-an-archive-holder.md) | fixed | After a shutdown, one absent host made every purge fail, and later served the purged messages | `TestPurgeIsRecordedForASilentArchiveHolder`, `TestRouteOmitsAnArchiveHolderThatMayHaveMissedAPurge` |
+| [OPS7-7](bugs/bug-OPS7-7-stop-is-checked-only-before-the-drain.md) | fixed | A host exited up to 75 s after the only check of its stop | `TestStopThatHasBecomeUnsafeDuringTheDrainWaits`, `TestHostThatWaitsForASafeStopExitsWithItsCluster` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
@@ -505,6 +506,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) | fixed | Under clock skew, a repeated QoS 1 delivery lacked the DUP flag | `TestRepetitionHasTheDUPFlagWithAPublishersClockAhead` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
+| [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bugs/bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
 | [STR-3](bugs/bug-STR-3-rejected-strings.md) | fixed | One message with an unusual character blocks stock MQTT subscribers | `TestRejectedCharactersAreOmittedFromProperties`, `TestTopicWithARejectedCharacterIsRefused`, `TestStoredTopicWithARejectedCharacterIsEscaped`, `TestStockClientsReceiveMessagesWithAnyHeader` |

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -58,15 +57,28 @@ func (a *Agent) ReserveBrokerStop(ctx context.Context, name string) error {
 
 // ReserveMachineStop is ReserveStop for all brokers of this broker's machine together.
 func (a *Agent) ReserveMachineStop(ctx context.Context, setClaim ClaimFunc) error {
+	return a.claimStop(ctx, a.queryLeader, setClaim, a.listMachineBrokers()...)
+}
+
+// ConfirmStop returns nil if a stop that has begun is still safe: that of this broker, or of its whole machine.
+func (a *Agent) ConfirmStop(ctx context.Context, isOfMachine bool) error {
+	q := query{Operation: operationSafeToStop, Names: []string{a.config.Self.Name}}
+	if isOfMachine {
+		q.Names = a.listMachineBrokers()
+	}
+	return requireSafeVerdict(ctx, a.queryLeader, q)
+}
+
+func (a *Agent) listMachineBrokers() []string {
 	names := []string{a.config.Self.Name}
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for _, broker := range a.directory.Brokers {
 		if broker.Machine == a.config.Self.Machine {
 			names = append(names, broker.Name)
 		}
 	}
-	a.mutex.Unlock()
-	return a.claimStop(ctx, a.queryLeader, setClaim, names...)
+	return names
 }
 
 // ReserveStopWithoutAgent is ReserveStop for the named brokers, from a process that is no node. It finds the catalog
@@ -111,19 +123,31 @@ func (a *Agent) claimStop(ctx context.Context, queryLeader func(context.Context,
 }
 
 func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
-	q := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
+	return requireSafeVerdict(ctx, queryLeader, query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID})
+}
+
+// UnsafeStopError is the catalog's refusal of a stop, with its reasons.
+type UnsafeStopError struct{ Reasons []string }
+
+func (e *UnsafeStopError) Error() string { return strings.Join(e.Reasons, "; ") }
+
+func requireSafeVerdict(ctx context.Context, queryLeader func(context.Context, query, any) error, q query) error {
 	var verdict control.StopVerdict
 	if err := queryLeader(ctx, q, &verdict); err != nil {
 		return err
 	}
 	if !verdict.Safe {
-		return errors.New(strings.Join(verdict.Reasons, "; "))
+		return &UnsafeStopError{verdict.Reasons}
 	}
 	return nil
 }
 
 // reserveStop answers ReserveStop. Once the holders of the reservation have exited, the view shows their absence.
 func (l *leader) reserveStop(view *control.View, node wire.NodeID, names []string) *control.StopVerdict {
+	// Such brokers need no turn. Their claim only keeps the placement from giving them a replica before they exit.
+	if view.HoldNothing(names) {
+		return &control.StopVerdict{Safe: true, Nodes: names, Reasons: []string{}}
+	}
 	verdict, nodes := view.CheckRestart(names...), []wire.NodeID{node}
 	for _, name := range names {
 		if broker, found := l.node.fsm.getState().FindBroker(name); found {

@@ -145,7 +145,6 @@ func (n *node) announceReadiness(ctx context.Context) {
 func (n *node) drainNode(ctx context.Context) {
 	n.isStopping.Store(true)
 	n.logger.Info("node stopping")
-	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, n.config.ShutdownTimeout)
 	defer cancel()
 	var tiers sync.WaitGroup
@@ -169,7 +168,6 @@ func (n *node) drainNode(ctx context.Context) {
 	}
 	tiers.Wait()
 	n.saveBeforeExit(ctx)
-	n.logger.Info("node stopped", "duration", time.Since(start))
 }
 
 // computeMaxDrainDuration returns the time for which a stopping gateway waits for the calls of group members.

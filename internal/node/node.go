@@ -148,11 +148,7 @@ func Run(ctx context.Context, config Config) error {
 		n.finishShutdown(lifetime)
 		return nil
 	case <-ctx.Done():
-		if err := n.waitForSafeStop(lifetime); err != nil {
-			return err
-		}
-		n.drainNode(lifetime)
-		return nil
+		return n.stopSafely(lifetime)
 	}
 }
 

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/auth"
+	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
 	"github.com/hivelane/hivelane/internal/node/engine"
@@ -15,28 +17,78 @@ import (
 // safeStopPollInterval is moderate because each query makes every broker send a report.
 const safeStopPollInterval = 500 * time.Millisecond
 
-// waitForSafeStop keeps a broker serving after SIGTERM until the catalog lets it stop, for at most
-// Config.SafeStopTimeout. It returns the agent's error if that fails meanwhile.
-func (n *node) waitForSafeStop(ctx context.Context) error {
-	if n.config.SafeStopTimeout == 0 || !n.config.isBroker() || n.isHostStopping() {
+// stopSafely follows SIGTERM. A broker serves until the catalog lets it stop. Another one can fail during the drain, so
+// it then keeps its replicas until that stop is still safe. It returns the agent's error if that fails meanwhile.
+func (n *node) stopSafely(lifetime context.Context) error {
+	// A shutdown of the cluster ends both waits.
+	ctx := n.shutdown.exitContext
+	isSafe, err := n.config.SafeStopTimeout > 0 && n.config.isBroker(), error(nil)
+	if isSafe && !n.isHostStopping() {
+		isSafe, err = n.waitForSafeStop(ctx, n.agent.ReserveStop, func(refusal error) bool {
+			return n.isHostStopping() || n.canSkipSafeStop(ctx, refusal)
+		})
+	}
+	if err == nil && ctx.Err() == nil {
+		start := time.Now()
+		n.drainNode(lifetime)
+		if isSafe {
+			err = n.confirmStop(ctx)
+		}
+		n.logger.Info("node stopped", "duration", time.Since(start))
+	}
+	if err == nil && ctx.Err() != nil {
+		n.finishShutdown(lifetime)
+	}
+	return err
+}
+
+// confirmStop follows the drain. The brokers of a stopping host ask for all of them, once its last node has drained.
+func (n *node) confirmStop(ctx context.Context) error {
+	if n.canSkipSafeStop(ctx, nil) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, n.config.SafeStopTimeout)
+	n.logger.Info("node drained; its replicas stay until the catalog confirms the stop")
+	mayExit := func(error) bool { return n.isHostStopping() && n.config.Supervision.Table.MayExit.Load() }
+	if supervision := n.config.Supervision; supervision != nil {
+		supervision.getEntry().IsDrained.Store(true)
+		for n.isHostStopping() && !supervision.Table.AreNodesDrained.Load() && !mayExit(nil) {
+			if !wakeup.Wait(ctx, enginePollInterval, nil) {
+				return nil
+			}
+		}
+	}
+	_, err := n.waitForSafeStop(ctx, func(ctx context.Context) error {
+		isOfHost := n.isHostStopping()
+		if mayExit(nil) {
+			return nil
+		}
+		refusal := n.agent.ConfirmStop(ctx, isOfHost)
+		if refusal == nil && isOfHost {
+			n.config.Supervision.Table.MayExit.Store(true)
+		}
+		return refusal
+	}, mayExit)
+	return err
+}
+
+// waitForSafeStop is waitForStopAdmission for at most Config.SafeStopTimeout. err is the agent's.
+func (n *node) waitForSafeStop(
+	parent context.Context, reserve func(context.Context) error, canSkipWait func(refusal error) bool,
+) (isSafe bool, err error) {
+	ctx, cancel := context.WithTimeout(parent, n.config.SafeStopTimeout)
 	defer cancel()
 	reasons := make(chan string, 1)
-	go func() {
-		reasons <- n.waitForStopAdmission(ctx, n.agent.ReserveStop, func() bool { return n.isHostStopping() || n.canSkipSafeStop(ctx) })
-	}()
+	go func() { reasons <- n.waitForStopAdmission(ctx, reserve, canSkipWait) }()
 	select {
 	case err := <-n.agent.Failed():
 		cancel()
 		<-reasons
-		return err
+		return false, err
 	case reason := <-reasons:
-		if reason != "" {
+		if reason != "" && parent.Err() == nil {
 			n.logger.Error("stopping although it is not safe", "safe_stop_timeout", n.config.SafeStopTimeout, "reason", reason)
 		}
-		return nil
+		return reason == "", nil
 	}
 }
 
@@ -58,7 +110,7 @@ func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory strin
 			DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), Logger: n.logger,
 		}, setClaim, brokerNames)
 	}
-	canSkipWait := func() bool {
+	canSkipWait := func(error) bool {
 		owner, err := catalog.InspectDataDirectory(dataDirectory)
 		return err == nil && config.stopsWithoutAdmission(owner.ReplicaCount)
 	}
@@ -67,10 +119,12 @@ func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory strin
 
 // waitForStopAdmission calls reserve until it succeeds or canSkipWait holds, and then returns "". If ctx
 // ends first, it returns the reason of the last refusal.
-func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Context) error, canSkipWait func() bool) (reason string) {
+func (n *node) waitForStopAdmission(
+	ctx context.Context, reserve func(context.Context) error, canSkipWait func(refusal error) bool,
+) (reason string) {
 	for {
 		refusal := reserve(ctx)
-		if refusal == nil || canSkipWait() {
+		if refusal == nil || canSkipWait(refusal) {
 			return ""
 		}
 		if refusal.Error() != reason && (ctx.Err() == nil || reason == "") {
@@ -87,7 +141,10 @@ func (n *node) waitForStopAdmission(ctx context.Context, reserve func(context.Co
 
 // canSkipSafeStop reports whether waiting would save no message: the broker has no replica, as before the first
 // placement, or the cluster keeps no second one. A drained broker may never return, so it does not take a vote with it.
-func (n *node) canSkipSafeStop(ctx context.Context) bool {
+//
+// refusal is the result of the last request, or nil. A catalog that answers admits a broker without replicas by itself,
+// and could give one that it has refused a replica before the exit.
+func (n *node) canSkipSafeStop(ctx context.Context, refusal error) bool {
 	if n.agent.IsDrainedVoter() {
 		return false
 	}
@@ -95,6 +152,9 @@ func (n *node) canSkipSafeStop(ctx context.Context) bool {
 	cluster, _, err := n.agent.WaitForCluster(ctx)
 	if err == nil && n.config.stopsWithoutAdmission(cluster.ReplicaCount) {
 		return true
+	}
+	if _, isAnswer := errors.AsType[*catalog.UnsafeStopError](refusal); isAnswer {
+		return false
 	}
 	replicaCount := 0
 	err = n.callEngine(ctx, func(e *engine.Engine) {

@@ -70,8 +70,8 @@ func (n *node) answerStopRequest(ctx context.Context) {
 	}
 	verdict := &supervision.getEntry().StopVerdict
 	// A broker without replicas goes on asking, because its siblings may have some.
-	publishVerdict := func() bool {
-		if n.canSkipSafeStop(ctx) {
+	publishVerdict := func(refusal error) bool {
+		if n.canSkipSafeStop(ctx, refusal) {
 			verdict.Store(hoststate.StopWaitUnneeded)
 		} else {
 			verdict.Store(hoststate.StopRefused)

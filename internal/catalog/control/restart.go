@@ -56,3 +56,23 @@ func (v *View) CheckRestart(names ...string) *StopVerdict {
 	}
 	return verdict
 }
+
+// HoldNothing reports whether the named brokers have no member on record and no archive that may be needed. A drained
+// broker may never return, so it must have no catalog vote either.
+func (v *View) HoldNothing(names []string) bool {
+	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
+	isHolding := func(broker Broker) bool {
+		isDrainedVoter := broker.Draining && slices.Contains(v.voters, broker.DirectoryID)
+		return isNamed(&broker) && (isDrainedVoter || len(v.nodes[broker.Info.ID].report.Archives) > 0)
+	}
+	for id := range v.state.iterateShardIDs() {
+		nodes := v.listNeededSurvivors(id)
+		for _, member := range v.state.Shards[id].Members {
+			nodes = append(nodes, member.Node)
+		}
+		if v.hasNamedSurvivor(nodes, isNamed) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(v.state.Brokers, isHolding)
+}

@@ -78,6 +78,9 @@ type Table struct {
 	HasStopClaim atomic.Bool
 	// IsShutDown is set by the nodes, when they exit with their cluster.
 	IsShutDown atomic.Bool
+	// AreNodesDrained is set once no node of a stopping host has clients left. MayExit then lets the brokers go. The
+	// supervisor sets it, or the first broker for which the catalog confirms the stop.
+	AreNodesDrained, MayExit atomic.Bool
 	// names are padded with zero bytes, and are fixed before the first child starts.
 	names [MaxNodeCount][maxNameBytes]byte
 }
@@ -87,6 +90,7 @@ type Node struct {
 	// The node writes these, and the supervisor resets them after its exit.
 	Loop        eventloop.SharedState
 	WasReady    atomic.Bool
+	IsDrained   atomic.Bool
 	StopVerdict atomic.Uint32
 	// MemoryHolderPID is 0 unless the node has called host.StartMemoryHolder.
 	MemoryHolderPID atomic.Uint32

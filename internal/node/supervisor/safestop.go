@@ -5,16 +5,18 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
 )
 
 // waitForSafeStop keeps the whole host serving until the catalog admits its stop, for at most --safe-stop-timeout.
-func (s *supervisor) waitForSafeStop() {
+// It returns false if the host stops regardless of the catalog.
+func (s *supervisor) waitForSafeStop() (isSafe bool) {
 	timeout := s.config.Node.SafeStopTimeout
 	if timeout == 0 {
-		return
+		return false
 	}
 	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
 	var ownRequest sync.WaitGroup
@@ -27,7 +29,7 @@ func (s *supervisor) waitForSafeStop() {
 		ownRequest.Go(func() { isAdmitted.Store(s.waitForCatalogAdmission(ctx)) })
 	})
 	mayStop := func() bool {
-		if s.checkStopAdmission() {
+		if s.table.IsShutDown.Load() || s.checkStopAdmission() {
 			return true
 		}
 		if !slices.ContainsFunc(s.nodes, (*supervisedNode).isRunningBroker) {
@@ -36,6 +38,25 @@ func (s *supervisor) waitForSafeStop() {
 		return isAdmitted.Load()
 	}
 	if s.superviseUntil(ctx, nil, mayStop) != nil {
+		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
+		return false
+	}
+	return !s.table.IsShutDown.Load()
+}
+
+// waitForConfirmation follows the signal to the nodes. Another host can fail while they drain, so the brokers then ask
+// the catalog again (node.confirmStop).
+func (s *supervisor) waitForConfirmation(drainTimeout time.Duration) {
+	defer s.table.MayExit.Store(true)
+	s.superviseFor(drainTimeout, func() bool {
+		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.isAwaited() && !n.entry.IsDrained.Load() })
+	})
+	s.table.AreNodesDrained.Store(true)
+	isConfirmed := func() bool {
+		isAsking := func(n *supervisedNode) bool { return n.isAwaited() && n.entry.IsDrained.Load() }
+		return s.table.MayExit.Load() || s.table.IsShutDown.Load() || !slices.ContainsFunc(s.nodes, isAsking)
+	}
+	if timeout := s.config.Node.SafeStopTimeout; !s.superviseFor(timeout, isConfirmed) {
 		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
 	}
 }

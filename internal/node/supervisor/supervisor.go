@@ -95,15 +95,14 @@ func Run(ctx context.Context, config *Config, revivals <-chan os.Signal) (err er
 
 	err = s.superviseUntil(ctx, revivals, func() bool { return s.hasStartFailed() || s.table.IsShutDown.Load() })
 	if s.table.IsShutDown.Load() {
-		s.drainNodes()
+		s.drainNodes(false)
 		s.finishShutdown(ctx)
 		return nil
 	}
 	if err == nil {
 		return errors.New("every node has failed three times before joining a cluster; their errors are in the log above")
 	}
-	s.waitForSafeStop()
-	s.drainNodes()
+	s.drainNodes(s.waitForSafeStop())
 	return nil
 }
 
@@ -193,11 +192,12 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	n.progress = progress{}
 	n.entry.Loop.Reset()
 	n.entry.WasReady.Store(false)
+	n.entry.IsDrained.Store(false)
 	n.entry.StopVerdict.Store(hoststate.StopRefused)
 	n.entry.PID.Store(0)
 	reapMemoryHolder(int(n.entry.MemoryHolderPID.Swap(0)))
 	switch {
-	case s.table.IsStopping.Load():
+	case s.table.IsStopping.Load() || s.table.IsShutDown.Load():
 		n.entry.Phase.Store(hoststate.PhaseRestarting)
 	case c.crashCount < maxCrashCount:
 		n.entry.Phase.Store(hoststate.PhaseRestarting)
@@ -248,10 +248,12 @@ func (s *supervisor) notifySystemd(state string) {
 	}
 }
 
-// drainNodes lets the nodes move their clients and leaderships away, and waits for their exits.
-func (s *supervisor) drainNodes() {
+// drainNodes lets the nodes move their clients and leaderships away, and waits for their exits. If
+// needsConfirmation is set, the brokers keep their replicas after that drain until the stop is still safe.
+func (s *supervisor) drainNodes(needsConfirmation bool) {
 	s.logger.Info("host stopping")
 	start := time.Now()
+	s.table.MayExit.Store(!needsConfirmation)
 	s.table.IsStopping.Store(true)
 	s.ports.closeClientPorts()
 	for _, n := range s.nodes {
@@ -264,17 +266,31 @@ func (s *supervisor) drainNodes() {
 			n.sendSignal(syscall.SIGKILL)
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), s.config.Node.ShutdownTimeout+exitAllowance)
-	defer cancel()
-	haveNodesExitedOrHung := func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool {
-			return n.process != nil && n.progress.stalledTickCount < drainStallTickCount
-		})
+	timeout := s.config.Node.ShutdownTimeout + exitAllowance
+	if needsConfirmation {
+		s.waitForConfirmation(timeout)
+		timeout = max(timeout-time.Since(start), exitAllowance)
 	}
-	if s.superviseUntil(ctx, nil, haveNodesExitedOrHung) != nil {
+	if !s.superviseFor(timeout, s.haveNodesExitedOrHung) {
 		s.logger.Warn("killing the nodes that have not stopped in time", "shutdown_timeout", s.config.Node.ShutdownTimeout)
 	}
 	s.logger.Info("host stopped", "duration", time.Since(start))
+}
+
+// superviseFor reports whether condition has held within timeout.
+func (s *supervisor) superviseFor(timeout time.Duration, condition func() bool) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return s.superviseUntil(ctx, nil, condition) == nil
+}
+
+// isAwaited is false once a node of a stopping host has exited or hangs.
+func (n *supervisedNode) isAwaited() bool {
+	return n.process != nil && n.progress.stalledTickCount < drainStallTickCount
+}
+
+func (s *supervisor) haveNodesExitedOrHung() bool {
+	return !slices.ContainsFunc(s.nodes, (*supervisedNode).isAwaited)
 }
 
 // reapMemoryHolder follows the exit of a node. As process 1 of a container, the supervisor has then adopted the node's
