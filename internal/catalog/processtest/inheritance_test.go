@@ -37,7 +37,9 @@ func TestRetainedMessagesSessionsAndWillsOutliveTheLossOfAMajority(t *testing.T)
 	}
 	c.connectMQTT(paho.NewClientOptions().SetClientID("driver").SetWill("state/driver", "offline", 1, true))
 	observer, _ := c.connectMQTT(paho.NewClientOptions().SetClientID("observer"))
-	c.waitForToken(observer.Publish("hello", 1, false, "confirms the session"))
+	// A SUBACK follows the save of the session's confirmation, whereas a PUBACK can precede it.
+	c.waitForToken(observer.Subscribe("hello", 1, nil))
+	c.waitForToken(observer.Unsubscribe("hello"))
 	c.waitUntilSettled()
 	gateway := c.FindNode("gateway-0")
 	c.kill(c.brokers[0], c.brokers[1], gateway)
