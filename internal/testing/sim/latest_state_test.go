@@ -3,12 +3,15 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
+	"github.com/hivelane/hivelane/internal/sdk/producer"
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 func TestLatestOnlyResumeHasExpiredStateAlsoAfterAShutdown(t *testing.T) {
@@ -94,5 +97,93 @@ func TestLatestOnlyFilterDropsAPurgedMessageThatWaits(t *testing.T) {
 			s.abortf("the last position is %s, expected sequence 3", subscriber.last["city/1/location"])
 		}
 		s.idleTopics = nil // The checker knows no purges.
+	})
+}
+
+// stateScenario retains and removes state, beside latest-only subscribers that are away for longer than the window.
+type stateScenario struct {
+	latestScenario
+	publisher *client
+}
+
+func (s *stateScenario) startPublisher() {
+	c := &client{sim: s.Simulation, process: s.world.StartProcess("state")}
+	c.sockets.process, c.process.Machine = c.process, c
+	c.core = clientcore.New(clientcore.Config{
+		Driver: &c.sockets, Random: s.random, Servers: listAddresses(s.selectNodes(wire.RoleIngress)...),
+		HandleEvent: func(event clientcore.Event) {
+			if topic, isOutcome := event.Context.(string); isOutcome {
+				if s.pendingCount--; event.Err == nil && s.newest[topic].Before(event.Position) {
+					s.newest[topic] = event.Position
+				}
+			}
+		},
+	})
+	s.publisher = c
+}
+
+func (s *stateScenario) runAction() {
+	if l := chooseOne(s.random, s.subscribers...); l.process != nil && s.random.IntN(10) == 0 {
+		l.stopProcess()
+		s.world.Schedule(s.world.DrawDuration(20*time.Second), l.startProcess)
+	}
+	// Most topics change rarely, so their last message expires.
+	topic := fmt.Sprint("state/", s.random.IntN(1+s.random.IntN(40)))
+	payload := make([]byte, chooseOne(s.random, 0, 10, 2000))
+	s.publisher.process.Call(func() {
+		request := producer.Request{Topic: []byte(topic), Flags: wire.PublishRetain, Payload: payload, Context: topic}
+		if _, err := s.publisher.core.Publish(s.publisher.process.Clock.Now, &request); err == nil {
+			s.pendingCount++
+		}
+	})
+}
+
+func runStateScenario(simulation *Simulation) {
+	s := &stateScenario{latestScenario: latestScenario{Simulation: simulation, newest: make(map[string]wire.Position)}}
+	s.waitUntilRepaired()
+	s.startPublisher()
+	for _, pattern := range []string{"state/0", "state/5", "state/20", "state/+", "state/#"} {
+		added := s.startLatestSubscriber(pattern, s.selectNodes(wire.RoleEgress)...)
+		added.maxHandlerDuration = chooseOne(s.random, 0, 5*time.Millisecond, 300*time.Millisecond)
+		// After an absence, a filter may repeat a retained message.
+		added.handleMessage = func(event *clientcore.Event) {
+			added.mayRepeat[string(event.Topic)] = filter.HasWildcard(pattern)
+		}
+		s.subscribers = append(s.subscribers, added)
+	}
+	s.runFor(5 * time.Second)
+	isRunning := true
+	var repeatAction func()
+	repeatAction = func() {
+		if isRunning {
+			s.world.Schedule(s.world.DrawDuration(200*time.Millisecond), repeatAction)
+			s.runAction()
+		}
+	}
+	repeatAction()
+	for range s.config.ShutdownCount {
+		s.restartCluster()
+	}
+	s.runFaults()
+	isRunning = false
+	s.waitUntilRepaired()
+	s.pollUntil(3*wire.MaxRetryAge, func() bool { return s.pendingCount == 0 })
+	if !s.pollUntil(livenessTimeout, func() bool { return s.findOutdated() == "" }) {
+		s.abortf("liveness: %s", s.findOutdated())
+	}
+}
+
+func TestLatestOnlyStateSeeds(t *testing.T) {
+	runSeedsWith(t, *seedCount/10, runStateScenario, func(seed uint64) Config {
+		config := DrawConfig(seed)
+		config.FaultsDuringStart, config.IsUpgrading, config.RunawayKind = false, false, ""
+		config.FaultKinds = slices.DeleteFunc(config.FaultKinds, func(kind FaultKind) bool {
+			return kind == FaultRunaway || kind == FaultPurge
+		})
+		if seed%3 == 0 {
+			config = addShutdowns(config)
+		}
+		config.Retention = 4 * time.Second
+		return config
 	})
 }
