@@ -242,7 +242,8 @@ func (a *Agent) open() (err error) {
 		a.adoptProvisionalPolicy(&a.savedState.RetentionPolicy)
 	}
 	if a.dataDirectory.isCopy {
-		a.logger.Warn("the data directory is a copy or a backup; discarding its catalog data, as if it were empty", "data_directory", a.dataDirectory.path)
+		a.logger.Warn("the data directory is a copy or a backup; discarding its catalog data, as if it were empty",
+			"data_directory", a.dataDirectory.path)
 		a.store = raftstore.New()
 	}
 	return a.checkOriginalStopped()

@@ -51,7 +51,8 @@ func TestBansReachEveryNodeAndSurviveRestartsWithoutALeader(t *testing.T) {
 
 	survivor := c.brokers[1]
 	waitUntil(t, func() error {
-		if saved, _, err := survivor.dataDirectory.loadState(); err != nil || saved == nil || !slices.Equal(saved.Bans.Subjects, []string{"ann", "eve"}) {
+		saved, _, err := survivor.dataDirectory.loadState()
+		if err != nil || saved == nil || !slices.Equal(saved.Bans.Subjects, []string{"ann", "eve"}) {
 			return fmt.Errorf("the saved state is %+v: %w", saved, err)
 		}
 		return nil

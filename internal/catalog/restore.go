@@ -12,7 +12,7 @@ import (
 )
 
 // A restore is a rebuild of the catalog from the summary in a backup. A restored directory has no vote, so nothing
-// happens before that rebuild, which first checks the backup and then awaits the files of every broker that it has seen.
+// happens before that rebuild, which first checks the backup and awaits the files of every broker that it has seen.
 
 // Restore tells a broker's Agent about its saved files. The functions may be nil.
 type Restore struct {
@@ -115,7 +115,9 @@ func (s *clusterInspection) admitRunningBrokers(summary *control.State, lostName
 		}
 		// The registration corrects the count if the process has saved it. A lower one proves no process gone.
 		incarnation := control.Incarnation{DirectoryID: answer.sender.DirectoryID, StartCount: answer.body.StartCount - 1}
-		summary.Brokers[index] = control.Broker{Incarnation: incarnation, Info: info, Draining: summary.Brokers[index].Draining}
+		summary.Brokers[index] = control.Broker{
+			Incarnation: incarnation, Info: info, Draining: summary.Brokers[index].Draining,
+		}
 		lostNames = slices.DeleteFunc(slices.Clone(lostNames), func(name string) bool { return name == info.Name })
 	}
 	return lostNames

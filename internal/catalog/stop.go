@@ -122,8 +122,11 @@ func (a *Agent) claimStop(ctx context.Context, queryLeader func(context.Context,
 	return err
 }
 
-func (a *Agent) reserveStop(ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string) error {
-	return requireSafeVerdict(ctx, queryLeader, query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID})
+func (a *Agent) reserveStop(
+	ctx context.Context, queryLeader func(context.Context, query, any) error, names ...string,
+) error {
+	request := query{Operation: operationSafeToStop, Names: names, Node: a.config.Self.ID}
+	return requireSafeVerdict(ctx, queryLeader, request)
 }
 
 // UnsafeStopError is the catalog's refusal of a stop, with its reasons.

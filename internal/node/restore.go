@@ -60,7 +60,8 @@ func (n *node) waitForReadableFiles(ctx context.Context) error {
 				"the broker cannot read its saved state, and waits (%s); make the file readable, or give it up by "+
 					"moving it away", err)},
 		})
-		if status, err := n.agent.GetStatus(ctx); err == nil && status.Catalog.Available && status.UnavailableShardCount == 0 {
+		status, err := n.agent.GetStatus(ctx)
+		if err == nil && status.Catalog.Available && status.UnavailableShardCount == 0 {
 			break
 		}
 		if !wakeup.Wait(ctx, readRetryInterval, nil) {

@@ -28,6 +28,7 @@ type clusterShutdown struct {
 	startDrain, requestExit func()
 	exitContext             context.Context
 	isDrained               atomic.Bool
+	commands                *admin.Shutdown
 }
 
 func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *admin.Shutdown {
@@ -44,9 +45,10 @@ func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *
 			n.drainGateway(ctx)
 		}()
 	})
-	return &admin.Shutdown{
+	s.commands = &admin.Shutdown{
 		Topology: topology, GetStatus: n.agent.GetStatus, RunStep: n.runShutdownStep, Advance: n.agent.AdvanceShutdown,
 	}
+	return s.commands
 }
 
 func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRequest) (*admin.NodeShutdown, error) {
@@ -116,6 +118,7 @@ func (n *node) finishShutdown(ctx context.Context) {
 	if n.config.Supervision != nil {
 		n.config.Supervision.Table.IsShutDown.Store(true)
 	}
+	n.shutdown.commands.WaitForExitCalls()
 	time.Sleep(exitLinger)
 	n.logger.Info("node stopped with its cluster")
 }

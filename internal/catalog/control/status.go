@@ -376,7 +376,8 @@ func (v *View) describeLostMessages(status *Status) {
 		}))
 	}
 	if shardCount > 0 {
-		status.Add(problem.New(problem.MessagesLost, "%d shards lost their last complete replica during a repair or a restart, "+
-			"and with it stored messages; subscribers that miss some get a gap notice", shardCount).WithMagnitude("repair", shardCount))
+		status.Add(problem.New(problem.MessagesLost,
+			"%d shards lost their last complete replica during a repair or a restart, and with it stored messages; "+
+				"subscribers that miss some get a gap notice", shardCount).WithMagnitude("repair", shardCount))
 	}
 }

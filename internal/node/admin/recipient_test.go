@@ -31,7 +31,8 @@ func TestCallReachesOnlyTheListedNodeOfItsCluster(t *testing.T) {
 	}
 	address := serve("replacement", 1)
 	nodes := []control.NodeStatus{
-		{Name: "replacement", Address: address}, {Name: "dead", Address: address}, {Name: "moved", Address: serve("moved", 2)},
+		{Name: "replacement", Address: address}, {Name: "dead", Address: address},
+		{Name: "moved", Address: serve("moved", 2)},
 	}
 	// The larger cluster is called through a relay.
 	for _, nodeCount := range []int{len(nodes), maxDirectCallCount + 1} {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -116,6 +117,14 @@ type Shutdown struct {
 	RunStep func(ctx context.Context, request ShutdownStepRequest) (*NodeShutdown, error)
 	// Advance is catalog.Agent.AdvanceShutdown.
 	Advance func(ctx context.Context, phase control.ShutdownPhase) error
+	// exitMutex has a reader for each command that is telling the nodes to exit.
+	exitMutex sync.RWMutex
+}
+
+// WaitForExitCalls precedes this node's exit, since a command that runs here also awaits the nodes that are silent.
+func (s *Shutdown) WaitForExitCalls() {
+	s.exitMutex.Lock()
+	defer s.exitMutex.Unlock()
 }
 
 // AddPeerRoutes serves the other nodes.
@@ -206,6 +215,8 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 			"remove the cause and repeat the command: %w", err)
 	}
 	s.addLateNodes(ctx, c)
+	s.exitMutex.RLock()
+	defer s.exitMutex.RUnlock()
 	// Only a broker that misses the call needs the catalog's record.
 	_ = s.Advance(ctx, control.ShutdownExiting)
 	c.callNodes(ctx, ShutdownExit)

@@ -223,3 +223,31 @@ func TestShutdownRefusesAStartThatDoesNotFitUnlessForced(t *testing.T) {
 		t.Errorf("the forced check returned %+v and %v, expected a report with the broker", report, err)
 	}
 }
+
+func TestNodeOfTheCommandOutlastsASlowExitCall(t *testing.T) {
+	f := newShutdownFixture(t)
+	var hasAnswered atomic.Bool
+	hasOutlasted := make(chan bool, 1)
+	f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(
+		servePeer(t, "slow", func(step ShutdownStep) (*NodeShutdown, error) {
+			if step == ShutdownExit {
+				go func() {
+					f.WaitForExitCalls()
+					hasOutlasted <- hasAnswered.Load()
+				}()
+				time.Sleep(200 * time.Millisecond)
+				hasAnswered.Store(true)
+			}
+			return &NodeShutdown{Name: "slow", IsDrained: true}, nil
+		})))
+	f.Advance = func(context.Context, control.ShutdownPhase) error {
+		f.isSaving.Store(true)
+		return nil
+	}
+	if _, err := f.shutDownCluster(t.Context(), ShutdownRequest{}); err != nil {
+		t.Fatal(err)
+	}
+	if !<-hasOutlasted {
+		t.Error("WaitForExitCalls returned before the slow node had answered")
+	}
+}

@@ -84,7 +84,8 @@ func TestRelayIsAbandonedOnlyIfItSendsNoHeader(t *testing.T) {
 		t.Errorf("callRelay() of a paused node = %v, expected errRelaySilent", err)
 	}
 	server.Start()
-	if answers, err := topology.callRelay(t.Context(), peer{address: address}, request); err != nil || answers[0].Error != "" {
+	answers, err := topology.callRelay(t.Context(), peer{address: address}, request)
+	if err != nil || answers[0].Error != "" {
 		t.Errorf("callRelay() with a call that outlasts relayTimeout = %v, %v, expected an answer", answers, err)
 	}
 }
