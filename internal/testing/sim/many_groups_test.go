@@ -17,16 +17,19 @@ func TestManyGroupsContinueOnABusyGatewayAfterAKill(t *testing.T) {
 	t.Parallel()
 	const groupCount = 300
 	var pause time.Duration
-	measurePause(t, *firstScenarioSeed, func(config *Config) { config.ShardCount, config.HostCount = 64, 6 }, func(s *Simulation) {
+	configure := func(config *Config) { config.ShardCount, config.HostCount = 64, 6 }
+	measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
 		worker, confirmedCount, receivers := s.newClient(s.getGateway(0)), 0, make(map[any]bool)
 		worker.core = clientcore.New(clientcore.Config{
 			Servers: listAddresses(s.getGateway(0), s.getGateway(1)), Driver: &worker.sockets,
 			Random: rand.New(rand.NewPCG(1, 0)),
 			HandleEvent: func(event clientcore.Event) {
-				if event.Kind == clientcore.EventSubscribed {
+				switch event.Kind {
+				case clientcore.EventSubscribed:
 					confirmedCount++
-				} else if event.Kind == clientcore.EventGroupMessage {
+				case clientcore.EventGroupMessage:
 					receivers[event.Context] = true
+				default:
 				}
 			},
 		})
