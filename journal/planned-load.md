@@ -51,3 +51,18 @@ An archive already waited for its age from the leader. The leader now answers on
 Marking every broker that is still reading as down would turn a shard with three slow disks into a loss. So the wait depends on the other members: a shard starts once most have reported and one has a state. Every timeout counts from the last broker that started or finished, so a cluster whose disks are all slow waits for them.
 
 After a power cut, a reader cannot tell that the slow broker has nothing more, so it waited a further minute for it. With a window of a minute, 10 of 92 seeds then lost messages that the majority had loaded. So each wait for a slow holder now precedes the clock's start, and no reader repeats it.
+
+## Results
+
+One run on three hosts of one node with `--memory-limit 550MiB`, sharing four CPUs. They had 1.2 million topics, 200 MQTT sessions and a group with a backlog, and a file lease limited each host's reads to 10 MB/s.
+
+| Step | Memory | The shutdown's estimate | Refused of 2,000 publishes |
+|---|---|---|---|
+| Before | 75% | | |
+| First start, settled after 20 s | 82% | 81% | 0 |
+| Second start, without one host | 84% | 83% | 0 |
+| That host has returned, and the consumers too | 87% | | 0 |
+
+None of 120,000 messages that were read back was missing, and every session and the group got their backlog. The resident size at the end was 658 MiB.
+
+In the simulator, 750 seeds passed with brokers at 64 to 74%, loads of up to 135 s, late or frozen brokers, and one or two shutdowns or a power cut. So did 1,000 seeds of the usual workloads with loads of up to 20 s.
