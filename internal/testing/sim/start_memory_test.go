@@ -89,6 +89,9 @@ func (n *node) hasProblem(reason problem.Reason) bool {
 
 // Nothing checks the limit of a start from the files of an earlier release.
 func TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("needs enough topics to fill a broker; see scaleDown")
+	}
 	testScenarioSeeds(t, 1, 2, configureSmallBrokers(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
 		s.fillBrokers(30, 20, 0)
@@ -182,6 +185,9 @@ func (s *Simulation) estimateStart() (percent int64, isFull bool) {
 
 // The shutdown's check must predict the memory, and must pass exactly if the cluster accepts publishes after the start.
 func TestFullClusterStartsFromSlowDisksOrIsRefused(t *testing.T) {
+	if isRaceEnabled {
+		t.Skip("needs enough topics to fill a broker; see scaleDown")
+	}
 	for _, test := range []struct {
 		name                     string
 		percent                  int64
