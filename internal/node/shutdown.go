@@ -14,13 +14,8 @@ import (
 	"github.com/hivelane/hivelane/internal/node/savedir"
 )
 
-const (
-	// exitLinger lets the node answer the call that ends it, and the operator's command if it runs that. It is also
-	// the time that a disk has for savedir.Directory.Seal.
-	exitLinger = 500 * time.Millisecond
-	// missedExitDelay is how long a broker whose record says control.ShutdownExiting waits for that call.
-	missedExitDelay = 5 * time.Second
-)
+// missedExitDelay is how long a broker whose record says control.ShutdownExiting waits for the call that ends it.
+const missedExitDelay = 5 * time.Second
 
 // clusterShutdown is a node's part in `hivelane shutdown`.
 type clusterShutdown struct {
@@ -119,6 +114,6 @@ func (n *node) finishShutdown(ctx context.Context) {
 		n.config.Supervision.Table.IsShutDown.Store(true)
 	}
 	n.shutdown.commands.WaitForExitCalls()
-	time.Sleep(exitLinger)
+	time.Sleep(admin.ExitLinger)
 	n.logger.Info("node stopped with its cluster")
 }

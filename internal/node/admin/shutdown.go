@@ -92,6 +92,10 @@ type NodeShutdown struct {
 
 func (n *NodeShutdown) isSaved() bool { return !n.IsBroker || (n.HasStarted && n.PendingCount == 0) }
 
+// ExitLinger lets a node answer the call that ends it, and the operator's command if it runs that. It is also the time
+// that a disk has for savedir.Directory.Seal.
+const ExitLinger = 500 * time.Millisecond
+
 // ShutdownReport describes a shutdown, or what one would do.
 type ShutdownReport struct {
 	NodeCount int `json:"node_count"`
@@ -220,6 +224,8 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	// Only a broker that misses the call needs the catalog's record.
 	_ = s.Advance(ctx, control.ShutdownExiting)
 	c.callNodes(ctx, ShutdownExit)
+	// A backup may follow the command at once.
+	time.Sleep(ExitLinger)
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), nil
 	for _, node := range c.status.Nodes {
 		if !c.hasAnswered(node.Name) {

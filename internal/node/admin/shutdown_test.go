@@ -251,3 +251,16 @@ func TestNodeOfTheCommandOutlastsASlowExitCall(t *testing.T) {
 		t.Error("WaitForExitCalls returned before the slow node had answered")
 	}
 }
+
+func TestShutdownReturnsAfterTheNodesHaveHadTheirTimeToSeal(t *testing.T) {
+	f := newShutdownFixture(t)
+	var exitedAt time.Time
+	f.Advance = func(context.Context, control.ShutdownPhase) error {
+		f.isSaving.Store(true)
+		exitedAt = time.Now()
+		return nil
+	}
+	if _, err := f.shutDownCluster(t.Context(), ShutdownRequest{}); err != nil || time.Since(exitedAt) < ExitLinger {
+		t.Errorf("the shutdown returned %v after %s, expected at least %s", err, time.Since(exitedAt), ExitLinger)
+	}
+}
