@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -20,7 +22,7 @@ func newBanCommand() *cobra.Command {
 		Long: `Close the connections of a token's subject on all gateways and refuse new ones, whatever token they have.
 
 The ban is stored in the catalog and lasts until 'hivelane unban'. It needs a cluster with credentials, since
-clients have no subject otherwise.`,
+clients have no subject otherwise. The command fails unless every node has confirmed the ban.`,
 		Example: "  hivelane ban driver-7",
 	})
 }
@@ -47,8 +49,16 @@ func addBanAction(method string, command *cobra.Command) *cobra.Command {
 		if err := adminFlags.call(command.Context(), method, catalog.BansPath+"?subject="+url.QueryEscape(arguments[0]), nil, &response); err != nil {
 			return err
 		}
+		var unconfirmed error
+		if names := response.UnconfirmedNodes; len(names) > 0 {
+			unconfirmed = fmt.Errorf("the change is stored, but has no confirmation from %s, where it applies "+
+				"only once the catalog is reachable from there", problem.FormatNames(names))
+		}
 		if *asJSON {
-			return printJSON(command.OutOrStdout(), response)
+			return cmp.Or(unconfirmed, printJSON(command.OutOrStdout(), response))
+		}
+		if unconfirmed != nil {
+			return unconfirmed
 		}
 		var outcome string
 		switch {

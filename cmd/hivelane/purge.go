@@ -1,9 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -24,7 +24,7 @@ func newPurgeCommand() *cobra.Command {
 		Long: `Remove the stored and the retained messages of the topics that match FILTER, on every replica. This cannot
 be undone. A subscriber that had not received them gets a gap with the reason "purged". Later publishes are
 stored as usual, so stop a runaway client first. The command first shows how much it would remove, and asks
-for confirmation.`,
+for confirmation. It fails unless every broker that holds the messages has confirmed their removal.`,
 		Example: "  hivelane purge 'driver/4711/#'\n  hivelane purge 'driver/4711/#' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -46,25 +46,30 @@ for confirmation.`,
 		if err := flags.call(ctx, http.MethodPost, admin.PurgePath, request, &report); err != nil {
 			return err
 		}
-		printPurgeWarnings(command.ErrOrStderr(), &report)
+		var err error
+		unconfirmed := checkPurgeConfirmation(&report)
 		if *asJSON {
-			return printJSON(command.OutOrStdout(), report)
+			err = printJSON(command.OutOrStdout(), report)
+		} else if unconfirmed == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Purged %q: about %s per replica.\n",
+				report.Filter, humanize.IBytes(uint64(report.PurgedBytes)))
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Purged %q: about %s per replica.\n", report.Filter, humanize.IBytes(uint64(report.PurgedBytes)))
-		return err
+		return cmp.Or(unconfirmed, err)
 	}
 	return command
 }
 
-func printPurgeWarnings(output io.Writer, report *admin.PurgeReport) {
+// checkPurgeConfirmation returns an error if a replica can still serve the purged messages.
+func checkPurgeConfirmation(report *admin.PurgeReport) error {
 	if report.RecordError != "" {
-		fmt.Fprintf(output, "Warning: the purge is unconfirmed, so a replica that has missed it can serve the messages. "+
-			"Repeat the command later. The catalog has not recorded it: %s\n", report.RecordError)
+		return fmt.Errorf("the purge has freed the memory, but a replica that has missed it can serve the messages; "+
+			"repeat the command later, since the catalog has not recorded it: %s", report.RecordError)
 	}
 	if names := report.UnconfirmedBrokers; len(names) > 0 {
-		fmt.Fprintf(output, "Warning: no confirmation from %s. The catalog keeps the purge until they have applied it.\n",
-			problem.FormatNames(names))
+		return fmt.Errorf("the purge has no confirmation from %s, which can serve the messages until the catalog "+
+			"is reachable from there; the other brokers have removed them", problem.FormatNames(names))
 	}
+	return nil
 }
 
 func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -29,6 +30,13 @@ func TestBanDuringAnOutageCancelsTheInheritedWills(t *testing.T) {
 
 // isWillPublishedAfterBan bans a subject 2 s into an outage of 6 s. Its wills are due dueDelay after the start of that outage.
 func isWillPublishedAfterBan(t *testing.T, shardCount, willCount int, dueDelay time.Duration) bool {
+	isPublished, _ := runBanInAnOutage(t, shardCount, willCount, dueDelay)
+	return isPublished
+}
+
+// runBanInAnOutage is isWillPublishedAfterBan. hasDueEntry is set if the leader has appended an entry from the start
+// of the outage until the ban, which the other replicas could hold too.
+func runBanInAnOutage(t *testing.T, shardCount, willCount int, dueDelay time.Duration) (isPublished, hasDueEntry bool) {
 	f, subjects := newFixture(t, shardCount, Config{}), []string{"driver"}
 	f.run(time.Second)
 	content := wire.Content{Publisher: []byte(subjects[0])}
@@ -39,7 +47,10 @@ func isWillPublishedAfterBan(t *testing.T, shardCount, willCount int, dueDelay t
 	f.run(2*time.Second - dueDelay)
 	f.setIsolated(2, true)
 	f.setIsolated(3, true)
+	leader := f.brokers[0].broker.shards[0].group
+	lastIndex := leader.GetLastIndex()
 	f.run(2 * time.Second)
+	hasDueEntry = leader.GetLastIndex() != lastIndex
 	if f.brokers[0].broker.shards[0].state.GetEndOffset() != 0 {
 		t.Fatal("a will was published without a majority")
 	}
@@ -50,7 +61,7 @@ func isWillPublishedAfterBan(t *testing.T, shardCount, willCount int, dueDelay t
 	f.setIsolated(2, false)
 	f.setIsolated(3, false)
 	f.run(20 * time.Second)
-	return f.brokers[0].broker.shards[0].state.GetEndOffset() != 0
+	return f.brokers[0].broker.shards[0].state.GetEndOffset() != 0, hasDueEntry
 }
 
 func TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt(t *testing.T) {
@@ -74,4 +85,22 @@ func TestWillThatWasDueBeforeABanIsPublished(t *testing.T) {
 	if publishedCount == 0 {
 		t.Error("none of 10 wills that fell due in the first 0.5 s of the outage was published")
 	}
+}
+
+func TestFirstEntryOfATermPublishesNoWillOfABannedSubject(t *testing.T) {
+	var publishedCount, caseCount int
+	for dueDelay := 500 * time.Millisecond; dueDelay > 0; dueDelay -= 25 * time.Millisecond {
+		isPublished, hasDueEntry := runBanInAnOutage(t, 1, 1, dueDelay)
+		if hasDueEntry {
+			continue
+		}
+		if caseCount++; isPublished {
+			publishedCount++
+		}
+	}
+	if caseCount == 0 {
+		t.Fatal("the leader appended an entry in every outage, expected some without one")
+	}
+	knownbug.Expect(t, "UNL-32b", publishedCount > 0,
+		"%d of %d wills were published by an entry that followed the ban", publishedCount, caseCount)
 }

@@ -21,6 +21,8 @@ type BanResponse struct {
 	Banned  bool   `json:"banned"`
 	// Changed is false if that was the case already.
 	Changed bool `json:"changed"`
+	// UnconfirmedNodes have not reported the resulting list. They get it with their next session.
+	UnconfirmedNodes []string `json:"unconfirmed_nodes,omitempty"`
 }
 
 // AttachBanListener calls applyBans with the sorted banned subjects, now and at each change. It must not block.
@@ -45,9 +47,16 @@ func (a *Agent) adoptBans(bans *control.BanList) {
 func (a *Agent) setBans(bans *control.BanList) {
 	a.bans = *bans
 	a.saveSignal.Notify()
+	a.reportSignal.Notify()
 	if a.applyBans != nil {
 		a.applyBans(bans.Subjects)
 	}
+}
+
+func (a *Agent) getBanVersion() uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.bans.Version
 }
 
 // selectNewerBans returns nil unless bans is newer than version.
@@ -98,20 +107,49 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 // gatewayMoveTimeout is how long a gateway can keep its session with a leader that hangs. It has no port for an announcement.
 const gatewayMoveTimeout = gatewayHeartbeatInterval + control.SilenceTimeout
 
-// waitForGatewaySessions keeps a new leader from confirming a ban that a running gateway cannot get yet.
-func (l *leader) waitForGatewaySessions() {
-	isPending := func() bool {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		return slices.ContainsFunc(l.history.Gateways, func(gateway control.GatewayRecord) bool {
-			return gateway.DownSince.IsZero() && l.sessions[gateway.Info.ID] == nil
-		})
+// banConfirmationTimeout limits how long an unreachable node delays a ban.
+const banConfirmationTimeout = 2 * time.Second
+
+// changeAndConfirmBan is changeBan, followed by a wait for the brokers' saves and for every node's confirmation.
+func (l *leader) changeAndConfirmBan(q query) (*BanResponse, error) {
+	response, err := l.changeBan(q)
+	if err != nil {
+		return nil, err
 	}
-	for time.Since(l.startedAt) < gatewayMoveTimeout && isPending() {
-		if !wakeup.Wait(l.ctx, minRetryDelay, nil) {
-			return
+	version, changedAt := l.node.fsm.getState().Bans.Version, time.Now()
+	l.waitForSaves()
+	for {
+		response.UnconfirmedNodes = l.listNodesWithoutBans(version)
+		// The gateways may still have their sessions with the previous leader.
+		isTimedOut := time.Since(changedAt) > banConfirmationTimeout && time.Since(l.startedAt) > gatewayMoveTimeout
+		if len(response.UnconfirmedNodes) == 0 || isTimedOut {
+			return response, nil
+		}
+		if !wakeup.Wait(l.ctx, minReportInterval, nil) {
+			return nil, errNoLeader
 		}
 	}
+}
+
+// listNodesWithoutBans returns the names of the nodes that have not reported a ban list of at least version.
+func (l *leader) listNodesWithoutBans(version uint64) (names []string) {
+	brokers := l.node.fsm.getState().Brokers
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	checkNode := func(info wire.NodeInfo) {
+		if current := l.sessions[info.ID]; current == nil || current.banVersion < version {
+			names = append(names, info.Name)
+		}
+	}
+	for _, broker := range brokers {
+		if !broker.Lost {
+			checkNode(broker.Info)
+		}
+	}
+	for _, gateway := range l.history.Gateways {
+		checkNode(gateway.Info)
+	}
+	return names
 }
 
 // checkBanVersion returns nil if this leader's list may replace a gateway's of the given version, which may be nil. A higher one

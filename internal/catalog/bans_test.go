@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -93,4 +95,42 @@ func TestNewLeaderWaitsForTheGatewaysBeforeItConfirmsABan(t *testing.T) {
 	if elapsed := time.Since(killedAt); elapsed < gatewayMoveTimeout {
 		t.Errorf("the ban was confirmed after %s without the gateway, expected at least %s", elapsed, gatewayMoveTimeout)
 	}
+}
+
+func TestBanNamesTheNodesThatLackIt(t *testing.T) {
+	c := startTestCluster(t, 3)
+	gateway := c.newNode("gateway", wire.RoleEgress)
+	network := newTestNetwork(gateway)
+	// The catalog forgets a gateway whose session ends without any report.
+	gateway.start().SetNodeReport(&control.NodeReport{Version: "test"})
+	gateway.waitForVoters("broker-0", "broker-1", "broker-2")
+	waitForUnconfirmedNodes := func(subject string, expected ...string) {
+		t.Helper()
+		waitUntil(t, func() error {
+			var response struct {
+				Names []string `json:"unconfirmed_nodes"`
+			}
+			err := c.brokers[0].queryLeader(t.Context(), query{Operation: operationBan, Subject: subject}, &response)
+			if err == nil && !slices.Equal(response.Names, expected) {
+				err = fmt.Errorf("the ban of %s is unconfirmed by %q, expected %q", subject, response.Names, expected)
+			}
+			return err
+		})
+	}
+	waitUntil(t, func() error {
+		if len(c.brokers[0].copyHistory().Gateways) == 0 {
+			return errors.New("the catalog has no record of the gateway")
+		}
+		return nil
+	})
+	waitForUnconfirmedNodes("ann")
+	for _, node := range append(c.brokers, gateway) {
+		if !node.IsBanned("ann") {
+			t.Errorf("%s lacks a confirmed ban", node.config.Self.Name)
+		}
+	}
+	for _, broker := range c.brokers {
+		network.breakDirection(gateway, broker)
+	}
+	waitForUnconfirmedNodes("eve", "gateway")
 }

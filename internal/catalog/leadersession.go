@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -32,6 +33,8 @@ type leaderSession struct {
 	// savedVersion is the latest nodeMessage.SavedVersion. canSave is set if the broker's disk works.
 	savedVersion uint64
 	canSave      bool
+	// banVersion is the latest nodeMessage.BanVersion.
+	banVersion uint64
 	// settingsError is the result of CheckSettings for the node.
 	settingsError error
 	// nodeReport is nil until the node has sent one.
@@ -73,11 +76,13 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		if stream.receive(&received) != nil || message.Sender.MaxVersion < l.agent.GetFinalizedVersion() {
 			return
 		}
-		if received.NodeReport != nil {
-			l.mutex.Lock()
-			current.nodeReport = received.NodeReport
-			l.mutex.Unlock()
+		if message.Sender.MaxVersion < wire.Version7 {
+			// Such a node confirms no ban, and is sent each one at once.
+			received.BanVersion = math.MaxUint64
 		}
+		l.mutex.Lock()
+		current.nodeReport, current.banVersion = cmp.Or(received.NodeReport, current.nodeReport), received.BanVersion
+		l.mutex.Unlock()
 		if received.History != nil {
 			l.inheritHistory(received.History)
 		}

@@ -260,9 +260,7 @@ func (l *leader) answerQuery(q query) (any, error) {
 		defer l.waitForSaves()
 		return nil, l.finalize()
 	case operationBan, operationUnban:
-		defer l.waitForGatewaySessions()
-		defer l.waitForSaves()
-		return l.changeBan(q)
+		return l.changeAndConfirmBan(q)
 	case operationRetention:
 		if q.RetentionRule.Filter != "" {
 			defer l.waitForSaves()

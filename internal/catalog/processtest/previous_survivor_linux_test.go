@@ -145,9 +145,7 @@ func TestLaggingSurvivorOfThePreviousReleaseServesNoPurgedMessage(t *testing.T) 
 			c.BlockTraffic(c.brokers[1], other)
 		}
 	}
-	for tryCommand(t, c.addAdminFlag([]string{"purge", formatTopic(0), "--yes"})...) != nil {
-		c.check(c.ctx.Err())
-	}
+	c.purgeWithout(c.brokers[1], formatTopic(0))
 	c.kill(c.brokers[2:]...)
 	c.Heal()
 	c.start(c.brokers[2:]...)

@@ -1,9 +1,11 @@
 package processtest
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +17,8 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/catalog/raftstore"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/node/admin"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
 )
 
 func (c *processCluster) retainMessages(topics ...string) {
@@ -58,16 +62,27 @@ func (c *processCluster) checkInheritedTopics(expected ...string) {
 	}
 }
 
+// purgeWithout repeats a purge until the catalog has recorded it, and only the isolated broker has not confirmed it.
+func (c *processCluster) purgeWithout(isolated *devcluster.Node, filter string) {
+	arguments := c.addAdminFlag([]string{"purge", filter, "--yes", "--json"})
+	for report := (admin.PurgeReport{}); !slices.Equal(report.UnconfirmedBrokers, []string{isolated.Name}); {
+		c.check(c.ctx.Err())
+		command := exec.CommandContext(c.ctx, devclustertest.BuildBinary(c.t), arguments...)
+		command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
+		if output, _ := command.Output(); len(output) > 0 {
+			c.check(json.Unmarshal(output, &report))
+		}
+	}
+}
+
 func TestPurgeHoldsWhenTheOnlySurvivorHasMissedIt(t *testing.T) {
 	c := startProcesses(t, devcluster.Options{Brokers: 3, Shards: 4, PeerProxy: true})
 	survivor, others := c.brokers[2], c.brokers[:2]
 	c.retainMessages("state/kept", "state/purged")
 	c.waitUntilReplicated(survivor, 2)
 	c.Isolate(survivor)
-	for tryCommand(t, c.addAdminFlag([]string{"purge", "other", "--yes"})...) != nil {
-		c.check(c.ctx.Err())
-	}
-	c.run(0, "no confirmation from broker-2", "purge", "state/purged/#", "--yes")
+	c.purgeWithout(survivor, "other")
+	c.run(1, "no confirmation from broker-2", "purge", "state/purged/#", "--yes")
 	c.kill(others...)
 	c.Heal()
 	c.start(others...)
