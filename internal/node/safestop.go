@@ -97,24 +97,32 @@ func (n *node) waitForSafeStop(
 func WaitForHungHostStop(ctx context.Context, config Config, dataDirectory string, setClaim catalog.ClaimFunc, brokerNames []string) bool {
 	n := &node{config: config, logger: config.Logger}
 	reserve := func(ctx context.Context) error {
-		n.dialer = eventloop.PeerDialer{SourceIP: config.PeerSource}
-		if config.Auth.Directory != "" {
-			credentials, err := auth.LoadForAdminPort(auth.Config{Directory: config.Auth.Directory, Logger: n.logger})
-			if err != nil {
-				return fmt.Errorf("--credentials: %w", err)
-			}
-			n.dialer.TLS = credentials.PeerTLS
-		}
-		return catalog.ReserveStopWithoutAgent(ctx, catalog.Config{
-			Self: wire.NodeInfo{ID: newNodeID(), Name: config.Name}, DataDirectory: dataDirectory, Bootstrap: config.Bootstrap, Join: config.Join,
-			DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), Logger: n.logger,
-		}, setClaim, brokerNames)
+		return ReserveHungStop(ctx, config, dataDirectory, setClaim, brokerNames)
 	}
 	canSkipWait := func(error) bool {
 		owner, err := catalog.InspectDataDirectory(dataDirectory)
 		return err == nil && config.stopsWithoutAdmission(owner.ReplicaCount)
 	}
 	return n.waitForStopAdmission(ctx, reserve, canSkipWait) == ""
+}
+
+// ReserveHungStop is one attempt of WaitForHungHostStop. The error gives the reason of a refusal.
+func ReserveHungStop(
+	ctx context.Context, config Config, dataDirectory string, setClaim catalog.ClaimFunc, brokerNames []string,
+) error {
+	n := &node{config: config, logger: config.Logger, dialer: eventloop.PeerDialer{SourceIP: config.PeerSource}}
+	if config.Auth.Directory != "" {
+		credentials, err := auth.LoadForAdminPort(auth.Config{Directory: config.Auth.Directory, Logger: n.logger})
+		if err != nil {
+			return fmt.Errorf("--credentials: %w", err)
+		}
+		n.dialer.TLS = credentials.PeerTLS
+	}
+	return catalog.ReserveStopWithoutAgent(ctx, catalog.Config{
+		Self: wire.NodeInfo{ID: newNodeID(), Name: config.Name}, DataDirectory: dataDirectory,
+		Bootstrap: config.Bootstrap, Join: config.Join,
+		DialRPC: n.newServiceDialer(eventloop.ServiceCatalogRPC), Logger: n.logger,
+	}, setClaim, brokerNames)
 }
 
 // waitForStopAdmission calls reserve until it succeeds or canSkipWait holds, and then returns "". If ctx

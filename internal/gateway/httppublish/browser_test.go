@@ -108,7 +108,7 @@ func TestTokensApplyToStreams(t *testing.T) {
 func (c *securedCluster) startBalancer(gate *sync.Mutex) (address string) {
 	replacements := []string{
 		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
-		"/etc/haproxy/hivelane-ca.pem", c.authority, "user haproxy", "nbthread 1", "group haproxy", "",
+		"user haproxy", "nbthread 1", "group haproxy", "",
 		// A test machine stalls for longer than a host may.
 		"inter 150ms", "inter 3s", "timeout connect 300ms", "timeout connect 1m",
 	}

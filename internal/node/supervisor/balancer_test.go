@@ -37,6 +37,8 @@ type balancedCluster struct {
 	token     string
 	// These describe the second HAProxy process, which startChecker starts.
 	checkerConfig, checkerAddress string
+	// credentials is the hosts' directory.
+	credentials string
 }
 
 func readText(t *testing.T, path string) string {
@@ -57,6 +59,7 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 			Hosts: 3, Shards: 8, Credentials: credentials, PeerProxy: true, NodeArguments: append(nodeArguments, "--spin=off"),
 		}),
 	}
+	c.credentials = credentials
 	c.tlsConfig.RootCAs.AppendCertsFromPEM([]byte(readText(t, caPath)))
 	port, reservation, err := devcluster.ReservePort()
 	requireSuccess(t, err)
@@ -65,12 +68,12 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 	c.checkerAddress = net.JoinHostPort("127.0.0.1", checkerPort)
 	// A test machine stalls for longer than a host may. bench/figures/load-balancer measures the real timeouts.
 	c.checkerConfig = strings.NewReplacer(
-		"7409", checkerPort, "/etc/haproxy/hivelane-ca.pem", caPath, "450ms", "3s",
+		"7409", checkerPort, "450ms", "3s",
 		"http-request set-path", "http-request set-dst-port path,field(3,/)\nhttp-request set-path", ":7401", "",
 	).Replace(readText(t, "../../../deploy/haproxy/hivelane-checker.cfg"))
 	replacements := []string{
 		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
-		"/etc/haproxy/hivelane-ca.pem", caPath, "user haproxy", "nbthread 1", "group haproxy", "",
+		"user haproxy", "nbthread 1", "group haproxy", "",
 		"7409", checkerPort, "timeout check 2s", "timeout check 1m", "timeout connect 300ms", "timeout connect 1m",
 		// Only the checker may close connections. The balancer's own checks could do so within testTimeout.
 		"fall 100", "fall 10000",
@@ -90,8 +93,8 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 	return c
 }
 
-func (c *balancedCluster) startChecker() {
-	devclustertest.StartProxy(c.t, c.checkerConfig, "haproxy", "-f")
+func (c *balancedCluster) startChecker() devclustertest.Proxy {
+	return devclustertest.StartProxy(c.t, c.checkerConfig, "haproxy", "-f")
 }
 
 // requireCheckerReportsUp asks the checker about the host at index. The balancer's state can precede its next question.

@@ -20,6 +20,8 @@ const (
 	stableRunTime = time.Minute
 	// restartDelay applies from the second crash in a row, so that a cause such as a port in use can end.
 	restartDelay = time.Second
+	// adminRestartDelay applies instead to the admin process, whose silence makes a balancer close the host's clients.
+	adminRestartDelay = tickInterval / 2
 )
 
 // child is a process that the supervisor starts, and starts again.

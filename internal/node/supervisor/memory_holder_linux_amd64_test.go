@@ -11,19 +11,33 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
+	"github.com/hivelane/hivelane/internal/testing/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
+
+func listChildIDs(t *testing.T, processID int) (childIDs []string) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID))
+	requireSuccess(t, err)
+	for _, path := range paths {
+		text, _ := os.ReadFile(path) // A thread may have ended.
+		childIDs = append(childIDs, strings.Fields(string(text))...)
+	}
+	return childIDs
+}
+
+// Without a holder, Linux frees the memory before it closes the clients' sockets. Timing that would take gigabytes.
+func TestUnsupervisedBrokerWithClientsHasAMemoryHolder(t *testing.T) {
+	t.Parallel()
+	n := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4}).Nodes[0]
+	childIDs := listChildIDs(t, n.GetPID())
+	knownbug.Expect(t, "UNL-49", len(childIDs) == 0, "the node has the children %v", childIDs)
+}
 
 func TestBrokerWithClientsHasAMemoryHolder(t *testing.T) {
 	t.Parallel()
 	h := startHosts(t, devcluster.Options{Hosts: 1, Replicas: 1, Cores: 1})[0]
 	nodeID := listProcesses(t, h)[0].PID
-	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", nodeID))
-	requireSuccess(t, err)
-	var childIDs []string
-	for _, path := range paths {
-		text, _ := os.ReadFile(path) // A thread may have ended.
-		childIDs = append(childIDs, strings.Fields(string(text))...)
-	}
+	childIDs := listChildIDs(t, nodeID)
 	if len(childIDs) != 1 {
 		t.Fatalf("the node has the children %v, expected its holder", childIDs)
 	}

@@ -51,13 +51,16 @@ func TestKillOfABrokerNeedsARecentAdmission(t *testing.T) {
 		})
 	}
 	hung := s.nodes[0]
+	var ownRequestTicks []uint64
+	startOwnRequest := func(_ *supervisedNode, tick uint64) { ownRequestTicks = append(ownRequestTicks, tick) }
 	expectVerdict := func(situation string, tick, expectedRequestTick uint64, expected bool) {
 		t.Helper()
-		if actual := s.checkKillAdmission(hung, tick); actual != expected || hung.entry.KillRequestTick.Load() != expectedRequestTick {
+		actual := s.checkKillAdmission(hung, tick, startOwnRequest)
+		if actual != expected || hung.entry.KillRequestTick.Load() != expectedRequestTick {
 			t.Errorf("%s: verdict %t and request %d, expected %t and %d", situation, actual, hung.entry.KillRequestTick.Load(), expected, expectedRequestTick)
 		}
 	}
-	expectVerdict("the sibling hangs too", 400, 0, false)
+	expectVerdict("the sibling hangs too", 300, 300, false)
 	s.nodes[1].progress.stalledTickCount = 0
 	expectVerdict("the sibling runs", 401, 401, false)
 	expectVerdict("it has not answered", 402, 401, false)
@@ -65,6 +68,9 @@ func TestKillOfABrokerNeedsARecentAdmission(t *testing.T) {
 	expectVerdict("it has answered", 403, 401, true)
 	expectVerdict("the answer has expired", 500, 500, false)
 	expectVerdict("the answer is for an earlier request", 501, 500, false)
+	if len(ownRequestTicks) != 1 || ownRequestTicks[0] != 300 {
+		t.Errorf("the supervisor asked the catalog at the ticks %v, expected only 300", ownRequestTicks)
+	}
 }
 
 func TestProgressCountsTicksWithoutAnIteration(t *testing.T) {
@@ -112,6 +118,17 @@ func TestOnlyCrashesInARowCount(t *testing.T) {
 		c.recordExit(now, test.exitError)
 		if c.crashCount != test.expected {
 			t.Errorf("after exit %d, crashCount = %d, expected %d", index, c.crashCount, test.expected)
+		}
+	}
+}
+
+func TestAdminProcessRestartsWithinTheBalancersTimeout(t *testing.T) {
+	s := &supervisor{logger: slog.New(slog.DiscardHandler)}
+	for crashCount := range 4 {
+		s.admin.startedAt = time.Now()
+		s.handleExit(&s.admin, errors.New("signal: killed"))
+		if delay := time.Until(s.admin.startAt); delay > tickInterval {
+			t.Errorf("after %d crashes, the delay is %s, expected at most %s", crashCount+1, delay, tickInterval)
 		}
 	}
 }

@@ -58,3 +58,19 @@ func TestHungBrokerLosesItsClientsButNoReplicaThatIsNeeded(t *testing.T) {
 		expectOutput(t, "first", "sub", "trip/42", "--earliest", "--count=1", "--server", h.ClientAddress)
 	}
 }
+
+func TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe(t *testing.T) {
+	t.Parallel()
+	alone := startHosts(t, devcluster.Options{Hosts: 1, Cores: 1, Replicas: 1})[0]
+	pauseNodes(t, alone)
+	replicated := startHosts(t, devcluster.Options{Hosts: 3, Cores: 1})[0]
+	pauseNodes(t, replicated)
+	waitUntil(t, "the replicated broker is killed", func() bool {
+		return listProcesses(t, replicated)[0].WatchdogKillCount == 1
+	})
+	requireSuccess(t, replicated.WaitUntilReady(newTestContext(t)))
+	waitUntil(t, "the kill of the other is refused", func() bool { return countLogRecords(t, alone, "is not killed") > 0 })
+	if killCount := countLogRecords(t, alone, "killed a hung node"); killCount != 0 {
+		t.Errorf("the broker with the only replicas was killed %d times", killCount)
+	}
+}

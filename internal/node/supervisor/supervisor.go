@@ -41,7 +41,9 @@ type supervisor struct {
 	watchdog watchdog
 	// clientResets has the watchdog's goroutines.
 	clientResets sync.WaitGroup
-	isReady      bool
+	// hasOwnKillRequest is set while one of them asks the catalog.
+	hasOwnKillRequest atomic.Bool
+	isReady           bool
 	// hasNodeJoined is set once any node's event loop has run.
 	hasNodeJoined bool
 }
@@ -181,6 +183,9 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	index := slices.IndexFunc(s.nodes, func(n *supervisedNode) bool { return &n.child == c })
 	if index < 0 {
 		s.logger.Error("the admin process ended; restarting it", "error", exitError)
+		if c.crashCount > 1 {
+			c.startAt = time.Now().Add(adminRestartDelay)
+		}
 		return
 	}
 	s.noteJoinedNodes()

@@ -1,11 +1,13 @@
 package supervisor
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/node"
 	"github.com/hivelane/hivelane/internal/node/hoststate"
 )
 
@@ -91,7 +93,7 @@ func (s *supervisor) checkHungNodes() {
 		if !n.isKillDue() || !s.watchdog.mayKill(tick) {
 			continue
 		}
-		if n.isBroker() && !s.checkKillAdmission(n, tick) {
+		if n.isBroker() && !s.checkKillAdmission(n, tick, s.startOwnKillRequest) {
 			continue
 		}
 		s.watchdog.recordKill(tick)
@@ -133,15 +135,39 @@ func (s *supervisor) startClientReset(n *supervisedNode) {
 }
 
 // checkKillAdmission reports whether the catalog lets the hung broker stop, as it must for any stop of a broker.
-// A sibling asks the catalog, so a broker without one that runs is never killed.
-func (s *supervisor) checkKillAdmission(hung *supervisedNode, tick uint64) bool {
+// A running sibling asks the catalog, or else startOwnRequest.
+func (s *supervisor) checkKillAdmission(
+	hung *supervisedNode, tick uint64, startOwnRequest func(hung *supervisedNode, tick uint64),
+) bool {
 	if requestTick := hung.entry.KillRequestTick.Load(); requestTick != 0 && tick < requestTick+killRequestTickCount {
 		return hung.entry.AdmittedKillTick.Load() == requestTick
 	}
-	index := slices.IndexFunc(s.nodes, (*supervisedNode).isRunningBroker)
-	if index >= 0 {
-		hung.entry.KillRequestTick.Store(tick)
+	hung.entry.KillRequestTick.Store(tick)
+	if index := slices.IndexFunc(s.nodes, (*supervisedNode).isRunningBroker); index >= 0 {
 		s.nodes[index].sendRequest(hoststate.RequestKillVerdict)
+	} else {
+		startOwnRequest(hung, tick)
 	}
 	return false
+}
+
+// startOwnKillRequest asks the catalog from this process, one request at a time. The goroutine uses only the immutable
+// config and the table.
+func (s *supervisor) startOwnKillRequest(hung *supervisedNode, tick uint64) {
+	if s.hasOwnKillRequest.Swap(true) {
+		return
+	}
+	s.clientResets.Go(func() {
+		defer s.hasOwnKillRequest.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(killRequestTickCount)*tickInterval)
+		defer cancel()
+		// The broker's KillRequestTick is its claim.
+		err := node.ReserveHungStop(ctx, s.config.Node, hung.plan.DataDirectory, func(bool) {}, []string{hung.plan.Name})
+		if err != nil {
+			s.logger.Warn("a hung broker of this host is not killed, because that is not safe",
+				"hung_node", hung.plan.Name, "reason", err)
+			return
+		}
+		hung.entry.AdmittedKillTick.Store(tick)
+	})
 }

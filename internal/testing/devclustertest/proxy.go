@@ -15,6 +15,7 @@ const proxyStartTimeout = time.Minute
 // Proxy is a running nginx or HAProxy. It listens on Unix sockets, which need no free port.
 type Proxy struct {
 	directory string
+	process   *os.Process
 }
 
 // StartProxy runs program until the test ends. arguments are followed by the path of config, in which DIRECTORY stands
@@ -39,8 +40,11 @@ func StartProxy(t *testing.T, config string, program string, arguments ...string
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = command.Wait() })
-	return Proxy{directory}
+	return Proxy{directory, command.Process}
 }
+
+// Signal sends signal to the proxy's process.
+func (p Proxy) Signal(signal os.Signal) error { return p.process.Signal(signal) }
 
 // Dial connects to DIRECTORY/socketName, and waits for the proxy to listen there.
 func (p Proxy) Dial(socketName string) (net.Conn, error) {
