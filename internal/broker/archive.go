@@ -290,7 +290,7 @@ func (b *Broker) ListArchivedShards() (ids []wire.ShardID) {
 // VisitArchiveUsage is VisitUsage for the archives of ListCountedArchives.
 func (b *Broker) VisitArchiveUsage(id wire.ShardID, visit func(sample topic.UsageSample)) {
 	for _, generation := range b.ListCountedArchives(id) {
-		b.findState(id, generation).VisitUsage(visit)
+		b.findState(id, generation).VisitMemoryUsage(visit)
 	}
 }
 

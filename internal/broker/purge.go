@@ -52,7 +52,7 @@ func (b *Broker) VisitUsage(id wire.ShardID, visit func(sample topic.UsageSample
 	if b.shards[id] == nil {
 		return false
 	}
-	b.shards[id].state.VisitUsage(visit)
+	b.shards[id].state.VisitMemoryUsage(visit)
 	return true
 }
 

@@ -14,12 +14,15 @@ import (
 type savedHistory struct {
 	Events    []control.Event `json:"events"`
 	SeenRoles wire.Roles      `json:"seen_roles,omitempty"`
+	// Health is as the Events last reported it, so that its next change is an event too.
+	Health string `json:"health,omitempty"`
 }
 
 // saveHistory writes the latest history that a leader has sent.
 func (a *Agent) saveHistory() error {
 	history := a.history.Load()
-	return a.dataDirectory.writeFile(historyFileName, savedHistory{Events: history.Events, SeenRoles: history.SeenRoles})
+	saved := savedHistory{Events: history.Events, SeenRoles: history.SeenRoles, Health: history.Health}
+	return a.dataDirectory.writeFile(historyFileName, saved)
 }
 
 func (a *Agent) loadHistory() (saved savedHistory) {
@@ -33,5 +36,6 @@ func (a *Agent) loadHistory() (saved savedHistory) {
 // restoreHistory must wait until every running observer could send its copy, which is more recent than the saved one.
 func (l *leader) restoreHistory() {
 	saved := &l.agent.savedHistory
-	l.inheritHistory(&control.History{Events: slices.Clone(saved.Events), SeenRoles: saved.SeenRoles})
+	events := slices.Clone(saved.Events)
+	l.inheritHistory(&control.History{Events: events, SeenRoles: saved.SeenRoles, Health: saved.Health})
 }

@@ -6,8 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -56,4 +58,34 @@ func TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy(t *testing.T) {
 	if status.Healthy {
 		t.Errorf("the cluster is healthy with the problems %q, expected it to lack a gateway", status.Problems)
 	}
+}
+
+func TestEventsEndWithTheRecoveryAfterARestartOfAllVoters(t *testing.T) {
+	c := startTestCluster(t, 3)
+	c.brokers[0].waitForStatus(func(status *control.Status) bool { return status.Settled })
+	c.brokers[0].SetNodeReport(&control.NodeReport{Problems: []problem.Problem{problem.New(problem.ShuttingDown, "stop")}})
+	findHealthEvent := func(events []control.Event) string {
+		for _, event := range slices.Backward(events) {
+			if health, found := strings.CutPrefix(event.Text, "the cluster is "); found {
+				return health
+			}
+		}
+		return ""
+	}
+	for _, broker := range c.brokers {
+		waitUntil(t, func() error {
+			if health := findHealthEvent(broker.loadHistory().Events); health != "critical" {
+				return fmt.Errorf("the last saved health is %q, expected critical", health)
+			}
+			return nil
+		})
+	}
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	c.startAll(c.brokers)
+	c.brokers[0].waitForStatus(func(status *control.Status) bool {
+		isShutdown := func(event control.Event) bool { return event.Reason == problem.ShuttingDown }
+		return slices.ContainsFunc(status.Events, isShutdown) && findHealthEvent(status.Events) == problem.Healthy
+	})
 }

@@ -286,7 +286,7 @@ func (c *Client) chargePublish(topic []byte, payloadBytes, headerBytes int, maxD
 }
 
 func (c *Client) formatLabel() string {
-	return strings.Join(strings.Fields(c.name+" "+string(c.publisher)+" "+c.Conn.GetRemoteAddress()), " ")
+	return joinLabel(c.name, string(c.publisher), c.Conn.GetRemoteAddress())
 }
 
 // CheckSubscribe returns nil if a client that has subscriptionCount subscriptions may add one to topic.

@@ -51,11 +51,20 @@ func (c *Client) recordDisconnection(list *fifo.Queue[Disconnection], cause stri
 	})
 }
 
-// ListDisconnections returns the recent ones whose subject or name is subject, or all if that is empty, in no order.
+// hasLabel reports whether text is the connection's subject, name or address, or its label in a problem.
+func (d *Disconnection) hasLabel(text string) bool {
+	return text == d.Subject || text == d.Name || text == d.Address || text == joinLabel(d.Name, d.Subject, d.Address)
+}
+
+func joinLabel(name, subject, address string) string {
+	return strings.Join(strings.Fields(name+" "+subject+" "+address), " ")
+}
+
+// ListDisconnections returns the recent ones that have the label subject, or all if that is empty, in no order.
 func (g *Gateway) ListDisconnections(subject string) (selected []Disconnection) {
 	for _, list := range []*fifo.Queue[Disconnection]{&g.disconnections.byGateway, &g.disconnections.byClient} {
 		for index := range list.Len() {
-			if entry := list.GetPointer(index); subject == "" || entry.Subject == subject || entry.Name == subject {
+			if entry := list.GetPointer(index); subject == "" || entry.hasLabel(subject) {
 				selected = append(selected, *entry)
 			}
 		}

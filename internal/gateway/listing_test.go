@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -77,4 +78,37 @@ func TestPingReportsPermittedBacklogs(t *testing.T) {
 	if closed := f.gateway.ListDisconnections("ann"); len(closed) != 1 || !strings.Contains(closed[0].Cause, "at most 4 backlogs") {
 		t.Errorf("the disconnections are %+v, expected one with its cause", closed)
 	}
+}
+
+func TestClosedConnectionIsFoundByTheLabelOfAProblem(t *testing.T) {
+	f := newAuthenticatingFixture(t)
+	hello := newHello("ann trip")
+	hello.Name = "worker"
+	c := f.connect(hello)
+	address := f.scanClients(gateway.ClientQuery{Limit: 1}).ListClients()[0].Address
+	c.send(&wire.Ping{Backlogs: make([]wire.Backlog, wire.MaxPingBacklogCount+1)})
+	c.expectDisconnection(wire.StatusInvalid, "at most 4 backlogs")
+	for label, expectedCount := range map[string]int{"worker ann " + address: 1, address: 1, "other ann " + address: 0} {
+		if closed := f.gateway.ListDisconnections(label); len(closed) != expectedCount {
+			t.Errorf("ListDisconnections(%q) = %+v, expected %d entries", label, closed, expectedCount)
+		}
+	}
+}
+
+func TestStoppedSubscriberOfSmallMessagesHasALag(t *testing.T) {
+	f := newFixture(t, gateway.Config{})
+	publisher, stopped := f.connect(newHello("")), f.connect(newHello(""))
+	stopped.subscribe(1, "trip")
+	stopped.setReadPaused(true)
+	for counter := range uint64(70) {
+		publisher.send(f.newPublish(counter+1, "trip", 100))
+		publisher.expectResult(wire.StatusAcknowledged, "")
+		f.RunFor(100 * time.Millisecond)
+	}
+	listed := f.scanClients(gateway.ClientQuery{Topic: "trip", Order: gateway.ByLag, Limit: 5}).ListClients()
+	if len(listed) != 1 {
+		t.Fatalf("the subscribers are %+v, expected one", listed)
+	}
+	knownbug.Expect(t, "WEB-4", listed[0].LagMillis < gateway.MinLag.Milliseconds(),
+		"LagMillis=%d after 7 s without a read or a ping", listed[0].LagMillis)
 }

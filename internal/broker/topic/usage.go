@@ -1,6 +1,8 @@
 package topic
 
 import (
+	"slices"
+
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/broker/deadletter"
 )
@@ -77,4 +79,22 @@ func (s *Shard) VisitUsage(visit func(sample UsageSample)) {
 	sampleEntries(s.groups.CountGroups(), s.sampleGroup)
 	sampleEntries(s.pins.used.Limit(), s.samplePin)
 	sampleEntries(s.earlierHeads.used.Limit(), s.sampleInheritedHead)
+}
+
+// VisitMemoryUsage is VisitUsage whose samples of UsageTopics share the prefix index, for which nobody is charged.
+func (s *Shard) VisitMemoryUsage(visit func(sample UsageSample)) {
+	var topicSamples []UsageSample
+	s.VisitUsage(func(sample UsageSample) {
+		if sample.Kind == UsageTopics {
+			sample.Topic = slices.Clone(sample.Topic)
+			topicSamples = append(topicSamples, sample)
+		} else {
+			visit(sample)
+		}
+	})
+	indexBytes := s.topics.prefixes.countMemoryBytes()
+	for _, sample := range topicSamples {
+		sample.ByteCount += indexBytes / int64(len(topicSamples))
+		visit(sample)
+	}
 }

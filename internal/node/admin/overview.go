@@ -120,7 +120,8 @@ func summarizeLatency(histogram *telemetry.Histogram) Latency {
 	return Latency{histogram.EstimateQuantile(0.5).Seconds() * 1000, histogram.EstimateQuantile(0.99).Seconds() * 1000}
 }
 
-// Overview is the state of the whole cluster over one SampleWindow. Its health is that of control.Status.
+// Overview is the state of the whole cluster over one SampleWindow. Its health is that of control.Status,
+// unless brokers have failed since.
 type Overview struct {
 	problem.Summary
 	ShardCount                int     `json:"shard_count"`
@@ -269,6 +270,7 @@ func buildOverview(status *control.Status, readActivity func(*control.NodeStatus
 		UnderReplicatedShardCount: status.UnderReplicatedShardCount, UnavailableShardCount: status.UnavailableShardCount,
 	}
 	total := Activity{LaggingClients: []gateway.ClientInfo{}}
+	var silentBrokerNames []string
 	for _, node := range status.Nodes {
 		listed := NodeOverview{
 			Name: node.Name, Roles: node.Roles, Machine: node.Machine, Zone: node.Zone, Version: node.Version,
@@ -277,11 +279,20 @@ func buildOverview(status *control.Status, readActivity func(*control.NodeStatus
 		var activity Activity
 		if err := readActivity(&node, &activity); err != nil {
 			listed.Error = err.Error()
+			if node.Reachable && node.ReplicaCount > 0 {
+				silentBrokerNames = append(silentBrokerNames, node.Name)
+			}
 		} else {
 			listed.Traffic, listed.Save = activity.Traffic, activity.Save
 			total.add(&activity)
 		}
 		overview.Nodes = append(overview.Nodes, listed)
+	}
+	// The status is seconds old if the catalog's leader is among them.
+	if overview.Healthy && len(silentBrokerNames) > 0 {
+		overview.Add(problem.New(problem.ShardsUnderReplicated, "%s did not answer, so shards may lack replicas or be "+
+			"unavailable; the counts of shards do not show that yet", problem.FormatNames(silentBrokerNames)))
+		overview.Summary = problem.NewSummary(overview.ListBySeverity()...)
 	}
 	overview.Total = total.Traffic
 	overview.AcknowledgmentLatency = summarizeLatency(&total.AcknowledgmentLatency)

@@ -195,3 +195,15 @@ func TestPageAsksForTheAdminToken(t *testing.T) {
 	page.WaitUntil(`document.querySelector("#health").textContent === "Healthy" && !document.querySelector("#sign-in").checkVisibility()`)
 	page.SaveScreenshot("signed-in")
 }
+
+func TestRepeatedSearchLoadsTheViewAgain(t *testing.T) {
+	t.Parallel()
+	var current atomic.Pointer[Overview]
+	current.Store(buildTestOverview(3, 2, 1))
+	page := openTestPage(t, &current)
+	for range 2 {
+		page.Evaluate(`(document.querySelector("#detail-state").textContent = "", ` +
+			`document.querySelector("#search-text").value = "trip/42", document.querySelector("#search").requestSubmit())`)
+		page.WaitUntil(`document.querySelector("#detail-state").textContent.startsWith("As of")`)
+	}
+}

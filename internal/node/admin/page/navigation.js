@@ -39,7 +39,10 @@ export function startNavigation() {
   getElement("search").addEventListener("submit", (event) => {
     event.preventDefault();
     const text = /** @type {HTMLInputElement} */ (getElement("search-text")).value.trim();
-    location.hash = createLink(event.submitter?.getAttribute("value") ?? "topic", text).hash;
+    const { hash } = createLink(event.submitter?.getAttribute("value") ?? "topic", text);
+    // The same fragment causes no hashchange event.
+    if (hash === location.hash) void showSelectedView();
+    else location.hash = hash;
   });
   void showSelectedView();
 }
