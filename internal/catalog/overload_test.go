@@ -18,6 +18,7 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
 	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -209,21 +210,40 @@ func TestExhaustedFileDescriptorsAreNoDiskFailure(t *testing.T) {
 	founders := newSlowCluster(t, 1, 0).startFounders()
 	founder := founders[0]
 	waitUntil(t, func() error { return founder.CheckReady(t.Context()) })
-	var original syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original); err != nil {
-		t.Fatal(err)
-	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: original.Max}); err != nil {
-		t.Fatal(err)
-	}
-	founder.checkDisk()
-	commitError := founder.getRaftNode().raft.Barrier(requestTimeout).Error()
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original); err != nil {
-		t.Fatal(err)
-	}
+	var commitError error
+	runWithoutDescriptors(t, func() {
+		founder.checkDisk()
+		commitError = founder.getRaftNode().raft.Barrier(requestTimeout).Error()
+	})
 	if err := errors.Join(founder.GetDiskError(), commitError); err != nil {
 		t.Errorf("without file descriptors, the disk and a commit gave %v, expected no error", err)
 	}
+}
+
+// runWithoutDescriptors changes a limit of the whole process, so its test must not run in parallel.
+func runWithoutDescriptors(t *testing.T, action func()) {
+	var original syscall.Rlimit
+	checkNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	checkNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: original.Max}))
+	action()
+	checkNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+}
+
+func TestSnapshotWithoutDescriptorsIsNoDiskFailure(t *testing.T) {
+	founders := newSlowCluster(t, 1, 0).startFounders()
+	founder := founders[0]
+	waitUntil(t, func() error { return founder.CheckReady(t.Context()) })
+	var diskError error
+	runWithoutDescriptors(t, func() {
+		// After a disk failure, Raft never answers.
+		snapshot, answers := founder.getRaftNode().raft.Snapshot(), make(chan error, 1)
+		go func() { answers <- snapshot.Error() }()
+		for len(answers) == 0 && diskError == nil {
+			time.Sleep(time.Millisecond)
+			diskError = founder.GetDiskError()
+		}
+	})
+	knownbug.Expect(t, "UNL-42b", diskError != nil, "the disk error is %v", diskError)
 }
 
 func TestRestartedBrokerIsAnObserverOnlyInASmallCluster(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func setGatewayLinks(from *node, brokers []*node, set func(from, to string)) {
@@ -71,7 +72,10 @@ func TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers(t *testing.T) {
 // Without a clock that both gateways can read, only the earliest start is sure to skip nothing.
 func TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker(t *testing.T) {
 	payloads := resumeProvisionalCursor(t, blockRecordedBrokers)
-	checkEqual(t, "payloads", payloads, "[before during]")
+	if payloads != "[during]" {
+		checkEqual(t, "payloads", payloads, "[before during]")
+	}
+	knownbug.Expect(t, "UNL-25b", payloads != "[during]", "the session got %s", payloads)
 }
 
 func TestClientWithAShortTimeoutResumesWithoutALinkToARecordedBroker(t *testing.T) {

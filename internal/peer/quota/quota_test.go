@@ -6,6 +6,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/route/routetest"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 const subject = "driver-7"
@@ -168,4 +169,22 @@ func TestJoiningGatewayIsNotChargedTwiceForItsOwnPublish(t *testing.T) {
 	if (delays[0] - delays[1]).Abs() > 2*syncInterval {
 		t.Errorf("the delays are %v, expected a difference of at most %s", delays, 2*syncInterval)
 	}
+}
+
+func TestGatewaysWithoutACommonBrokerShareALimit(t *testing.T) {
+	f := newFixture(t, 2)
+	// The first gateway reaches only the first broker, and the second only the others. The brokers reach each other.
+	for index, broker := range f.Brokers {
+		gateway := f.Gateways[0]
+		if index == 0 {
+			gateway = f.Gateways[1]
+		}
+		f.Block(gateway.Info.Address, broker.Info.Address)
+		f.Block(broker.Info.Address, gateway.Info.Address)
+	}
+	f.RunFor(10 * time.Second)
+	admittedCount := len(f.connect(1, 0))
+	f.RunFor(2 * time.Second)
+	admittedCount += len(f.connect(1, 1))
+	knownbug.Expect(t, "UNL-34", admittedCount > 1, "admittedCount=%d with maxConnectionCount=1", admittedCount)
 }
