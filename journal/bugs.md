@@ -71,6 +71,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [COG-7](bugs/bug-COG-7-purged-messages-reach-the-handler.md) | fixed | A group's member gets purged messages from its gateway's queues | `TestPurgeReachesTheQueuesOfAMember`, `TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted` |
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
+| [COG-9b](bugs/bug-COG-9b-deletion-leaves-dead-letters.md) | open | A shard's failure after a group's deletion leaves dead letters | `TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit` |
 | [COG-10](bugs/bug-COG-10-short-calls-time-out.md) | fixed | Calls within the timeout timed out | `TestCallsWithinTheTimeoutDoNotTimeOut` |
 | [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
 | [COG-12](bugs/bug-COG-12-result-beyond-a-dropped-report.md) | fixed | A call's result beyond a dropped report makes the next owner panic | `TestResultBeyondTheStoredProgressIsDeliveredAgain` |
@@ -126,6 +127,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [FIE-2](bugs/bug-FIE-2-kubernetes-undoes-a-shutdown.md) | fixed | Kubernetes restarted the hosts after a shutdown | `TestHostCanWaitForSIGTERMAfterAShutdown` |
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
+| [FIE-5](bugs/bug-FIE-5-new-server-ca-empties-the-balancer.md) | fixed | A new server CA took every host out of the balancer | `TestBalancerKeepsItsHostsAfterTheServerCAIsReplaced` |
+| [FIE-6](bugs/bug-FIE-6-reloaded-balancer-misses-silent-hosts.md) | open | After a reload of HAProxy, a silent host's connections stay open | `TestReloadedBalancerClosesTheConnectionsOfASilentHost` |
 | [FIE-7](bugs/bug-FIE-7-full-disks-look-like-a-network-fault.md) | fixed | Full disks at a start were reported as a network fault | `TestStatusNamesTheDisksThatFailAtAStartOfAllVoters` |
 | [FIE-8](bugs/bug-FIE-8-http-preconditions-and-expiry.md) | fixed | HTTP reads refused preconditions, and a key hid another expiry | `TestKeyCoversTheExpiryUnlessItPrecedesTheUpgrade` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -321,8 +324,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPE-1](bugs/bug-OPE-1-restore-skips-late-brokers.md) | fixed | A restore re-created shards before their brokers had registered | `TestRestoreWaitsForEveryBrokerThatItHasInspected` |
 | [OPE-2](bugs/bug-OPE-2-short-restored-start-leaves-no-mark.md) | fixed | A short start with `--restored` left no mark | `TestShortStartWithRestoredIsALoss`, `TestRestoredOnOneBrokerIsALoss`, `TestCatalogFromASummaryProvesNoCleanStop` |
 | [OPE-3](bugs/bug-OPE-3-restore-mixes-files.md) | fixed | A restore mixed files of different times | `TestRestoreRefusesMixedAndMissingFiles`, `TestRestoreRefusesABackupThatLacksShards`, `TestFoundersWithRestoredCreateNoCluster` |
+| [OPE-4](bugs/bug-OPE-4-usage-omits-the-prefix-index.md) | fixed | `usage` and the sizing omitted the prefix index | `TestUsageIncludesThePrefixIndex` |
 | [OPE-5](bugs/bug-OPE-5-crash-after-growth-blocks-readers.md) | fixed | After a shutdown and growth, one crash blocked readers for a minute | `TestCrashOfAHolderAfterAMoveDelaysNoReader` |
 | [OPE-6](bugs/bug-OPE-6-downtime-counts-toward-the-window.md) | fixed | `groups` counts a shutdown's downtime toward the window | `TestDowntimeCountsTowardTheLagButNotTowardTheWindow` |
+| [OPE-7](bugs/bug-OPE-7-only-broker-is-never-killed.md) | fixed | A host's only broker was never killed when it hung | `TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe`, `TestKillOfABrokerNeedsARecentAdmission` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |
@@ -545,7 +550,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
 | [UNL-3](bugs/bug-UNL-3-cut-progress-skips-successors.md) | fixed | A resume with over 1,024 unfinished shards can skip successors | `TestResumeCanNameEveryUnfinishedShardOfAReadOfSuccessors` |
 | [UNL-4](bugs/bug-UNL-4-expired-shared-group-counts-as-new.md) | fixed | A `$share` group that has expired or lost its tombstone skips its backlog silently | `TestSharedGroupThatHasExpiredOrLostItsTombstoneGetsItsBacklog` |
+| [UNL-4b](bugs/bug-UNL-4b-expired-group-is-forgotten.md) | open | An expired `$share` group is forgotten after 1,024 later removals | `TestExpiredSharedGroupGetsItsBacklogAfterManyRemovals` |
 | [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
+| [UNL-5b](bugs/bug-UNL-5b-messages-expire-at-the-dead-letter-limit.md) | open | At the limit of dead letters, the messages behind a failing one expire | `TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters` |
 | [UNL-9](bugs/bug-UNL-9-disconnect-drops-publish-and-will.md) | fixed | A DISCONNECT dropped both the last publish and the will | `TestQoS0PublishBeforeADisconnectOutlastsAnOutage`, `TestWillReplacesALastPublishThatItsTopicRefuses`, `TestUnacknowledgedPublishIsDroppedAfterTheRetries` |
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
@@ -557,14 +564,27 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-20](bugs/bug-UNL-20-deep-filter-ends-a-session.md) | fixed | A deep filter ended a session that had missed nothing | `TestDeepFilterHasExactGaps` |
 | [UNL-21](bugs/bug-UNL-21-notice-follows-retained-messages.md) | open | A wildcard's gap notice follows newer retained messages | `TestGapNoticeFollowsTheRetainedMessages` |
 | [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
+| [UNL-25b](bugs/bug-UNL-25b-wildcard-gets-earlier-messages.md) | open | A wildcard whose shard was silent at its SUBSCRIBE can get earlier messages | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
+| [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | open | After a stop of all nodes, the first node's wall clock decides the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
+| [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | open | Silent connections without a token use up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |
+| [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | open | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
+| [UNL-31](bugs/bug-UNL-31-copies-outlive-a-purge.md) | open | Copies of a message outlive its purge | `TestPurgeRemovesTheNotificationOfADeadLetter` |
+| [UNL-32](bugs/bug-UNL-32-unconfirmed-purge-and-ban-succeed.md) | fixed | `purge` and `ban` exited with 0 although a node lacked the change | `TestUnconfirmedPurgeOrBanFails`, `TestBanNamesTheNodesThatLackIt` |
+| [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | open | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
+| [UNL-34](bugs/bug-UNL-34-separated-gateways-count-separately.md) | open | Gateways without a common broker enforce a token's limits separately | `TestGatewaysWithoutACommonBrokerShareALimit` |
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-39](bugs/bug-UNL-39-clean-sessions-refused-after-a-kill.md) | fixed | After a kill, clean sessions with wide filters could not subscribe again | `TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit` |
+| [UNL-40](bugs/bug-UNL-40-admin-restart-closes-phones.md) | fixed | Two crashes of the admin process outlasted the balancer's timeout | `TestAdminProcessRestartsWithinTheBalancersTimeout` |
+| [UNL-40b](bugs/bug-UNL-40b-checker-alone-decides.md) | open | The balancer follows its checker's last answer, whatever else it knows | `TestBalancerTakesAHostBackWithoutItsChecker` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
+| [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
+| [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | open | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
+| [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | open | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |
@@ -613,6 +633,13 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [VUP-4](bugs/bug-VUP-4-earliest-waits-for-a-majority.md) | fixed | After a re-creation, `--earliest` read nothing from a shard without a majority | `TestEarliestReaderGetsBothGenerationsWithoutAMajority` |
 | [WEB-1](bugs/bug-WEB-1-rider-page-skips-states.md) | fixed | The example's page skipped states before its first one, and after a shutdown | `TestPageMissesNoStateBeforeItsFirstOneOrAtAShutdown` |
 | [WEB-2](bugs/bug-WEB-2-healthy-without-gateways.md) | fixed | A cluster that started without its gateways was healthy | `TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy` |
+| [WEB-3](bugs/bug-WEB-3-healthy-while-brokers-hang.md) | fixed | The dashboard said "Healthy" while two brokers hung | `TestOverviewIsNotHealthyWhileBrokersDoNotAnswer` |
+| [WEB-4](bugs/bug-WEB-4-lag-omits-the-socket.md) | open | A stopped subscriber has no lag while its messages fit its socket | `TestStoppedSubscriberOfSmallMessagesHasALag` |
+| [WEB-5](bugs/bug-WEB-5-warning-names-an-unknown-client.md) | fixed | A warning's name of a client did not find its closed connection | `TestClosedConnectionIsFoundByTheLabelOfAProblem` |
+| [WEB-6](bugs/bug-WEB-6-events-end-with-the-shutdown.md) | fixed | After a shutdown and a start, the events ended with "the cluster is critical" | `TestEventsEndWithTheRecoveryAfterARestartOfAllVoters` |
+| [WEB-6b](bugs/bug-WEB-6b-start-advises-a-recovery.md) | open | `status` advises `recover` while the brokers start after a shutdown | `TestStatusAdvisesNoRecoveryJustAfterAPlannedStart` |
+| [WEB-7](bugs/bug-WEB-7-repeated-search-is-ignored.md) | fixed | The same search twice did not refresh the view | `TestRepeatedSearchLoadsTheViewAgain` |
+| [WEB-7b](bugs/bug-WEB-7b-gateway-calls-itself-down.md) | open | After a pause, a gateway's own page says that it is down | `TestOverviewCallsNoGatewayDownThatHasAnswered` |
 | [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
 | [WGR-3](bugs/bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |

@@ -63,7 +63,8 @@ func TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy(t *testing.T) {
 func TestEventsEndWithTheRecoveryAfterARestartOfAllVoters(t *testing.T) {
 	c := startTestCluster(t, 3)
 	c.brokers[0].waitForStatus(func(status *control.Status) bool { return status.Settled })
-	c.brokers[0].SetNodeReport(&control.NodeReport{Problems: []problem.Problem{problem.New(problem.ShuttingDown, "stop")}})
+	problems := []problem.Problem{problem.New(problem.ShuttingDown, "stop")}
+	c.brokers[0].SetNodeReport(&control.NodeReport{Problems: problems})
 	findHealthEvent := func(events []control.Event) string {
 		for _, event := range slices.Backward(events) {
 			if health, found := strings.CutPrefix(event.Text, "the cluster is "); found {

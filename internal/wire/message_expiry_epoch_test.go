@@ -8,7 +8,7 @@ import (
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
-// All nodes were down for a minute. The first to start has a wall clock that is an hour ahead, and two correct ones follow.
+// All nodes were down for a minute. The wall clock of the first to start is an hour ahead. Two correct ones follow.
 func TestOneWrongWallClockAtAStartExpiresNoSavedMessage(t *testing.T) {
 	const lifetime, downtime, startDelay = 10 * time.Minute, time.Minute, 2 * time.Second
 	publishedAt := time.Unix(1_800_000_000, 0)

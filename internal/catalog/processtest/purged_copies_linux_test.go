@@ -20,9 +20,10 @@ func TestPurgeRemovesTheNotificationOfADeadLetter(t *testing.T) {
 	c.check(err)
 	workerContext, stopWorker := context.WithCancel(c.ctx)
 	defer stopWorker()
-	workerError := make(chan error, 1)
+	workerDone := make(chan struct{})
 	go func() {
-		workerError <- member.Consume(workerContext, func(message client.GroupMessage, _ *client.GapError) error {
+		defer close(workerDone)
+		_ = member.Consume(workerContext, func(message client.GroupMessage, _ *client.GapError) error {
 			if message.Topic == topic {
 				return client.RetryAfter(time.Millisecond)
 			}
@@ -39,7 +40,7 @@ func TestPurgeRemovesTheNotificationOfADeadLetter(t *testing.T) {
 		c.check(err)
 	}
 	stopWorker()
-	<-workerError
+	<-workerDone
 	c.run(0, "Purged", "purge", "rider/7/#", "--yes")
 	isReadable := hasNotification()
 	knownbug.Expect(t, "UNL-31", isReadable, "isReadable=%t for the payload in %s", isReadable, notificationTopic)

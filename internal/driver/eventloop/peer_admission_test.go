@@ -38,5 +38,5 @@ func TestDialerWithoutACertificateHoldsNoCatalogSlot(t *testing.T) {
 			requireNoError(t, conn.Close())
 		}
 	}
-	knownbug.Expect(t, "UNL-29b", dialError != nil, "a node's dial beside four ClientHellos gave the error %v", dialError)
+	knownbug.Expect(t, "UNL-29b", dialError != nil, "a node's dial beside four ClientHellos gave %v", dialError)
 }

@@ -69,6 +69,7 @@ func TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit(t *testing.T) {
 	count := h.countStoredDeadLetters()
 	knownbug.Expect(t, "COG-9b", count > 0, "%d dead letters are left after the error %v", count, outcomes)
 	if count > 0 {
-		h.checkEqual("error and dead letters after a repetition", []any{h.deleteGroup(), h.countStoredDeadLetters()}, "[<nil> 0]")
+		h.checkEqual("error of a repetition", h.deleteGroup(), nil)
+		h.checkEqual("dead letters after it", h.countStoredDeadLetters(), 0)
 	}
 }

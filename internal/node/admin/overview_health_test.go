@@ -34,7 +34,7 @@ func TestOverviewIsNotHealthyWhileBrokersDoNotAnswer(t *testing.T) {
 		})
 		problems := strings.Join(overview.Problems, "; ")
 		if overview.Healthy != (silentNames == nil) || !strings.Contains(problems, problem.FormatNames(silentNames)) {
-			t.Errorf("without an answer from %q, the health is %s with the problems %q", silentNames, overview.Health, problems)
+			t.Errorf("silentNames=%q: the health is %s with the problems %q", silentNames, overview.Health, problems)
 		}
 	}
 }

@@ -203,7 +203,8 @@ func TestRepeatedSearchLoadsTheViewAgain(t *testing.T) {
 	page := openTestPage(t, &current)
 	for range 2 {
 		page.Evaluate(`(document.querySelector("#detail-state").textContent = "", ` +
-			`document.querySelector("#search-text").value = "trip/42", document.querySelector("#search").requestSubmit())`)
+			`document.querySelector("#search-text").value = "trip/42", ` +
+			`document.querySelector("#search").requestSubmit())`)
 		page.WaitUntil(`document.querySelector("#detail-state").textContent.startsWith("As of")`)
 	}
 }

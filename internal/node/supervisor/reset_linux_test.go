@@ -69,7 +69,7 @@ func TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe(t *testing.T) {
 		return listProcesses(t, replicated)[0].WatchdogKillCount == 1
 	})
 	requireSuccess(t, replicated.WaitUntilReady(newTestContext(t)))
-	waitUntil(t, "the kill of the other is refused", func() bool { return countLogRecords(t, alone, "is not killed") > 0 })
+	waitUntil(t, "the other kill is refused", func() bool { return countLogRecords(t, alone, "is not killed") > 0 })
 	if killCount := countLogRecords(t, alone, "killed a hung node"); killCount != 0 {
 		t.Errorf("the broker with the only replicas was killed %d times", killCount)
 	}
