@@ -558,7 +558,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |
 | [UNL-13](bugs/bug-UNL-13-short-outage-makes-dead-letters.md) | fixed | A short outage of one service made dead letters | `TestShortOutageOfOneServiceMakesNoDeadLetter` |
 | [UNL-14](bugs/bug-UNL-14-will-of-an-unread-disconnect.md) | open | A will follows a DISCONNECT that its gateway could not act on | `TestPublishOfTheNextConnectionLeavesAWillToItsPausedGateway` |
-| [UNL-15](bugs/bug-UNL-15-wills-of-live-clients-after-a-pause.md) | fixed | A pause of 8 to 10 s published the wills of connected clients | `TestPauseBelowTheHolderTimeoutPublishesNoWill` |
+| [UNL-15](bugs/bug-UNL-15-wills-of-live-clients-after-a-pause.md) | fixed | A pause of 8 to 10 s published the wills of connected clients | `TestPauseBelowTheHolderTimeoutPublishesNoWill`, `TestLongHandshakeBacklogPostponesAWillUpToALimit` |
 | [UNL-16](bugs/bug-UNL-16-qos2-stored-twice-behind-a-slow-link.md) | fixed | A QoS 2 publish was stored twice behind a slow link | `TestQoS2PublishWhoseRetryMeetsAQuotaIsStoredOnce` |
 | [UNL-17](bugs/bug-UNL-17-counter-is-forgotten-within-the-window.md) | fixed | A counter was forgotten within the window | `TestCounterIsRememberedForTheWindow` |
 | [UNL-20](bugs/bug-UNL-20-deep-filter-ends-a-session.md) | fixed | A deep filter ended a session that had missed nothing | `TestDeepFilterHasExactGaps` |

@@ -6,7 +6,7 @@
 
 No gateway has read that phone's CONNECT when the delay ends, or its takeover has not finished. So the will is needless, but not false. [The runs](../load-balancer.md#two-results-traced) have the counts.
 
-**Cause.** The gateway that schedules a will looks at its own queue of handshakes once, 1 s before the will is due.
+**Cause.** The gateway that schedules a will looks only at its own queue of handshakes, 1 s before the will is due.
 
 | Case | Shown by |
 |---|---|

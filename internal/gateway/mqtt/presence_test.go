@@ -155,3 +155,34 @@ func TestWillThatItsSessionDoesNotNameMarksNoConnectedClient(t *testing.T) {
 		checkEqual(t, "the connection is closed", driver.isClosed, false)
 	}
 }
+
+func TestLongHandshakeBacklogPostponesAWillUpToALimit(t *testing.T) {
+	t.Parallel()
+	const stepDuration = 500 * time.Millisecond
+	for name, test := range map[string]struct {
+		phoneCount                int
+		backlog, expectedDuration time.Duration
+	}{
+		"one phone":       {1, 80 * time.Second, 95 * time.Second},
+		"storm":           {120, 80 * time.Second, 95 * time.Second},
+		"endless backlog": {1, time.Hour, 305 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, gateway.Config{})
+			dispatch, phones := c.subscribeToWills(), c.connectPhones(test.phoneCount, 5)
+			c.run(2 * time.Second)
+			for _, phone := range phones {
+				phone.process.Call(phone.conn.Close)
+			}
+			for elapsed := time.Duration(0); elapsed < test.expectedDuration-time.Second; elapsed += stepDuration {
+				if elapsed < test.backlog {
+					c.gateways[0].Call(func() { c.gateways[0].Clock.HandshakeBacklogAt = c.gateways[0].Clock.Now })
+				}
+				c.run(stepDuration)
+			}
+			checkEqual(t, "early wills", len(dispatch.received), 0)
+			c.run(2 * time.Second)
+			checkEqual(t, "wills", len(dispatch.received), test.phoneCount)
+		})
+	}
+}

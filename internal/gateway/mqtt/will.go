@@ -247,10 +247,11 @@ func (w *will) settle(done func()) {
 	default:
 		scheduled := scheduledWill{
 			willReference: willReference{token: c.token, shard: w.shard},
-			scheduledAt:   s.clock.Now, postponedDelay: w.getPostponedDelay(),
+			scheduledAt:   s.clock.Now, maxDelay: min(w.delay+maxWillPostponement, w.session.getStateLifetime()),
 		}
-		if s.isInStorm() {
-			w.delay = scheduled.postponedDelay
+		isPostponed := s.isInStorm()
+		if isPostponed {
+			w.delay = w.getPostponedDelay()
 		}
 		renewal := willRenewal{server: s, shard: w.shard, token: c.token, timeToLive: w.getDelay()}
 		renewal.send(w.version, func(answer result) {
@@ -260,9 +261,9 @@ func (w *will) settle(done func()) {
 				w.record = willAbsent
 			}
 			w.isUnsettled = answer.isOutage()
-			if answer.isAcknowledged() && scheduled.postponedDelay > renewal.timeToLive {
+			if answer.isAcknowledged() && renewal.timeToLive > 0 && scheduled.maxDelay > renewal.timeToLive {
 				scheduled.version, scheduled.delay = answer.getVersion(), renewal.timeToLive
-				s.watchScheduledWill(scheduled)
+				s.watchScheduledWill(scheduled, isPostponed)
 			}
 			if !w.isPending() && w.isCreatedOnce {
 				// The published will has left an empty record, which only a late copy of its creation needs.

@@ -15,16 +15,18 @@ import (
 // stormWindow. It includes those losses, and lasts for willPostponement, since the backlog breaks further handshakes.
 //
 // The storm of another gateway shows here only as a backlog of handshakes, in which this gateway's absent clients may
-// wait too. So a will that is about to be due during a backlog is postponed in the same way.
+// wait too. So a will that is about to be due during a backlog is postponed in the same way, and again for as long as
+// the backlog lasts. maxWillPostponement limits that, since a flood of handshakes needs no token.
 
 const (
-	willPostponement = 30 * time.Second
-	stormWindow      = time.Second
-	stormDivisor     = 10
+	willPostponement    = 30 * time.Second
+	maxWillPostponement = 5 * time.Minute
+	stormWindow         = time.Second
+	stormDivisor        = 10
 	// minStormCount handshakes cause no backlog.
 	minStormCount = 100
-	// backlogCheckLead is the time before a will is due at which it is postponed for a backlog. A will whose delay
-	// exceeds willPostponement outlasts the backlog anyway, and would keep its timer for long.
+	// backlogCheckLead is the time before a will is due at which it is postponed for a backlog. A will whose own delay
+	// exceeds willPostponement is not, since it would keep its timer for long.
 	backlogCheckLead = time.Second
 )
 
@@ -38,11 +40,11 @@ type stormDetector struct {
 	endsAt time.Duration
 }
 
-// scheduledWill waits for its delay, which began at scheduledAt.
+// scheduledWill waits for its delay, which began at scheduledAt, and can be extended up to maxDelay.
 type scheduledWill struct {
 	willReference
-	version                            wire.RecordVersion
-	scheduledAt, delay, postponedDelay time.Duration
+	version                      wire.RecordVersion
+	scheduledAt, delay, maxDelay time.Duration
 }
 
 func (s *Server) isInStorm() bool { return s.clock.Now < s.storm.endsAt }
@@ -61,11 +63,20 @@ func (s *Server) countConnectionLoss() {
 	}
 }
 
-// watchScheduledWill takes a will whose delay has begun outside a storm. The next losses may still reveal one.
-func (s *Server) watchScheduledWill(scheduled scheduledWill) {
-	s.storm.wills.Push(scheduled)
-	s.postponeRecentWills()
-	if scheduled.delay <= willPostponement {
+// watchScheduledWill takes a will whose delay has begun. Unless a storm has postponed it, the next losses may still
+// reveal one.
+func (s *Server) watchScheduledWill(scheduled scheduledWill, isPostponed bool) {
+	if !isPostponed {
+		s.storm.wills.Push(scheduled)
+		s.postponeRecentWills()
+	}
+	if isPostponed || scheduled.delay <= willPostponement {
+		s.scheduleBacklogCheck(scheduled)
+	}
+}
+
+func (s *Server) scheduleBacklogCheck(scheduled scheduledWill) {
+	if scheduled.delay < scheduled.maxDelay {
 		s.timers.Add(scheduled.scheduledAt+scheduled.delay-backlogCheckLead, func() {
 			if s.hasHandshakeBacklog() {
 				s.postponeWill(scheduled)
@@ -92,10 +103,15 @@ func (s *Server) hasHandshakeBacklog() bool {
 
 // postponeWill has no effect on a will that has been cancelled, published or postponed, since its version has changed.
 func (s *Server) postponeWill(will scheduledWill) {
-	if remaining := will.scheduledAt + will.postponedDelay - s.clock.Now; remaining > 0 {
+	will.delay = min(will.delay+willPostponement, will.maxDelay)
+	if remaining := will.scheduledAt + will.delay - s.clock.Now; remaining > 0 {
 		s.proposeRecord(will.shard, wire.RecordCommand{
 			Operation: wire.RecordRenew, Key: formatWillKey(will.token), Expected: will.version,
 			TimeToLiveMillis: uint64(remaining.Milliseconds() + 1),
-		}, func(result) {})
+		}, func(answer result) {
+			if will.version = answer.getVersion(); answer.isAcknowledged() {
+				s.scheduleBacklogCheck(will)
+			}
+		})
 	}
 }
