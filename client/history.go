@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/sdk/subscription"
@@ -111,30 +112,43 @@ func (h *History) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error]
 			h.initialGap = nil
 			yield(Message{Topic: h.topic}, gap)
 		}
-		if h.progress.IsComplete() {
-			return
+		// A subscription can end early, since the messages before WithSince use up its limit too.
+		pageSize := h.progress.CountRemainingMessages()
+		for !h.progress.IsComplete() && h.receivePage(ctx, min(pageSize, math.MaxInt32), yield) {
+			pageSize *= 2
 		}
-		s, err := h.conn.Subscribe(ctx, h.topic, func(s *subscribeSettings) {
-			s.start, s.after = h.progress.GetStart()
-			s.reportsRestarts = true
-		})
-		if err != nil {
-			yield(Message{}, err)
-			return
+	}
+}
+
+// receivePage reads up to pageSize messages, or all if that is 0. It reports whether another page may follow.
+func (h *History) receivePage(ctx context.Context, pageSize int, yield func(Message, error) bool) (mayContinue bool) {
+	s, err := h.conn.Subscribe(ctx, h.topic, func(s *subscribeSettings) {
+		s.start, s.after = h.progress.GetStart()
+		s.reportsRestarts, s.maxMessageCount = true, uint32(pageSize)
+	})
+	if err != nil {
+		yield(Message{}, err)
+		return false
+	}
+	defer s.Close()
+	if reason := h.progress.Confirm(s.StartPosition()); reason != wire.GapNone {
+		yield(Message{Topic: h.topic}, &GapError{Topic: h.topic, Reason: reason, Next: s.StartPosition()})
+	}
+	if h.progress.IsComplete() {
+		return false
+	}
+	messageCount := 0
+	for message, err := range s.ReceiveMessages(ctx) {
+		if (h.advance(&message, err) && !yield(message, err)) || h.progress.IsComplete() {
+			return false
 		}
-		defer s.Close()
-		if reason := h.progress.Confirm(s.StartPosition()); reason != wire.GapNone {
-			yield(Message{Topic: h.topic}, &GapError{Topic: h.topic, Reason: reason, Next: s.StartPosition()})
-		}
-		if h.progress.IsComplete() {
-			return
-		}
-		for message, err := range s.ReceiveMessages(ctx) {
-			if (h.advance(&message, err) && !yield(message, err)) || h.progress.IsComplete() {
-				return
+		if err == nil {
+			if messageCount++; messageCount == pageSize {
+				return true
 			}
 		}
 	}
+	return false
 }
 
 // advance processes an item of the subscription, and reports whether the application gets it.

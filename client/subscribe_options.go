@@ -26,6 +26,7 @@ type subscribeSettings struct {
 	receiveBufferBytes int
 	reportsClose       bool
 	reportsRestarts    bool
+	maxMessageCount    uint32
 	requestsSuccessors bool
 	isLatestOnly       bool
 

@@ -78,8 +78,8 @@ func (c *Conn) openSubscription(ctx context.Context, topic string, options []Sub
 		} else if err == nil && settings.start == wire.StartRetained {
 			s.state.RequestCurrentValues() // ReadRetained ends at the marker.
 		}
-	} else {
-		s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s)
+	} else if s.state, err = c.core.Subscribe(topic, settings.start, settings.after, s); err == nil {
+		s.state.LimitMessages(settings.maxMessageCount)
 	}
 	if err == nil && settings.isLatestOnly {
 		s.isLatestOnly = true

@@ -33,6 +33,8 @@ type fixture struct {
 	clients *simnet.Process
 	feeds   []uint64
 	log     []wire.PublishCommand
+	// readStatus answers each read of a retained message.
+	readStatus wire.Status
 	// limits are those of every token.
 	limits auth.Limits
 	// While serviceTime is set, the broker needs that long for each publish, and is busy until busyUntil.
@@ -80,8 +82,9 @@ func (f *fixture) handlePropose(peer link.Session, body []byte) error {
 	var propose wire.Propose
 	var command wire.PublishCommand
 	if err := propose.Decode(bytes.Clone(body)); err != nil || wire.CommandKind(propose.Command[0]) != wire.CommandPublish {
-		if record := new(wire.RecordCommand); err == nil && record.Decode(propose.Command) == nil && record.Operation == wire.RecordGetRetained {
-			peer.Send(&wire.Result{Cookie: propose.Cookie, Position: f.getHead()})
+		if record := new(wire.RecordCommand); err == nil && record.Decode(propose.Command) == nil &&
+			(record.Operation == wire.RecordGetRetained || record.Operation == wire.RecordReadRetained) {
+			peer.Send(&wire.Result{Cookie: propose.Cookie, Status: f.readStatus, Position: f.getHead()})
 		}
 		return err
 	}

@@ -25,6 +25,13 @@ func (c *Client) CheckEventStream(topic []byte) *Refusal {
 	return &Refusal{Status: wire.StatusBusy, Detail: g.mover.detail}
 }
 
+// RefundRead follows a read that its shard could not answer, and that the client repeats by itself.
+func (c *Client) RefundRead() {
+	if c.quota != nil {
+		c.quota.RefundPublish(c.identity.Limits.PublishesPerSecond)
+	}
+}
+
 // checkRead requires the permission to subscribe. A read is a log entry, so it counts as a publish without payload in
 // the rate of the token.
 func (c *Client) checkRead(topic []byte, description string) *Refusal {

@@ -23,19 +23,27 @@ type Subscribe struct {
 	Start Start
 	After Position
 	Topic []byte
+	// MaxMessageCount, unless it is 0, lets the gateway stop after that many messages. The previous release ignores it.
+	MaxMessageCount uint32
 }
 
 // Append appends the frame.
 func (f *Subscribe) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribe)
 	buffer = AppendPosition(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.After)
-	return EndFrame(AppendBytes16(buffer, f.Topic), start)
+	if buffer = AppendBytes16(buffer, f.Topic); f.MaxMessageCount > 0 {
+		buffer = AppendUint32(buffer, f.MaxMessageCount)
+	}
+	return EndFrame(buffer, start)
 }
 
 // Decode parses the frame's body.
 func (f *Subscribe) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Start, f.After, f.Topic = r.ReadUint32(), Start(r.ReadUint8()), r.ReadPosition(), r.ReadBytes16()
+	if f.MaxMessageCount = 0; r.HasMore() {
+		f.MaxMessageCount = r.ReadUint32()
+	}
 	return r.Finish("subscribe frame")
 }
 

@@ -73,6 +73,27 @@ func (h Headers) AddExpiryStart(start clustertime.Time) Headers {
 	return hex.AppendEncode(h, AppendClusterTime(encoded[:0], start))
 }
 
+// AddQueuedAt appends the ExpiryStartHeader of a client's Publish: the gateway's ClockMillis at which the client queued
+// the message, in decimal. A gateway of the previous release removes it. It adds nothing beyond MaxHeadersBytes.
+func (h Headers) AddQueuedAt(clockMillis uint32) Headers {
+	added := AppendBytes16(AppendBytes16(slices.Clip(h), ExpiryStartHeader), strconv.FormatUint(uint64(clockMillis), 10))
+	if len(added) > MaxHeadersBytes {
+		return h
+	}
+	return added
+}
+
+// GetQueuedAt returns the argument of AddQueuedAt. It skips a header that a program has copied from a message.
+func (h Headers) GetQueuedAt() (clockMillis uint32, found bool) {
+	for name, value := range h.All() {
+		if string(name) == ExpiryStartHeader && len(value) < 2*clusterTimeBytes {
+			parsed, err := strconv.ParseUint(string(value), 10, 32)
+			clockMillis, found = uint32(parsed), err == nil
+		}
+	}
+	return clockMillis, found
+}
+
 // GetExpiryStart returns the zero Time if h has no valid ExpiryStartHeader.
 func (h Headers) GetExpiryStart() clustertime.Time {
 	var encoded [clusterTimeBytes]byte

@@ -76,8 +76,9 @@ func (p *publish) sendAttempts() {
 	defer func() { p.isSending = false }()
 	p.producer.Poll(p.getTime())
 	for !p.isResolved() && !p.isBlocked && p.producer.TakeAttempt(p.getTime(), &p.attempt) {
+		expiryAge, _ := p.producer.GetExpiryAge(p.getTime(), &p.attempt)
 		p.isBlocked = !p.connection.server.Gateway.Ingress.Publish(p, p.getTag(), &ingress.Publish{
-			Producer: p.producerID, PublishHeader: p.attempt.PublishHeader,
+			Producer: p.producerID, PublishHeader: p.attempt.PublishHeader, ExpiryAge: expiryAge,
 			Topic: p.attempt.Topic, Publisher: p.connection.GetPublisher(),
 			Headers: p.attempt.Headers, Payload: p.attempt.Payload,
 		})

@@ -26,6 +26,7 @@ type heldProposal struct {
 	command    []byte
 	heldAt     time.Duration
 	transitAge time.Duration
+	expiryAge  time.Duration
 	hasExpiry  bool
 }
 
@@ -119,7 +120,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) 
 		case i.isTooOld(shard, proposal.transitAge+heldFor):
 			i.answer(proposal.sink, proposal.tag, wire.StatusTooOld, wire.Position{}, nil)
 		default:
-			proposal.correctExpiryStart(i.clock.GetClusterTime().Add(-heldFor))
+			proposal.correctExpiryStart(i.clock.GetClusterTime().Add(-heldFor - proposal.expiryAge))
 			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, wire.AddRetryAge(proposal.command, heldFor))
 		}
 	}

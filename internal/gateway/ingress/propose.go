@@ -15,7 +15,9 @@ type Publish struct {
 	wire.PublishHeader
 	// TransitAge is the time since the producer sent this attempt.
 	TransitAge time.Duration
-	Topic      []byte
+	// ExpiryAge is the part of the message's expiry interval that has passed before this attempt.
+	ExpiryAge time.Duration
+	Topic     []byte
 	// Publisher is the authenticated identity, or empty.
 	Publisher []byte
 	Headers   wire.Headers
@@ -84,15 +86,20 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 		return false
 	}
 	i.statistics.PublishCount++
+	var expiryAge time.Duration
 	if hasExpiry {
-		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime())
+		// The shard removes a retained message by the time since its commit, and gateways must agree with that.
+		if publish.Flags&wire.PublishRetain == 0 {
+			expiryAge = publish.ExpiryAge
+		}
+		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime().Add(-expiryAge))
 		headers = i.stampedHeaders
 	}
 	if leader == nil {
 		command := make([]byte, 0, publish.countVariableBytes()+64)
 		command = publish.appendCommand(command, i.clock.UnixMicro, headers, expected)
 		i.holdProposal(shard, heldProposal{
-			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge, hasExpiry: hasExpiry,
+			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge, hasExpiry: hasExpiry, expiryAge: expiryAge,
 		})
 		return true
 	}

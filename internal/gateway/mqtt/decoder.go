@@ -58,7 +58,7 @@ const (
 //   - It keeps no copy. Input that waits stays in the driver's buffer, which is charged to the client.
 type decoder struct {
 	client *client
-	// throttle is nil until a publish has waited for a rate limit or for memory.
+	// throttle is nil until a publish has had to wait.
 	throttle *throttle
 	// sorter is nil except at the start of a connection.
 	sorter inputSorter
@@ -130,6 +130,9 @@ func (d *decoder) handlePackets(data []byte, handler packetHandler) (consumedByt
 			break
 		}
 		consumedBytes += packetBytes
+		if d.throttle != nil {
+			d.throttle.input.discardInput(packetBytes)
+		}
 		d.pipelinedBytes = max(d.pipelinedBytes-int32(packetBytes), 0)
 	}
 	return consumedBytes
@@ -168,6 +171,9 @@ func (d *decoder) handleNextPacket(data []byte, handler packetHandler) (packetBy
 		}
 	}
 	if !isHandled {
+		if request.Type == packet.TypePublish {
+			d.ensureThrottle().input.recordInput(d.client.server.clock.Now, len(data))
+		}
 		d.client.PauseProposals()
 		return 0, nil
 	}

@@ -15,7 +15,7 @@ import (
 // receipt. That stays local until a successor needs it saved: a publish to the same topic, or any at QoS 2 or with a
 // counter. No attempt is made during that save, so not even the gateway's death can separate the two.
 
-// refusalLifetime exceeds the time for which a client sends new publishes without reading any answer.
+// refusalLifetime is the least time for which a refusal is kept, since a client can ignore the Receive Maximum.
 const refusalLifetime = producer.DefaultTimeout
 
 // computeQoS1Digest needs only what an outcome has, so that no accepted QoS 1 publish is hashed. condition is nil

@@ -33,6 +33,14 @@ type throttle struct {
 	searchedBytes int
 	searchDelay   time.Duration
 	isWaiting     bool
+	input         arrivalLog
+}
+
+func (d *decoder) ensureThrottle() *throttle {
+	if d.throttle == nil {
+		d.throttle = &throttle{resumedAt: -backlogEndDelay}
+	}
+	return d.throttle
 }
 
 // throttlePublishes reports whether the connection is at a rate limit or may not add packetBytes to bufferedBytes, and
@@ -52,10 +60,7 @@ func (d *decoder) throttlePublishes(bufferedBytes, packetBytes int) bool {
 		}
 		return false
 	}
-	if d.throttle == nil {
-		d.throttle = &throttle{resumedAt: -backlogEndDelay}
-	}
-	s, state := d.client.server, d.throttle
+	s, state := d.client.server, d.ensureThrottle()
 	// MQTT.js awaits a PINGRESP for half of its keepalive, which is a third of the idle timeout.
 	interval := min(cmp.Or(d.client.GetIdleTimeout()/4, maxPingSearchInterval), maxPingSearchInterval)
 	if s.clock.Now-state.resumedAt >= backlogEndDelay {
@@ -63,11 +68,14 @@ func (d *decoder) throttlePublishes(bufferedBytes, packetBytes int) bool {
 	}
 	state.isWaiting = true
 	s.schedule(max(min(delay, state.nextSearchAt-s.clock.Now), minThrottleDelay), func() {
-		if s.clock.Now < state.nextSearchAt {
+		switch {
+		case s.clock.Now >= state.nextSearchAt:
+			s.scheduleSearch(func() { d.searchBacklog(interval) })
+		case s.clock.Now-state.input.checkedAt >= arrivalCheckInterval:
+			s.scheduleSearch(d.checkArrivals)
+		default:
 			d.endThrottleWait()
-			return
 		}
-		s.scheduleSearch(func() { d.searchBacklog(interval) })
 	})
 	return true
 }
@@ -114,7 +122,12 @@ func (d *decoder) readBacklog(readsSocket bool) []byte {
 	if readsSocket && d.client.server.gateway.HasSpareBuffers(maxReadAheadBytes) {
 		maxBytes = maxReadAheadBytes
 	}
-	return stream.ReadAhead(d.client.Conn, maxBytes)
+	backlog := stream.ReadAhead(d.client.Conn, maxBytes)
+	if state, now := d.throttle, d.client.server.clock.Now; state != nil && state.isWaiting {
+		state.input.checkedAt = now
+		state.input.recordInput(now, len(backlog))
+	}
+	return backlog
 }
 
 // handlePing answers a PINGREQ unless answerWaitingPings has.

@@ -37,17 +37,21 @@ type connection struct {
 	filters    *filterSet
 	// headLookups is indexed by subscription ID, and usually nil.
 	headLookups map[uint32]*headLookup
+	// remainingCounts has the messages that each subscription with a limit may still send. It is usually nil.
+	remainingCounts map[uint32]uint32
 	// reportedBacklogs are those of the last ping.
 	reportedBacklogs []gateway.SubscriptionInfo
 	// nameBytes is the length of the subscribed and reported topics and filters.
 	nameBytes int
 	// acceptsMergedGaps and usesSaveFlags are those fields of the wire.Hello.
 	acceptsMergedGaps, usesSaveFlags bool
+	// hasCompletedSubscription is set if remainingCounts may have a 0.
+	hasCompletedSubscription bool
 	// writeIntervalMillis and lingerMicros are those fields of the last wire.Pong.
 	writeIntervalMillis, lingerMicros uint16
 	// readCount counts the unanswered reads.
 	readCount uint16
-	// rejected has the counters of publishes that shedPublish has just rejected, up to lastRejectedCounter. It is usually nil.
+	// rejected has the counters of publishes that the gateway has just rejected, up to lastRejectedCounter. It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
 	stall               stallDetector
@@ -230,6 +234,7 @@ func (c *connection) getClockMillis() uint32 { return wire.ConvertToClockMillis(
 
 // HandleDrain implements stream.Handler.
 func (c *connection) HandleDrain() {
+	c.endCompletedSubscriptions()
 	if !c.NoteDrain() {
 		return
 	}

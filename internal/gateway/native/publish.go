@@ -48,16 +48,20 @@ func (c *connection) handlePublish(shard wire.ShardID, body []byte) error {
 		// The result can come after the client has dialed a replacement, so the start of the pacing gets its own packet.
 		c.announceWriteInterval()
 	}
-	// The clocks wrap, and the client's estimate can drift ahead.
-	transitAge := time.Duration(max(int32(c.getClockMillis()-frame.SentAtMillis), 0)) * time.Millisecond
+	transitAge := c.computeAge(frame.SentAtMillis)
 	refusal := c.shedPublish(&frame, transitAge)
-	if refusal == nil {
+	isShed := refusal != nil
+	if !isShed {
 		if !c.AdmitToShard(shard, len(frame.Payload)) {
 			return nil
 		}
 		refusal = c.CheckAttempt(frame.Topic, len(frame.Payload), len(frame.Headers))
 	}
 	if refusal != nil {
+		// After any other refusal, the successors need an answer of their own, which is probably the same.
+		if isShed || refusal.Status == wire.StatusRateLimit {
+			c.recordRejection(&frame)
+		}
 		status, detail := c.DeferRefusal(refusal.Status, refusal.Detail)
 		if status == wire.StatusRateLimit && frame.RetryAgeMillis != 0 {
 			// The first copy may be in a log, so a refusal would make the outcome unknown.
@@ -72,12 +76,22 @@ func (c *connection) handlePublish(shard wire.ShardID, body []byte) error {
 		Producer: c.producer, PublishHeader: frame.PublishHeader, TransitAge: transitAge,
 		Topic: frame.Topic, Publisher: c.GetPublisher(), Headers: frame.Headers.OmitServerHeaders(), Payload: frame.Payload,
 	}
+	if len(frame.Headers) > 0 {
+		if queuedAtMillis, found := frame.Headers.GetQueuedAt(); found {
+			publish.ExpiryAge = c.computeAge(queuedAtMillis)
+		}
+	}
 	if c.gateway.Ingress.PublishToShard(c, makeTag(&frame), shard, publish) {
 		c.countAttempt(&frame)
 	} else {
 		c.PauseProposals()
 	}
 	return nil
+}
+
+// computeAge takes the client's estimate of the gateway's clock, which wraps and can drift ahead.
+func (c *connection) computeAge(clockMillis uint32) time.Duration {
+	return time.Duration(max(int32(c.getClockMillis()-clockMillis), 0)) * time.Millisecond
 }
 
 // countAttempt counts a publish at its first attempt.

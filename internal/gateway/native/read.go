@@ -60,6 +60,9 @@ func (r *logRead) HandleResult(_ ingress.Tag, status wire.Status, position wire.
 	c.readCount--
 	switch {
 	case c.IsClosed():
+	case status.MayReadAgain():
+		c.RefundRead()
+		r.sendResult(status, position, value)
 	case len(value) > 0 && !c.CanAnswer(c.subscriber.CountSubscriptions()):
 		// The send queue of a client that does not read must not take a message for each request.
 		r.sendResult(wire.StatusBusy, wire.Position{}, nil)

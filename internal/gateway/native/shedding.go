@@ -29,16 +29,20 @@ func (c *connection) shedPublish(frame *wire.Publish, transitAge time.Duration) 
 		// "Busy" shrinks the producer's window for the topic and loses nothing, but no window is below one publish.
 		refusal = c.ShedPublish(transitAge, frame.PreviousCounter != 0)
 	}
+	return refusal
+}
+
+// recordRejection lets shedPublish reject the successors of frame, which are in flight, without charging their rate.
+func (c *connection) recordRejection(frame *wire.Publish) {
 	// A PreviousCounter of 0 means that there is none, so that invalid counter must not be remembered.
-	if refusal == nil || frame.Counter == 0 {
-		return nil
+	if frame.Counter == 0 {
+		return
 	}
 	if c.rejected == nil || len(c.rejected) == maxRejectedCount {
 		c.rejected = make(map[uint64]struct{})
 	}
 	c.rejected[frame.Counter], c.lastRejectedCounter = struct{}{}, max(c.lastRejectedCounter, frame.Counter)
 	c.UpdateUsage()
-	return refusal
 }
 
 // followsRejectedPublish also forgets the counters that frame makes obsolete.

@@ -52,8 +52,14 @@ func (c *connection) subscribeAtHead(request *wire.Subscribe, head wire.Position
 func (c *connection) subscribeTopic(request *wire.Subscribe) {
 	if err := c.gateway.Egress.Subscribe(&c.subscriber, request); err != nil {
 		c.rejectSubscribe(request.ID, err)
-	} else {
-		c.nameBytes += len(request.Topic)
+		return
+	}
+	c.nameBytes += len(request.Topic)
+	if request.MaxMessageCount > 0 {
+		if c.remainingCounts == nil {
+			c.remainingCounts = make(map[uint32]uint32)
+		}
+		c.remainingCounts[request.ID] = request.MaxMessageCount
 	}
 }
 
@@ -65,6 +71,7 @@ func (c *connection) rejectSubscribe(id uint32, cause error) {
 
 func (c *connection) unsubscribeTopic(id uint32) {
 	c.removeHeadLookup(id)
+	c.removeMessageLimit(id)
 	if subscription := c.subscriber.FindSubscription(id); subscription != nil {
 		c.nameBytes -= len(c.gateway.Egress.GetTopicName(subscription))
 		c.gateway.Egress.Unsubscribe(&c.subscriber, id)
@@ -99,6 +106,9 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	if !c.CanDeliver(c.subscriber.CountSubscriptions()) {
 		return false
 	}
+	if c.remainingCounts != nil && !c.countLimitedMessage(subscription.GetID()) {
+		return true
+	}
 	message := &wire.Message{ID: subscription.GetID(), Sequence: sequence, Content: content}
 	c.FinishDelivery(message.AppendHeader(c.BeginDelivery(0, len(content))), content)
 	c.CountDelivery(len(content), func() string { return string(c.gateway.Egress.GetTopicName(subscription)) })
@@ -107,6 +117,9 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 
 // ReportGap implements egress.Sink.
 func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.GapReason) {
+	if count, isLimited := c.remainingCounts[subscription.GetID()]; isLimited && count == 0 {
+		return // The gap follows messages that were not sent.
+	}
 	gap := wire.Gap{ID: subscription.GetID(), Reason: reason, Cursor: subscription.GetCursor()}
 	c.Conn.Commit(gap.Append(c.Conn.Buffer(0)), stream.Normal)
 }
@@ -114,6 +127,7 @@ func (c *connection) ReportGap(subscription *egress.Subscription, reason wire.Ga
 // FailSubscription implements egress.Sink.
 func (c *connection) FailSubscription(subscription *egress.Subscription, status wire.Status, detail string) {
 	c.nameBytes -= len(c.gateway.Egress.GetTopicName(subscription))
+	c.removeMessageLimit(subscription.GetID())
 	c.NoteBrokerAnswer(status)
 	c.sendSubscribeFailure(subscription.GetID(), status, detail)
 }

@@ -63,6 +63,14 @@ func (b *bucket) charge(now time.Duration, count int, rate int64) {
 	}
 }
 
+// refund takes back the charge of one event. Other gateways keep what has been reported to them.
+func (b *bucket) refund(rate int64) {
+	if rate > 0 {
+		amount := time.Second / time.Duration(rate)
+		b.fullAt, b.unreported = b.fullAt-amount, max(b.unreported-amount, 0)
+	}
+}
+
 // forgetRefilled precedes the usage of a joining gateway, which takeUnreported would otherwise report back to it.
 func (b *bucket) forgetRefilled(now time.Duration) { b.unreported = min(b.unreported, b.getDebt(now)) }
 
@@ -284,6 +292,9 @@ func (q *Quota) ChargePublish(payloadBytes int, publishesPerSecond, bytesPerSeco
 	q.bytes.charge(now, payloadBytes, bytesPerSecond)
 	q.scheduleSync()
 }
+
+// RefundPublish takes back a ChargePublish without payload.
+func (q *Quota) RefundPublish(publishesPerSecond int64) { q.publishes.refund(publishesPerSecond) }
 
 func (q *Quota) hasUsageToReport() bool {
 	return q.isShared && q.publishes.unreported+q.bytes.unreported > 0

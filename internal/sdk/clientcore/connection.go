@@ -60,6 +60,8 @@ type Connection struct {
 	earlyIDs []uint32
 
 	serverClockMillis uint32
+	// pongDelayMillis is how much longer that reading was in transit than the fastest one, as behind a backlog.
+	pongDelayMillis   uint32
 	serverClockReadAt time.Duration
 
 	// machine and the fields that start with accepts are those of the welcome.
@@ -193,7 +195,7 @@ func (c *Connection) handleFrame(now time.Duration, frameType wire.Type, body []
 		if err := pong.Decode(body); err != nil {
 			return err
 		}
-		c.serverClockMillis, c.serverClockReadAt = pong.ClockMillis, now
+		c.recordServerClock(now, pong.ClockMillis)
 		c.reportClusterTime(pong.ClusterTime)
 		c.probe.isServerCongested = pong.WriteIntervalMillis > 0
 		c.recordIsolation(now, pong.IsIsolated)
@@ -253,6 +255,15 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 		return nil
 	}
 	return c.core.adoptConnection(now, c, &welcome)
+}
+
+// maxClockDriftDivisor bounds the drift between the client's clock and the gateway's to a thousandth.
+const maxClockDriftDivisor = 1000
+
+func (c *Connection) recordServerClock(now time.Duration, clockMillis uint32) {
+	driftMillis := wire.ConvertToClockMillis((now - c.serverClockReadAt) / maxClockDriftDivisor) + 1
+	c.pongDelayMillis = uint32(max(int32(c.estimateServerClock(now)+c.pongDelayMillis-driftMillis-clockMillis), 0))
+	c.serverClockMillis, c.serverClockReadAt = clockMillis, now
 }
 
 func (c *Connection) reportClusterTime(reading clustertime.Time) {
@@ -376,6 +387,9 @@ func (c *Connection) AppendOutput(now time.Duration, buffer []byte) []byte {
 	if core.ingress == c {
 		frame := wire.Publish{SentAtMillis: c.estimateServerClock(now)}
 		for len(buffer) < limit && core.producer.TakeAttempt(now, &frame) {
+			if age, isExpiring := core.producer.GetExpiryAge(now, &frame); isExpiring {
+				frame.Headers = frame.Headers.AddQueuedAt(frame.SentAtMillis + c.pongDelayMillis - wire.ConvertToClockMillis(age))
+			}
 			buffer = frame.Append(buffer)
 		}
 	}

@@ -27,8 +27,10 @@ type Subscription struct {
 	latest *latestState
 	// id changes whenever the subscription is closed on a live connection, so that frames still in
 	// transit are dropped. It is 0 once the subscription has ended.
-	id           uint32
-	failureCount uint16
+	id uint32
+	// maxMessageCount is that field of each wire.Subscribe.
+	maxMessageCount uint32
+	failureCount    uint16
 	// isSent is true while the egress connection has the subscription under id.
 	isSent bool
 	// isUnanswered is true from the subscribe frame until the first frame for it.
@@ -44,6 +46,9 @@ func (c *Core) Subscribe(topic string, start wire.Start, after wire.Position, co
 	}
 	return c.addSubscription(&Subscription{context: context, topic: topic, cursor: subscription.NewCursor(start, after)}), nil
 }
+
+// LimitMessages follows Subscribe. Unless messageCount is 0, the subscription may fall silent after that many messages.
+func (s *Subscription) LimitMessages(messageCount uint32) { s.maxMessageCount = messageCount }
 
 func (c *Core) addSubscription(s *Subscription) *Subscription {
 	c.neededRoles |= wire.RoleEgress
@@ -142,7 +147,7 @@ func (c *Core) appendSubscribes(buffer []byte, limit int) []byte {
 }
 
 func (s *Subscription) appendTopicSubscribe(buffer []byte) []byte {
-	frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic)}
+	frame := wire.Subscribe{ID: s.id, Topic: []byte(s.topic), MaxMessageCount: s.maxMessageCount}
 	frame.Start, frame.After = s.cursor.GetStart()
 	return frame.Append(buffer)
 }

@@ -109,6 +109,7 @@ func (p *Producer) Add(now time.Duration, request *Request) (counter uint64, err
 	p.lastCounter = max(p.lastCounter, counter)
 	entry := newPublish(request, counter)
 	entry.addedAt, entry.deadline = now, now+min(p.config.Timeout, wire.MaxRetryAge-request.RetryAge)
+	entry.createdAt = now - max(request.InputAge, request.RetryAge)
 	entry.firstSentAt, entry.isAmbiguous = now-request.RetryAge, request.RetryAge > 0
 	if entry.isAmbiguous {
 		p.adoptAbandoned(entry)
@@ -194,6 +195,16 @@ func (p *Producer) TakeAttempt(now time.Duration, frame *wire.Publish) bool {
 		return true
 	}
 	return false
+}
+
+// GetExpiryAge returns how long the message of attempt, the last result of TakeAttempt, has existed. isExpiring is
+// false if it has no expiry.
+func (p *Producer) GetExpiryAge(now time.Duration, attempt *wire.Publish) (age time.Duration, isExpiring bool) {
+	if len(attempt.Headers) == 0 {
+		return 0, false
+	}
+	_, isExpiring = attempt.Headers.GetMessageLifetime()
+	return now - p.byCounter.find(attempt.Counter).createdAt, isExpiring
 }
 
 // HandleResult processes the answer to an attempt. It ignores answers for resolved publishes.

@@ -21,6 +21,8 @@ type Request struct {
 	Counter uint64
 	// RetryAge is the time since the first attempt if an earlier copy may have reached a log, else 0.
 	RetryAge time.Duration
+	// InputAge is the time for which the publish has waited before Add.
+	InputAge time.Duration
 }
 
 // OutcomeKind is one of the three outcomes of a publish.
@@ -62,8 +64,10 @@ type publish struct {
 	topicBytes   uint16
 	headersBytes uint16
 	addedAt      time.Duration
-	deadline     time.Duration
-	firstSentAt  time.Duration
+	// createdAt is the start of the message's expiry interval.
+	createdAt   time.Duration
+	deadline    time.Duration
+	firstSentAt time.Duration
 	// windowOffset is attemptWindow.sentCost after the latest attempt.
 	windowOffset int64
 	// attempt numbers the latest attempt; unansweredCount also covers superseded attempts.

@@ -68,6 +68,9 @@ func (h *History) GetStart() (wire.Start, wire.Position) {
 	return wire.StartAfter, h.cursor
 }
 
+// CountRemainingMessages returns how many more messages the query selects at most, or 0 if it has no limit.
+func (h *History) CountRemainingMessages() int { return max(h.limit-h.messageCount, 0) }
+
 // GetCursor returns the position up to which the read has got, or zero.
 func (h *History) GetCursor() wire.Position { return h.cursor }
 
