@@ -21,7 +21,7 @@ type lagEstimate struct {
 // blockAt records that the sink has refused a message with the timestamp unixMicro.
 func (s *Subscription) blockAt(unixMicro int64) {
 	if !s.isClosed {
-		s.isBlocked, s.window.acceptedBytes = true, 0
+		s.isBlocked, s.window.acceptedBytes, s.order.lead = true, 0, leadingShards{}
 		s.startOrdering()
 		s.lag = lagEstimate{oldestUnixMicro: unixMicro, liveMessageCount: s.feed.liveMessageCount}
 	}

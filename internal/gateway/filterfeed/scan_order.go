@@ -45,6 +45,14 @@ type scanOrder struct {
 	// firstRoundScanCount scans keep the pass from ending. The scan of an unavailable shard is in a later round.
 	firstRoundScanCount int
 	isAwaitingHeads     bool
+	lead                leadingShards
+}
+
+func (o *scanOrder) getCutoff(index int) time.Duration {
+	if index >= o.lead.startIndex && index < o.lead.endIndex {
+		return o.lead.cutoff
+	}
+	return o.cutoff
 }
 
 func (o *scanOrder) getDeferredTime(index int) time.Duration {
@@ -54,7 +62,7 @@ func (o *scanOrder) getDeferredTime(index int) time.Duration {
 	return o.deferredTimes[index]
 }
 
-func (o *scanOrder) isDeferred(index int) bool { return o.getDeferredTime(index) > o.cutoff }
+func (o *scanOrder) isDeferred(index int) bool { return o.getDeferredTime(index) > o.getCutoff(index) }
 
 // startOrdering leaves out a selection, whose shards must not delay each other, a single shard, and a latest-only
 // subscription, which needs no old message.
@@ -67,10 +75,11 @@ func (s *Subscription) startOrdering() {
 
 // buildAgeLimit returns the limit of a shard's next scan, or nil.
 func (s *Subscription) buildAgeLimit(index int) *wire.ScanAgeLimit {
-	if s.order.cutoff == noCutoff {
+	now, cutoff := s.feed.tier.clock.Now, s.order.getCutoff(index)
+	if s.order.cutoff == noCutoff || (cutoff != s.order.cutoff && cutoff > now) {
 		return nil
 	}
-	return &wire.ScanAgeLimit{MinAge: s.feed.tier.clock.Now - s.order.cutoff, IsFirstMatchDue: s.order.getDeferredTime(index) != notDeferred}
+	return &wire.ScanAgeLimit{MinAge: now - cutoff, IsFirstMatchDue: s.order.getDeferredTime(index) != notDeferred}
 }
 
 // recordDeferral follows the delivery of a whole result.
@@ -80,7 +89,7 @@ func (s *Subscription) recordDeferral(index int, result *wire.ScanResult) {
 		if o.deferredTimes == nil {
 			o.deferredTimes = slices.Repeat([]time.Duration{notDeferred}, len(s.cursors))
 		}
-		o.deferredTimes[index] = max(s.feed.tier.clock.Now-result.DeferredAge, o.cutoff+1)
+		o.deferredTimes[index] = max(s.feed.tier.clock.Now-result.DeferredAge, o.getCutoff(index)+1)
 	case o.deferredTimes != nil:
 		o.deferredTimes[index] = notDeferred
 	}
@@ -122,10 +131,13 @@ func (s *Subscription) finishPass() {
 	case oldestTime != stream.Never:
 		age := t.clock.Now - oldestTime
 		step := max(age/stepsPerAge, minRoundTripsPerStep*max(t.links.GetBaselineRoundTrip(), s.window.roundTrip))
+		if s.selectLeadingShards(age) {
+			step = minCutoffStep
+		}
 		o.cutoff = oldestTime + max(min(step, (t.routes.GetCluster().Retention-age)/2), minCutoffStep)
 		s.checkAllShards()
 	case !isAnyShardBehind:
-		o.cutoff, o.deferredTimes = noCutoff, nil
+		o.cutoff, o.deferredTimes, o.lead = noCutoff, nil, leadingShards{}
 	default:
 		// A live span may have passed a deferred message.
 		o.deferredTimes = nil

@@ -222,6 +222,14 @@ func TestCatchUpOnASaturatedLinkDelaysLiveMessagesLittle(t *testing.T) {
 	})
 }
 
+func TestFilterOfManyShardsCatchesUpOnASaturatedLink(t *testing.T) {
+	testScenarioSeeds(t, 1, 1, configureSaturatedLink, func(s *Simulation) {
+		if _, growth := s.catchUpOnSaturatedLink(6 * time.Second); growth > -1900*time.Millisecond {
+			s.abortf("the backlog of 2 s has grown by %s in 6 s, expected it to be gone", growth)
+		}
+	})
+}
+
 func TestFilterCatchesUpWithAFeedOfHalfItsLink(t *testing.T) {
 	var growth time.Duration
 	testScenarioSeeds(t, 1, 1, configureSaturatedLink, func(s *Simulation) {
