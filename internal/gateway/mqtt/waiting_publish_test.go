@@ -17,7 +17,8 @@ func TestWaitForTheRateLimitCountsTowardTheExpiry(t *testing.T) {
 	driver, dispatch := n.open(), &backloggedConn{memoryConn: &memoryConn{node: n}}
 	dispatch.handler = n.engine.MQTT.Accept(dispatch)
 	driver.deliver(t, encodePackets(makeConnect("driver", withToken("unlimited"))))
-	driver.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "offer"}}}))
+	topics := []packets.SubOptions{{Topic: "offer"}}
+	driver.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: topics}))
 	withKeepAlive := func(request *packets.Connect) { request.KeepAlive = 60 }
 	dispatch.deliver(t, encodePackets(makeConnect("dispatch", withToken("driver"), withKeepAlive)))
 	sendOffer := func(payload string, expirySeconds uint32) {

@@ -51,7 +51,8 @@ type connection struct {
 	writeIntervalMillis, lingerMicros uint16
 	// readCount counts the unanswered reads.
 	readCount uint16
-	// rejected has the counters of publishes that the gateway has just rejected, up to lastRejectedCounter. It is usually nil.
+	// rejected has the counters of publishes that the gateway has just rejected, up to lastRejectedCounter.
+	// It is usually nil.
 	rejected            map[uint64]struct{}
 	lastRejectedCounter uint64
 	stall               stallDetector

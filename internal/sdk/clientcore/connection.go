@@ -261,7 +261,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 const maxClockDriftDivisor = 1000
 
 func (c *Connection) recordServerClock(now time.Duration, clockMillis uint32) {
-	driftMillis := wire.ConvertToClockMillis((now - c.serverClockReadAt) / maxClockDriftDivisor) + 1
+	driftMillis := wire.ConvertToClockMillis((now-c.serverClockReadAt)/maxClockDriftDivisor) + 1
 	c.pongDelayMillis = uint32(max(int32(c.estimateServerClock(now)+c.pongDelayMillis-driftMillis-clockMillis), 0))
 	c.serverClockMillis, c.serverClockReadAt = clockMillis, now
 }
