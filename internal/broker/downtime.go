@@ -19,18 +19,37 @@ const (
 
 type downtime struct {
 	phase servicePhase
-	// startedAt is the local time of the last change of phase.
-	startedAt time.Duration
+	// isShutdownReported is set while the peers of a starting broker are in a shutdown that has not reached it.
+	isShutdownReported bool
+	// frozenAt is the local time at which isTimeFrozen last became true.
+	frozenAt time.Duration
+}
+
+func (b *Broker) setDowntime(phase servicePhase, isShutdownReported bool) {
+	wasFrozen := b.isTimeFrozen()
+	b.downtime.phase, b.downtime.isShutdownReported = phase, isShutdownReported
+	if !wasFrozen {
+		b.downtime.frozenAt = b.clock.Now
+	} else if !b.isTimeFrozen() {
+		for _, archived := range slices.Concat(b.archives...) {
+			archived.expiresAt += b.clock.Now - b.downtime.frozenAt
+		}
+	}
+	b.groups.SetTimeFrozen(b.isTimeFrozen())
 }
 
 func (b *Broker) setServicePhase(phase servicePhase) {
-	b.downtime = downtime{phase, b.clock.Now}
-	b.groups.SetTimeFrozen(phase != phaseServing)
+	b.setDowntime(phase, b.downtime.isShutdownReported)
 }
+
+// SetShutdownReported freezes the time of a broker that has started during a shutdown, or resumes it.
+func (b *Broker) SetShutdownReported(isReported bool) { b.setDowntime(b.downtime.phase, isReported) }
 
 func (b *Broker) isDraining() bool { return b.downtime.phase == phaseDraining }
 
-func (b *Broker) isTimeFrozen() bool { return b.downtime.phase != phaseServing }
+func (b *Broker) isTimeFrozen() bool {
+	return b.downtime.phase != phaseServing || b.downtime.isShutdownReported
+}
 
 // FreezeTime precedes the drain of a shutdown.
 func (b *Broker) FreezeTime() { b.setServicePhase(phaseDraining) }
@@ -45,11 +64,7 @@ func (b *Broker) awaitGateway() {
 
 // endGatewayWait runs for each new session with a gateway.
 func (b *Broker) endGatewayWait() {
-	if b.downtime.phase != phaseAwaitingGateway {
-		return
+	if b.downtime.phase == phaseAwaitingGateway {
+		b.setServicePhase(phaseServing)
 	}
-	for _, archived := range slices.Concat(b.archives...) {
-		archived.expiresAt += b.clock.Now - b.downtime.startedAt
-	}
-	b.setServicePhase(phaseServing)
 }

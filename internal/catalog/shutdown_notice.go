@@ -72,15 +72,17 @@ func (a *Agent) updateReportedShutdown(replies []reply[description]) {
 	}
 }
 
+// IsShutdownReported reports whether WaitWhileShuttingDown would wait.
+func (a *Agent) IsShutdownReported() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.shutdown.isReported
+}
+
 // WaitWhileShuttingDown follows WaitForCluster. It returns once a broker has answered without a shutdown, so a process
 // that an earlier shutdown has left behind delays no start.
 func (a *Agent) WaitWhileShuttingDown(ctx context.Context) error {
-	isReported := func() bool {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		return a.shutdown.isReported
-	}
-	for isReported() {
+	for a.IsShutdownReported() {
 		if !wakeup.Wait(ctx, shutdownProbeInterval, nil) {
 			return ctx.Err()
 		}

@@ -234,6 +234,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		_ = n.loop.Run(ctx, e)
 	})
 	if e.Broker != nil {
+		n.freezeTimeDuringShutdown(ctx, e.Broker)
 		n.agent.AttachUpgradeReporter(func(ctx context.Context) (report assignment.UpgradeReport, err error) {
 			err = n.loop.Call(ctx, func() { report = e.Broker.BuildUpgradeReport() })
 			return report, err

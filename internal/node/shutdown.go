@@ -91,6 +91,19 @@ func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRe
 	return result, nil
 }
 
+// freezeTimeDuringShutdown keeps the shards that a restarted broker will lead from aging while no client can connect.
+func (n *node) freezeTimeDuringShutdown(ctx context.Context, b *broker.Broker) {
+	if !n.agent.IsShutdownReported() {
+		return
+	}
+	n.loop.Post(func() { b.SetShutdownReported(true) })
+	n.goroutines.Go(func() {
+		if n.agent.WaitWhileShuttingDown(ctx) == nil {
+			n.loop.Post(func() { b.SetShutdownReported(false) })
+		}
+	})
+}
+
 // watchShutdown ends a broker that has missed the end of a shutdown. The catalog plans nothing while that one runs.
 func (n *node) watchShutdown(ctx context.Context) {
 	for wakeup.Wait(ctx, time.Second, nil) {

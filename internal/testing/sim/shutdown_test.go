@@ -89,6 +89,31 @@ func TestNothingAgesDuringTheDrainOfAShutdown(t *testing.T) {
 	})
 }
 
+func TestNothingAgesWhileAShutdownIsReported(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(2, 100)
+		s.shutDown()
+		s.startAndWait()
+		s.propose((&wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte("session"), Value: []byte("1"),
+			TimeToLiveMillis: uint64(s.config.Retention.Milliseconds()),
+		}).Append(nil))
+		for index, isReported := range []bool{true, false} {
+			for _, n := range s.selectNodes(wire.RoleBroker) {
+				n.process.Call(func() { n.engine.Broker.SetShutdownReported(isReported) })
+			}
+			if !isReported {
+				s.expectResume(first, 2, wire.GapRestart)
+			}
+			s.runFor(3 * s.config.Retention)
+			if count := s.countRecords("session"); count != 1-index {
+				s.abortf("with isReported = %t, the shard has %d records, expected %d", isReported, count, 1-index)
+			}
+		}
+	})
+}
+
 func TestNothingAgesUntilTheFirstGatewayRuns(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)
