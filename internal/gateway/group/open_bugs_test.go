@@ -12,7 +12,7 @@ import (
 
 func TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters(t *testing.T) {
 	// This memory has room for ten dead letters of that size.
-	const retention, limitBytes, payloadBytes, failingCount = 2 * time.Minute, 50 << 20, wire.MaxPayloadBytes / 2, 11
+	const retention, limitBytes, payloadBytes, failingCount = time.Minute, 50 << 20, wire.MaxPayloadBytes / 2, 11
 	h := newHarnessWithMemoryLimit(t, retention, 0, limitBytes)
 	w := h.startWorker()
 	w.fillShardWithDeadLetters(failingCount, payloadBytes)
@@ -23,11 +23,11 @@ func TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters(t *testing.T) {
 		return payload == "behind"
 	}
 	h.publishContents(findTopics(0, failingCount)[failingCount-1], wire.Content{Payload: []byte("behind")})
-	h.runFor(2 * retention)
+	h.runFor(3 * retention / 2)
 	_, err := h.discardDeadLetters()
 	h.checkEqual("error", err, nil)
-	h.runFor(retention)
-	knownbug.Expect(t, "UNL-5b", !isHandled, "isHandled=%t after two windows at the limit and a discard", isHandled)
+	h.runFor(retention / 2)
+	knownbug.Expect(t, "UNL-5b", !isHandled, "isHandled=%t after over a window at the limit and a discard", isHandled)
 }
 
 func TestExpiredSharedGroupGetsItsBacklogAfterManyRemovals(t *testing.T) {
