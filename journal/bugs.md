@@ -289,6 +289,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LEAD-4](bugs/bug-LEAD-4-wills-wait-for-a-rolling-restart.md) | fixed | A dead gateway's wills waited for a rolling restart | `TestChangesOfTheLeaderPostponeNoWill` |
 | [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
+| [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | open | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | open | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages` |

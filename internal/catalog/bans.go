@@ -108,7 +108,7 @@ func (l *leader) changeBan(q query) (*BanResponse, error) {
 const gatewayMoveTimeout = gatewayHeartbeatInterval + control.SilenceTimeout
 
 // banConfirmationTimeout limits how long an unreachable node delays a ban.
-const banConfirmationTimeout = 2 * time.Second
+const banConfirmationTimeout = purgeConfirmationTimeout
 
 // changeAndConfirmBan is changeBan, followed by a wait for the brokers' saves and for every node's confirmation.
 func (l *leader) changeAndConfirmBan(q query) (*BanResponse, error) {

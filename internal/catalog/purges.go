@@ -10,8 +10,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// purgeConfirmationTimeout limits how long an unreachable broker delays a purge.
-const purgeConfirmationTimeout = 2 * time.Second
+// purgeConfirmationTimeout limits how long an unreachable broker delays a purge. The command then fails, so it
+// leaves time for a busy broker.
+const purgeConfirmationTimeout = 5 * time.Second
 
 // PurgeConfirmation is the result of RecordPurge.
 type PurgeConfirmation struct {

@@ -58,11 +58,14 @@ func (c *securedCluster) signToken(subject string, limits auth.Limits) string {
 	return token
 }
 
-func (c *securedCluster) runAdminCommand(arguments ...string) {
-	command := exec.Command(devclustertest.BuildBinary(c.t), append(arguments,
+func (c *securedCluster) tryAdminCommand(arguments ...string) (output []byte, err error) {
+	return exec.Command(devclustertest.BuildBinary(c.t), append(arguments,
 		"--admin", c.FindNode("broker-0").AdminAddress, "--tls-ca", c.authority,
-		"--admin-token-file", filepath.Join(c.credentials, auth.AdminTokenPath))...)
-	if output, err := command.CombinedOutput(); err != nil {
+		"--admin-token-file", filepath.Join(c.credentials, auth.AdminTokenPath))...).CombinedOutput()
+}
+
+func (c *securedCluster) runAdminCommand(arguments ...string) {
+	if output, err := c.tryAdminCommand(arguments...); err != nil {
 		c.t.Fatalf("%s: %v: %s", arguments[0], err, output)
 	}
 }
@@ -193,7 +196,10 @@ func TestEventSourceResumesOnAnotherGateway(t *testing.T) {
 		.then(response => response.text()).then(text => items.push(JSON.parse(text.split("\n")[0]).payload))`,
 		address, token))
 	expectItems("b")
-	c.runAdminCommand("ban", "ann")
+	// The killed gateways cannot confirm the ban.
+	if output, err := c.tryAdminCommand("ban", "ann"); err != nil && !strings.Contains(string(output), "is stored") {
+		t.Fatalf("ban: %v: %s", err, output)
+	}
 	page.WaitUntil("source.readyState === EventSource.CLOSED")
 }
 
