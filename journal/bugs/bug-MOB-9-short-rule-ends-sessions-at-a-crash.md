@@ -12,3 +12,4 @@ This also shortens the time in which a crash causes [RTY-3b](bug-RTY-3b-unreport
 A shorter interval for the whole session was rejected: idle phones would wake the gateway, and each watermark of a wide filter would write its record.
 
 **Cost.** Up to five saves per second for a session that gets such messages. The saves of one shard still share a log entry, and latest-only deliveries cause none.
+The check took 2.7% of the CPU time in one profile of `BenchmarkEcho` at QoS 1, changed to a persistent session with positions.
