@@ -14,6 +14,10 @@ import (
 // deliveryOverheadBytes is charged per queued item, so that the byte limit also bounds their number.
 const deliveryOverheadBytes = 256
 
+// minNoticeLimitBytes lets a small buffer take a notice for each shard and then a message. A notice about a retained
+// read moves no cursor, so a pause at it would only make the resume repeat it.
+const minNoticeLimitBytes = 1 << 20
+
 // delivery is a message, a gap notice, or the progress of a filter.
 type delivery struct {
 	message Message
@@ -116,7 +120,11 @@ func (q *receiveQueue) push(item *delivery) (hasChangedState bool) {
 	q.mutex.Lock()
 	q.items.Push(*item)
 	q.queuedBytes += item.getSize()
-	hasChangedState = q.queuedBytes >= q.limitBytes && !q.isFull.Swap(true)
+	limitBytes := q.limitBytes
+	if item.err != nil || item.isSilent {
+		limitBytes = max(limitBytes, minNoticeLimitBytes)
+	}
+	hasChangedState = q.queuedBytes >= limitBytes && !q.isFull.Swap(true)
 	if q.markBusy() {
 		hasChangedState = true
 	}

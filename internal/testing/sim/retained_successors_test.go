@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -49,6 +50,62 @@ func TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns(t *testing.T) {
 }
 
 // The retained message is replaced by the topic's last one, so only the reader's key tells that it has successors left.
+// Version 6 marks each successor that precedes a shutdown as forgotten.
+func TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization(t *testing.T) {
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.IsUpgrading = true
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		s.addStateClient(0).publishState("state/1", wire.PublishRetain, 1)
+		s.runFor(time.Second)
+		for range 2 {
+			s.addStateClient(0).publishSuccessors("state/1", 1, 1)
+			s.shutDown()
+			s.startAndWait()
+		}
+		s.scheduleFinalization(0)
+		s.waitUntilUpgraded()
+		c := s.addStateClient(0)
+		c.isPaused = true // The client never pauses.
+		c.subscribeToState()
+		s.runFor(5 * time.Second)
+		knownbug.Expect(t, "SAV7-3", len(c.sequences["state/1"]) != 3, "received the sequences %v", c.sequences)
+	})
+}
+
+func TestExpiredSuccessorIsReportedBeforeArchivedOnes(t *testing.T) {
+	for _, shutdownCount := range []int{0, 1} {
+		t.Run(fmt.Sprint(shutdownCount, " earlier shutdowns"), func(t *testing.T) {
+			testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+				publisher := s.addStateClient(0)
+				publisher.publishState("state/1", wire.PublishRetain, 1)
+				publisher.publishSuccessors("state/1", 1, 1)
+				// These displace the idle topic's record.
+				for index := range 400 {
+					publisher.publishState(fmt.Sprint("other/", index), 0, 1)
+					s.runFor(2 * time.Millisecond)
+				}
+				for range shutdownCount {
+					s.shutDown()
+					s.startAndWait()
+				}
+				s.runFor(3*s.config.Retention + 2*time.Minute)
+				s.addStateClient(0).publishSuccessors("state/1", 1, 1)
+				s.shutDown()
+				s.startAndWait()
+				c := s.addStateClient(0)
+				c.isPaused = true // The client never pauses.
+				c.subscribeToState()
+				s.runFor(5 * time.Second)
+				if len(c.sequences[""])+len(c.sequences["state/1"]) != 3 {
+					s.abortf("received the sequences %v, expected two messages and a notice", c.sequences)
+				}
+			})
+		})
+	}
+}
+
 func TestReadOfSuccessorsContinuesThroughAShutdown(t *testing.T) {
 	const successorCount = 300
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
