@@ -115,7 +115,10 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
+| [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | open | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
+| [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | open | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
+| [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | open | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestFullClusterStartsFromSlowDisksOrIsRefused`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
@@ -293,7 +296,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | open | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages` |
+| [LIM-4](bugs/bug-LIM-4-bulk-readers-starve-a-failover.md) | open | A subscriber that has left its feed cannot return beside bulk readers | `TestServiceCatchesUpBesideBulkReaders` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
+| [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | open | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
+| [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | open | Stalled readers get other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
+| [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
@@ -412,6 +419,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PHO-13](bugs/bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
 | [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
 | [PHO-14](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) | open | A will is published while its phone waits for a CONNACK | `TestHandshakeBacklogOfAnotherGatewayPostponesAWill` |
+| [PRF-1](bugs/bug-PRF-1-reconnect-waits-for-a-dead-gateway.md) | open | A reconnect after a gateway's death takes 12 log entries | `TestReconnectAfterAGatewaysDeathTakesFewLogEntries` |
+| [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | Deleted with its mechanism |
+| [PRF-3](bugs/bug-PRF-3-pacing-outlasts-a-short-overload.md) | open | The pacing of phones outlasts a short overload | `TestPacingEndsWithAShortOverload` |
+| [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | unmet | The measurement of the groups' backlogs takes bursts of CPU time | Deleted with its mechanism |
+| [PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md) | open | Acknowledgments take turns with a fan-out | `TestAcknowledgmentsDelayNoFanOut` |
 | [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | documented | A banned subject's will can precede its cancellation | `TestWillThatWasDueBeforeABanIsPublished` |
 | [QFX-2b](bugs/bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |
@@ -553,6 +565,8 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [TOP-1](bugs/bug-TOP-1-oversized-inherited-entry.md) | fixed | A large inherited entry makes brokers panic in a loop | `TestEntryAboveTheLimitOfAFrameIsInherited` |
 | [TOP-1b](bugs/bug-TOP-1b-other-encoders-exceed-their-limits.md) | fixed | A scan result, a heartbeat and a saved state can exceed their formats | `TestScanOfTheSmallestMessagesOnTheLongestTopicFitsAFrame`, `TestLargestHeartbeatAndItsUpdateFitTheirFrames`, `TestRecordAbove4GiBStatesItsLength` |
 | [TOP-3](bugs/bug-TOP-3-growth-aligns-replica-sets.md) | fixed | Growth from the founders aligned the replica sets | `TestGrowthSharesAtMostTwiceAsManyGroupsAsANewCluster`, `TestAlignedClusterIsStaggeredByARebalanceOnly` |
+| [TOP-4](bugs/bug-TOP-4-backoff-among-silent-gateways.md) | open | The SDK backs off among silent gateways that it does not need | `TestClientsOfSeparateTiersPassASilentZone` |
+| [TOP-5](bugs/bug-TOP-5-snapshot-pauses-deliveries.md) | open | A leader applies nothing while it encodes a snapshot | `TestSnapshotOfALargeShardPausesNoDelivery` |
 | [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |
@@ -584,6 +598,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | open | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-34](bugs/bug-UNL-34-separated-gateways-count-separately.md) | open | Gateways without a common broker enforce a token's limits separately | `TestGatewaysWithoutACommonBrokerShareALimit` |
+| [UNL-37](bugs/bug-UNL-37-watchdog-kills-starved-nodes.md) | open | The watchdog takes a starved node for a hung one | `TestStarvedGatewayIsNeitherResetNorKilled` |
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-39](bugs/bug-UNL-39-clean-sessions-refused-after-a-kill.md) | fixed | After a kill, clean sessions with wide filters could not subscribe again | `TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit` |
 | [UNL-40](bugs/bug-UNL-40-admin-restart-closes-phones.md) | fixed | Two crashes of the admin process outlasted the balancer's timeout | `TestAdminProcessRestartsWithinTheBalancersTimeout` |
@@ -591,9 +606,17 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
 | [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | open | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
+| [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | Deleted with its mechanism |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
+| [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersContinueOnABusyGatewayAfterAKill` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
+| [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut` |
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | open | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` |
+| [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | Deleted with its mechanism |
+| [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | Deleted with its mechanism |
+| [UNL-53](bugs/bug-UNL-53-restarted-brokers-register-singly.md) | open | Restarted brokers register one per commit | `TestRestartedBrokersRegisterInFewCommits` |
+| [UNL-54](bugs/bug-UNL-54-repeats-after-a-drain-or-a-lost-home.md) | documented | A long call repeats after a drain, and a group's window after the loss of its home | `TestCallThatOutlastsADrainIsRepeatedOnlyAfterItsTimeout` |
+| [UNL-55](bugs/bug-UNL-55-latest-only-on-a-slow-link.md) | documented | Latest-only locations on 60 topics of a slow link are 2.6 s old | `TestSharedSubscriptionKeepsItsBacklog` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |
 | [UPG-1b](bugs/bug-UPG-1b-divergence-before-the-takeover.md) | fixed | An upgraded replica could diverge while a broker of the previous release led | Deleted with the support for 8b2de0e |
 | [UPG-1c](bugs/bug-UPG-1c-divergence-without-an-upgraded-replica.md) | fixed | Brokers of the previous release diverge from each other while no upgraded replica runs | Deleted with the support for 8b2de0e |

@@ -42,6 +42,16 @@ func measureLongestPause(t *testing.T, configure func(config *Config), scenario 
 	return longest
 }
 
+// searchPause returns the first pause above failover.MaxPause among the seeds up to maxSeed, or else the longest.
+// Any change of the timing selects other seeds, so maxSeed must be several times the distance between two such seeds.
+func searchPause(t *testing.T, maxSeed uint64, measure func(*testing.T, uint64) time.Duration) (longest time.Duration) {
+	t.Helper()
+	for seed := uint64(1); seed <= maxSeed && longest <= failover.MaxPause; seed++ {
+		longest = max(longest, measure(t, seed))
+	}
+	return longest
+}
+
 func expectKnownPause(t *testing.T, id string, pause time.Duration) {
 	t.Helper()
 	knownbug.Expect(t, id, pause > failover.MaxPause, "a pause of %s, against the promised %s", pause, failover.MaxPause)

@@ -188,7 +188,7 @@ func TestAdmissionIdlesNoNodeUnderStealTime(t *testing.T) {
 // They are in one zone, so each shard keeps a fast majority.
 func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
 	t.Parallel()
-	testTwoSlowHosts(t, max(*replaySeed, 1), func(g *loadGenerator, duration time.Duration) {
+	testTwoSlowHosts(t, max(*replaySeed, 1), sameZoneHostIndex, func(g *loadGenerator, duration time.Duration) {
 		t.Logf("the longest delivery took %s", g.measureLongestDelivery(duration, failover.MaxPause))
 	})
 }
@@ -199,14 +199,17 @@ func TestTwoSlowHostsOnANoisyNetworkAtASlowSeed(t *testing.T) {
 	const maxKnownPause, maxSeed = 4 * time.Second, 32
 	var longest time.Duration
 	for seed := uint64(2); seed <= maxSeed && longest <= failover.MaxPause; seed++ {
-		testTwoSlowHosts(t, seed, func(g *loadGenerator, duration time.Duration) {
+		testTwoSlowHosts(t, seed, sameZoneHostIndex, func(g *loadGenerator, duration time.Duration) {
 			longest = max(longest, g.measureLongestDelivery(duration, maxKnownPause))
 		})
 	}
 	expectKnownPause(t, "PAU-12", longest)
 }
 
-func testTwoSlowHosts(t *testing.T, seed uint64, measure func(g *loadGenerator, duration time.Duration)) {
+// Of four zones, the first has the host with sameZoneHostIndex, and the second the one with otherZoneHostIndex.
+const sameZoneHostIndex, otherZoneHostIndex = 4, 1
+
+func testTwoSlowHosts(t *testing.T, seed uint64, secondIndex int, measure func(*loadGenerator, time.Duration)) {
 	const brokerCount, gatewayCount, zoneCount, slowdown = 16, 2, 4, 8
 	configure := func(config *Config) {
 		config.Seed = seed
@@ -223,7 +226,7 @@ func testTwoSlowHosts(t *testing.T, seed uint64, measure func(g *loadGenerator, 
 		s.runFor(2 * time.Second)
 		budget.KibibyteCost *= slowdown
 		s.world.SetBudget(s.nodes[0].info.Machine, budget)
-		s.world.Schedule(4*time.Second, func() { s.world.SetBudget(s.nodes[zoneCount].info.Machine, budget) })
+		s.world.Schedule(4*time.Second, func() { s.world.SetBudget(s.nodes[secondIndex].info.Machine, budget) })
 		g.publishesPerSecond = moderateRate
 		measure(g, 8*time.Second)
 	})

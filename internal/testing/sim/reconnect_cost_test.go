@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/testing/sim/mqttclient"
+	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (s *Simulation) countCommittedEntries() (count uint64) {
+	for _, n := range s.selectNodes(wire.RoleBroker) {
+		count += n.engine.Broker.GetStatistics().CommittedEntryCount
+	}
+	return count / uint64(s.config.ReplicaCount)
+}
+
+// A reconnect needs a read of the session, the claim, the new will and the cancellation of the earlier one.
+func TestReconnectAfterAGatewaysDeathTakesFewLogEntries(t *testing.T) {
+	const phoneCount, maxEntryCount = 200, 6
+	testLoad(t, func(config *Config) { config.ShardCount = 8 }, loadProfile{}, func(g *loadGenerator) {
+		s, killed, survivor := g.sim, g.sim.getGateway(0), g.sim.getGateway(1)
+		environment := &mqttclient.Environment{World: s.world, Random: s.random, Gateways: listAddresses(killed)}
+		var phones []*mqttclient.Client
+		for index := range phoneCount {
+			id := fmt.Sprint("phone-", index)
+			phones = append(phones, mqttclient.New(environment, mqttclient.Options{
+				ID: id, IsVersion5: true, SessionExpiry: time.Hour, KeepAlive: 30 * time.Second,
+				ConnectTimeout: 5 * time.Second, MaxOfflineDuration: time.Second,
+				Will: &mqttmodel.Packet{Topic: "status/" + id, QoS: 1}, WillDelay: time.Minute,
+				Filters: []mqttmodel.Filter{{Text: "commands/" + id, QoS: 1}},
+			}))
+		}
+		waitForPhones := func(gateway *node) {
+			isAbsent := func(c *mqttclient.Client) bool { return !c.IsIdle() || c.GetGateway() != gateway.info.Address }
+			if !s.pollUntil(time.Minute, func() bool { return !slices.ContainsFunc(phones, isAbsent) }) {
+				s.abortf("a phone is not connected to %s", gateway.info.Name)
+			}
+		}
+		waitForPhones(killed)
+		s.runFor(5 * time.Second)
+		initialCount := s.countCommittedEntries()
+		environment.Gateways = listAddresses(survivor)
+		killed.crash(false)
+		waitForPhones(survivor)
+		entryCount := float64(s.countCommittedEntries()-initialCount) / phoneCount
+		knownbug.Expect(t, "PRF-1", entryCount > maxEntryCount, "%.1f log entries per reconnect", entryCount)
+	})
+}
