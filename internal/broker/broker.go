@@ -181,6 +181,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeArchiveRangeRequest, b.handleArchiveRangeRequest)
 	links.Handle(wire.TypeArchiveRemovals, b.handleArchiveRemovals)
 	links.Handle(wire.TypeArchiveLoad, b.handleArchiveLoad)
+	links.Handle(wire.TypeGatewayRunning, b.handleGatewayRunning)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
@@ -205,10 +206,14 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 		b.brokers = append(b.brokers, peer)
 		b.sendCredit(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
+		b.announceGateway(peer)
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.endGatewayWait()
+		if len(b.gateways) == 1 {
+			b.announceGateway(b.brokers...)
+		}
 		b.sendRoutes(peer, 0)
 		b.sendReachedFilterLimit(peer)
 		b.announceStoredPurges(peer)

@@ -3,6 +3,9 @@ package broker
 import (
 	"slices"
 	"time"
+
+	"github.com/hivelane/hivelane/internal/peer/link"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // servicePhase says whether clients can be served around a shutdown. While they cannot, no message, session or will may
@@ -11,7 +14,7 @@ type servicePhase int
 
 const (
 	phaseServing servicePhase = iota
-	// phaseAwaitingGateway lasts from a start with a shutdown's files until the first session with a gateway.
+	// phaseAwaitingGateway lasts from a start with a shutdown's files until any broker has a session with a gateway.
 	phaseAwaitingGateway
 	// phaseDraining lasts from the drain of a shutdown until the exit.
 	phaseDraining
@@ -62,7 +65,20 @@ func (b *Broker) awaitGateway() {
 	}
 }
 
-// endGatewayWait runs for each new session with a gateway.
+// announceGateway reaches a broker without a link to any gateway, which serves clients through its followers.
+func (b *Broker) announceGateway(brokers ...link.Session) {
+	for _, peer := range brokers {
+		if len(b.gateways) > 0 && !b.isDraining() && peer.GetVersion() >= wire.Version7 {
+			peer.Send(&wire.GatewayRunning{})
+		}
+	}
+}
+
+func (b *Broker) handleGatewayRunning(_ link.Session, body []byte) error {
+	b.endGatewayWait()
+	return new(wire.GatewayRunning).Decode(body)
+}
+
 func (b *Broker) endGatewayWait() {
 	if b.downtime.phase == phaseAwaitingGateway {
 		b.setServicePhase(phaseServing)

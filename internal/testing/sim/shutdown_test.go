@@ -114,6 +114,29 @@ func TestNothingAgesWhileAShutdownIsReported(t *testing.T) {
 	})
 }
 
+func TestTimeRunsAfterAStartOnALeaderWithoutAGatewayLink(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		s.propose((&wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte("session"), Value: []byte("1"), TimeToLiveMillis: 20_000,
+		}).Append(nil))
+		s.shutDown()
+		gateways := s.selectNodes(wire.RoleIngress | wire.RoleEgress)
+		s.startAllNodes(time.Second, gateways...)
+		s.runFor(30 * time.Second)
+		leader := s.findLeader(0)
+		heal := s.blockTraffic(listAddresses(leader), listAddresses(gateways...), false)
+		defer heal()
+		for _, gateway := range gateways {
+			gateway.start()
+		}
+		s.runFor(2 * time.Minute)
+		if count := s.countRecords("session"); count != 0 || s.findLeader(0) != leader {
+			s.abortf("the shard has %d records under %s, expected none under %s",
+				count, s.findLeader(0).info.Name, leader.info.Name)
+		}
+	})
+}
+
 func TestNothingAgesUntilTheFirstGatewayRuns(t *testing.T) {
 	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
 		first := s.publishSeveral(1, 100)

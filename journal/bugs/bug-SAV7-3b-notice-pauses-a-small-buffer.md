@@ -1,4 +1,4 @@
-# SAV7-4: a notice paused a small receive buffer without end
+# SAV7-3b: a notice paused a small receive buffer without end
 
 - **State:** fixed
 - **Test:** `TestNoticeDoesNotPauseASmallReceiveBuffer` in `client`
