@@ -47,6 +47,10 @@ On loopback, with one broker and one gateway, in three alternating runs:
   TCP delays. A window that fills on a fast link now permits another quarter at once.
 - Comparing the offsets at each delivery seemed free, and slowed the fan-out by about 12%. Deliveries now use a credit of
   4 KiB between checks.
+- One first window for all clients seemed enough. A service with 1 MB/s that reconnected over a path with 360 ms of added delay
+  then paused for 7.4 s instead of 3.0 s (`TestServiceKeepsUpAfterItsRoundTripJumps`). Faster growth above 512 KiB/s left 6.6 s.
+  A service (the SDK with its default keepalive) now starts at 512 KiB, which restores the 3.0 s. 256 KiB gave 3.9 s.
+  So its first catch-up on a slow link can queue that much. The tables above were measured before this change.
 
 ## Limits
 

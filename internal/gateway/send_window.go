@@ -11,6 +11,8 @@ const (
 	baseWindowBytes    = 4 << 10
 	initialWindowBytes = 16 << 10
 	windowPeriod       = time.Second
+	// A service starts with serviceWindowBytes. It resumes a busy feed after each move, and cannot await that growth.
+	serviceWindowBytes = 512 << 10
 	// An unused window halves in about windowMemory, so a fast link keeps the room for its bursts.
 	windowMemory = 10 * time.Second
 	// A full window resumes the deliveries once 1/resumeDivisor of it is free.
@@ -82,6 +84,9 @@ func (c *Client) countFreeWindowBytes() uint64 {
 			return initialWindowBytes - committedBytes
 		}
 		c.window = &sendWindow{limitBytes: initialWindowBytes, periodStartedAt: c.connectedAt}
+		if c.isService {
+			c.window.limitBytes = serviceWindowBytes
+		}
 	}
 	w := c.window
 	if !w.isFull && (committedBytes >= w.getEndBytes() || c.gateway.Clock.Now-w.periodStartedAt >= windowPeriod) {
