@@ -499,7 +499,6 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [SAV7-2](bugs/bug-SAV7-2-restarted-broker-ages-during-a-shutdown.md) | fixed | A broker that restarted during an unfinished shutdown let its shards age | `TestNothingAgesWhileAShutdownIsReported` |
 | [SAV7-3](bugs/bug-SAV7-3-successors-after-two-shutdowns-of-version-6.md) | open | After two shutdowns before `finalize`, `WithRetained` skips stored successors | `TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization` |
 | [SAV7-3b](bugs/bug-SAV7-3b-notice-pauses-a-small-buffer.md) | fixed | A notice paused a small receive buffer without end | `TestNoticeDoesNotPauseASmallReceiveBuffer` |
-| [SAV7-4](bugs/bug-SAV7-4-notice-pauses-a-small-buffer.md) | fixed | A notice paused a small receive buffer without end | `TestNoticeDoesNotPauseASmallReceiveBuffer` |
 | [SAV7-4](bugs/bug-SAV7-4-leader-without-a-gateway-link-stays-frozen.md) | fixed | After a shutdown, a broker without a link to any gateway led with frozen time | `TestTimeRunsAfterAStartOnALeaderWithoutAGatewayLink` |
 | [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
