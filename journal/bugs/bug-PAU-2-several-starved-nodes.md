@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestCappedBrokerBesideTwoStarvedOnes` in `internal/testing/sim`
-- **Known issue:** If all nodes are short of CPU time, a move of clients or a slow broker can pause delivery for up to 3.3 s, in about 1 of 100 simulated runs.
+- **Known issue:** If all nodes are short of CPU time, a move of clients or a slow broker can pause delivery for up to 3.3 s, in about 1 of 100 simulated runs. With pauses of 200 to 400 ms on every node, a fifth of the runs exceed 2 s, by up to 4 s.
 
 This remains of [K49](bug-K49-pauses-on-busy-machines.md): 2 of 400 seeds of its scenario, with 2.02 and 2.11 s.
 
@@ -20,3 +20,5 @@ That removed four of six failing seeds (`TestClientsStayOnGatewaysThatAreAsBusyA
 
 **At 41f1ee7c,** seed 104 paused for only 1.2 s, so the test no longer ran its case. 18 of 1,728 seeds paused for over 2 s, and the worst, 1586, for 3.23 s.
 The test now runs seed 97, with 2.58 s. None of these seeds was traced, so the known issue no longer requires two starved brokers.
+
+**The expected failure** no longer depends on one seed. With pauses of 200 to 400 ms instead of 50 to 250, 5 of 24 seeds paused for 2.2 to 6.0 s, and the test searches 64 for one. Seed 97 keeps its limit of 3 s.

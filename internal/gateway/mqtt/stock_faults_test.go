@@ -167,7 +167,7 @@ func TestLostPubrecRepeatsThePublish(t *testing.T) {
 
 // pahoTLSProgram prints each message. The roles "work" and "reply" then wait for the end of the input, and "reply" publishes.
 const pahoTLSProgram = `
-import sys, paho.mqtt.client as mqtt
+import select, sys, paho.mqtt.client as mqtt
 host, port, ca_path, token, role = sys.argv[1:]
 def handle_message(client, _, message):
     print(message.payload.decode(), flush=True)
@@ -175,6 +175,11 @@ def handle_message(client, _, message):
         sys.stdin.read()
     if role == "reply":
         client.publish("reply", "x", 1)
+        client.loop_write()
+        # The PUBACK is written once the reset that answers the reply has arrived.
+        errors = select.poll()
+        errors.register(client.socket(), select.POLLERR)
+        errors.poll(5000)
 client = mqtt.Client(role, clean_session=False)
 client.tls_set(ca_path)
 client.username_pw_set("token", token)
@@ -263,6 +268,5 @@ func checkTLSClientsReconnect(t *testing.T, stopGateway func(*devcluster.Node) e
 	if hasExited && !strings.Contains(replying.errorOutput.String(), "ssl.SSL") {
 		t.Fatalf("Paho Python has exited with %q, expected an SSL error", replying.errorOutput.String())
 	}
-	// Its second write fails only if the answer to its first has arrived.
-	knownbug.ExpectAtTimes(t, "K33", hasExited, "Paho Python has exited after a failed write: %t", hasExited)
+	knownbug.Expect(t, "K33", hasExited, "Paho Python has exited after a failed write: %t", hasExited)
 }

@@ -16,15 +16,5 @@ func Expect(t testing.TB, id string, isShown bool, format string, arguments ...a
 			id, fmt.Sprintf(format, arguments...))
 		return
 	}
-	ExpectAtTimes(t, id, isShown, format, arguments...)
-}
-
-// ExpectAtTimes is Expect for a bug that shows only in some runs. It records the outcome in the test's log.
-func ExpectAtTimes(t testing.TB, id string, isShown bool, format string, arguments ...any) {
-	t.Helper()
-	outcome := "did not show in this run"
-	if isShown {
-		outcome = "failed as expected"
-	}
-	t.Logf("known bug %s %s: %s", id, outcome, fmt.Sprintf(format, arguments...))
+	t.Logf("known bug %s failed as expected: %s", id, fmt.Sprintf(format, arguments...))
 }

@@ -14,7 +14,7 @@ var (
 	openJournalPattern     = regexp.MustCompile(`^# (\S+): .*\n\n- \*\*State:\*\* open\n`)
 	openIndexRowPattern    = regexp.MustCompile(`(?m)^\| \[([^]]+)\]\(\S+\) \| open \|`)
 	knownIssuePattern      = regexp.MustCompile(`(?m)^\| \[([^]]+)\]\(\.\./journal/bugs/`)
-	expectedFailurePattern = regexp.MustCompile(`(?:knownbug\.Expect|expectKnownPause)(?:AtTimes)?\(t, "([^"]+)"`)
+	expectedFailurePattern = regexp.MustCompile(`(?:knownbug\.Expect|expectKnownPause)\(t, "([^"]+)"`)
 
 	testDeclarationPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(`)
 	testReferencePattern   = regexp.MustCompile("`(Test\\w+)`")

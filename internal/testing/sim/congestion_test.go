@@ -85,7 +85,7 @@ func TestFailoverOfAHostThrottlesNoClient(t *testing.T) {
 func TestLostZoneOnACongestedNetworkKeepsThePauseLimit(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) { configureCongestedZones(config, 200*time.Millisecond, 5*failover.MaxPause) }
-	expectKnownPauseAtTimes(t, "K37", measureLongestPause(t, configure, loseAndRestoreZone))
+	expectKnownPause(t, "K37", measureKnownPause(t, configure, loseAndRestoreZone))
 }
 
 // In this seed, clients have waited for admission for about a second when the zone falls silent.

@@ -47,7 +47,7 @@ func TestHostHangsAfterAllRoundTripsHaveJumped(t *testing.T) {
 		configureDistantHosts(config)
 		config.MaxPause = failover.MaxPause * 7 / 5
 	}
-	expectKnownPauseAtTimes(t, "PAU-5", measureLongestPause(t, configure, hangHostAfterDelay(190*time.Millisecond)))
+	expectKnownPause(t, "PAU-5", measureKnownPause(t, configure, hangHostAfterDelay(190*time.Millisecond)))
 }
 
 func TestHostHangsAtARoundTripOf260Milliseconds(t *testing.T) {

@@ -75,7 +75,7 @@ func TestPauseAfterThreeSilentGatewaysInARow(t *testing.T) {
 		configureListeningPhone(4 * failover.MaxPause)(config)
 		config.GatewayCount = 5
 	}
-	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, silenceGatewaysInARow(3)))
+	expectKnownPause(t, "K44", measureKnownPause(t, configure, silenceGatewaysInARow(3)))
 }
 
 func TestPauseAfterTwoSilentGatewaysInARow(t *testing.T) {
@@ -93,7 +93,7 @@ func TestPauseAfterTwoCutOffGatewaysInARow(t *testing.T) {
 		configureListeningPhone(failover.MaxPause * 6 / 5)(config)
 		config.GatewayCount, config.ShardCount, config.TopicCount = 4, 12, 24
 	}
-	expectKnownPauseAtTimes(t, "K44", measureLongestPause(t, configure, func(s *Simulation) {
+	expectKnownPause(t, "K44", measureKnownPause(t, configure, func(s *Simulation) {
 		gateways := s.selectNodes(wire.RoleEgress)
 		subscriber := s.newClient(gateways[2:]...)
 		for _, topic := range s.topics {

@@ -42,6 +42,9 @@ func measureLongestPause(t *testing.T, configure func(config *Config), scenario 
 	return longest
 }
 
+// maxLoadSeed bounds the search for a bug that nine of ten seeds of a load test show.
+const maxLoadSeed = 6
+
 // searchPause returns the first pause above failover.MaxPause among the seeds up to maxSeed, or else the longest.
 // Any change of the timing selects other seeds, so maxSeed must be several times the distance between two such seeds.
 func searchPause(t *testing.T, maxSeed uint64, measure func(*testing.T, uint64) time.Duration) (longest time.Duration) {
@@ -52,12 +55,28 @@ func searchPause(t *testing.T, maxSeed uint64, measure func(*testing.T, uint64) 
 	return longest
 }
 
+// searchScenarioPause is searchPause for a scenario of measurePause.
+func searchScenarioPause(
+	t *testing.T, maxSeed uint64, configure func(config *Config), scenario func(s *Simulation),
+) time.Duration {
+	t.Helper()
+	return searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
+		return measurePause(t, seed, configure, scenario)
+	})
+}
+
+// measureKnownPause is measureLongestPause for a bug that a third or more of the seeds show. If its seeds show
+// none, it searches further ones.
+func measureKnownPause(t *testing.T, configure func(config *Config), scenario func(s *Simulation)) time.Duration {
+	t.Helper()
+	const maxSeed = 32
+	if longest := measureLongestPause(t, configure, scenario); longest > failover.MaxPause {
+		return longest
+	}
+	return searchScenarioPause(t, maxSeed, configure, scenario)
+}
+
 func expectKnownPause(t *testing.T, id string, pause time.Duration) {
 	t.Helper()
 	knownbug.Expect(t, id, pause > failover.MaxPause, "a pause of %s, against the promised %s", pause, failover.MaxPause)
-}
-
-func expectKnownPauseAtTimes(t *testing.T, id string, pause time.Duration) {
-	t.Helper()
-	knownbug.ExpectAtTimes(t, id, pause > failover.MaxPause, "a pause of %s, against the promised %s", pause, failover.MaxPause)
 }

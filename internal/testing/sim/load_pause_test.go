@@ -77,7 +77,7 @@ func TestNewDelayWithARisingDemandHoldsNoPhone(t *testing.T) {
 		if limit, onsetLimit := 3*time.Second, 5*time.Second; longest > limit || onset > onsetLimit {
 			s.abortf("deliveries took %s at the onset and %s later, expected at most %s and %s", onset, longest, onsetLimit, limit)
 		}
-		expectKnownPauseAtTimes(t, "K48", longest)
+		expectKnownPause(t, "K48", longest)
 		s.runFor(5 * time.Second)
 		g.measureLongestDelivery(3*time.Second, failover.MaxPause)
 		undo()
@@ -92,7 +92,7 @@ func TestServiceKeepsUpAfterItsRoundTripJumps(t *testing.T) {
 		g.publishesPerSecond = 1000
 		g.sim.runFor(3 * time.Second)
 		undo := g.sim.startBottleneck(g.sim.getGateway(0), bottleneck{delay: 360 * time.Millisecond, includesClients: true})
-		expectKnownPauseAtTimes(t, "K48", g.measureLongestDelivery(10*time.Second, 2*failover.MaxPause))
+		expectKnownPause(t, "K48", g.measureLongestDelivery(10*time.Second, 2*failover.MaxPause))
 		undo()
 	})
 }
@@ -119,13 +119,20 @@ func TestOverloadWithFaultsLosesNoMessage(t *testing.T) {
 
 // The remaining zones have the capacity for the load. Each phone publishes about five times per second.
 func TestPhonesLoseAZoneBelowTheCapacity(t *testing.T) {
+	t.Parallel()
+	// Until its own next publish, a subscribing phone only listens.
+	expectKnownPause(t, "K42", searchPause(t, maxLoadSeed, measurePhonesZoneLoss))
+}
+
+func measurePhonesZoneLoss(t *testing.T, seed uint64) (longest time.Duration) {
 	configure := func(config *Config) {
 		configureBudgetedHosts(config)
+		config.Seed = seed
 		config.HostCount, config.ZoneCount, config.BrokerCount, config.CombinedCount = 6, 3, 18, 18
 	}
 	profile := phoneProfile
 	profile.canMove = true
-	testLoad(t, configure, profile, func(g *loadGenerator) {
+	runLoad(t, configure, profile, func(g *loadGenerator) {
 		s := g.sim
 		s.setHostBudgets(hostBudget)
 		g.publishesPerSecond = budgetCapacity / 3
@@ -142,9 +149,9 @@ func TestPhonesLoseAZoneBelowTheCapacity(t *testing.T) {
 		if acknowledgment > failover.MaxPause || delivery > 2*failover.MaxPause {
 			s.abortf("an acknowledgment took %s and a delivery %s, expected at most %s and twice that", acknowledgment, delivery, failover.MaxPause)
 		}
-		// Until its own next publish, a subscribing phone only listens.
-		expectKnownPauseAtTimes(t, "K42", delivery)
+		longest = delivery
 	})
+	return longest
 }
 
 // The nodes' CPUs limit the cluster, and each node loses a quarter of its time.

@@ -15,9 +15,6 @@ import (
 
 // The clusters of this file have the capacity for their load, until they react to a fault.
 
-// maxCollapseSeed bounds the search for a collapse that most seeds show.
-const maxCollapseSeed = 6
-
 func (s *Simulation) setCPUBudgets(kibibyteCost time.Duration, nodes ...*node) {
 	for _, n := range nodes {
 		s.world.SetBudget(n.info.Machine, simnet.Budget{KibibyteCost: kibibyteCost, MaxReadBytes: hostBudget.MaxReadBytes})
@@ -66,20 +63,20 @@ func TestRepairOfAZoneOverloadsNoSurvivor(t *testing.T) {
 	if longest := (zoneLoss{}).measureLongestDelivery(t, 1); longest > failover.MaxPause {
 		t.Errorf("a delivery took %s without a repair, expected at most %s", longest, failover.MaxPause)
 	}
-	expectKnownPause(t, "DSN-1", searchPause(t, maxCollapseSeed, zoneLoss{hasRepair: true}.measureLongestDelivery))
+	expectKnownPause(t, "DSN-1", searchPause(t, maxLoadSeed, zoneLoss{hasRepair: true}.measureLongestDelivery))
 }
 
 // Each shard of the slow survivor needs it for a majority. Its backlog is less than a second of work.
 func TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit(t *testing.T) {
 	t.Parallel()
 	loss := zoneLoss{slowDuration: 2 * time.Second}
-	expectKnownPause(t, "DSN-4", searchPause(t, maxCollapseSeed, loss.measureLongestDelivery))
+	expectKnownPause(t, "DSN-4", searchPause(t, maxLoadSeed, loss.measureLongestDelivery))
 }
 
 // Each slow host has the capacity for the few shards that it shares with the other.
 func TestTwoSlowHostsInDifferentZonesKeepThePauseLimit(t *testing.T) {
 	t.Parallel()
-	expectKnownPause(t, "DSN-2", searchPause(t, maxCollapseSeed, func(t *testing.T, seed uint64) (longest time.Duration) {
+	expectKnownPause(t, "DSN-2", searchPause(t, maxLoadSeed, func(t *testing.T, seed uint64) (longest time.Duration) {
 		testTwoSlowHosts(t, seed, otherZoneHostIndex, func(g *loadGenerator, _ time.Duration) {
 			longest = slices.Max(g.measureFor(16 * time.Second).deliveryLatencies)
 			g.sim.setHostBudgets(simnet.Budget{})
@@ -159,5 +156,5 @@ func measureHostReturn(t *testing.T, seed uint64) (longest time.Duration) {
 
 func TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors(t *testing.T) {
 	t.Parallel()
-	expectKnownPause(t, "LIM-8", searchPause(t, 2*maxCollapseSeed, measureHostReturn))
+	expectKnownPause(t, "LIM-8", searchPause(t, 2*maxLoadSeed, measureHostReturn))
 }

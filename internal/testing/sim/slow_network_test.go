@@ -94,7 +94,7 @@ func TestOneElectionEndsAFailoverOnSaturatedSlowLinks(t *testing.T) {
 	if maxElectionCount > 30 {
 		t.Errorf("%d elections after one fault, expected at most 30", maxElectionCount)
 	}
-	knownbug.ExpectAtTimes(t, "K29", maxElectionCount > 1, "%d elections after one fault", maxElectionCount)
+	knownbug.Expect(t, "K29", maxElectionCount > 1, "%d elections after one fault", maxElectionCount)
 }
 
 func TestCappedBrokerOnABusyMachine(t *testing.T) {
@@ -107,23 +107,32 @@ func TestClientsStayOnGatewaysThatAreAsBusyAsTheBrokers(t *testing.T) {
 	testScenarioSeeds(t, seed, seed, configureSlowBroker, capBrokerOnBusyMachine)
 }
 
-// About 1 of 100 seeds shows the bug. After a change of the timing, -scenario-seeds of
-// TestCappedBrokerOnABusyMachine finds another.
+// With pauses of up to 250 ms, about 1 of 100 seeds shows the bug, as 97 once did. With 200 to 400 ms, a fifth do.
 func TestCappedBrokerBesideTwoStarvedOnes(t *testing.T) {
 	t.Parallel()
 	configure := func(config *Config) {
 		configureSlowBroker(config)
 		config.MaxPause = failover.MaxPause * 3 / 2
 	}
-	expectKnownPauseAtTimes(t, "PAU-2", measurePause(t, 97, configure, capBrokerOnBusyMachine))
+	measurePause(t, 97, configure, capBrokerOnBusyMachine)
+	configure = func(config *Config) {
+		configureSlowBroker(config)
+		config.MaxPause = 5 * failover.MaxPause
+	}
+	expectKnownPause(t, "PAU-2", searchScenarioPause(t, 64, configure, func(s *Simulation) {
+		s.capBrokerAmidPauses(200 * time.Millisecond)
+	}))
 }
 
-// capBrokerOnBusyMachine takes the CPU from all nodes at random, and caps one broker's input just below its load.
-func capBrokerOnBusyMachine(s *Simulation) {
+func capBrokerOnBusyMachine(s *Simulation) { s.capBrokerAmidPauses(50 * time.Millisecond) }
+
+// capBrokerAmidPauses takes the CPU from all nodes at random, and caps one broker's input just below its load.
+func (s *Simulation) capBrokerAmidPauses(minPausedTime time.Duration) {
 	s.startEvenLoad()
 	var stops []func()
 	for _, n := range s.nodes {
-		stops = append(stops, s.preemptRepeatedly(50*time.Millisecond+s.world.DrawDuration(200*time.Millisecond), 100*time.Millisecond, n))
+		pausedTime := minPausedTime + s.world.DrawDuration(200*time.Millisecond)
+		stops = append(stops, s.preemptRepeatedly(pausedTime, 100*time.Millisecond, n))
 	}
 	s.runFor(2 * time.Second)
 	undo := s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, bytesPerSecond: 2 * megabit})

@@ -41,7 +41,25 @@ func TestThreeRandomBottlenecksOfASlowSeed(t *testing.T) {
 		configureSlowBroker(config)
 		config.MaxPause *= 3
 	}
-	expectKnownPauseAtTimes(t, "PAU-4", measurePause(t, 1260, configure, runThreeRandomBottlenecks))
+	measurePause(t, 1260, configure, runThreeRandomBottlenecks)
+}
+
+// The first broker's queue still drains when the second becomes slow. Most seeds show the bug.
+func TestLeaderIsDelayedWhileItsPredecessorsQueueDrains(t *testing.T) {
+	t.Parallel()
+	configure := func(config *Config) {
+		configureSlowBroker(config)
+		config.ReplicaCount, config.MaxPause = 3, 3*config.MaxPause
+	}
+	expectKnownPause(t, "PAU-4", measureKnownPause(t, configure, func(s *Simulation) {
+		s.startEvenLoad()
+		undo := s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, bytesPerSecond: megabit})
+		s.runFor(time.Second + s.world.DrawDuration(time.Second))
+		undo()
+		s.runUntil(livenessTimeout, func() bool { return s.findLeader(0) != nil })
+		defer s.startBottleneck(s.findLeader(0), bottleneck{isInput: true, delay: 3 * time.Second})()
+		s.runFor(6 * time.Second)
+	}))
 }
 
 func runThreeRandomBottlenecks(s *Simulation) {
