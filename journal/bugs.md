@@ -367,7 +367,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PAU-1](bugs/bug-PAU-1-calls-sustain-a-storm.md) | fixed | Calls to unlinked brokers sustain a reconnect storm | `TestOneBrokerOnEachOfThreeMachinesCallsAnUnlinkedMachine`, `TestUnlinkedMachineThatAnswersGetsOneCallPerRequestTimeout` |
 | [PAU-2](bugs/bug-PAU-2-several-starved-nodes.md) | open | Several starved nodes pause delivery for just over 2 s | `TestCappedBrokerBesideTwoStarvedOnes` |
 | [PAU-3](bugs/bug-PAU-3-admission-delays-a-failover.md) | fixed | Admission delays the backlog of a failover | `TestFailoverOfAHostThrottlesNoClient` |
-| [PAU-4](bugs/bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestThreeRandomBottlenecksOfASlowSeed` |
+| [PAU-4](bugs/bug-PAU-4-three-slow-brokers-in-a-row.md) | open | Slow brokers in quick succession rarely pause for over 2 s | `TestLeaderIsDelayedWhileItsPredecessorsQueueDrains` |
 | [PAU-5](bugs/bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes over 2 s at a round trip above 280 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
 | [PAU-6](bugs/bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
 | [PAU-7](bugs/bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |

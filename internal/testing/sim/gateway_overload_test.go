@@ -15,13 +15,14 @@ import (
 )
 
 // The gateway runs for 6 ms at a time, as under a CPU quota, and its phones' demand is constant. Whether it takes a
-// burst of reads for a surge depends on the period, so the test has several.
+// burst of reads for a surge depends on the period and the seed, so the test has several.
 func TestPhonesLeaveAThrottledGateway(t *testing.T) {
 	t.Parallel()
 	const phoneCount, movePeriod, maxRemainingCount = 2000, 10 * time.Second, 100
 	remainingCount := 0
-	for pausedTime := 300 * time.Millisecond; pausedTime <= 500*time.Millisecond; pausedTime += 50 * time.Millisecond {
-		runLoad(t, func(*Config) {}, describeMovablePhones(phoneCount), func(g *loadGenerator) {
+	for index := range uint64(12) {
+		pausedTime := time.Duration(300+50*(index%4)) * time.Millisecond
+		runLoad(t, func(config *Config) { config.Seed += index }, describeMovablePhones(phoneCount), func(g *loadGenerator) {
 			s, n := g.sim, g.sim.getGateway(0)
 			g.publishesPerSecond = phoneCount / 5
 			s.runFor(12 * time.Second)
