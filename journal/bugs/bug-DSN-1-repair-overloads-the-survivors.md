@@ -16,3 +16,5 @@ That adds half to each survivor's work, besides the copies. The placement checks
 
 **Trials,** in the simulator. Holding the rebalance while links queue gained nothing, and a longer delay only postponed the collapse.
 Moving a 32nd of the shards per second, and only after 3 s of fast links, kept the pause under 2 s. Shards then stay at two replicas without spare capacity, which `status` would have to say.
+
+With that trial, the test's longest delivery took 0.7 s in six seeds.

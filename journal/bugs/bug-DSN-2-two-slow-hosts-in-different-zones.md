@@ -20,3 +20,5 @@ And a quarantined host still gets every entry of every shard in one queue (`brok
 | Both | 2.2 to 3.1 s | 0 |
 
 With both, real processes paused for 1.9 to 6.0 s. A suspended follower falls behind, so `status` and `safe-to-stop` would have to count it as missing.
+
+**The test** pauses for 10 s, and for 2.7 s with both trials.

@@ -10,3 +10,5 @@ Found by an independent model tester, on real processes. It showed in 7 of 7 run
 `shouldKeepPhones` then neither moves nor rejects a phone.
 
 **Proposed fix.** Keep no phone for `ReasonStarved` beyond the trial of 4 s, and set `isSaturated` only for a lasting surge. The kernel's work for the phones' own packets can also starve a loop, so that needs the runs of [overload.md](../overload.md) again.
+
+Without `isSaturated` in `shouldKeepPhones`, all phones of the test left.

@@ -9,3 +9,5 @@ Found by an independent model tester, on real processes. With hosts of 512 MiB a
 **Cause.** The gateway may buffer 11% of the limit there (`node/engine/memory.go`), and that counts as the memory of the broker's clients. So buffers that could be dropped take the broker past 70% before any is evicted.
 
 **Proposed fix.** Leave such buffers out of `getClientBytes`, or evict them from 70% on.
+
+With the gateway's bytes left out of the broker's count, the test had no refusal.

@@ -12,3 +12,5 @@ Each quarantine moves leaderships and feeds, and each move repeats a join and a 
 **The test** has 200 groups. It counts only a run whose survivors had carried the load, and in which one of them became degraded after the return.
 
 **Proposed fix,** not tried. Leave a host that has just returned out of the baseline, quarantine only a minority, and let a node that is busy with its own work shed a bounded part of its clients.
+
+With the quarantine turned off, the test still paused for 7.8 s.
