@@ -174,6 +174,11 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [GIN-1](bugs/bug-GIN-1-backlog-searches-stall-a-gateway.md) | fixed | The searches of throttled MQTT backlogs stalled a gateway | `TestBacklogSearchesTakeTurnsWithOtherWork` |
 | [GIN-2](bugs/bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
 | [GIN-3](bugs/bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
+| [GRP7-1](bugs/bug-GRP7-1-restart-drops-retry-delay.md) | fixed | A gateway's restart discarded a running call's retry delay and attempt | `TestRestartOfAGatewayKeepsTheRetryDelayOfARunningCall` |
+| [GRP7-2](bugs/bug-GRP7-2-rule-change-misses-failed-messages.md) | fixed | A changed retention rule made failed messages expire, or become dead letters early | `TestChangedRetentionRuleAppliesToFailedMessages` |
+| [GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md) | fixed | A shutdown made dead letters of the messages that waited for a retry | `TestDowntimeDoesNotAgeAFailedMessage` |
+| [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |
+| [GRP7-5](bugs/bug-GRP7-5-expired-redelivery-removes-dead-letter.md) | fixed | An MQTT member removed a redelivered dead letter that it never got | `TestExpiredRedeliveryKeepsItsDeadLetter` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |

@@ -30,12 +30,14 @@ Only the chosen ones were built; the others were rejected by reasoning.
 | Who splits a batch? | The gateway sets a limit, which is stored with the failure | The SDK alone: it loses the limit with each loan of the shard. The gateway alone: it cannot keep new messages out of a batch without stopping them |
 | How do batches return after an outage, which bisects them to single messages? | Messages that failed in a series get the member's recovery limit. That grows with each success, and 16-fold if the message had failed alone | Whole batches at the first success: with 10% of invalid messages, each success would restart the bisection |
 | How long must a message fail? | 20 s, with a backoff that keeps doubling: four more calls | Two minutes at the backoff of 2 s: 60 more calls, where the batch consumer above has 40 per invalid message. One late fifth attempt: the messages of a 5 s outage would wait 20 s |
-| What is the age of a message? | Its timestamp | The shard's log time, which excludes downtime: the first failure would need a further round trip before its delay |
+| What is the age of a message? | Its timestamp, limited by the age that a reread gets from the archive of a shutdown | The timestamp alone, which was built first ([GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md)) |
 | Who goes first? | One order by the earlier of two times: the start of the wait, and the middle of the retention | Always the oldest: one backlog would delay all topics |
 
 ## What failed
 
 - **20 s for each invalid message** let a topic with one every 4 s fall behind until half of the window. A message that has waited behind a dead letter now counts that wait too (`TestTopicWithManyInvalidMessagesKeepsUp`).
+- **A stored age for giving up** was wrong after a changed rule and after a shutdown ([GRP7-2](bugs/bug-GRP7-2-rule-change-misses-failed-messages.md), GRP7-3). The failure now stores only the attempt's duration. A delayed strand wakes at the earliest time that any rule permits, reads its message, and then gives it up or waits on.
+- **Rereads shared the limit of the feed,** so a backlog delayed dead letters past the expiry ([GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md)).
 
 The property test `TestGroupWithSpareCapacityKeepsUp` failed 14 of its first 40 seeds with the old code. The first version of this design still failed 21 of 200, nearly all with calls of 3 s or more, because invalid messages never got evidence. Two changes together ended that:
 

@@ -321,6 +321,11 @@ func (b *Broker) scanWithLimiter(
 	if isRemoval && len(request.GroupID) > 0 && cursor == request.Cursor && !request.AcceptLoss {
 		matches.addRemovedHeads(&result, cursor.Offset, b.computeRemovedHeadLimit(request.Filter))
 	}
+	if selector.Key != wire.WholeShardKey && len(matches.frames) > 0 {
+		if archived := b.findStoppedArchive(request.Shard, cursor.Generation); archived != nil {
+			result.DeferredAge = state.ComputeArchivedAge(matches.firstOffset, archived.getAge()+archived.missedLogTime)
+		}
+	}
 	if limiter != nil && limiter.isExceeded {
 		result.IsDeferred, result.DeferredAge = true, limiter.age
 	}

@@ -212,7 +212,8 @@ type CallResult struct {
 	Shard ShardID
 	// Topics has the new progress of topics whose calls a gateway has followed to their end.
 	Topics BlockedTopics
-	// Digests and Keys are those of a GroupLateAcknowledgment, and Token is its fencing token.
+	// Digests and Keys are those of a GroupLateAcknowledgment, and Token is its fencing token. Without Digests,
+	// Keys has LateFailures, which an owner of peer protocol 6 ignores.
 	Digests, Keys []byte
 	Token         Position
 	// The coordinator sets HasHeldShard if the sender has been a member since Token, and still has a call on the shard.

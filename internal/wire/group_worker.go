@@ -115,18 +115,20 @@ func (f *GroupBatchLimit) Decode(body []byte) error {
 type GroupCallEnd struct {
 	ID    uint32
 	Calls []GroupCall
+	// Failures precede the end of their calls. A gateway of an earlier release ignores them.
+	Failures LateFailures
 }
 
 // Append appends the frame.
 func (f *GroupCallEnd) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeGroupCallEnd)
-	return EndFrame(AppendGroupCalls(AppendUint32(buffer, f.ID), f.Calls), start)
+	return EndFrame(append(AppendGroupCalls(AppendUint32(buffer, f.ID), f.Calls), f.Failures...), start)
 }
 
 // Decode parses the frame's body.
 func (f *GroupCallEnd) Decode(body []byte) error {
 	r := NewReader(body)
-	f.ID, f.Calls = r.ReadUint32(), r.ReadGroupCalls()
+	f.ID, f.Calls, f.Failures = r.ReadUint32(), r.ReadGroupCalls(), r.ReadRest()
 	return r.Finish("group call end frame")
 }
 

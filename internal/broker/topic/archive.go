@@ -27,6 +27,11 @@ func (s *Shard) AgeArchive(age time.Duration, policy *wire.RetentionPolicy) {
 	s.now = lastLogTime
 }
 
+// ComputeArchivedAge returns an upper bound of the age of the stored message at offset, age after the last entry.
+func (s *Shard) ComputeArchivedAge(offset uint64, age time.Duration) time.Duration {
+	return s.now + age - s.store.FindEarliestTime(offset)
+}
+
 // PurgeArchive removes the stored and the retained messages of an archived shard that match pattern, and returns their size.
 // The purges of the current generation limit the number of calls.
 func (s *Shard) PurgeArchive(pattern []byte) (purgedBytes int64) {

@@ -1,6 +1,10 @@
 package filterfeed
 
-import "github.com/hivelane/hivelane/internal/wire"
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // TopicRequest asks for the next page of one topic's messages in the range from Cursor to End, which is not empty.
 type TopicRequest struct {
@@ -18,6 +22,8 @@ type TopicPage struct {
 	Receipt wire.GapReceipt
 	// RemovedHeads is that of the wire.ScanResult with the gap.
 	RemovedHeads []wire.RemovedHead
+	// ArchivedAge, unless it is 0, is an upper bound of the messages' age without the downtime of shutdowns.
+	ArchivedAge time.Duration
 	// Range ends after the request's Cursor, and can end after its End.
 	Range  wire.Span
 	frames []byte
@@ -107,7 +113,7 @@ func (r *TopicRead) handleFailedRound() (hasOpenFeed bool) {
 }
 
 func (r *TopicRead) deliverPage(result *wire.ScanResult, hasGap bool) {
-	page := TopicPage{Range: result.Range, frames: result.Messages}
+	page := TopicPage{ArchivedAge: result.DeferredAge, Range: result.Range, frames: result.Messages}
 	if hasGap {
 		page.Gap, page.Receipt, page.RemovedHeads = result.Gap, result.Check.GetReceipt(), result.RemovedHeads
 		r.scanner.feed.tier.statistics.GapCount++

@@ -62,6 +62,8 @@ type delivery struct {
 	// evidence is what a failure of a retry gives.
 	evidence evidence
 	lane     lane
+	// hasExpired means that the sink has answered Expired.
+	hasExpired bool
 }
 
 // failureReport describes one failure of a member.
@@ -130,7 +132,7 @@ func (m *Member) getAcknowledgmentDeadline() time.Duration {
 	return m.progressedAt + m.request.Timeout
 }
 
-// deliver passes message to the sink, and keeps record if the sink takes it.
+// deliver passes message to the sink, and keeps record if the sink takes it. It returns Completed for Expired.
 func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	now := m.tier.getTime()
 	if !m.isAwaitingWorker() {
@@ -148,8 +150,8 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 	switch outcome {
 	case Refused, TooLarge:
 		return outcome
-	case Completed:
-		record.state = deliveryAcknowledged
+	case Completed, Expired:
+		record.state, record.hasExpired, outcome = deliveryAcknowledged, outcome == Expired, Completed
 		m.acknowledgedCount++
 	case Sent:
 		m.countPending(&record, 1)
@@ -237,18 +239,22 @@ func (m *Member) HandleResult(result *wire.GroupResult) {
 	case wire.GroupReturned:
 		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryReturned, nil)
 	case wire.GroupFailed:
-		report := &failureReport{
-			delay:           min(time.Duration(result.DelayMillis)*time.Millisecond, wire.MaxGroupRetryDelay),
-			startedSequence: max(result.StartedSequence, m.lastSuccessSequence),
-			isSingle:        result.IsSingle, hasTimedOut: result.HasTimedOut,
-		}
-		if result.IsSingle {
-			report.callSize = 1
-		} else if m.request.SetBatchLimit != nil {
-			report.callSize = min(result.CallSize, maxGrantedCredit)
-		}
-		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryFailed, report)
+		m.resolveDeliveries(result.FirstSequence, result.LastSequence, deliveryFailed, m.buildFailureReport(result))
 	}
+}
+
+func (m *Member) buildFailureReport(result *wire.GroupResult) *failureReport {
+	report := &failureReport{
+		delay:           min(time.Duration(result.DelayMillis)*time.Millisecond, wire.MaxGroupRetryDelay),
+		startedSequence: max(result.StartedSequence, m.lastSuccessSequence),
+		isSingle:        result.IsSingle, hasTimedOut: result.HasTimedOut,
+	}
+	if result.IsSingle {
+		report.callSize = 1
+	} else if m.request.SetBatchLimit != nil {
+		report.callSize = min(result.CallSize, maxGrantedCredit)
+	}
+	return report
 }
 
 func (m *Member) resolveDeliveries(firstSequence, lastSequence uint64, state deliveryState, report *failureReport) {
@@ -313,7 +319,9 @@ func (s *strand) applyResult(oldest *delivery) {
 	}
 	switch oldest.state {
 	case deliveryAcknowledged:
-		s.settleRedelivery(oldest.digest)
+		if !oldest.hasExpired {
+			s.settleRedelivery(oldest.digest)
+		}
 		s.passEntry(oldest.end)
 		return
 	case deliveryFailed:

@@ -33,10 +33,15 @@ type dispatcher struct {
 	failureSeries
 	// deadLetterTimes has the last dead letter of topics that had later messages waiting.
 	deadLetterTimes map[wire.GroupCall]time.Duration
-	// retentionRules are those that can apply to the member's topics.
-	retentionRules []wire.RetentionRule
-	// queuedBytes is the sum over the strands' queues, of which stalledBytes do not count toward maxQueuedBytes.
+	// lateFailures is indexed by the digest of a message.
+	lateFailures map[uint64]lateFailure
+	// retentionRules are those that can apply to the member's topics, none of which is below shortestRetention.
+	retentionRules    []wire.RetentionRule
+	shortestRetention time.Duration
+	// queuedBytes is the sum over the strands' queues, of which stalledBytes and reservedBytes do not count toward
+	// maxQueuedBytes.
 	queuedBytes, stalledBytes int
+	reservedBytes             [reserveCount]int
 	spareQueues               queuePool
 	// spareStrands have ended, and save an allocation for each message of a topic that is not busy.
 	spareStrands []*strand
@@ -59,13 +64,20 @@ func (s *strand) listHead() {
 		s.failure.deadLetterEnd, s.failure.hasReachedGiveUpAge = head.end, true
 	}
 	isDeadLetter := s.failure != nil && s.failure.deadLetterEnd == head.end
-	isOrdinary := head.gap == wire.GapNone && !isDeadLetter && !head.isOversize
+	failed, hasLateFailure := s.findLateFailure()
+	isOrdinary := head.gap == wire.GapNone && !isDeadLetter && !head.isOversize && !hasLateFailure
 	switch {
 	case (!isOrdinary && s.inFlightCount > 0) || !s.source.canSend(s, head.end):
 	case head.gap != wire.GapNone:
 		m.addWaitingGap(s)
 	case isDeadLetter:
 		s.giveUpHead(reasonFailed)
+	case hasLateFailure:
+		s.applyLateFailure(failed)
+	case s.isHeadRetry() && s.failure.attemptDuration > 0 && s.computeRemainingDelay() > 0:
+		// The strand has ended its delay only to learn when the message expires.
+		s.rewind()
+		s.continueIfIdle()
 	case head.isOversize:
 		s.handleOversizeHead()
 	case !s.hasCredit() || s.mustAwaitResults(head.end):
@@ -112,7 +124,7 @@ func (s *strand) canTakeTurn(end wire.ShardCursor) bool {
 // canSendAtOnce reports whether the strand's next message, which ends at end, needs nothing but its turn.
 func (s *strand) canSendAtOnce(end wire.ShardCursor) bool {
 	m := s.member
-	if s.failure != nil || m.isSinkFull || s.source.hasAcknowledgedEntries() {
+	if s.failure != nil || m.isSinkFull || len(m.lateFailures) > 0 || s.source.hasAcknowledgedEntries() {
 		return false
 	}
 	return m.canDeliver() && s.hasCredit() && s.canTakeTurn(end)
@@ -187,7 +199,7 @@ func (s *strand) sendHead() bool {
 		return false
 	case TooLarge:
 		s.head = headUnlisted
-	case Sent, Completed:
+	case Sent, Completed, Expired:
 		s.popEntry()
 	}
 	return true
@@ -200,7 +212,7 @@ func (m *Member) Resume() {
 			break
 		}
 	}
-	if m.isFeedBlocked && m.queuedBytes-m.stalledBytes < resumeQueuedBytes {
+	if m.isFeedBlocked && m.countUnreservedBytes()-m.stalledBytes < resumeQueuedBytes {
 		m.isFeedBlocked = false
 		m.subscription.Resume()
 		m.startRereads()

@@ -95,8 +95,8 @@ type failure struct {
 	isIsolated bool
 	// hasFailedInSeries means that many calls had failed before the last attempt, so an outage may have set batchLimit.
 	hasFailedInSeries bool
-	// giveUpAge, unless it is 0, is the age at which a retry becomes a dead letter in any case (retention.go).
-	giveUpAge time.Duration
+	// attemptDuration is that of the last failed attempt, or 0 if there was none (retention.go).
+	attemptDuration time.Duration
 	// These describe the last attempt, and are not stored.
 	hasReachedGiveUpAge, hasTimedOut bool
 }
@@ -194,7 +194,7 @@ func (s *strand) needsExclusiveAttempt() bool {
 // topic has an urgent backlog.
 func (s *strand) computeMissingDuration() time.Duration {
 	m, f := s.member, s.failure
-	duration, age := f.duration, m.tier.measureAge(f.messageUnixMicro)
+	duration, age := f.duration, s.measureStoredAge(f.messageUnixMicro)
 	givenUpAt, hasDeadLetter := m.deadLetterTimes[s.getCall()]
 	hasWaited := hasDeadLetter && m.tier.getTime()-givenUpAt < min(age, permitInterval)
 	if hasWaited || (s.lastEnd.Compare(f.failedEnd) > 0 && age >= s.retention/2) {
@@ -245,7 +245,8 @@ func (s *strand) recordFailure(failed *delivery) {
 	f.hasBorrowerFailed = f.hasBorrowerFailed || s.source.isBorrowed()
 	similarCount := f.addSimilarFailure(failed, m.getRepetitionThreshold())
 	s.restrictRetries(report)
-	f.giveUpAge, f.hasReachedGiveUpAge, f.hasTimedOut = s.computeGiveUpAge(failed), false, report.hasTimedOut
+	f.attemptDuration = max(m.tier.getTime()-failed.sentAt, time.Millisecond)
+	f.hasReachedGiveUpAge, f.hasTimedOut = false, report.hasTimedOut
 	hasTriedEnoughMembers := f.hasBorrowerFailed || m.coordination.countOtherMembers() == 0
 	isAtFault := similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() &&
 		hasTriedEnoughMembers
@@ -327,7 +328,7 @@ func (s *strand) resetFailure(end wire.ShardCursor) {
 	if f == nil {
 		return
 	}
-	next := failure{retryEnd: f.retryEnd, startUnixMicro: f.startUnixMicro, giveUpAge: f.giveUpAge}
+	next := failure{retryEnd: f.retryEnd, startUnixMicro: f.startUnixMicro, attemptDuration: f.attemptDuration}
 	if end.Compare(f.failedEnd) < 0 {
 		// The next message has shared all the failures.
 		next.count, next.crashCount, next.reportedCount = f.count, f.crashCount, f.reportedCount

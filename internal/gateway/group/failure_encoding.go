@@ -35,7 +35,7 @@ func (f *failure) encode() []byte {
 	}
 	buffer = append(buffer, flags)
 	buffer = wire.AppendUint16(buffer, uint16(min(f.suspectedDuration/suspectedDurationUnit, math.MaxUint16)))
-	return wire.AppendUint32(buffer, uint32(min(f.giveUpAge.Milliseconds(), math.MaxUint32)))
+	return wire.AppendUint32(buffer, uint32(min(f.attemptDuration.Milliseconds(), math.MaxUint32)))
 }
 
 // decodeFailure returns nil for an empty input.
@@ -55,7 +55,7 @@ func decodeFailure(encoded []byte) *failure {
 	f.batchLimit = 1 << min(int(flags%isolatedFlag), bits.Len32(maxBatchLimit)) >> 1
 	f.isIsolated, f.hasFailedInSeries = flags&isolatedFlag != 0, flags&seriesFlag != 0
 	f.suspectedDuration = time.Duration(r.ReadUint16()) * suspectedDurationUnit
-	f.giveUpAge = time.Duration(r.ReadUint32()) * time.Millisecond
+	f.attemptDuration = time.Duration(r.ReadUint32()) * time.Millisecond
 	return f
 }
 

@@ -14,7 +14,7 @@ func TestFailureEncodingExtendsThatOfPeerProtocol6(t *testing.T) {
 		for _, batchLimit := range []uint32{0, 1, maxBatchLimit} {
 			original := history
 			original.batchLimit, original.hasFailedInSeries, original.isIsolated = batchLimit, true, batchLimit == 1
-			original.giveUpAge, original.suspectedDuration = 9*time.Minute, 3*time.Second
+			original.attemptDuration, original.suspectedDuration = 9*time.Minute, 3*time.Second
 			encoded := original.encode()
 			if decoded := *decodeFailure(encoded); decoded != original {
 				t.Errorf("decodeFailure() = %+v, expected %+v", decoded, original)

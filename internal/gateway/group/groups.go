@@ -9,9 +9,9 @@
 // An owned shard (owned_shard.go) divides its stream (shard_stream.go) into one strand per topic (strand.go). A message
 // waits in its strand's queue (queue.go) for a turn (dispatch.go) and for credit (credit.go), and the cursor passes it
 // only after its acknowledgment (delivery.go). A failure rewinds one strand (failure.go), which reads its topic again
-// (reread.go), and repeats it so that the message at fault shows (retry.go). Repeated failures lead to another member
-// (offer.go). With evidence against an outage, or before the message expires (retention.go), they lead to a dead
-// letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
+// (reread.go, reserve.go), and repeats it so that the message at fault shows (retry.go). Repeated failures lead to
+// another member (offer.go). With evidence against an outage, or before the message expires (retention.go), they lead
+// to a dead letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
 // (dead_letter_operations.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.

@@ -173,6 +173,8 @@ type worker struct {
 	mayFail bool
 	// maxPayloadBytes, unless 0, makes larger messages group.TooLarge.
 	maxPayloadBytes int
+	// dropsMessages makes each message group.Expired.
+	dropsMessages bool
 }
 
 func (h *harness) joinGroup(pattern, name string) *worker {
@@ -219,6 +221,9 @@ func (w *worker) DeliverGroupMessage(message *wire.GroupMessage) group.Outcome {
 	_ = copied.content.Decode(copied.Content) // A gap has no content.
 	if w.maxPayloadBytes > 0 && len(copied.content.Payload) > w.maxPayloadBytes {
 		return group.TooLarge
+	}
+	if w.dropsMessages {
+		return group.Expired
 	}
 	w.received = append(w.received, copied)
 	if w.isValid != nil {

@@ -30,6 +30,8 @@ const (
 	Sent
 	// Completed means that the delivery needs no acknowledgment.
 	Completed
+	// Expired is Completed for a message that the sink has dropped, so that no worker has handled it.
+	Expired
 	// TooLarge means that the client cannot receive the message. It does not apply to a gap notice.
 	TooLarge
 )
@@ -220,6 +222,7 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 		return nil, &filterfeed.RequestError{Status: wire.StatusInvalid, Detail: err.Error()}
 	}
 	m := &Member{tier: t, request: request, sink: sink}
+	m.shortestRetention = t.retention
 	m.credit, m.deadLetterTopic = newCredit(&request), []byte(wire.FormatDeadLetterTopic(request.Name))
 	subscription, err := t.config.Filters.SubscribeSelected((*feedSink)(m), request.Principal, request.Filter)
 	if err != nil {
@@ -389,6 +392,7 @@ func (m *Member) runTick() {
 	}
 	m.excludeStalledQueues()
 	m.giveUpExpiringRetries()
+	m.startReserveRereads()
 	if m.turns[laneExclusive].count > 0 {
 		// The passing of time can end its hold on the other deliveries.
 		m.scheduleResume()

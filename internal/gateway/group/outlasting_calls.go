@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -76,23 +77,32 @@ func (a *attachment) finishHandover(s *strand) {
 }
 
 func (a *attachment) handleLateAcknowledgment(report *wire.GroupLateAcknowledgment) {
-	reportBytes := lateReportOverheadBytes + len(report.Digests)
-	if len(report.Digests) == 0 || len(report.Digests) > maxDigestBytes ||
-		a.lateReportBytes+reportBytes > a.member.tier.computeLateReportLimit() {
-		return
+	if len(report.Digests) > 0 {
+		a.addLateReport(wire.CallResult{
+			Shard: report.Shard, Token: report.Token, Digests: slices.Clone(report.Digests), Keys: slices.Clone(report.Keys),
+		})
 	}
-	a.lateReportBytes += reportBytes
-	a.results = append(a.results, wire.CallResult{
-		Shard: report.Shard, Token: report.Token, Digests: slices.Clone(report.Digests), Keys: slices.Clone(report.Keys),
-	})
-	a.requestHeartbeat()
+}
+
+// countLateReportBytes returns the size of a result's digests, or else of its late failures.
+func countLateReportBytes(result *wire.CallResult) int {
+	return cmp.Or(len(result.Digests), len(result.Keys))
+}
+
+func (a *attachment) addLateReport(result wire.CallResult) {
+	listBytes := countLateReportBytes(&result)
+	totalBytes := a.lateReportBytes + lateReportOverheadBytes + listBytes
+	if listBytes <= maxDigestBytes && totalBytes <= a.member.tier.computeLateReportLimit() {
+		a.lateReportBytes, a.results = totalBytes, append(a.results, result)
+		a.requestHeartbeat()
+	}
 }
 
 // confirmResults drops the first resultCount of all the attachment's results.
 func (a *attachment) confirmResults(resultCount int) {
 	for ; a.storedResultCount < resultCount; a.storedResultCount++ {
-		if digests := a.results[0].Digests; len(digests) > 0 {
-			a.lateReportBytes -= lateReportOverheadBytes + len(digests)
+		if listBytes := countLateReportBytes(&a.results[0]); listBytes > 0 {
+			a.lateReportBytes -= lateReportOverheadBytes + listBytes
 		}
 		a.results[0], a.results = wire.CallResult{}, a.results[1:]
 	}

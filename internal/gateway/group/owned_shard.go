@@ -171,6 +171,7 @@ func (o *ownedShard) applyResult(result *wire.CallResult) {
 		}
 	}
 	if len(result.Digests) == 0 {
+		o.attachment.member.addLateFailures(result.Keys)
 		return
 	}
 	if a := o.attachment; a.hasDeadLetters || a.member.hasStoredDeadLetter {

@@ -34,6 +34,7 @@ type entry struct {
 	gap                      wire.GapReason
 	// isOversize means that the sink has answered TooLarge.
 	isOversize bool
+	reserve    reserve
 }
 
 // entryQueue has the entries of one strand. data has their topics and contents.
@@ -41,6 +42,8 @@ type entryQueue struct {
 	entries  fifo.Queue[entry]
 	data     bytes.Buffer
 	gapCount int
+	// reservedBytes is its part of dispatcher.reservedBytes.
+	reservedBytes [reserveCount]int
 }
 
 func (q *entryQueue) getHead() *entry { return q.entries.GetPointer(0) }
@@ -105,6 +108,7 @@ func (s *strand) pushEntry(added entry, topic, content []byte) {
 	s.queue.data.Write(topic)
 	s.queue.data.Write(content)
 	s.member.queuedBytes += entryBytes + len(topic) + len(content)
+	s.countReservedBytes(&added, 1)
 	s.member.scheduleTick()
 	s.source.handleQueueChange(s)
 }
@@ -115,6 +119,7 @@ func (s *strand) popEntry() {
 	m, q := s.member, s.queue
 	removed := q.entries.Pop()
 	m.queuedBytes -= entryBytes + len(q.data.Next(int(removed.topicBytes+removed.contentBytes)))
+	s.countReservedBytes(&removed, -1)
 	s.head = headUnlisted
 	if removed.gap != wire.GapNone {
 		q.gapCount--
@@ -139,6 +144,9 @@ func (s *strand) popEntry() {
 func (s *strand) discardQueue() {
 	if q := s.queue; q != nil {
 		s.member.queuedBytes -= q.countBytes()
+		for index, byteCount := range q.reservedBytes {
+			s.member.reservedBytes[index] -= byteCount
+		}
 		s.queue = nil
 		s.member.scheduleResume()
 		s.source.handleQueueChange(s)
@@ -172,9 +180,9 @@ func (m *Member) excludeStalledQueues() {
 	m.scheduleResume()
 }
 
-// setStalledBytes limits byteCount to queuedBytes.
+// setStalledBytes limits byteCount to countUnreservedBytes.
 func (m *Member) setStalledBytes(byteCount int) {
-	byteCount = min(byteCount, m.queuedBytes)
+	byteCount = min(byteCount, m.countUnreservedBytes())
 	m.tier.stalledBytes += int64(byteCount - m.stalledBytes)
 	m.stalledBytes = byteCount
 }
@@ -183,10 +191,11 @@ func (m *Member) setStalledBytes(byteCount int) {
 func (t *Groups) LimitStalledBytes(limitBytes int64) { t.stalledLimitBytes = limitBytes }
 
 // addMessage sends or copies the next message of an active strand.
-func (s *strand) addMessage(message *wire.FilterMessage) (isQueued bool) {
+func (s *strand) addMessage(message *wire.FilterMessage, charged reserve) (isQueued bool) {
 	m := s.member
 	added := entry{end: message.Span.GetEnd(), startOffset: message.Span.StartOffset, position: message.Position}
 	s.receivedEnd, s.retention = added.end, m.findRetention(message.Topic)
+	added.reserve, s.isExpiryKnown = charged, s.isExpiryKnown || s.isRetry(added.end)
 	if s.canBypassQueue(added.end) {
 		if outcome := s.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {
 			s.applyResults()

@@ -22,7 +22,9 @@ type reread struct {
 
 // rereads has those of one member. Its strands take turns, a page at a time.
 type rereads struct {
-	waitingRereads     fifo.Queue[*reread]
+	waitingRereads fifo.Queue[*reread]
+	// reserveRereads are those of waitingRereads that may start although the feed is blocked (reserve.go).
+	reserveRereads     [reserveCount][]*reread
 	runningRereadCount int
 }
 
@@ -56,13 +58,15 @@ func (o *ownedShard) openStream(s *strand, _ bool) {
 }
 
 func (m *Member) startRereads() {
-	canStart := m.state < memberClosed && !m.isFeedBlocked
-	for canStart && m.runningRereadCount < maxRunningRereadCount && m.waitingRereads.Len() > 0 {
-		r := m.waitingRereads.Pop()
-		s := r.strand
-		if s.reread != r {
+	for m.state < memberClosed && m.runningRereadCount < maxRunningRereadCount {
+		r := m.takeNextReread()
+		if r == nil {
+			return
+		}
+		if !r.isWaiting() {
 			continue
 		}
+		s := r.strand
 		request := filterfeed.TopicRequest{
 			Shard: s.shard, Cursor: s.receivedEnd, ScannedTopic: wire.ScannedTopic{Key: s.key, End: s.lastEnd},
 			Receipt: r.shard.gapReceipt,
@@ -73,6 +77,16 @@ func (m *Member) startRereads() {
 		r.read, r.isCounted = m.subscription.ReadTopic(request, r), true
 		m.runningRereadCount++
 	}
+}
+
+func (r *reread) isWaiting() bool { return r.strand.reread == r && r.read == nil }
+
+// takeNextReread returns nil if there is no room for any.
+func (m *Member) takeNextReread() *reread {
+	if !m.isFeedBlocked && m.waitingRereads.Len() > 0 {
+		return m.waitingRereads.Pop()
+	}
+	return m.takeReserveReread()
 }
 
 // endReread accepts a strand that has none.
@@ -123,15 +137,22 @@ func (r *reread) receivePage(page *filterfeed.TopicPage) {
 			o.addTopicGap(s, page)
 		}
 	}
+	wasIdle := s.isIdle()
 	for message := range page.ListMessages {
 		end := message.Span.GetEnd()
 		if end.Compare(s.lastEnd) > 0 {
 			break
 		}
-		if !(*feedSink)(s.member).checkCapacity() {
-			return
+		if s.isIdle() && s.isRetry(end) {
+			s.recordExpiry(message, page.ArchivedAge)
 		}
-		if o.queueMessage(s, message) && (s.hasReadRetry() || s.isQueueFull()) {
+		charged := reserveNone
+		if !(*feedSink)(s.member).checkCapacity() {
+			if charged = s.selectReserve(message); !wasIdle || charged == reserveNone {
+				return
+			}
+		}
+		if o.queueMessage(s, message, charged) && (s.hasReadRetry() || s.isQueueFull()) {
 			s.closeFeed()
 		}
 		if s.reread != r {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -8,20 +9,47 @@ import (
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
-// A gateway estimates a message's age from its timestamp. That exceeds the age on its shard by the downtime of any
-// shutdown since.
+// A failed message becomes a dead letter shortly before it expires. A delayed strand has neither its topic nor its age
+// on the shard, so it ends its delay at the earliest time at which that can be due, and reads the message. Only then
+// does it decide between a dead letter and the rest of the delay.
 
 // maxGiveUpMargin is the time for the reread of a message that is given up, also if thousands are due together.
 const maxGiveUpMargin = 15 * time.Second
 
-// updateRetentionRules keeps the rules that can apply to the member's topics.
+// expiryEstimate is what a strand knows about the expiry of its messages.
+type expiryEstimate struct {
+	// retention is that of the topic when its last message was received or queued.
+	retention time.Duration
+	// appendedAfter, unless it is 0, is a wall time from which the age of the messages counts at the earliest. Their
+	// timestamps also count the downtime of a shutdown.
+	appendedAfter time.Duration
+	// isExpiryKnown means that the strand has read a retry under the current rules.
+	isExpiryKnown bool
+}
+
+// updateRetentionRules keeps the rules that can apply to the member's topics, and applies a change to its strands.
 func (m *Member) updateRetentionRules() {
-	if m.retentionRules = m.retentionRules[:0]; m.request.ListRetentionRules == nil {
+	var rules []wire.RetentionRule
+	m.shortestRetention = m.tier.retention
+	if m.request.ListRetentionRules == nil {
 		return
 	}
 	for _, rule := range m.request.ListRetentionRules() {
 		if rule.Retention > 0 && filter.Overlap([]byte(rule.Filter), []byte(m.request.Filter)) {
-			m.retentionRules = append(m.retentionRules, rule)
+			rules, m.shortestRetention = append(rules, rule), min(m.shortestRetention, rule.Retention)
+		}
+	}
+	if slices.Equal(rules, m.retentionRules) {
+		return
+	}
+	m.retentionRules = rules
+	for s := range m.coordination.listStrands {
+		switch s.isExpiryKnown = s.isExpiryKnown && s.queue != nil; {
+		case s.queue != nil:
+			topic, _ := s.queue.getHeadData()
+			s.retention = m.findRetention(topic)
+		case s.state == strandDelayed && s.failure != nil:
+			s.startAfterDelay()
 		}
 	}
 }
@@ -48,9 +76,23 @@ func (t *Groups) measureAge(unixMicro int64) time.Duration {
 	return t.getWallTime() - time.Duration(unixMicro)*time.Microsecond
 }
 
-func (s *strand) measureHeadAge() time.Duration {
+// measureStoredAge is measureAge without the downtime that the strand knows of.
+func (s *strand) measureStoredAge(unixMicro int64) time.Duration {
+	t := s.member.tier
+	return min(t.measureAge(unixMicro), t.getWallTime()-s.appendedAfter)
+}
+
+// recordExpiry takes the first retry of a reread, and the filterfeed.TopicPage.ArchivedAge.
+func (s *strand) recordExpiry(message *wire.FilterMessage, archivedAge time.Duration) {
+	s.expiryEstimate = expiryEstimate{retention: s.member.findRetention(message.Topic), isExpiryKnown: true}
+	if s.failure.messageUnixMicro = wire.ReadTimestamp(message.Content); archivedAge > 0 {
+		s.appendedAfter = s.member.tier.getWallTime() - archivedAge
+	}
+}
+
+func (s *strand) readHeadTimestamp() int64 {
 	_, content := s.queue.getHeadData()
-	return s.member.tier.measureAge(wire.ReadTimestamp(content))
+	return wire.ReadTimestamp(content)
 }
 
 // computeUrgentTime returns the argument of turnQueue.addTurn for the first queued message. One that keeps failing has
@@ -59,38 +101,45 @@ func (s *strand) computeUrgentTime() time.Duration {
 	if s.isAtLastAttempt() {
 		return stream.Never
 	}
-	return s.member.tier.getWallTime() + s.retention/2 - min(s.measureHeadAge(), s.retention)
+	t := s.member.tier
+	return t.getWallTime() + s.retention/2 - min(t.measureAge(s.readHeadTimestamp()), s.retention)
 }
 
-// computeGiveUpAge returns the failure.giveUpAge after a failed attempt. It leaves the time for a further attempt that
-// starts just before, since the gateway keeps no copy of a message that is in a call.
-func (s *strand) computeGiveUpAge(failed *delivery) time.Duration {
-	m := s.member
-	if failed.unixMicro == 0 || s.failure.startUnixMicro-failed.unixMicro >= s.retention.Microseconds() {
+// computeTimeToGiveUp takes a strand with a failure, and the timestamp of one of its retries. It returns stream.Never
+// if no limit applies, and a lower bound without isExpiryKnown. It leaves the time for a further attempt that starts
+// just before, since the gateway keeps no copy of a message that is in a call.
+func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
+	m, f, retention := s.member, s.failure, s.retention
+	switch {
+	case f.attemptDuration == 0 || f.hasReachedGiveUpAge || unixMicro == 0:
+		return stream.Never
+	case !s.isExpiryKnown:
+		retention = m.shortestRetention
+	case s.appendedAfter == 0 && f.startUnixMicro-unixMicro >= retention.Microseconds():
 		// The message was stored at an estimated age beyond its retention, so that estimate is useless.
-		return 0
+		return stream.Never
 	}
-	attemptDuration := max(m.tier.getTime()-failed.sentAt, min(m.request.Timeout, s.retention/10))
-	return max(s.retention-attemptDuration-min(maxGiveUpMargin, s.retention/10), time.Millisecond)
+	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + min(maxGiveUpMargin, retention/10)
+	return max(retention-margin-s.measureStoredAge(unixMicro), 0)
 }
+
+// isHeadRetry reports whether the first queued message has failed, and is the strand's first unfinished one.
+func (s *strand) isHeadRetry() bool { return s.inFlightCount == 0 && s.isRetry(s.queue.getHead().end) }
 
 // isHeadExpiring reports whether the first queued message has failed, and must become a dead letter now.
 func (s *strand) isHeadExpiring() bool {
-	f := s.failure
-	return f != nil && f.giveUpAge > 0 && !f.hasReachedGiveUpAge && s.inFlightCount == 0 &&
-		s.isRetry(s.queue.getHead().end) && s.measureHeadAge() >= f.giveUpAge
+	return s.isHeadRetry() && s.computeTimeToGiveUp(s.readHeadTimestamp()) == 0
 }
 
-// limitDelay ends the delay of a failed message when it is to be given up.
+// limitDelay ends the delay of a failed message when it may have to be given up.
 func (s *strand) limitDelay(delay time.Duration) time.Duration {
-	f := s.failure
-	if f.giveUpAge == 0 || f.hasReachedGiveUpAge || !f.interrupted.token.IsZero() {
+	if !s.failure.interrupted.token.IsZero() {
 		return delay
 	}
-	return min(delay, max(f.giveUpAge-s.member.tier.measureAge(f.messageUnixMicro)+time.Millisecond, 0))
+	return min(delay, s.computeTimeToGiveUp(s.failure.messageUnixMicro))
 }
 
-// giveUpExpiringRetries finds the messages that have reached their giveUpAge while they waited for a turn.
+// giveUpExpiringRetries finds the messages that have become due while they waited for a turn.
 func (m *Member) giveUpExpiringRetries() {
 	if m.countTurns() == 0 {
 		return

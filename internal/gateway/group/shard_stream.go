@@ -157,7 +157,7 @@ func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 	}
 	o.front = end
 	// The cursor of a call that has outlasted a handover can follow the front.
-	if !s.isReceiving() || end.Compare(s.receivedEnd) <= 0 || !o.queueMessage(s, message) {
+	if !s.isReceiving() || end.Compare(s.receivedEnd) <= 0 || !o.queueMessage(s, message, reserveNone) {
 		return
 	}
 	switch {
@@ -173,9 +173,9 @@ func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 
 // queueMessage sends or queues the strand's next message, and reports whether the caller must limit the queue. It must
 // not while a notice waits, since reading the messages after a gap later would give another gap.
-func (o *ownedShard) queueMessage(s *strand, message *wire.FilterMessage) (needsLimit bool) {
+func (o *ownedShard) queueMessage(s *strand, message *wire.FilterMessage, charged reserve) (needsLimit bool) {
 	s.hasRedelivery = s.hasRedelivery || message.IsRedelivery
-	if !s.addMessage(message) || s.queue == nil {
+	if !s.addMessage(message, charged) || s.queue == nil {
 		return false
 	}
 	if o.notice != nil {

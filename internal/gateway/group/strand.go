@@ -2,7 +2,6 @@ package group
 
 import (
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/base/invariant"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -90,8 +89,7 @@ type strand struct {
 	// queue is nil while no entry waits. receivedEnd follows everything that the source has passed.
 	queue       *entryQueue
 	receivedEnd wire.ShardCursor
-	// retention is that of the topic when its last message was received.
-	retention time.Duration
+	expiryEstimate
 	// The inFlightCount deliveries from oldestSequence to newestSequence are linked by delivery.nextSequence.
 	oldestSequence, newestSequence uint64
 	// sequenceAtFailure is the member's last delivery that may have started before the first failure.

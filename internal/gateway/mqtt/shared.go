@@ -121,16 +121,16 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	m.isOversize, m.hasExpired = false, false
 	isSent := m.outbox.sendDelivery(&next)
 	m.message = nil
-	if isSent && m.hasExpired {
-		m.RecordExpiredMessage(message.Topic)
-	}
 	switch {
 	case !isSent:
 		return m.block()
+	case m.hasExpired:
+		m.RecordExpiredMessage(message.Topic)
+		return group.Expired
 	case m.isOversize:
 		return group.TooLarge
 	case m.sentSequence != message.Sequence:
-		// The message went out at QoS 0, or has expired.
+		// The message went out at QoS 0.
 		return group.Completed
 	}
 	return group.Sent

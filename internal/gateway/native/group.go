@@ -179,6 +179,7 @@ func (c *connection) handleGroupCallEnd(body []byte) error {
 	}
 	if sink := c.filters.findMember(frame.ID); sink != nil {
 		c.countGroupRequest()
+		sink.member.HandleLateFailures(frame.Failures)
 		sink.member.EndCalls(frame.Calls)
 	}
 	return nil

@@ -226,6 +226,9 @@ func (c *Core) FinishBatch(now time.Duration, s *Subscription, batch *GroupBatch
 	g.running = g.running[:len(g.running)-1]
 	g.releaseTopics(batch)
 	if j == nil || !c.IsBatchCurrent(s, batch) || batch.state != callRunning {
+		if outcome == wire.GroupFailed && batch.state == callRunning && j != nil {
+			g.late.addFailure(batch, now-batch.startedAt, retryDelay)
+		}
 		c.finishUnlinkedBatch(now, s, batch, outcome)
 		return true
 	}
@@ -288,11 +291,15 @@ func (c *Core) acknowledgeBatch(now time.Duration, s *Subscription, batch *Group
 	return len(c.egress.control) > 0
 }
 
+// convertRetryDelay returns a wire.GroupResult.DelayMillis.
+func convertRetryDelay(delay time.Duration) uint32 {
+	return uint32((min(max(delay, 0), wire.MaxGroupRetryDelay) + time.Millisecond - 1).Milliseconds())
+}
+
 func (c *Core) reportFailure(s *Subscription, batch *GroupBatch, retryDelay time.Duration) {
 	j := batch.join
-	retryDelay = min(max(retryDelay, 0), wire.MaxGroupRetryDelay)
 	result := wire.GroupResult{
-		Outcome: wire.GroupFailed, DelayMillis: uint32((retryDelay + time.Millisecond - 1).Milliseconds()),
+		Outcome: wire.GroupFailed, DelayMillis: convertRetryDelay(retryDelay),
 		StartedSequence: j.startedSequence, IsSingle: len(batch.Messages) == 1,
 		CallSize: uint32(len(batch.Messages)), HasTimedOut: batch.state != callRunning,
 	}

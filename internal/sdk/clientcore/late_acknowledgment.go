@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -35,6 +36,36 @@ type lateAcknowledgments struct {
 	hasAnnounced bool
 	// endedCalls are those of the batches of earlier joins that have finished since the last report.
 	endedCalls []wire.GroupCall
+	// failures has those of such batches.
+	failures []wire.LateFailure
+}
+
+// maxLateFailureCount limits the failures of one frame.
+const maxLateFailureCount = 1024
+
+// addFailure names the first message of each topic, since the others wait behind that one.
+func (a *lateAcknowledgments) addFailure(batch *GroupBatch, duration, retryDelay time.Duration) {
+	namedKeys := make(map[wire.TopicKey]bool)
+	for index, key := range batch.keys {
+		if message := &batch.Messages[index]; message.Gap == wire.GapNone && !namedKeys[key] {
+			namedKeys[key] = true
+			a.failures = append(a.failures, wire.LateFailure{
+				Shard: message.Shard, Digest: batch.describeSuccess(index).digest, Attempt: message.Attempt,
+				CallSize: uint32(len(batch.Messages)), DelayMillis: convertRetryDelay(retryDelay),
+				DurationMillis: uint32(duration.Milliseconds()),
+			})
+		}
+	}
+}
+
+func (c *Core) sendLateFailures(s *Subscription) {
+	for failures := range slices.Chunk(s.group.late.failures, maxLateFailureCount) {
+		frame := wire.GroupCallEnd{ID: s.id}
+		for _, failed := range failures {
+			frame.Failures = frame.Failures.Add(failed)
+		}
+		c.egress.control = frame.Append(c.egress.control)
+	}
 }
 
 func (a *lateAcknowledgments) addBatch(batch *GroupBatch, hasTimedOut bool) {
@@ -106,6 +137,7 @@ func (c *Core) sendLateReports(s *Subscription) {
 		c.sendSuccesses(s, g.late.unstored)
 	}
 	if j.isCoordinated {
+		c.sendLateFailures(s)
 		// This gateway can fail too.
 		for _, handled := range slices.Concat(g.late.unstored, g.late.interrupted) {
 			j.unstored.add(handled, j.unstored.sentFrameCount)
