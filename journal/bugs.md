@@ -346,6 +346,7 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [OPE-5](bugs/bug-OPE-5-crash-after-growth-blocks-readers.md) | fixed | After a shutdown and growth, one crash blocked readers for a minute | `TestCrashOfAHolderAfterAMoveDelaysNoReader` |
 | [OPE-6](bugs/bug-OPE-6-downtime-counts-toward-the-window.md) | fixed | `groups` counts a shutdown's downtime toward the window | `TestDowntimeCountsTowardTheLagButNotTowardTheWindow` |
 | [OPE-7](bugs/bug-OPE-7-only-broker-is-never-killed.md) | fixed | A host's only broker was never killed when it hung | `TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe`, `TestKillOfABrokerNeedsARecentAdmission` |
+| [OPR7-1](bugs/bug-OPR7-1-restarted-siblings-deny-a-shutdown.md) | fixed | The restarted brokers of one host told each other that no shutdown was running | `TestRestartedSiblingDoesNotDenyAShutdown` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |

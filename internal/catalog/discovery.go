@@ -250,7 +250,7 @@ func (a *Agent) discoverLeader() (string, error) {
 		}
 	}
 	if !a.isDiscovered() {
-		a.updateReportedShutdown(replies)
+		a.updateReportedShutdown(a.ctx, replies)
 	}
 	if err := a.enterCluster(members); err != nil {
 		return "", fatalError{err}

@@ -62,8 +62,17 @@ func (a *Agent) AnnounceShutdown() (startedNodes []wire.NodeInfo) {
 	return startedNodes
 }
 
-func (a *Agent) updateReportedShutdown(replies []reply[description]) {
+// isShutdownWitness excludes a broker of this machine that reports none, since it may have restarted with this node.
+func (a *Agent) isShutdownWitness(result *reply[description]) bool {
+	return a.isOtherMember(result) && (result.body.IsShuttingDown || result.sender.Node.Machine != a.config.Self.Machine)
+}
+
+// updateReportedShutdown asks again if only this machine has answered.
+func (a *Agent) updateReportedShutdown(ctx context.Context, replies []reply[description]) {
 	if a.hasOtherMember(replies) {
+		if !slices.ContainsFunc(replies, func(result reply[description]) bool { return a.isShutdownWitness(&result) }) {
+			replies = a.describePeers(ctx, a.sampleAddresses(), a.isShutdownWitness)
+		}
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.shutdown.isReported = slices.ContainsFunc(replies, func(result reply[description]) bool {
@@ -86,7 +95,7 @@ func (a *Agent) WaitWhileShuttingDown(ctx context.Context) error {
 		if !wakeup.Wait(ctx, shutdownProbeInterval, nil) {
 			return ctx.Err()
 		}
-		a.updateReportedShutdown(a.describePeers(ctx, a.sampleAddresses(), a.isOtherMember))
+		a.updateReportedShutdown(ctx, a.describePeers(ctx, a.sampleAddresses(), a.isShutdownWitness))
 	}
 	return nil
 }

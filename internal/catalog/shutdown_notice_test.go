@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -40,4 +41,24 @@ func TestStartingNodeIsNamedByAShutdownOrWaitsForItsEnd(t *testing.T) {
 	ctx, cancel = context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	checkNoError(t, late.WaitWhileShuttingDown(ctx))
+}
+
+func TestRestartedSiblingDoesNotDenyAShutdown(t *testing.T) {
+	c := startTestCluster(t, 3)
+	for _, broker := range c.brokers[1:] {
+		broker.AnnounceShutdown()
+	}
+	// The first broker stands for a restarted one. Each gateway gets the answers in another order.
+	for index := range 12 {
+		gateway := c.newNode(fmt.Sprint("gateway-", index), wire.RoleIngress)
+		gateway.config.Self.Machine = c.brokers[0].config.Self.Machine
+		_, _, err := gateway.start().WaitForCluster(t.Context())
+		checkNoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*shutdownProbeInterval)
+		if gateway.WaitWhileShuttingDown(ctx) == nil {
+			t.Errorf("%s may serve clients, expected it to wait", gateway.config.Self.Name)
+		}
+		cancel()
+		gateway.kill()
+	}
 }
