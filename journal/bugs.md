@@ -3,7 +3,8 @@
 Each bug that was known at 8b2de0e or found since. Its file has who found it, how it showed, its cause, the fix or the failed attempts, and the cost.
 The open ones are the [known issues](../docs/known-issues.md); `TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures` keeps the lists equal.
 A documented one is behavior of MQTT or of a client library, or an intended deviation: the manual states it, and an ordinary test asserts it.
-[final-list.md](final-list.md) says why each of them is still open.
+An unmet one is a speed target that only a benchmark shows.
+[final-list.md](final-list.md) says why the bugs of d4d5e483 stayed open; the later ones' files say it themselves.
 
 | ID | State | What happened | Tests |
 |---|---|---|---|
@@ -426,9 +427,9 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
 | [PHO-14](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) | open | A will is published while its phone waits for a CONNACK | `TestHandshakeBacklogOfAnotherGatewayPostponesAWill` |
 | [PRF-1](bugs/bug-PRF-1-reconnect-waits-for-a-dead-gateway.md) | open | A reconnect after a gateway's death takes 12 log entries | `TestReconnectAfterAGatewaysDeathTakesFewLogEntries` |
-| [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | Deleted with its mechanism |
+| [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | None; its file names a benchmark |
 | [PRF-3](bugs/bug-PRF-3-pacing-outlasts-a-short-overload.md) | open | The pacing of phones outlasts a short overload | `TestPacingEndsWithAShortOverload` |
-| [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | unmet | The measurement of the groups' backlogs takes bursts of CPU time | Deleted with its mechanism |
+| [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | unmet | The measurement of the groups' backlogs takes bursts of CPU time | None; its file names a benchmark |
 | [PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md) | open | Acknowledgments take turns with a fan-out | `TestAcknowledgmentsDelayNoFanOut` |
 | [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | documented | A banned subject's will can precede its cancellation | `TestWillThatWasDueBeforeABanIsPublished` |
@@ -613,14 +614,14 @@ A documented one is behavior of MQTT or of a client library, or an intended devi
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
 | [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | open | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
-| [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | Deleted with its mechanism |
+| [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | None; its file names a benchmark |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersContinueOnABusyGatewayAfterAKill` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
 | [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut` |
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | open | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` |
-| [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | Deleted with its mechanism |
-| [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | Deleted with its mechanism |
+| [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |
+| [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | None; its file names a benchmark |
 | [UNL-53](bugs/bug-UNL-53-restarted-brokers-register-singly.md) | open | Restarted brokers register one per commit | `TestRestartedBrokersRegisterInFewCommits` |
 | [UNL-54](bugs/bug-UNL-54-repeats-after-a-drain-or-a-lost-home.md) | documented | A long call repeats after a drain, and a group's window after the loss of its home | `TestCallThatOutlastsADrainIsRepeatedOnlyAfterItsTimeout` |
 | [UNL-55](bugs/bug-UNL-55-latest-only-on-a-slow-link.md) | documented | Latest-only locations on 60 topics of a slow link are 2.6 s old | `TestSharedSubscriptionKeepsItsBacklog` |
