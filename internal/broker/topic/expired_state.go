@@ -33,9 +33,7 @@ type tombstoneSet struct {
 	entries   []*tombstone
 	byTopic   map[string]*tombstone
 	byteCount int64
-	// No forgotten tombstone follows forgottenEnd, or has an epoch above forgottenEpoch.
-	forgottenEnd   wire.ShardCursor
-	forgottenEpoch uint64
+	forgotten forgottenRemovals
 }
 
 // add copies message.
@@ -52,8 +50,8 @@ func (t *tombstoneSet) add(message wire.RetainedMessage, start wire.ShardCursor)
 	t.byteCount += countRetainedBytes(message.Topic, message.Content)
 	for t.byteCount > maxTombstoneBytes {
 		oldest := t.entries[0]
-		t.forgottenEnd = wire.ShardCursor{Generation: oldest.start.Generation, Offset: oldest.start.Offset + 1}
-		t.forgottenEpoch = max(t.forgottenEpoch, oldest.Position.Epoch)
+		end := wire.ShardCursor{Generation: oldest.start.Generation, Offset: oldest.start.Offset + 1}
+		t.forgotten.add(oldest.Topic, removalBound{end, oldest.Position.Epoch})
 		t.remove(oldest)
 	}
 }
@@ -80,11 +78,10 @@ func (t *tombstoneSet) removeSuperseded(name []byte, head wire.Position) {
 	}
 }
 
-func (t *tombstoneSet) isZero() bool { return len(t.entries) == 0 && t.forgottenEpoch == 0 }
+func (t *tombstoneSet) isZero() bool { return len(t.entries) == 0 && t.forgotten.buckets == nil }
 
 func (t *tombstoneSet) append(buffer []byte) []byte {
-	buffer = wire.AppendUint64(appendCursor(buffer, t.forgottenEnd), t.forgottenEpoch)
-	buffer = wire.AppendUint16(buffer, uint16(len(t.entries)))
+	buffer = wire.AppendUint16(t.forgotten.append(buffer), uint16(len(t.entries)))
 	for _, entry := range t.entries {
 		buffer = appendCursor(entry.Append(buffer), entry.start)
 	}
@@ -93,7 +90,7 @@ func (t *tombstoneSet) append(buffer []byte) []byte {
 
 // read replaces the set, unless the input is truncated.
 func (t *tombstoneSet) read(r *wire.Reader) (isComplete bool) {
-	decoded := tombstoneSet{forgottenEnd: readCursor(r), forgottenEpoch: r.ReadUint64()}
+	decoded := tombstoneSet{forgotten: readForgottenRemovals(r)}
 	for count := r.ReadUint16(); count > 0 && !isTruncated(r); count-- {
 		decoded.add(r.ReadRetainedMessage(), readCursor(r))
 	}
@@ -134,14 +131,15 @@ func (s *Shard) applyLatestStateRead(command wire.LatestStateCommand) (wire.Stat
 	name, tombstones := command.Topic, &s.retained.tombstones
 	message, removal := s.retained.find(name), tombstones.byTopic[string(name)]
 	_, record := s.topics.find(name)
+	forgotten := tombstones.forgotten.findBound(name)
 	hasRecentHead := record != nil && record.chain.Sequence > 0 &&
-		s.makeCursor(record.chain.GetHeadOffset()).Compare(tombstones.forgottenEnd) >= 0
+		s.makeCursor(record.chain.GetHeadOffset()).Compare(forgotten.end) >= 0
 	switch {
 	case message != nil && s.isCurrentState(message):
 		list.Messages = append(list.Messages, message.RetainedMessage)
 	case removal != nil && s.isCurrentTombstone(removal):
 		list.Messages = append(list.Messages, removal.RetainedMessage)
-	case message == nil && !hasRecentHead && command.After.Epoch <= tombstones.forgottenEpoch:
+	case message == nil && !hasRecentHead && command.After.Epoch <= forgotten.epoch:
 		list.Messages = append(list.Messages, wire.MakeSuccessorGap(name, command.After, wire.GapExpired))
 	}
 	return s.retained.encodeResult(wire.Position{}, &list)
@@ -193,7 +191,7 @@ func (r *ScannedRange) makeOmissionTest() func(message *wire.RetainedMessage) bo
 func (s *Shard) ListExpiredState(
 	scanned *ScannedRange, latestOnly filter.List,
 ) (messages []wire.RetainedMessage, isComplete bool) {
-	if scanned.Start.Compare(s.retained.tombstones.forgottenEnd) < 0 {
+	if scanned.Start.Compare(s.retained.tombstones.forgotten.findCommonBound(scanned.Filter, latestOnly).end) < 0 {
 		return nil, false
 	}
 	var byteCount int64

@@ -164,7 +164,7 @@ func (s *Shard) Release() {
 func (s *Shard) CountMemoryBytes() int64 {
 	return s.topics.getMemoryBytes() + s.topics.longNameBytes + s.producers.getMemoryBytes() + s.producers.historyBytes +
 		s.store.CountDirectoryBytes() + s.records.total.bytes + s.retained.total.bytes +
-		s.retained.tombstones.byteCount +
+		s.retained.tombstones.byteCount + s.retained.tombstones.forgotten.countMemoryBytes() +
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
 		s.restarts.countMemoryBytes() + s.groups.CountBytes() + int64(len(s.unfinishedPart)) +

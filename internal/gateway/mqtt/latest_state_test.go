@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // describeMessages acknowledges the deliveries until none follows for a second, and returns them as sorted
@@ -98,6 +100,34 @@ func TestForgottenRemovalIsAGapForLatestOnly(t *testing.T) {
 			t.Errorf("the subscription to %q got %q, expected a gap notice", filter, received)
 		}
 	}
+}
+
+// resumeAfterRemovals returns the deliveries of a session that has missed a location without the retain flag, while the
+// shards have forgotten removals of topics that end with suffix.
+func resumeAfterRemovals(t *testing.T, filter, suffix string) string {
+	c := newClusterWithLocationRule(t)
+	rider, driver := c.connect(0, "rider", withSession(7200), withPositions), c.connect(1, "driver")
+	rider.subscribe(filter)
+	driver.publish("trip/1/location", "first")
+	rider.describeMessages()
+	rider.closeSocket()
+	driver.publish("trip/1/location", "second")
+	for index := range 300 * testShardCount {
+		driver.retainAtQoS1(fmt.Sprint("trip/", index, strings.Repeat("x", 600), suffix), "")
+	}
+	c.run(3 * locationRetention)
+	return c.resume(1, "rider", withSession(7200), withPositions).describeMessages()
+}
+
+func TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly(t *testing.T) {
+	for _, filter := range []string{"trip/1/location", "trip/+/location", "trip/1/#"} {
+		checkEqual(t, "deliveries to "+filter, resumeAfterRemovals(t, filter, "/status"), "")
+	}
+}
+
+func TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly(t *testing.T) {
+	received := resumeAfterRemovals(t, "trip/1/location", "/location")
+	knownbug.Expect(t, "MQT7-2b", strings.Contains(received, "$hivelane/gap"), "the session got %q", received)
 }
 
 func TestChangeOfTheDeliveryModeKeepsATopicInOrder(t *testing.T) {
