@@ -323,6 +323,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
 | [MOB-9](bugs/bug-MOB-9-short-rule-ends-sessions-at-a-crash.md) | fixed | A short retention rule ended sessions at a crash | `TestCrashGivesNoGapForAcknowledgedShortLivedMessages` |
 | [MOB-10](bugs/bug-MOB-10-unread-refusal-is-forgotten.md) | fixed | An unread refusal is forgotten | `TestUnreadRefusalOutlastsLaterPublishes` |
+| [MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md) | fixed | The send window starved a subscriber with a round trip of 0.9 s or more | `TestFeedKeepsUpOnARoundTripAboveASecond` |
+| [MQT7-2](bugs/bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md) | fixed | Removals on unrelated topics ended latest-only sessions | `TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly` |
+| [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | open | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

@@ -51,8 +51,11 @@ On loopback, with one broker and one gateway, in three alternating runs:
   then paused for 7.4 s instead of 3.0 s (`TestServiceKeepsUpAfterItsRoundTripJumps`). Faster growth above 512 KiB/s left 6.6 s.
   A service (the SDK with its default keepalive) now starts at 512 KiB, which restores the 3.0 s. 256 KiB gave 3.9 s.
   So its first catch-up on a slow link can queue that much. The tables above were measured before this change.
+- A fixed period of a second seemed to cost only rare paths their speed. From a round trip of 0.9 s on, a window yielded
+  less than itself per period, and a feed of 50 kB/s fell behind for good. The period is now at least two round trips
+  ([MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md)).
 
 ## Limits
 
 A proxy acknowledges whatever fits its buffer, which looks like a fast link. The queue is then that buffer and up to as much
-again, which explains the 13.7 s. A path whose round trip exceeds a second carries only a few KiB per round trip.
+again, which explains the 13.7 s.

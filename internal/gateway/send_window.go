@@ -6,8 +6,8 @@ import "time"
 // Further messages wait behind their cursors, where they can expire and the subscriptions take turns. Answers ignore
 // the window, and so wait for at most one window. journal/send-window.md has the alternatives.
 const (
-	// The window is baseWindowBytes more than what was acknowledged in one windowPeriod, so it doubles per round trip
-	// until the link queues. It starts about as large as TCP's.
+	// The window is baseWindowBytes more than what was acknowledged in one period, so it doubles per round trip
+	// until the link queues. It starts about as large as TCP's. The period is windowPeriod, or two round trips.
 	baseWindowBytes    = 4 << 10
 	initialWindowBytes = 16 << 10
 	windowPeriod       = time.Second
@@ -31,34 +31,45 @@ const (
 type sendWindow struct {
 	// acknowledgedBytes is that of the last measurement.
 	limitBytes, acknowledgedBytes uint64
-	// periodStartBytes were acknowledged at periodStartedAt.
-	periodStartBytes uint64
-	periodStartedAt  time.Duration
+	// periodStartBytes were acknowledged at periodStartedAt, when the limit was periodStartLimitBytes.
+	periodStartBytes, periodStartLimitBytes uint64
+	periodStartedAt                         time.Duration
 	// reservedEndBytes is the end of the room that ReserveSendWindow has added.
 	reservedEndBytes uint64
 	pollDelay        time.Duration
+	probe            roundTripProbe
 	isFull, hasTimer bool
 }
 
 func (w *sendWindow) getEndBytes() uint64 {
+	if w.probe.state != probeIdle {
+		return w.probe.getEndBytes()
+	}
 	return max(w.acknowledgedBytes+w.limitBytes, w.reservedEndBytes)
 }
 
 // recordProgress takes the total that the client's TCP has acknowledged.
 func (w *sendWindow) recordProgress(now time.Duration, acknowledgedBytes uint64) {
 	w.acknowledgedBytes = acknowledgedBytes
+	if w.probe.state != probeIdle {
+		return // A probe does not use the link's rate.
+	}
 	periodBytes := max(acknowledgedBytes, w.periodStartBytes) - w.periodStartBytes
-	elapsed := now - w.periodStartedAt
-	if elapsed >= windowPeriod {
-		periodBytes = uint64(float64(periodBytes) * float64(windowPeriod) / float64(elapsed))
+	elapsed, period := now-w.periodStartedAt, w.probe.getPeriod()
+	if elapsed >= period {
+		periodBytes = uint64(float64(periodBytes) * float64(period) / float64(elapsed))
 		w.periodStartBytes, w.periodStartedAt = acknowledgedBytes, now
 		if w.isFull {
+			if hasGrown := periodBytes > w.periodStartLimitBytes*3/2; !hasGrown {
+				w.probe.startIfDue(now)
+			}
 			w.limitBytes /= 2
 		} else {
 			// The client has taken all that there was, which says little about its link.
 			keptBytes := uint64(float64(w.limitBytes) * float64(windowMemory) / float64(windowMemory+elapsed))
 			w.limitBytes = max(keptBytes, min(w.limitBytes, initialWindowBytes))
 		}
+		w.periodStartLimitBytes = max(w.limitBytes, baseWindowBytes+periodBytes)
 	}
 	w.limitBytes = max(w.limitBytes, baseWindowBytes+periodBytes)
 }
@@ -89,7 +100,8 @@ func (c *Client) countFreeWindowBytes() uint64 {
 		}
 	}
 	w := c.window
-	if !w.isFull && (committedBytes >= w.getEndBytes() || c.gateway.Clock.Now-w.periodStartedAt >= windowPeriod) {
+	hasPeriodEnded := c.gateway.Clock.Now-w.periodStartedAt >= w.probe.getPeriod()
+	if !w.isFull && (committedBytes >= w.getEndBytes() || hasPeriodEnded) {
 		c.measureSendWindow()
 	}
 	switch {
@@ -110,7 +122,13 @@ func (c *Client) pollSendWindow() bool {
 	if w == nil || !w.isFull {
 		return true
 	}
-	if unacknowledgedBytes := c.measureSendWindow(); unacknowledgedBytes <= w.limitBytes-w.limitBytes/resumeDivisor {
+	unacknowledgedBytes := c.measureSendWindow()
+	if w.probe.state != probeIdle {
+		if hasRoom := c.advanceProbe(); w.probe.state != probeIdle {
+			return hasRoom
+		}
+	}
+	if unacknowledgedBytes <= w.limitBytes-w.limitBytes/resumeDivisor {
 		w.isFull, w.reservedEndBytes = false, 0
 		return true
 	}
@@ -120,11 +138,18 @@ func (c *Client) pollSendWindow() bool {
 		c.ReserveSendWindow()
 	}
 	if !w.hasTimer {
-		w.hasTimer = true
-		c.gateway.windowPolls.Add(c.gateway.Clock.Now+w.pollDelay, c)
+		c.scheduleWindowPoll(w.pollDelay)
 		w.pollDelay = min(w.pollDelay+w.pollDelay/windowPollDelayDivisor, maxWindowPollDelay)
 	}
 	return needsSegment
+}
+
+// scheduleWindowPoll keeps a timer that is set already.
+func (c *Client) scheduleWindowPoll(delay time.Duration) {
+	if !c.window.hasTimer {
+		c.window.hasTimer = true
+		c.gateway.windowPolls.Add(c.gateway.Clock.Now+delay, c)
+	}
 }
 
 // ReserveSendWindow adds room for the subscriptions that resume later, if the first ones have filled the window again.

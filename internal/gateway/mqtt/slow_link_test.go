@@ -127,3 +127,47 @@ func TestSendWindowGrowsOnALongRoundTrip(t *testing.T) {
 	// The first window would need 15 s.
 	phone.expectArrival(t, "message 1.", 3500*time.Millisecond)
 }
+
+func TestFeedKeepsUpOnARoundTripAboveASecond(t *testing.T) {
+	t.Parallel()
+	const messageInterval, phaseDuration = 20 * time.Millisecond, 30 * time.Second
+	for _, roundTrips := range [][]time.Duration{
+		{900 * time.Millisecond}, {1200 * time.Millisecond}, {100 * time.Millisecond, 1500 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(roundTrips), func(t *testing.T) {
+			n := newSingleNode(gateway.Config{})
+			phone, driver := n.openLink(n.engine.MQTT.Accept, 10<<20, 0), n.open()
+			driver.deliver(t, encodePackets(makeConnect("driver")))
+			phone.deliver(t, encodePackets(makeConnect("phone")))
+			topics := []packets.SubOptions{{Topic: "feed"}}
+			phone.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: topics}))
+			for _, phone.roundTrip = range roundTrips {
+				for range phaseDuration / messageInterval {
+					driver.deliver(t, encodePackets(&packets.Publish{Topic: "feed", Payload: make([]byte, 1000)}))
+					phone.run(messageInterval)
+				}
+			}
+			publishBacklog(t, driver, "feed", 1)
+			phone.expectArrival(t, "message 1.", 100*time.Millisecond)
+		})
+	}
+}
+
+func TestLastingBacklogDoesNotGrowTheWindowOfASlowLink(t *testing.T) {
+	t.Parallel()
+	n := newSingleNode(gateway.Config{})
+	phone, driver := n.openLink(n.engine.MQTT.Accept, slowLinkRate, 100*time.Millisecond), n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	phone.deliver(t, encodePackets(makeConnect("phone")))
+	topics := []packets.SubOptions{{Topic: "prices"}, {Topic: "offer"}}
+	phone.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: topics}))
+	publishBacklog(t, driver, "prices", 2000)
+	phone.run(2 * time.Second)
+	for index := range 20 {
+		offer := fmt.Sprintf("offer %d.", index)
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: "offer", Payload: []byte(offer)}))
+		phone.expectArrival(t, offer, 2500*time.Millisecond)
+	}
+	// The backlog alone needs 53.5 s.
+	phone.expectArrival(t, "message 2000.", 4*time.Second)
+}
