@@ -19,6 +19,14 @@ func (s *supervisor) waitForSafeStop() (isSafe bool) {
 		return false
 	}
 	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
+	mayStop := func() bool { return s.table.IsShutDown.Load() || s.checkStopAdmission() }
+	return s.superviseUntilAdmitted(mayStop, (*supervisedNode).isRunningBroker) && !s.table.IsShutDown.Load()
+}
+
+// superviseUntilAdmitted reports whether mayStop has held within --safe-stop-timeout. Once no node isAsking the
+// catalog, the supervisor asks too, and an admission of that request also counts.
+func (s *supervisor) superviseUntilAdmitted(mayStop func() bool, isAsking func(*supervisedNode) bool) bool {
+	timeout := s.config.Node.SafeStopTimeout
 	var ownRequest sync.WaitGroup
 	defer ownRequest.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
@@ -28,20 +36,19 @@ func (s *supervisor) waitForSafeStop() (isSafe bool) {
 		s.logger.Warn("every broker is hung, so the supervisor asks the catalog whether the host may stop")
 		ownRequest.Go(func() { isAdmitted.Store(s.waitForCatalogAdmission(ctx)) })
 	})
-	mayStop := func() bool {
-		if s.table.IsShutDown.Load() || s.checkStopAdmission() {
+	err := s.superviseUntil(ctx, nil, func() bool {
+		if mayStop() {
 			return true
 		}
-		if !slices.ContainsFunc(s.nodes, (*supervisedNode).isRunningBroker) {
+		if !slices.ContainsFunc(s.nodes, isAsking) {
 			startOwnRequest()
 		}
 		return isAdmitted.Load()
-	}
-	if s.superviseUntil(ctx, nil, mayStop) != nil {
+	})
+	if err != nil {
 		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
-		return false
 	}
-	return !s.table.IsShutDown.Load()
+	return err == nil
 }
 
 // waitForConfirmation follows the signal to the nodes. Another host can fail while they drain, so the brokers then ask
@@ -53,20 +60,24 @@ func (s *supervisor) waitForConfirmation(drainTimeout time.Duration) {
 	})
 	s.table.AreNodesDrained.Store(true)
 	isConfirmed := func() bool {
-		isAsking := func(n *supervisedNode) bool { return n.isAwaited() && n.entry.IsDrained.Load() }
-		return s.table.MayExit.Load() || s.table.IsShutDown.Load() || !slices.ContainsFunc(s.nodes, isAsking)
+		return s.table.MayExit.Load() || s.table.IsShutDown.Load() ||
+			!slices.ContainsFunc(s.nodes, (*supervisedNode).mayHoldReplicas)
 	}
-	if timeout := s.config.Node.SafeStopTimeout; !s.superviseFor(timeout, isConfirmed) {
-		s.logger.Error("stopping although it is not safe", "safe_stop_timeout", timeout)
-	}
+	s.superviseUntilAdmitted(isConfirmed, func(n *supervisedNode) bool {
+		return n.isRunningBroker() && n.entry.IsDrained.Load()
+	})
+}
+
+// mayHoldReplicas is also true for a hung broker. It is false until a broker has joined, and after its exit.
+func (n *supervisedNode) mayHoldReplicas() bool {
+	return n.isBroker() && n.entry.Loop.GetIterationCount() != 0
 }
 
 // checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.
 func (s *supervisor) checkStopAdmission() bool {
 	canSkipWait := true
 	for _, n := range s.nodes {
-		// A broker whose loop does not run has not joined, and has no replica.
-		if !n.isBroker() || n.entry.Loop.GetIterationCount() == 0 {
+		if !n.mayHoldReplicas() {
 			continue
 		}
 		n.requestStopVerdict()
