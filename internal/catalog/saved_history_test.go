@@ -73,10 +73,13 @@ func TestEventsEndWithTheRecoveryAfterARestartOfAllVoters(t *testing.T) {
 		}
 		return ""
 	}
+	isShutdown := func(event control.Event) bool { return event.Reason == problem.ShuttingDown }
 	for _, broker := range c.brokers {
 		waitUntil(t, func() error {
-			if health := findHealthEvent(broker.loadHistory().Events); health != "critical" {
-				return fmt.Errorf("the last saved health is %q, expected critical", health)
+			// A slow start is critical too, before the shards are placed.
+			events := broker.loadHistory().Events
+			if !slices.ContainsFunc(events, isShutdown) || findHealthEvent(events) != "critical" {
+				return fmt.Errorf("the saved events are %v, expected the shutdown, and critical as the last health", events)
 			}
 			return nil
 		})
@@ -86,7 +89,6 @@ func TestEventsEndWithTheRecoveryAfterARestartOfAllVoters(t *testing.T) {
 	}
 	c.startAll(c.brokers)
 	c.brokers[0].waitForStatus(func(status *control.Status) bool {
-		isShutdown := func(event control.Event) bool { return event.Reason == problem.ShuttingDown }
 		return slices.ContainsFunc(status.Events, isShutdown) && findHealthEvent(status.Events) == problem.Healthy
 	})
 }
