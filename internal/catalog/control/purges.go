@@ -119,9 +119,13 @@ func (v *View) mayLackSavedPurge(holder wire.NodeID, purge *assignment.Purge) bo
 	return v.lacksPurge(holder, purge) || (!v.hasEnded(holder) && unsavedVersion != 0 && unsavedVersion <= purge.Version)
 }
 
-// ListUnpurgedBrokers returns the sorted names of the holders that have not reported purge as applied.
+// ListUnpurgedBrokers returns the sorted names of the brokers that have not reported purge as applied. A broker that
+// is no holder counts too, because one that is cut off keeps the replicas that were rebuilt elsewhere.
 func (v *View) ListUnpurgedBrokers(purge *assignment.Purge) []string {
 	isUnpurged := make([]bool, len(v.state.Brokers))
+	for index := range v.state.Brokers {
+		isUnpurged[index] = v.lacksPurge(v.state.Brokers[index].Info.ID, purge)
+	}
 	for holder := range v.iteratePurgeHolders(purge) {
 		if v.lacksPurge(holder, purge) {
 			isUnpurged[v.nodes[holder].brokerIndex] = true
