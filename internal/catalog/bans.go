@@ -119,9 +119,15 @@ func (l *leader) changeAndConfirmBan(q query) (*BanResponse, error) {
 	version, changedAt := l.node.fsm.getState().Bans.Version, time.Now()
 	l.waitForSaves()
 	for {
-		response.UnconfirmedNodes = l.listNodesWithoutBans(version)
 		// The gateways may still have their sessions with the previous leader.
 		isTimedOut := time.Since(changedAt) > banConfirmationTimeout && time.Since(l.startedAt) > gatewayMoveTimeout
+		if isTimedOut {
+			// A gateway sends its notice before its drain, so it gets the full timeout to open a session.
+			l.mutex.Lock()
+			l.removeStoppedGateways()
+			l.mutex.Unlock()
+		}
+		response.UnconfirmedNodes = l.listNodesWithoutBans(version)
 		if len(response.UnconfirmedNodes) == 0 || isTimedOut {
 			return response, nil
 		}

@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/hivelane/hivelane/internal/catalog/control"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+func (c *testCluster) waitForLeader() (current *leader) {
+	waitUntil(c.t, func() error {
+		node, _ := c.splitByLeadership()
+		node.mutex.Lock()
+		defer node.mutex.Unlock()
+		if current = node.leader; current == nil {
+			return errNoLeader
+		}
+		return nil
+	})
+	return current
+}
+
+func TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat(t *testing.T) {
+	l := startTestCluster(t, 3).waitForLeader()
+	gateway := wire.NodeInfo{ID: 7, Name: "gateway", Roles: wire.RoleEgress}
+	listUnconfirmedNodes := func() []string { return l.listNodesWithoutBans(l.node.fsm.getState().Bans.Version) }
+	for _, subject := range []string{"ann", "eve"} {
+		// Each change of the state finalizes the agent again.
+		l.agent.finalizedVersion.Store(wire.MinPeerProtocolVersion)
+		leaderEnd, gatewayEnd := net.Pipe()
+		t.Cleanup(func() { gatewayEnd.Close() })
+		sender := header{Node: gateway, MaxVersion: wire.MinPeerProtocolVersion}
+		l.agent.goroutines.Go(func() { l.serveSession(leaderEnd, &request{Kind: kindSession, Sender: sender}) })
+		go func() { _, _ = io.Copy(io.Discard, gatewayEnd) }()
+		heartbeat := &nodeMessage{NodeReport: &control.NodeReport{Version: "previous"}}
+		checkNoError(t, newMessageStream(gatewayEnd, false).send(heartbeat))
+		waitUntil(t, func() error {
+			l.mutex.Lock()
+			hasHeartbeat := l.sessions[gateway.ID] != nil && l.sessions[gateway.ID].nodeReport != nil
+			l.mutex.Unlock()
+			if names := listUnconfirmedNodes(); !hasHeartbeat || len(names) > 0 {
+				return fmt.Errorf("hasHeartbeat=%t, and the unconfirmed nodes are %q, expected none", hasHeartbeat, names)
+			}
+			return nil
+		})
+
+		_, err := l.changeBan(query{Operation: operationBan, Subject: subject})
+		checkNoError(t, err)
+		if !slices.Contains(listUnconfirmedNodes(), gateway.Name) {
+			t.Fatalf("the gateway has confirmed the ban of %s with an earlier heartbeat", subject)
+		}
+		waitUntil(t, func() error {
+			if names := listUnconfirmedNodes(); !slices.Equal(names, []string{gateway.Name}) {
+				return fmt.Errorf("the unconfirmed nodes are %q, expected only the silent gateway", names)
+			}
+			return nil
+		})
+	}
+}
+
+// The leader's monitor would forget the gateway later, after the grace period that follows an election.
+func TestNewLeaderExpectsNoConfirmationFromAStoppedGateway(t *testing.T) {
+	c := startTestCluster(t, 3)
+	stopped := wire.NodeInfo{ID: 7, Name: "stopped", Roles: wire.RoleEgress}
+	crashed := wire.NodeInfo{ID: 8, Name: "crashed", Roles: wire.RoleEgress}
+	for _, broker := range c.brokers {
+		broker.SetNodeReport(&control.NodeReport{StoppedGateways: []wire.NodeID{stopped.ID}})
+	}
+	var response *BanResponse
+	waitUntil(t, func() (err error) {
+		l := c.waitForLeader()
+		l.mutex.Lock()
+		l.history.SetGateway(control.GatewayRecord{Info: stopped})
+		l.history.SetGateway(control.GatewayRecord{Info: crashed})
+		l.mutex.Unlock()
+		response, err = l.changeAndConfirmBan(query{Operation: operationBan, Subject: "eve"})
+		return err
+	})
+	if names := response.UnconfirmedNodes; slices.Contains(names, stopped.Name) || !slices.Contains(names, crashed.Name) {
+		t.Errorf("the unconfirmed nodes are %q, expected %q and not %q", names, crashed.Name, stopped.Name)
+	}
+}
