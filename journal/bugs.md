@@ -47,6 +47,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [APP-5](bugs/bug-APP-5-command-outlives-sub.md) | fixed | The command of a killed `sub --group` keeps running beside the next holder | `TestCommandEndsWithAKilledSub` |
 | [APP-6](bugs/bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
+| [ARC7-1](bugs/bug-ARC7-1-hung-broker-in-the-second-wait.md) | fixed | A stopping host killed its hung broker although the stop had become unsafe | `TestHungBrokerOfAStoppingHostIsKeptWhileItsStopIsUnsafe`, `TestHostWhoseBrokerHangsDuringTheDrainStopsIfThatIsSafe` |
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
 | [CLI7-2](bugs/bug-CLI7-2-attempts-restart-the-expiry.md) | fixed | Each attempt restarts a message's expiry | `TestWaitForTheRateLimitCountsTowardTheExpiry` |
@@ -351,6 +352,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPE-6](bugs/bug-OPE-6-downtime-counts-toward-the-window.md) | fixed | `groups` counts a shutdown's downtime toward the window | `TestDowntimeCountsTowardTheLagButNotTowardTheWindow` |
 | [OPE-7](bugs/bug-OPE-7-only-broker-is-never-killed.md) | fixed | A host's only broker was never killed when it hung | `TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe`, `TestKillOfABrokerNeedsARecentAdmission` |
 | [OPR7-1](bugs/bug-OPR7-1-restarted-siblings-deny-a-shutdown.md) | fixed | The restarted brokers of one host told each other that no shutdown was running | `TestRestartedSiblingDoesNotDenyAShutdown` |
+| [OPR7-2](bugs/bug-OPR7-2-purge-omits-a-replaced-broker.md) | fixed | `purge` exited with 0 while a cut-off broker served the purged messages | `TestPurgeIsUnconfirmedByAnUnreachableBrokerWhoseReplicasWereRebuilt` |
+| [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
+| [OPR7-3c](bugs/bug-OPR7-3c-ban-through-the-previous-release.md) | open | `ban` through a host of the previous release exits with 0 without confirmations | `TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |

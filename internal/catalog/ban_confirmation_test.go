@@ -43,7 +43,7 @@ func TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat(t *testing.T) {
 			hasHeartbeat := l.sessions[gateway.ID] != nil && l.sessions[gateway.ID].nodeReport != nil
 			l.mutex.Unlock()
 			if names := listUnconfirmedNodes(); !hasHeartbeat || len(names) > 0 {
-				return fmt.Errorf("hasHeartbeat=%t, and the unconfirmed nodes are %q, expected none", hasHeartbeat, names)
+				return fmt.Errorf("hasHeartbeat=%t and unconfirmed nodes %q, expected none", hasHeartbeat, names)
 			}
 			return nil
 		})
@@ -80,7 +80,8 @@ func TestNewLeaderExpectsNoConfirmationFromAStoppedGateway(t *testing.T) {
 		response, err = l.changeAndConfirmBan(query{Operation: operationBan, Subject: "eve"})
 		return err
 	})
-	if names := response.UnconfirmedNodes; slices.Contains(names, stopped.Name) || !slices.Contains(names, crashed.Name) {
+	names := response.UnconfirmedNodes
+	if slices.Contains(names, stopped.Name) || !slices.Contains(names, crashed.Name) {
 		t.Errorf("the unconfirmed nodes are %q, expected %q and not %q", names, crashed.Name, stopped.Name)
 	}
 }

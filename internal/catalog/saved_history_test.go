@@ -79,7 +79,7 @@ func TestEventsEndWithTheRecoveryAfterARestartOfAllVoters(t *testing.T) {
 			// A slow start is critical too, before the shards are placed.
 			events := broker.loadHistory().Events
 			if !slices.ContainsFunc(events, isShutdown) || findHealthEvent(events) != "critical" {
-				return fmt.Errorf("the saved events are %v, expected the shutdown, and critical as the last health", events)
+				return fmt.Errorf("the saved events are %v, expected the shutdown and a critical health", events)
 			}
 			return nil
 		})

@@ -31,7 +31,9 @@ func TestHungBrokerOfAStoppingHostIsKeptWhileItsStopIsUnsafe(t *testing.T) {
 			requireSuccess(t, crashed.Kill())
 			if isDrained {
 				finishCall()
-				waitUntil(t, "the node has drained", func() bool { return countLogRecords(t, stopping, "node drained") > 0 })
+				waitUntil(t, "the node has drained", func() bool {
+					return countLogRecords(t, stopping, "node drained") > 0
+				})
 			}
 			pauseProcess(t, stopping, brokerID)
 			finishCall()
