@@ -91,6 +91,7 @@ func (b *Broker) registerFilterHandlers() {
 	b.filters.scans.job = stream.Job{Class: stream.CatchUp, RunStep: b.runScanStep}
 	b.links.Handle(wire.TypeUpdateFilterFeed, b.handleUpdateFilterFeed)
 	b.links.Handle(wire.TypeChargedFilterFeed, b.handleChargedFilterFeed)
+	b.links.Handle(wire.TypeGatewayDrain, b.handleGatewayDrain)
 	b.registerScanHandlers()
 }
 

@@ -54,6 +54,12 @@ func (b *Broker) announceLostGateway(peer link.Session) {
 	}
 }
 
+// handleGatewayDrain makes room for the gateway's clients, which move before its session ends.
+func (b *Broker) handleGatewayDrain(peer link.Session, body []byte) error {
+	b.announceLostGateway(peer)
+	return new(wire.GatewayDrain).Decode(body)
+}
+
 func (b *Broker) sendWideFilterLimit(peer link.Session) {
 	if peer.GetInfo().Roles.Has(wire.RoleEgress) {
 		peer.Send(&b.filters.announcedLimit)

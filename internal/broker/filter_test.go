@@ -82,6 +82,21 @@ func TestFilterFeedOpensAfterItsLastMatch(t *testing.T) {
 	}
 }
 
+func TestBrokerAnnouncesADrainingGatewayAsLost(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	recordWideFilterLimits(f.gateway)
+	limits := recordWideFilterLimits(f.startGateway(101))
+	f.run(time.Second)
+	f.gateway.Call(func() {
+		for peer := range f.gateway.links.ListPeers() {
+			peer.Send(&wire.GatewayDrain{})
+		}
+	})
+	if f.run(10 * time.Millisecond); !slices.Contains(*limits, wire.WideFilterLimit{HasLostGateway: true}) {
+		t.Errorf("limits = %+v at another gateway, expected one with HasLostGateway", *limits)
+	}
+}
+
 func TestBrokerAnnouncesItsLimitOfWideFeeds(t *testing.T) {
 	const shardCount = 4
 	keys, _ := wire.ParseShardKeys("trip/+")

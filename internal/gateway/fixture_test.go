@@ -41,6 +41,8 @@ type fixture struct {
 	serviceTime, busyUntil time.Duration
 	// onQueue, if set, is called with the topic of each publish that enters that queue.
 	onQueue func(topic []byte)
+	// isDrainAnnounced is set once the broker has a wire.GatewayDrain.
+	isDrainAnnounced bool
 }
 
 type idleMachine struct{}
@@ -52,6 +54,10 @@ func newFixture(tb testing.TB, config gateway.Config) *fixture {
 	f.Brokers[0].Links.Handle(wire.TypePropose, f.handlePropose)
 	f.Brokers[0].Links.Handle(wire.TypeOpenFeed, f.handleOpenFeed)
 	f.Brokers[0].Links.Handle(wire.TypeFetch, f.handleFetch)
+	f.Brokers[0].Links.Handle(wire.TypeGatewayDrain, func(link.Session, []byte) error {
+		f.isDrainAnnounced = true
+		return nil
+	})
 	f.Brokers[0].Tiers = []stream.Machine{quota.NewLedger(&f.Brokers[0].Clock, f.Brokers[0].Links)}
 	node := f.AddGateway()
 	f.node, f.gateway = node, gateway.New(gateway.Dependencies{

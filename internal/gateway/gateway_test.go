@@ -214,6 +214,13 @@ func TestServicesMoveFirst(t *testing.T) {
 	}
 }
 
+func TestDrainIsAnnouncedToTheBrokers(t *testing.T) {
+	f := newFixture(t, gateway.Config{})
+	f.connect(newHello(""))
+	f.RunOn(f.node.Process, func() { f.gateway.Drain(time.Minute) })
+	f.WaitUntil(100*time.Millisecond, "the announcement", func() bool { return f.isDrainAnnounced })
+}
+
 func TestDrainMovesClientsEvenly(t *testing.T) {
 	f := newFixture(t, gateway.Config{})
 	var clients []*testClient

@@ -63,6 +63,11 @@ type search struct{ startedAt, attemptedAt, expiry time.Duration }
 // reconnect storm, and rejects new clients. Each connection ends goAwayTimeout after its request.
 func (g *Gateway) Drain(period time.Duration) {
 	g.mover.drainPeriod = period
+	for peer := range g.Links.ListPeers() {
+		if peer.GetInfo().Roles.Has(wire.RoleBroker) && peer.GetVersion() >= wire.Version7 {
+			peer.Send(&wire.GatewayDrain{})
+		}
+	}
 	g.Health.StartDraining()
 }
 

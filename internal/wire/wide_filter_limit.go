@@ -8,8 +8,8 @@ const TypeWideFilterLimit Type = 166
 type WideFilterLimit struct {
 	// HasMaxFeeds concerns the feeds that the broker serves, and HasMaxSessions the MQTT sessions that it stores.
 	HasMaxFeeds, HasMaxSessions bool
-	// HasLostGateway is set for some minutes after the broker's session with an egress node has ended. The previous
-	// release ignores it.
+	// HasLostGateway is set for some minutes after the broker's session with an egress node has ended, or has brought a
+	// GatewayDrain. The previous release ignores it.
 	HasLostGateway bool
 }
 
@@ -26,6 +26,23 @@ func (f *WideFilterLimit) Decode(body []byte) error {
 	f.HasMaxFeeds, f.HasMaxSessions = r.ReadBool(), r.ReadBool()
 	f.HasLostGateway = r.HasMore() && r.ReadBool()
 	return r.Finish("wide filter limit frame")
+}
+
+// TypeGatewayDrain is a frame from a gateway to a broker. It needs Version7.
+const TypeGatewayDrain Type = 168
+
+// GatewayDrain says that the sender has begun to move its clients to other gateways. It has no body.
+type GatewayDrain struct{}
+
+// Append appends the frame.
+func (*GatewayDrain) Append(buffer []byte) []byte {
+	return EndFrame(BeginFrame(buffer, TypeGatewayDrain))
+}
+
+// Decode parses the frame's body.
+func (*GatewayDrain) Decode(body []byte) error {
+	r := NewReader(body)
+	return r.Finish("gateway drain frame")
 }
 
 // RecordHasWideFilter is a flag of the RecordCommand.WillFlags of an MQTT session that has a cursor for every shard.

@@ -22,7 +22,7 @@ var (
 		&Hello{}, &Welcome{}, &Pong{}, &Failure{}, &RefreshToken{}, &Publish{}, &PublishResult{},
 		&Subscribe{}, &Unsubscribe{}, &Subscribed{}, &Message{}, &Gap{}, &SubscribeFailure{},
 		&ReadRetained{}, &ReadResult{}, &FindHistory{},
-		&SubscribeLatest{}, &LatestAcknowledgment{}, &LatestScan{},
+		&SubscribeLatest{}, &LatestAcknowledgment{}, &LatestScan{}, &GatewayDrain{},
 		&SubscribeFilter{}, &FilterMessage{}, &FilterProgress{}, &SaveCheckpoint{}, &CheckpointResult{},
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &Purged{}, &ArchiveLoad{}, &Receipt{},

@@ -9,4 +9,6 @@ An independent model tester killed one of two gateways with 2,200 such sessions 
 
 **Fix.** A broker announces for 5 minutes that it has lost a gateway. The others then admit twice their limit. Reserving a part of the limit instead, as the report proposed, would have halved it on two gateways.
 
-**Cost.** New subscriptions can use that room too, and a gateway can then stay above its limit, as it can after resumes. A draining gateway's clients move before its links end, and get no such room.
+**Cost.** New subscriptions can use that room too, and a gateway can then stay above its limit, as it can after resumes.
+
+The first fix left out a drain, whose clients move before the gateway's links end. The gateway now announces it to the brokers with a frame of version 7 (`TestDrainIsAnnouncedToTheBrokers`, `TestBrokerAnnouncesADrainingGatewayAsLost`).
