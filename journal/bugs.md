@@ -35,9 +35,11 @@ An unmet one is a speed target that only a benchmark shows.
 | [ADO-5](bugs/bug-ADO-5-manuals-worker-awaits-its-own-publish.md) | fixed | The manual's MQTT.js worker hung on its own publish | `TestManualsMQTTJSWorkerCanAwaitAPublish` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill`, `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` |
 | [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
+| [API-4b](bugs/bug-API-4b-first-window-of-a-service.md) | open | A service's first send window is too large for a slow link | `TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart` |
 | [API-5](bugs/bug-API-5-slow-link-refuses-a-bulk-producer.md) | fixed | A bulk producer on a slow link loses messages | `TestBurstOnASlowLinkIsAcknowledged` |
 | [API-7](bugs/bug-API-7-history-page-transfers-the-rest.md) | fixed | A page of a history transfers far more than its limit | `TestSubscriptionEndsAtItsMessageLimit` |
 | [API-9](bugs/bug-API-9-state-of-a-slow-consumer-is-starved.md) | fixed | Live messages starved the retained state of a slow latest-only consumer | `TestLatestOnlyStateHasCurrentValuesAndNoLiveMessageBeforeTheMarker` |
+| [API-10b](bugs/bug-API-10b-proxy-hides-a-slow-link.md) | open | Behind a buffering proxy, an answer waits for the proxy's buffer | `TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart` |
 | [API-14](bugs/bug-API-14-latest-only-filter-delivers-a-purged-message.md) | fixed | A latest-only filter delivered a purged message | `TestLatestOnlyFilterDropsAPurgedMessageThatWaits` |
 | [API-15](bugs/bug-API-15-read-retries-use-up-the-rate.md) | fixed | The SDK's retries of one read use up the token's rate | `TestUnansweredReadUsesNoRate` |
 | [APP-1](bugs/bug-APP-1-presence-never-ready.md) | fixed | After a re-creation, every new `WithRetained` subscription gets a `lost` gap | `TestInheritedRetainedMessageWithoutASuccessorNeedsNoNewSubscription` |
@@ -51,7 +53,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
 | [CLI7-2](bugs/bug-CLI7-2-attempts-restart-the-expiry.md) | fixed | Each attempt restarts a message's expiry | `TestWaitForTheRateLimitCountsTowardTheExpiry` |
+| [CLI7-2b](bugs/bug-CLI7-2b-wait-of-a-retained-publish.md) | open | A retained message's expiry omits the wait of its publish | `TestWaitOfARetainedPublishCountsTowardItsExpiry` |
 | [CLI7-3](bugs/bug-CLI7-3-throttled-client-outlives-its-token.md) | fixed | A throttled connection outlived its token, and got no deliveries | `TestBacklogAtAnExpiryIsLimitedUnlessItHasARefresh` |
+| [CLI7-3b](bugs/bug-CLI7-3b-close-follows-the-expiry-late.md) | open | A throttled connection closes up to 10 s after its token's expiry | `TestThrottledConnectionWithoutARefreshClosesAtItsExpiry` |
 | [CLI7-4](bugs/bug-CLI7-4-successors-use-up-the-rate.md) | fixed | A publisher above its rate limit gets only a part of that rate | `TestSuccessorOfARefusedPublishUsesNoRate` |
 | [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
@@ -318,6 +322,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [MOB-2](bugs/bug-MOB-2-latest-only-keeps-stale-state.md) | fixed | A latest-only subscriber kept replaced and removed retained state | `TestLatestOnlyResumeHasTheRetainedStateAfterAnyAbsence` |
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
 | [MOB-4](bugs/bug-MOB-4-catch-up-fills-the-send-queue.md) | fixed | Offers and answers wait behind a backlog in the send queue | `TestOfferPassesABacklogOnASlowLink` |
+| [MOB-4b](bugs/bug-MOB-4b-offer-expires-in-transit.md) | open | A message that expires in the send window still arrives | `TestOfferDoesNotExpireInTheSendWindow` |
 | [MOB-5](bugs/bug-MOB-5-two-clocks-expire-a-retained-message.md) | fixed | Subscribers and conditions disagreed about an expiring retained message | `TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage` |
 | [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
 | [MOB-7](bugs/bug-MOB-7-framing-repeats-qos-0-messages.md) | fixed | The overhead of TLS and WebSocket repeats QoS 0 messages | `TestUnacknowledgedBytesExcludeTheFraming` |

@@ -9,4 +9,4 @@ An independent model tester let a token expire while publishes waited for its ra
 
 **Fix.** The one search at the expiry also finds the last refresh, which is verified but not applied. While it is valid, the connection stays open, and gets deliveries if it permits all subscriptions. Without a valid token, the connection closes after 10 s.
 
-**Cost.** Unanswered publishes that wait for longer are dropped. The connection still outlives `exp` by those 10 s, so that a short queue is not lost.
+**Cost.** Unanswered publishes that wait for longer are dropped. The connection still outlives `exp` by those 10 s, so that a short queue is not lost ([CLI7-3b](bug-CLI7-3b-close-follows-the-expiry-late.md)).
