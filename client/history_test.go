@@ -86,6 +86,7 @@ func TestReadHistory(t *testing.T) {
 		t.Errorf("Head = %v, Position() = %v, window = %v, expected %v and 10m", all.Head, all.Position(), age, head)
 	}
 
+	topicCount, _ := strconv.Atoi(readMetric(t, cluster.Nodes[0], "broker_topics"))
 	for index := range 100 {
 		expectItems(t, readHistory(t, conn, fmt.Sprint("unknown/", index)), "")
 	}
@@ -95,6 +96,10 @@ func TestReadHistory(t *testing.T) {
 		check(t, ctx.Err())
 	}
 	expectItems(t, readHistory(t, conn, "unknown", client.WithAfter(forgotten.Position())), "")
+	// Each of the 101 missed topics has one record. The cluster can add a topic of its own, for its events.
+	if count, _ := strconv.Atoi(readMetric(t, cluster.Nodes[0], "broker_topics")); count > topicCount+101+1 {
+		t.Errorf("the misses have raised the number of topics from %d to %d", topicCount, count)
+	}
 
 	empty := readHistory(t, conn, "new")
 	expectItems(t, empty, "")

@@ -44,10 +44,15 @@ func TestRetainedMessageFromBeforeALossIsMarkedUntilItIsReplaced(t *testing.T) {
 		t.Helper()
 		for _, filter := range []string{"state", "#"} {
 			checkEqual(t, filter, fmt.Sprint(c.describeRetained(filter)), expected)
-			// The shard may have lost another topic of the wildcard.
-			deliveries := slices.DeleteFunc(c.describeRetained(filter, withPositions), func(text string) bool {
-				return text == `{"type":"gap","topic":"#","reason":"lost"}`
-			})
+			deliveries := c.describeRetained(filter, withPositions)
+			if filter == "#" {
+				// The shard may have lost another topic of the wildcard, which gives exactly one notice.
+				index := slices.Index(deliveries, `{"type":"gap","topic":"#","reason":"lost"}`)
+				if index < 0 {
+					t.Fatalf("deliveries = %q, expected the wildcard's notice", deliveries)
+				}
+				deliveries = slices.Delete(deliveries, index, index+1)
+			}
 			checkEqual(t, filter+" with positions", fmt.Sprint(deliveries), expectedWithPositions)
 		}
 	}
