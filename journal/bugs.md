@@ -360,6 +360,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPR7-2](bugs/bug-OPR7-2-purge-omits-a-replaced-broker.md) | fixed | `purge` exited with 0 while a cut-off broker served the purged messages | `TestPurgeIsUnconfirmedByAnUnreachableBrokerWhoseReplicasWereRebuilt` |
 | [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
 | [OPR7-3c](bugs/bug-OPR7-3c-ban-through-the-previous-release.md) | open | `ban` through a host of the previous release exits with 0 without confirmations | `TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed` |
+| [OPR7-4](bugs/bug-OPR7-4-empty-key-set-delays-readiness.md) | fixed | After one empty key set, a host stayed unready for a minute | `TestEmptyKeySetIsFetchedAgainAfterTheRetryDelay` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |

@@ -15,7 +15,7 @@ import (
 const (
 	// jwksRefreshInterval bounds the time for which a key that the provider has removed stays in use.
 	jwksRefreshInterval = time.Minute
-	// jwksRetryDelay follows a failed fetch, and the first one that omits a key.
+	// jwksRetryDelay follows a failed fetch, one without a usable key, and the first one that omits a key.
 	jwksRetryDelay = 2 * time.Second
 	// Tokens with unknown keys cause one fetch per jwksUnknownKeyInterval, after a burst of jwksUnknownKeyBurst.
 	jwksUnknownKeyInterval = 10 * time.Second
@@ -97,7 +97,7 @@ func (j *jwks) run(ctx context.Context) {
 		}
 		hasOmittedKey := j.recordFetch(set, err)
 		delay, requests := jwksRefreshInterval, j.requests
-		if err != nil || hasOmittedKey {
+		if err != nil || hasOmittedKey || len(set.keys) == 0 {
 			delay, requests = jwksRetryDelay, nil
 		}
 		select {

@@ -285,3 +285,21 @@ func TestRemovalOfTheLastKeyRevokesItsIdentities(t *testing.T) {
 		}
 	})
 }
+
+// No token arrives, because a load balancer sends no client to a node without keys.
+func TestEmptyKeySetIsFetchedAgainAfterTheRetryDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		provider := &MockProvider{}
+		provider.SetKeys()
+		credentials := provider.load(t)
+		time.Sleep(5*jwksRetryDelay + jwksRetryDelay/2)
+		if credentials.GetJWKSStatus().Problem == "" {
+			t.Fatal("the empty key set is not reported")
+		}
+		provider.SetKeys(1)
+		time.Sleep(jwksRetryDelay)
+		if problem := credentials.GetJWKSStatus().Problem; problem != "" {
+			t.Errorf("the problem is %q, expected none %s after the key's return", problem, jwksRetryDelay)
+		}
+	})
+}
