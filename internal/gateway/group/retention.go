@@ -139,14 +139,26 @@ func (s *strand) limitDelay(delay time.Duration) time.Duration {
 	return min(delay, s.computeTimeToGiveUp(s.failure.messageUnixMicro))
 }
 
-// giveUpExpiringRetries finds the messages that have become due while they waited for a turn.
+// hasExpiringDelivery reports whether a retry in flight must become a dead letter now, unless its call has started.
+func (s *strand) hasExpiringDelivery() bool {
+	if s.failure == nil || s.state != strandActive || s.inFlightCount == 0 || s.member.request.LacksRecall {
+		return false
+	}
+	oldest := s.member.getDelivery(s.oldestSequence)
+	return s.isRetry(oldest.end) && s.computeTimeToGiveUp(oldest.unixMicro) == 0
+}
+
+// giveUpExpiringRetries finds the messages that have become due while they waited for a turn, or in the worker.
 func (m *Member) giveUpExpiringRetries() {
-	if m.countTurns() == 0 {
+	if m.countTurns() == 0 && m.pendingCount == 0 {
 		return
 	}
 	var expiring []*strand
 	for s := range m.coordination.listStrands {
-		if s.head == headListed && s.isHeadExpiring() {
+		if s.hasExpiringDelivery() {
+			// This recalls the deliveries. Unlike rewind, it still lets the success of a running call pass its messages.
+			s.setState(strandRewinding)
+		} else if s.head == headListed && s.isHeadExpiring() {
 			expiring = append(expiring, s)
 		}
 	}

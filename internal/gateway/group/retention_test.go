@@ -128,3 +128,26 @@ func TestExpiredRedeliveryKeepsItsDeadLetter(t *testing.T) {
 	h.runFor(time.Second)
 	h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
 }
+
+// The worker has started only one of two retries when both are to be given up.
+func TestExpiringRetryIsRecalledFromItsWorker(t *testing.T) {
+	const retention = 30 * time.Second
+	h := newHarness(t, retention, 0)
+	w, topics := h.joinTopicWorker(1), findTopics(0, 2)
+	h.publishWithTimestamp(topics[0], "running")
+	h.publishWithTimestamp(topics[1], "queued")
+	for _, message := range w.takeBatch() {
+		w.requestRetry(message, retention/2)
+	}
+	h.runFor(retention * 2 / 3)
+	retries := w.expectBatch("running#2 queued#2")
+	w.recalledKeys = nil
+	h.runFor(retention / 6)
+	h.checkEqual("recall", slices.Contains(w.recalledKeys, wire.ComputeTopicKey([]byte(topics[1]))), true)
+	w.finishBatch(wire.GroupReturned, retries[1])
+	w.finishBatch(wire.GroupAcknowledged, retries[0])
+	h.runFor(time.Second)
+	h.checkDeadLetterCount("after the results", 1)
+	h.publishWithTimestamp(topics[0], "next")
+	w.expectBatch("next#1")
+}

@@ -16,7 +16,8 @@ const (
 	strandDelayed
 	// strandActive is the only state that has queued entries and starts deliveries.
 	strandActive
-	// strandRewinding follows a delivery without success or a purge, and waits for the results of the others.
+	// strandRewinding follows a delivery without success, a purge or the recall of an expiring retry, and waits for the
+	// results of the other deliveries.
 	strandRewinding
 	// strandRevoked waits for the results too, and then passes its progress to the next member.
 	strandRevoked
