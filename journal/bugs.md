@@ -185,6 +185,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md) | fixed | A shutdown made dead letters of the messages that waited for a retry | `TestDowntimeDoesNotAgeAFailedMessage` |
 | [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |
 | [GRP7-5](bugs/bug-GRP7-5-expired-redelivery-removes-dead-letter.md) | fixed | An MQTT member removed a redelivered dead letter that it never got | `TestExpiredRedeliveryKeepsItsDeadLetter` |
+| [GRP7-6](bugs/bug-GRP7-6-queued-retries-expire.md) | fixed | Failed messages expired while their retry waited behind other calls | `TestExpiringRetryIsRecalledFromItsWorker` |
+| [GRP7-7](bugs/bug-GRP7-7-new-group-is-not-found.md) | fixed | `group delete` said that a new group did not exist | `TestReadBarrierWaitsForEntriesThatFollowersHaveAcknowledged` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |

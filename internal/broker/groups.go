@@ -87,6 +87,24 @@ func (b *Broker) FindLedState(id wire.ShardID) (*topic.Shard, wire.Generation) {
 	return nil, 0
 }
 
+// CreateReadBarrier returns a function that reports whether the shards that this broker leads have applied the entries
+// that they have now. A follower can acknowledge an entry before its leader learns of the commit.
+func (b *Broker) CreateReadBarrier() (isPassed func() bool) {
+	var pending []func() bool
+	for _, id := range b.ListLedShards() {
+		s := b.shards[id]
+		if lastIndex := s.group.GetLastIndex(); s.group.GetCommitIndex() < lastIndex {
+			pending = append(pending, func() bool {
+				return b.shards[id] != s || !s.group.IsLeader() || s.group.GetCommitIndex() >= lastIndex
+			})
+		}
+	}
+	return func() bool {
+		pending = slices.DeleteFunc(pending, func(isApplied func() bool) bool { return isApplied() })
+		return len(pending) == 0
+	}
+}
+
 // getCursorLifetime returns the time after which all messages before a cursor have expired. The margin covers those
 // that outlive the window by a step of the expiry.
 func (s *shard) getCursorLifetime() time.Duration { return s.broker.cluster.Retention * 5 / 4 }

@@ -92,8 +92,33 @@ func (n *node) readArchives(
 	return nil
 }
 
+// waitForAcknowledgedEntries lets a read of the led shards see what clients have had acknowledged. After its timeout, a
+// shard without a majority is read as it is.
+func (n *node) waitForAcknowledgedEntries(ctx context.Context) error {
+	const timeout, pollInterval = 250 * time.Millisecond, 2 * time.Millisecond
+	var checkBarrier func() bool
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		isPassed := true
+		err := n.callEngine(ctx, func(e *engine.Engine) {
+			if e.Broker == nil {
+				return
+			}
+			if checkBarrier == nil {
+				checkBarrier = e.Broker.CreateReadBarrier()
+			}
+			isPassed = checkBarrier()
+		})
+		if err != nil || isPassed || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // listStoredConsumers lists every consumer, since another broker may have the name that the request selects.
 func (n *node) listStoredConsumers(ctx context.Context, _ admin.ConsumersRequest) (*admin.ConsumerList, error) {
+	if err := n.waitForAcknowledgedEntries(ctx); err != nil {
+		return nil, err
+	}
 	byKey := make(map[string]admin.Consumer)
 	ledShards, err := n.readLedShards(ctx, func(id wire.ShardID, state *topic.Shard, _ wire.Generation, _ bool) bool {
 		shard := admin.ShardProgression{HasMember: true, Member: id}
