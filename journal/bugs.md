@@ -35,7 +35,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [ADO-5](bugs/bug-ADO-5-manuals-worker-awaits-its-own-publish.md) | fixed | The manual's MQTT.js worker hung on its own publish | `TestManualsMQTTJSWorkerCanAwaitAPublish` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill`, `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` |
 | [API-2](bugs/bug-API-2-empty-history-has-no-position.md) | fixed | The history of an unknown topic had no position | `TestReadHistory` |
-| [API-4b](bugs/bug-API-4b-first-window-of-a-service.md) | open | A service's first send window is too large for a slow link | `TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart` |
+| [API-4b](bugs/bug-API-4b-first-window-of-a-service.md) | fixed | A service's first send window was too large for a slow link | `TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart` |
 | [API-5](bugs/bug-API-5-slow-link-refuses-a-bulk-producer.md) | fixed | A bulk producer on a slow link loses messages | `TestBurstOnASlowLinkIsAcknowledged` |
 | [API-7](bugs/bug-API-7-history-page-transfers-the-rest.md) | fixed | A page of a history transfers far more than its limit | `TestSubscriptionEndsAtItsMessageLimit` |
 | [API-9](bugs/bug-API-9-state-of-a-slow-consumer-is-starved.md) | fixed | Live messages starved the retained state of a slow latest-only consumer | `TestLatestOnlyStateHasCurrentValuesAndNoLiveMessageBeforeTheMarker` |
@@ -325,15 +325,17 @@ An unmet one is a speed target that only a benchmark shows.
 | [MOB-3](bugs/bug-MOB-3-break-discards-the-final-backlog.md) | fixed | A break during the final deliveries discards the backlog | `TestEndingSessionContinuesItsBacklogAfterABreak` |
 | [MOB-4](bugs/bug-MOB-4-catch-up-fills-the-send-queue.md) | fixed | Offers and answers wait behind a backlog in the send queue | `TestOfferPassesABacklogOnASlowLink` |
 | [MOB-4b](bugs/bug-MOB-4b-offer-expires-in-transit.md) | open | A message that expires in the send window still arrives | `TestOfferDoesNotExpireInTheSendWindow` |
+| [MOB-4c](bugs/bug-MOB-4c-tcp-fills-a-routers-buffer.md) | open | An offer waits behind the backlog in a router's buffer | `TestOfferPassesABacklogOnALinkWithALargeRouterBuffer` |
 | [MOB-5](bugs/bug-MOB-5-two-clocks-expire-a-retained-message.md) | fixed | Subscribers and conditions disagreed about an expiring retained message | `TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage` |
 | [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
 | [MOB-7](bugs/bug-MOB-7-framing-repeats-qos-0-messages.md) | fixed | The overhead of TLS and WebSocket repeats QoS 0 messages | `TestUnacknowledgedBytesExcludeTheFraming` |
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
 | [MOB-9](bugs/bug-MOB-9-short-rule-ends-sessions-at-a-crash.md) | fixed | A short retention rule ended sessions at a crash | `TestCrashGivesNoGapForAcknowledgedShortLivedMessages` |
 | [MOB-10](bugs/bug-MOB-10-unread-refusal-is-forgotten.md) | fixed | An unread refusal is forgotten | `TestUnreadRefusalOutlastsLaterPublishes` |
-| [MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md) | fixed | The send window starved a subscriber with a round trip of 0.9 s or more | `TestFeedKeepsUpOnARoundTripAboveASecond` |
+| [MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md) | fixed | The send window starved a subscriber with a round trip of 0.9 s or more | `TestFeedKeepsUpOnARoundTripAboveASecond`, `TestSendWindowKeepsUpWithAFeedOnAnyPath` |
 | [MQT7-2](bugs/bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md) | fixed | Removals on unrelated topics ended latest-only sessions | `TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly` |
 | [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | open | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` |
+| [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

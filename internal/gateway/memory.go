@@ -260,7 +260,12 @@ func (g *Gateway) evictClients() {
 // BeginDelivery returns the buffer to which the caller appends a delivery of up to headerBytes, without its
 // payload. FinishDelivery must follow.
 func (c *Client) BeginDelivery(headerBytes, payloadBytes int) []byte {
-	c.windowCredit = max(c.windowCredit, 0) - int32(headerBytes+payloadBytes+deliveryFramingBytes)
+	c.windowCredit -= int32(headerBytes + payloadBytes + deliveryFramingBytes)
+	return c.BeginAnswer(headerBytes, payloadBytes)
+}
+
+// BeginAnswer is BeginDelivery for a message that the send window does not count.
+func (c *Client) BeginAnswer(headerBytes, payloadBytes int) []byte {
 	if c.findSharer(payloadBytes) != nil {
 		return c.gateway.deliveryHeader[:0]
 	}

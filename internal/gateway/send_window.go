@@ -2,116 +2,123 @@ package gateway
 
 import "time"
 
-// A connection's send window limits the bytes that the client's TCP has not acknowledged to about a second of its rate.
-// Further messages wait behind their cursors, where they can expire and the subscriptions take turns. Answers ignore
-// the window, and so wait for at most one window. journal/send-window.md has the alternatives.
+// A connection's send window limits the deliveries that TCP has not sent yet to about a second of its rate. Further
+// messages wait behind their cursors, where they can expire and the subscriptions take turns. Bytes in flight do not
+// count, so TCP alone adapts to the path's round trip and losses. Answers neither await nor fill the window, so neither
+// they nor the deliveries can starve the other. journal/send-window.md has the alternatives.
 const (
-	// The window is baseWindowBytes more than what was acknowledged in one period, so it doubles per round trip
-	// until the link queues. It starts about as large as TCP's. The period is windowPeriod, or two round trips.
+	// The window is baseWindowBytes more than what was sent in one windowPeriod, so it doubles each time that TCP sends
+	// all of it. It starts about as large as TCP's.
 	baseWindowBytes    = 4 << 10
 	initialWindowBytes = 16 << 10
 	windowPeriod       = time.Second
-	// A service starts with serviceWindowBytes. It resumes a busy feed after each move, and cannot await that growth.
-	serviceWindowBytes = 512 << 10
 	// An unused window halves in about windowMemory, so a fast link keeps the room for its bursts.
 	windowMemory = 10 * time.Second
 	// A full window resumes the deliveries once 1/resumeDivisor of it is free.
 	resumeDivisor = 4
 	// deliveryFramingBytes estimates what a protocol adds to the sizes that it passes to BeginDelivery.
 	deliveryFramingBytes = 32
-	// TCP's acknowledgments cause no event. The delay between polls grows during a wait, and shrinks at its end.
+	// TCP's transmissions cause no event. The delay between polls grows during a wait, and shrinks at its end.
 	minWindowPollDelay     = 250 * time.Microsecond
 	maxWindowPollDelay     = windowPeriod / 2
 	windowPollDelayDivisor = 4
 )
 
-// sendWindow exists once a connection has sent initialWindowBytes. Its offsets are those of Conn.CountCommittedBytes.
+// sendWindow exists once a connection has sent initialWindowBytes. Its delivery offsets count what BeginDelivery has
+// charged, and its stream offsets are those of Conn.CountCommittedBytes.
 //
 // Invariant: while isFull, a drain is requested or hasTimer is set, and the timer requests a drain.
 type sendWindow struct {
-	// acknowledgedBytes is that of the last measurement.
-	limitBytes, acknowledgedBytes uint64
-	// periodStartBytes were acknowledged at periodStartedAt, when the limit was periodStartLimitBytes.
-	periodStartBytes, periodStartLimitBytes uint64
-	periodStartedAt                         time.Duration
-	// reservedEndBytes is the end of the room that ReserveSendWindow has added.
+	limitBytes uint64
+	// creditEndBytes is the delivery offset at which Client.windowCredit ends.
+	creditEndBytes uint64
+	// sentDeliveryBytes is a lower bound of the delivery offset that TCP has sent.
+	sentDeliveryBytes uint64
+	// The deliveries up to markDeliveryBytes precede the stream offset markStreamBytes.
+	markDeliveryBytes, markStreamBytes uint64
+	// periodStartBytes is the stream offset that TCP had sent at periodStartedAt.
+	periodStartBytes uint64
+	periodStartedAt  time.Duration
+	// reservedEndBytes is the delivery offset up to which ReserveSendWindow has added room.
 	reservedEndBytes uint64
 	pollDelay        time.Duration
-	probe            roundTripProbe
 	isFull, hasTimer bool
 }
 
 func (w *sendWindow) getEndBytes() uint64 {
-	if w.probe.state != probeIdle {
-		return w.probe.getEndBytes()
-	}
-	return max(w.acknowledgedBytes+w.limitBytes, w.reservedEndBytes)
+	return max(w.sentDeliveryBytes+w.limitBytes, w.reservedEndBytes)
 }
 
-// recordProgress takes the total that the client's TCP has acknowledged.
-func (w *sendWindow) recordProgress(now time.Duration, acknowledgedBytes uint64) {
-	w.acknowledgedBytes = acknowledgedBytes
-	if w.probe.state != probeIdle {
-		return // A probe does not use the link's rate.
-	}
-	periodBytes := max(acknowledgedBytes, w.periodStartBytes) - w.periodStartBytes
-	elapsed, period := now-w.periodStartedAt, w.probe.getPeriod()
-	if elapsed >= period {
-		periodBytes = uint64(float64(periodBytes) * float64(period) / float64(elapsed))
-		w.periodStartBytes, w.periodStartedAt = acknowledgedBytes, now
+// recordProgress takes the total that TCP has sent.
+func (w *sendWindow) recordProgress(now time.Duration, sentBytes uint64) {
+	periodBytes := max(sentBytes, w.periodStartBytes) - w.periodStartBytes
+	elapsed := now - w.periodStartedAt
+	if elapsed >= windowPeriod {
+		periodBytes = uint64(float64(periodBytes) * float64(windowPeriod) / float64(elapsed))
+		w.periodStartBytes, w.periodStartedAt = sentBytes, now
 		if w.isFull {
-			if hasGrown := periodBytes > w.periodStartLimitBytes*3/2; !hasGrown {
-				w.probe.startIfDue(now)
-			}
 			w.limitBytes /= 2
 		} else {
 			// The client has taken all that there was, which says little about its link.
 			keptBytes := uint64(float64(w.limitBytes) * float64(windowMemory) / float64(windowMemory+elapsed))
 			w.limitBytes = max(keptBytes, min(w.limitBytes, initialWindowBytes))
 		}
-		w.periodStartLimitBytes = max(w.limitBytes, baseWindowBytes+periodBytes)
 	}
 	w.limitBytes = max(w.limitBytes, baseWindowBytes+periodBytes)
 }
 
-// measureSendWindow returns the unacknowledged bytes. It costs a system call.
-func (c *Client) measureSendWindow() (unacknowledgedBytes uint64) {
-	committedBytes := c.Conn.CountCommittedBytes()
-	unacknowledgedBytes = min(uint64(c.Conn.CountUnacknowledgedBytes()), committedBytes)
-	c.window.recordProgress(c.gateway.Clock.Now, committedBytes-unacknowledgedBytes)
-	return unacknowledgedBytes
+// countDeliveryBytes returns the current delivery offset.
+func (c *Client) countDeliveryBytes() uint64 {
+	return uint64(int64(c.window.creditEndBytes) - int64(c.windowCredit))
+}
+
+// measureSendWindow returns an upper bound of the unsent deliveries. It costs a system call.
+func (c *Client) measureSendWindow() (unsentDeliveryBytes uint64) {
+	w, committedBytes, deliveryBytes := c.window, c.Conn.CountCommittedBytes(), c.countDeliveryBytes()
+	unsentBytes := min(uint64(c.Conn.CountUnsentBytes()), committedBytes)
+	sentBytes := committedBytes - unsentBytes
+	w.recordProgress(c.gateway.Clock.Now, sentBytes)
+	w.sentDeliveryBytes = max(w.sentDeliveryBytes, deliveryBytes-min(unsentBytes, deliveryBytes))
+	if sentBytes >= w.markStreamBytes {
+		w.sentDeliveryBytes = max(w.sentDeliveryBytes, w.markDeliveryBytes)
+	}
+	if w.sentDeliveryBytes >= w.markDeliveryBytes {
+		w.markDeliveryBytes, w.markStreamBytes = deliveryBytes, committedBytes
+	}
+	return deliveryBytes - w.sentDeliveryBytes
 }
 
 // checkSendWindow renews windowCredit, and reports whether there is any. If not, HandleDrain follows.
 func (c *Client) checkSendWindow() bool {
-	c.windowCredit = int32(min(c.countFreeWindowBytes(), baseWindowBytes))
-	return c.windowCredit > 0
+	credit := min(c.countFreeWindowBytes(), baseWindowBytes)
+	if c.window != nil {
+		c.window.creditEndBytes = c.countDeliveryBytes() + credit
+	}
+	c.windowCredit = int32(credit)
+	return credit > 0
 }
 
 func (c *Client) countFreeWindowBytes() uint64 {
-	committedBytes := c.Conn.CountCommittedBytes()
 	if c.window == nil {
-		if committedBytes < initialWindowBytes {
+		if committedBytes := c.Conn.CountCommittedBytes(); committedBytes < initialWindowBytes {
 			return initialWindowBytes - committedBytes
 		}
-		c.window = &sendWindow{limitBytes: initialWindowBytes, periodStartedAt: c.connectedAt}
-		if c.isService {
-			c.window.limitBytes = serviceWindowBytes
+		c.window = &sendWindow{
+			limitBytes: initialWindowBytes, creditEndBytes: initialWindowBytes, periodStartedAt: c.connectedAt,
 		}
 	}
-	w := c.window
-	hasPeriodEnded := c.gateway.Clock.Now-w.periodStartedAt >= w.probe.getPeriod()
-	if !w.isFull && (committedBytes >= w.getEndBytes() || hasPeriodEnded) {
+	w, deliveryBytes := c.window, c.countDeliveryBytes()
+	if !w.isFull && (deliveryBytes >= w.getEndBytes() || c.gateway.Clock.Now-w.periodStartedAt >= windowPeriod) {
 		c.measureSendWindow()
 	}
 	switch {
-	case committedBytes < w.getEndBytes():
-		return w.getEndBytes() - committedBytes
+	case deliveryBytes < w.getEndBytes():
+		return w.getEndBytes() - deliveryBytes
 	case !w.isFull:
 		w.isFull, w.pollDelay = true, max(w.pollDelay/windowPollDelayDivisor, minWindowPollDelay)
 		c.Conn.NotifyWhenDrained()
 	case c.Conn.CountQueuedBytes() > 0:
-		c.Conn.NotifyWhenDrained() // That notices the acknowledgments of a fast link before the timer does.
+		c.Conn.NotifyWhenDrained() // That notices the progress of a fast link before the timer does.
 	}
 	return 0
 }
@@ -122,41 +129,23 @@ func (c *Client) pollSendWindow() bool {
 	if w == nil || !w.isFull {
 		return true
 	}
-	unacknowledgedBytes := c.measureSendWindow()
-	if w.probe.state != probeIdle {
-		if hasRoom := c.advanceProbe(); w.probe.state != probeIdle {
-			return hasRoom
-		}
-	}
-	if unacknowledgedBytes <= w.limitBytes-w.limitBytes/resumeDivisor {
+	if c.measureSendWindow() <= w.limitBytes-w.limitBytes/resumeDivisor {
 		w.isFull, w.reservedEndBytes = false, 0
 		return true
 	}
-	// On a fast link, the whole window can be one segment, whose acknowledgment TCP delays until it gets a second one.
-	needsSegment := w.pollDelay == minWindowPollDelay && !w.hasTimer
-	if needsSegment {
-		c.ReserveSendWindow()
-	}
 	if !w.hasTimer {
-		c.scheduleWindowPoll(w.pollDelay)
+		w.hasTimer = true
+		c.gateway.windowPolls.Add(c.gateway.Clock.Now+w.pollDelay, c)
 		w.pollDelay = min(w.pollDelay+w.pollDelay/windowPollDelayDivisor, maxWindowPollDelay)
 	}
-	return needsSegment
-}
-
-// scheduleWindowPoll keeps a timer that is set already.
-func (c *Client) scheduleWindowPoll(delay time.Duration) {
-	if !c.window.hasTimer {
-		c.window.hasTimer = true
-		c.gateway.windowPolls.Add(c.gateway.Clock.Now+delay, c)
-	}
+	return false
 }
 
 // ReserveSendWindow adds room for the subscriptions that resume later, if the first ones have filled the window again.
 // A protocol calls it at most once in HandleDrain.
 func (c *Client) ReserveSendWindow() {
 	if w := c.window; w != nil && w.isFull {
-		w.reservedEndBytes = c.Conn.CountCommittedBytes() + w.limitBytes/resumeDivisor
+		w.reservedEndBytes = c.countDeliveryBytes() + w.limitBytes/resumeDivisor
 	}
 }
 

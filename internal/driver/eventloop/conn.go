@@ -121,6 +121,13 @@ func (c *conn) CountUnacknowledgedBytes() int {
 	return c.abandonedBytes + c.CountQueuedBytes() + countKernelSendBytes(c.descriptor)
 }
 
+func (c *conn) CountUnsentBytes() int {
+	if c.closed || c.ring != nil {
+		return c.CountUnacknowledgedBytes()
+	}
+	return c.CountQueuedBytes() + countKernelUnsentBytes(c.descriptor)
+}
+
 func (c *conn) NotifyWhenDrained() {
 	c.isDrainRequested = true
 	if c.CountQueuedBytes() == 0 {

@@ -31,6 +31,15 @@ func countKernelSendBytes(descriptor int) int {
 	return byteCount
 }
 
+// countKernelUnsentBytes returns the bytes beyond TCP's windows, since macOS does not report the unsent ones.
+func countKernelUnsentBytes(descriptor int) int {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return max(int(info.Snd_sbbytes)-int(min(info.Snd_cwnd, info.Snd_wnd)), 0)
+}
+
 func setLinger(descriptor int, linger *unix.Linger) {
 	_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, linger)
 }

@@ -50,6 +50,11 @@ func countKernelSendBytes(descriptor int) int {
 	return int(byteCount)
 }
 
+func countKernelUnsentBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD) // It fails only for a listener.
+	return int(byteCount)
+}
+
 // setLinger is raw too, since an MQTT subscriber calls it twice per delivery.
 func setLinger(descriptor int, linger *unix.Linger) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_LINGER,

@@ -45,6 +45,9 @@ type Conn interface {
 	// CountUnacknowledgedBytes returns the number of committed bytes that the other end's TCP has not acknowledged. A
 	// client's TLS record or WebSocket frame counts whole. It costs a system call, and keeps its value after a close.
 	CountUnacknowledgedBytes() int
+	// CountUnsentBytes returns CountQueuedBytes plus the bytes that TCP has yet to transmit for the first time,
+	// including their TLS and WebSocket framing. It costs a system call.
+	CountUnsentBytes() int
 	// NotifyWhenDrained requests one HandleDrain call once QueuedBytes is zero.
 	NotifyWhenDrained()
 	// SetReadPaused stops or restarts HandleData calls. On restart, unconsumed bytes are offered again.

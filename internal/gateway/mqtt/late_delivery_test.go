@@ -21,8 +21,8 @@ type proxiedConn struct {
 	bufferBytes int
 }
 
-func (c proxiedConn) CountUnacknowledgedBytes() int {
-	return max(c.linkConn.CountUnacknowledgedBytes()-c.bufferBytes, 0)
+func (c proxiedConn) CountUnsentBytes() int {
+	return max(c.linkConn.CountUnsentBytes()-c.bufferBytes, 0)
 }
 
 // measureArrival returns the time until text has crossed the link.
@@ -82,8 +82,9 @@ func TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart(t *testing.T) {
 	}
 	duration := measureAnswerBehindABacklog(t, 60_000, 256<<10)
 	knownbug.Expect(t, "API-10b", duration > limit, "a read took %s behind a proxy", duration)
-	duration = measureAnswerBehindABacklog(t, 500, 0)
-	knownbug.Expect(t, "API-4b", duration > limit, "a service's read took %s", duration)
+	if duration = measureAnswerBehindABacklog(t, 500, 0); duration > limit {
+		t.Errorf("a service's read took %s, expected at most %s", duration, limit)
+	}
 }
 
 func TestWaitOfARetainedPublishCountsTowardItsExpiry(t *testing.T) {

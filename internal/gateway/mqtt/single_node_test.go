@@ -93,6 +93,7 @@ func (c *memoryConn) Buffer(int) []byte             { return c.written }
 func (c *memoryConn) CountCommittedBytes() uint64   { return c.committedBytes }
 func (c *memoryConn) CountQueuedBytes() int         { return 0 }
 func (c *memoryConn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
+func (c *memoryConn) CountUnsentBytes() int         { return 0 }
 func (c *memoryConn) NotifyWhenDrained()            {}
 func (c *memoryConn) SetReadPaused(isPaused bool)   { c.isPaused = isPaused }
 func (c *memoryConn) Close()                        { c.isClosed = true }

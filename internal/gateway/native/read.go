@@ -82,6 +82,6 @@ func (r *logRead) sendResult(status wire.Status, position wire.Position, value [
 		return
 	}
 	// The send queues of a large message's readers share one copy.
-	buffer := c.BeginDelivery(0, len(value))
+	buffer := c.BeginAnswer(0, len(value))
 	c.FinishDelivery(wire.ExtendFrame(result.Append(buffer), len(buffer), len(value)), value)
 }

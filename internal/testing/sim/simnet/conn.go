@@ -99,6 +99,8 @@ func (c *conn) CountCommittedBytes() uint64 { return c.committedBytes }
 
 func (c *conn) CountUnacknowledgedBytes() int { return c.unacknowledgedBytes }
 
+func (c *conn) CountUnsentBytes() int { return len(c.queue) }
+
 func (c *conn) NotifyWhenDrained() {
 	c.notifyDrain = true
 	c.process.wake(0)
