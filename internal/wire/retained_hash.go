@@ -15,8 +15,13 @@ type RetainedHash [RetainedHashBytes]byte
 // HashRetainedTopic is a cryptographic hash, since a reader that stops at one topic would skip another with its hash.
 func HashRetainedTopic(topic []byte) RetainedHash {
 	digest := sha256.Sum256(topic)
-	digest[0] >>= 1
-	return RetainedHash(digest[:RetainedHashBytes])
+	return MakeRetainedHash([RetainedHashBytes]byte(digest[:]))
+}
+
+// MakeRetainedHash returns the HashRetainedTopic of a topic whose SHA-256 digest starts with digestPrefix.
+func MakeRetainedHash(digestPrefix [RetainedHashBytes]byte) RetainedHash {
+	digestPrefix[0] >>= 1
+	return digestPrefix
 }
 
 // MakeRetainedKey returns the AfterTopic of a ListRetainedCommand that continues after topic. It may alias topic.

@@ -25,6 +25,8 @@ type tombstone struct {
 	wire.RetainedMessage
 	// start is the cursor before the message.
 	start wire.ShardCursor
+	// nameHash is the hashMarkedKey of the topic.
+	nameHash uint64
 }
 
 // tombstoneSet is empty before wire.Version7.
@@ -45,7 +47,7 @@ func (t *tombstoneSet) add(message wire.RetainedMessage, start wire.ShardCursor)
 		t.byTopic = make(map[string]*tombstone)
 	}
 	message.Topic, message.Content = bytes.Clone(message.Topic), bytes.Clone(message.Content)
-	added := &tombstone{message, start}
+	added := &tombstone{message, start, hashMarkedKey(message.Topic)}
 	t.entries, t.byTopic[string(message.Topic)] = append(t.entries, added), added
 	t.byteCount += countRetainedBytes(message.Topic, message.Content)
 	for t.byteCount > maxTombstoneBytes {
@@ -76,6 +78,16 @@ func (t *tombstoneSet) removeSuperseded(name []byte, head wire.Position) {
 	if entry := t.byTopic[string(name)]; entry != nil && head.Sequence > 0 && entry.Position.Before(head) {
 		t.remove(entry)
 	}
+}
+
+// findByNameHash returns nil if no tombstone has nameHash.
+func (t *tombstoneSet) findByNameHash(nameHash uint64) *tombstone {
+	for _, entry := range t.entries {
+		if entry.nameHash == nameHash {
+			return entry
+		}
+	}
+	return nil
 }
 
 func (t *tombstoneSet) isZero() bool { return len(t.entries) == 0 && t.forgotten.buckets == nil }

@@ -86,6 +86,8 @@ func (s *Shard) inheritHead(added inheritedHead) {
 	} else if !heads.isFull() {
 		s.addInheritedHead(heads.used.FindFirstClear(), added)
 		s.scheduleSweep(&heads.sweep, s.topicLifetime, added.nameHash)
+	} else {
+		s.recordForgottenHead(&added)
 	}
 }
 
@@ -120,7 +122,10 @@ func (s *Shard) clearInheritedHeads() {
 func (s *Shard) expireInheritedHeads() {
 	heads := &s.earlierHeads
 	getExpiry := func(slot int) time.Duration { return heads.get(slot).getExpiry() + s.getArchiveDelay() }
-	s.sweepTable(&heads.sweep, &heads.used, s.topicLifetime, getExpiry, s.removeInheritedHead)
+	s.sweepTable(&heads.sweep, &heads.used, s.topicLifetime, getExpiry, func(slot int) {
+		s.recordForgottenHead(heads.get(slot))
+		s.removeInheritedHead(slot)
+	})
 }
 
 // moveInheritedHead follows the creation of a topic's record in slot.

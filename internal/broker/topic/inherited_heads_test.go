@@ -94,3 +94,69 @@ func TestIdleTopicsNeedNoSecondRecordAfterARestart(t *testing.T) {
 	f.ReleaseInheritance()
 	checkEqual(t, "charged bytes of an archive with only heads", f.CountChargedTableBytes(), 0)
 }
+
+func TestTopicsWithSuccessorsOfARetainedMessageFitTheEstimateOfTheStart(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	for index := range 20_000 {
+		name := fmt.Sprint("trip/", index)
+		f.retain(name, "")
+		f.publish(name, nil)
+	}
+	tableBytes, headBytes := f.EstimateHeirBytes(wire.Version7)
+	maxBytes := tableBytes + headBytes + f.CountInheritableBytes()
+	for range 2 {
+		f = f.restart()
+		if byteCount := f.CountChargedTableBytes(); f.CountTopics() > 0 || byteCount > maxBytes {
+			t.Fatalf("the heir has %d records and %d bytes, expected none and at most %d bytes",
+				f.CountTopics(), byteCount, maxBytes)
+		}
+	}
+}
+
+func TestExpiryOfAnInheritedHeadMarksItsRetainedMessage(t *testing.T) {
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		f := newFixture(t, topic.Config{})
+		f.retain("followed", "")
+		f.publish("followed", encodeContent("update"))
+		f.retain("last", "")
+		for range restartCount {
+			f = f.restart()
+		}
+		f.advance(10 * testTopicLifetime)
+		f.checkSuccessorPage(nil, "[1 expired 1]")
+	}
+}
+
+// The heir's predecessor is not the stopped generation, so the heir keeps none of that one's heads.
+func TestDiscardedHeadMarksItsRetainedMessage(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.retain("followed", "")
+	f.publish("followed", encodeContent("update"))
+	f.retain("last", "")
+	f = f.restart()
+	f.Apply(f.now, []byte{byte(wire.CommandStop)})
+	heir := newFixture(t, topic.Config{Generation: f.GetGeneration() + 2, Recreated: true, Inherits: true})
+	inheritance, _ := f.BuildInheritance(0, math.MaxInt)
+	heir.applyAll([][]byte{inheritance.Append(nil), startArchivesCommand}, wire.StatusAcknowledged)
+	heir.advance(10 * testTopicLifetime)
+	heir.checkSuccessorPage(nil, "[1 expired 1]")
+}
+
+func TestExpiryOfAnInheritedHeadRemovesASupersededTombstone(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	for _, name := range []string{"followed", "last"} {
+		f.retain(name, "")
+		status, _ := f.tryPublish(name, wire.PublishRetain, encodeContent(""))
+		checkEqual(t, "status of the removal", status, wire.StatusAcknowledged)
+	}
+	f.publish("followed", encodeContent("update"))
+	f = f.restart()
+	f.advance(10 * testTopicLifetime)
+	for name, expectedCount := range map[string]int{"followed": 0, "last": 1} {
+		command := wire.LatestStateCommand{Topic: []byte(name), After: wire.Position{Epoch: 1}}
+		_, _, value := f.Apply(f.now, command.Append(nil))
+		var list wire.RetainedList
+		checkEqual(t, "Decode error", list.Decode(value), nil)
+		checkEqual(t, "state messages of "+name, len(list.Messages), expectedCount)
+	}
+}

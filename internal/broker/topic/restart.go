@@ -331,8 +331,12 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 			s.inheritPin(pinRecord{key: key, expiresAt: s.now + lifetime, principal: principal}, end)
 		}
 	case inheritedTopicHead:
-		if head := readInheritedHead(r, s.now); s.followsRestart() && !isTruncated(r) {
+		switch head := readInheritedHead(r, s.now); {
+		case isTruncated(r):
+		case s.followsRestart():
 			s.inheritHead(head)
+		default:
+			s.recordForgottenHead(&head)
 		}
 	default:
 		name, scopeCount := r.ReadBytes16(), min(pinScope(r.ReadUint8()), pinScopeCount)
@@ -351,8 +355,7 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 }
 
 func (s *Shard) inheritTopic(name []byte, head wire.Position, expiresAt time.Duration, principal fairshare.Key) {
-	// The expiry of a retained message's successors must mark that message, which takes the topic's name.
-	if s.version >= wire.Version7 && s.findFollowedRetained(name, head) == nil {
+	if s.version >= wire.Version7 {
 		s.inheritHead(inheritedHead{hashMarkedKey(name), head, convertToExpirySeconds(expiresAt), principal})
 	} else if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
 		record.expiresAt, s.restarts.topicHeads[slot] = max(record.expiresAt, expiresAt), head

@@ -2,6 +2,7 @@ package topic
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -62,11 +63,30 @@ func (s *retainedSet) sortByHash(pattern, prefix []byte) (_ []*retainedEntry, sk
 		slices.SortFunc(matches, compareHashes)
 		return matches, count - len(matches)
 	}
+	return s.buildHashIndex(), 0
+}
+
+// buildHashIndex returns byHash, which it sorts only if there is none.
+func (s *retainedSet) buildHashIndex() []*retainedEntry {
 	if s.byHash == nil {
 		s.byHash = slices.Clone(s.messages)
 		slices.SortFunc(s.byHash, compareHashes)
 	}
-	return s.byHash, 0
+	return s.byHash
+}
+
+// findByNameHash returns the message whose topic has the hashMarkedKey nameHash, or nil.
+func (s *retainedSet) findByNameHash(nameHash uint64) *retainedEntry {
+	var digestPrefix [wire.RetainedHashBytes]byte
+	binary.LittleEndian.PutUint64(digestPrefix[:], nameHash)
+	first, entries := retainedEntry{hash: wire.MakeRetainedHash(digestPrefix)}, s.buildHashIndex()
+	index, _ := slices.BinarySearchFunc(entries, &first, compareHashes)
+	for ; index < len(entries) && entries[index].hash == first.hash; index++ {
+		if hashMarkedKey(entries[index].Topic) == nameHash {
+			return entries[index]
+		}
+	}
+	return nil
 }
 
 // indexHash follows the addition of entry to messages.

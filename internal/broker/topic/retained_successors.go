@@ -91,19 +91,20 @@ func (s *Shard) hasForgottenSuccessor(message *retainedEntry) bool {
 	return message.hasForgottenSuccessor && s.findArchivedHead(message.Topic).Epoch != message.Position.Epoch
 }
 
-// findFollowedRetained returns the topic's retained message if head is that of a successor, and otherwise nil.
-func (s *Shard) findFollowedRetained(name []byte, head wire.Position) *retainedEntry {
-	if retained := s.retained.find(name); retained != nil && head.Sequence > 0 && retained.Position.Before(head) {
-		return retained
-	}
-	return nil
-}
-
 // recordForgottenSuccessors precedes the deletion of a topic whose last message was at head.
 func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
 	s.retained.tombstones.removeSuperseded(name, head)
-	if retained := s.findFollowedRetained(name, head); retained != nil {
+	if retained := s.retained.find(name); retained != nil && head.Sequence > 0 && retained.Position.Before(head) {
 		s.retained.markForgottenSuccessor(retained, head.Epoch)
+	}
+}
+
+// recordForgottenHead is recordForgottenSuccessors for a head, which has only the hash of the topic's name.
+func (s *Shard) recordForgottenHead(head *inheritedHead) {
+	if retained := s.retained.findByNameHash(head.nameHash); retained != nil {
+		s.recordForgottenSuccessors(retained.Topic, head.position)
+	} else if removal := s.retained.tombstones.findByNameHash(head.nameHash); removal != nil {
+		s.recordForgottenSuccessors(removal.Topic, head.position)
 	}
 }
 
