@@ -20,6 +20,11 @@ func (c *stateClient) publishSuccessors(topic string, count, payloadBytes int) {
 	c.sim.runFor(500 * time.Millisecond)
 }
 
+func (c *stateClient) subscribeAcrossRestarts() {
+	c.ignoresRestarts = true
+	c.subscribeToState()
+}
+
 // expectState takes the sequences of every topic that has any, and expects the end marker and no notice.
 func (c *stateClient) expectState(expected map[string][]uint64) {
 	if fmt.Sprint(c.sequences) != fmt.Sprint(expected) || c.markerCount != 1 {
@@ -41,7 +46,7 @@ func TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns(t *testing.T) {
 		publisher.publishSuccessors("state/1", 3, 1)
 		s.runFor(10 * time.Second)
 		c := s.addStateClient(20 * time.Millisecond)
-		c.subscribeToState()
+		c.subscribeAcrossRestarts()
 		s.runFor(5 * time.Second)
 		c.expectState(map[string][]uint64{
 			"state/1": slices.Concat(listSequences(1, 31), listSequences(1, 30), listSequences(1, 3)),
@@ -68,7 +73,7 @@ func TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization(t *testing.T) {
 		s.waitUntilUpgraded()
 		c := s.addStateClient(0)
 		c.isPaused = true // The client never pauses.
-		c.subscribeToState()
+		c.subscribeAcrossRestarts()
 		s.runFor(5 * time.Second)
 		knownbug.Expect(t, "SAV7-3", len(c.sequences["state/1"]) != 3, "received the sequences %v", c.sequences)
 	})
@@ -96,7 +101,7 @@ func TestExpiredSuccessorIsReportedBeforeArchivedOnes(t *testing.T) {
 				s.startAndWait()
 				c := s.addStateClient(0)
 				c.isPaused = true // The client never pauses.
-				c.subscribeToState()
+				c.subscribeAcrossRestarts()
 				s.runFor(5 * time.Second)
 				if len(c.sequences[""])+len(c.sequences["state/1"]) != 3 {
 					s.abortf("received the sequences %v, expected two messages and a notice", c.sequences)
@@ -113,7 +118,7 @@ func TestReadOfSuccessorsContinuesThroughAShutdown(t *testing.T) {
 		c := s.addStateClient(pauseDuration)
 		c.publishState("state/1", wire.PublishRetain, 1)
 		c.publishSuccessors("state/1", successorCount, 30_000)
-		c.subscribeToState()
+		c.subscribeAcrossRestarts()
 		s.runFor(time.Second)
 		if readCount := len(c.sequences["state/1"]); readCount == 0 || readCount > successorCount/2 {
 			s.abortf("readCount = %d at the pause, expected a part of the successors", readCount)
@@ -194,7 +199,7 @@ func TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults(t *test
 				s.runFor(200 * time.Millisecond)
 			case step < 6:
 				readers = append(readers, s.addStateClient(s.world.DrawDuration(2*time.Second)))
-				readers[len(readers)-1].subscribeToState()
+				readers[len(readers)-1].subscribeAcrossRestarts()
 			default:
 				publishBurst(fmt.Sprint("state/", s.random.IntN(5)))
 			}

@@ -23,6 +23,8 @@ type stateClient struct {
 	markerCount int
 	// successorNoticeCount is the number of notices with IsBeforeSubscribe.
 	successorNoticeCount int
+	// ignoresRestarts drops the notices with wire.GapRestart, which only a test that restarts the cluster expects.
+	ignoresRestarts bool
 }
 
 func (s *Simulation) addStateClient(pauseDuration time.Duration) *stateClient {
@@ -50,7 +52,7 @@ func (c *stateClient) subscribeToState() {
 func (c *stateClient) handleStateEvent(event clientcore.Event) {
 	switch event.Kind {
 	case clientcore.EventMessage, clientcore.EventGap:
-		if event.Reason == wire.GapRestart {
+		if c.ignoresRestarts && event.Reason == wire.GapRestart {
 			return
 		}
 		c.sequences[string(event.Topic)] = append(c.sequences[string(event.Topic)], event.Position.Sequence)
