@@ -15,6 +15,6 @@
 
 - A subscriber's touch can create a record before the topic's entry arrives. The end of the inheritance therefore moves the heads of all existing records.
 - A pin and a history look a record up without creating it. Both now restore it from the head.
-- When the successors of a retained message expire, that message gets a mark, which takes the topic's name. So such a topic still gets a whole record. The limit on retained messages bounds their number.
+- When the successors of a retained message expire, that message gets a mark, which takes the topic's name. Such a topic first kept a whole record, which overfilled the start again ([SAV7-6](bugs/bug-SAV7-6-successors-overfill-the-start.md)). The head now finds the message in the index of the retained messages' hashes.
 
 **The hash** is 64 bits of SHA-256, since a client can construct collisions of the faster one, and would take another topic's head.

@@ -14,6 +14,6 @@ An independent model tester found it, with API-3 and API-6, which have the same 
 
 **Fix.** A page names a range for the successors that its replica lacks. The gateway fetches that range like a topic, from each replica in turn, up to the subscription's cursor ([design](../reads-across-a-restart.md)). During the repair, the state then took at most 150 ms.
 
-**Cost.** Each such topic takes one more round trip, and the topics of one shard take turns. A retained message with archived successors keeps a whole topic record in the new generation.
+**Cost.** Each such topic takes one more round trip, and the topics of one shard take turns.
 
 **Limits.** After a loss beyond f, the surviving successors still get a `lost` notice in their place. A subscription whose cursor precedes a missing range still waits, if the answering replica cannot tell on which side of the cursor a retained message is. The backfill copies the newest ranges first, so that wait ends when it reaches the cursor.
