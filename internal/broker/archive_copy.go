@@ -102,6 +102,9 @@ func (b *Broker) findCopy(id wire.ShardID, generation wire.Generation) *archiveC
 // maintainCopies starts, continues and ends the copies of a replica.
 func (s *shard) maintainCopies() {
 	b := s.broker
+	if s.state.GetVersion() < wire.Version7 && s.group.HasState() && !s.state.IsInheriting() {
+		s.hasUnplannedCopies = true
+	}
 	var copies []*archiveCopy
 	for generation := range s.iterateNeededArchives() {
 		if b.findStoppedArchive(s.id, generation).isComplete() {
@@ -186,6 +189,21 @@ func (c *archiveCopy) isStalled() bool {
 	b := c.heir.broker
 	isUnlinked := func(node wire.NodeID) bool { return b.links.GetPeer(node) == nil }
 	return b.clock.Now-c.progressAt >= copyStallTimeout && slices.ContainsFunc(c.sources, isUnlinked)
+}
+
+// awaitsArchiveSnapshot reports whether the replica lacks a needed archive, and can expect its snapshot soon.
+func (s *shard) awaitsArchiveSnapshot() bool {
+	b := s.broker
+	for generation := range s.iterateNeededArchives() {
+		if b.findStoppedArchive(s.id, generation) != nil {
+			continue
+		}
+		// There is no copy until the first sweep after the inheritance.
+		if c := b.findCopy(s.id, generation); c == nil || (!c.isLost() && !c.isStalled() && c.hasMemory()) {
+			return true
+		}
+	}
+	return false
 }
 
 // limitHistoryWindow moves the start of a history's window past the generations that have lost messages, and past what

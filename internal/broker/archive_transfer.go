@@ -52,8 +52,11 @@ func (b *Broker) continueTransfers() {
 	b.endTransfers(func(t *stateTransfer) bool { return t.source.IsClosed() || t.isObsolete() })
 	for len(all.waiting) > 0 && len(all.transfers) < maxTransferCount {
 		c := all.waiting[0]
+		if c.mustAwaitTransfer() {
+			return
+		}
 		all.waiting = all.waiting[1:]
-		c.needsSnapshot = !c.isObsolete() && b.hasBackfillMemory(0) && c.startTransfer()
+		c.needsSnapshot = !c.isObsolete() && c.hasMemory() && c.startTransfer()
 	}
 }
 

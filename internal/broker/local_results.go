@@ -28,6 +28,11 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 		s.limitHistoryWindow(&bounds, record.Key)
 		result.Value = bounds.Append(nil)
 	case record.Operation == wire.RecordGetOrStart && result.Status == wire.StatusUnknown:
+		if len(record.Filter) > 0 && s.awaitsArchiveSnapshot() {
+			// Without the archive, the answer would cause a notice of removals that may never have happened.
+			*result = wire.Result{Cookie: result.Cookie, Status: wire.StatusBusy}
+			return
+		}
 		s.state.ResolveStart(record.Filter, s.findStoppedState, result)
 	}
 }

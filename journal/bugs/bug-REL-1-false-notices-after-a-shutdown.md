@@ -15,4 +15,4 @@ An independent model tester found it: no message had ever been removed. The seed
 
 **Failed attempt.** The time of the first expiry was first kept in the restart history. That fixed the report's script, but not the filter's start, which needs an offset in an archive.
 
-**Limit.** A replica that has yet to copy an archive gives the earlier answer.
+**Limit.** A replica that had yet to copy an archive gave the earlier answer ([SAV7-5](bug-SAV7-5-false-notice-before-an-archive-is-copied.md)).
