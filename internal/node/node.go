@@ -117,6 +117,8 @@ func Run(ctx context.Context, config Config) error {
 		return nil // A node that has not joined has nothing to drain.
 	case err != nil:
 		return err
+	case !n.announceJoin():
+		return nil
 	}
 	n.cluster = cluster
 	// Exiting would let one edited file keep every broker down after a power failure.

@@ -48,6 +48,15 @@ func (n *node) isHostStopping() bool {
 	return n.config.Supervision != nil && n.config.Supervision.Table.IsStopping.Load()
 }
 
+// announceJoin makes the supervisor wait for this broker's verdict before a stop. It returns false if the supervisor
+// has decided without it. The node must then exit before it reports its files, which would get it replicas.
+func (n *node) announceJoin() bool {
+	if supervision := n.config.Supervision; supervision != nil {
+		supervision.getEntry().HasJoined.Store(true)
+	}
+	return !n.isHostStopping()
+}
+
 // hostServesClients reports whether a load balancer may judge this node's host by the node's readiness.
 func (n *node) hostServesClients() bool {
 	return n.config.servesClients() || n.config.Supervision != nil && n.config.Supervision.Table.ServesClients.Load()

@@ -92,6 +92,8 @@ type Node struct {
 	WasReady    atomic.Bool
 	IsDrained   atomic.Bool
 	StopVerdict atomic.Uint32
+	// HasJoined is set before the node loads its saved states, which precedes the start of its loop.
+	HasJoined atomic.Bool
 	// MemoryHolderPID is 0 unless the node has called host.StartMemoryHolder.
 	MemoryHolderPID atomic.Uint32
 	// The supervisor writes these. PID is 0 unless Phase is PhaseRunning.

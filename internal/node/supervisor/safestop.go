@@ -20,7 +20,8 @@ func (s *supervisor) waitForSafeStop() (isSafe bool) {
 	}
 	s.logger.Info("stop requested; a second signal stops the host without waiting until that is safe", "safe_stop_timeout", timeout)
 	mayStop := func() bool { return s.table.IsShutDown.Load() || s.checkStopAdmission() }
-	return s.superviseUntilAdmitted(mayStop, (*supervisedNode).isRunningBroker) && !s.table.IsShutDown.Load()
+	isAsking := func(n *supervisedNode) bool { return n.isRunningBroker() || n.isLoadingBroker() }
+	return s.superviseUntilAdmitted(mayStop, isAsking) && !s.table.IsShutDown.Load()
 }
 
 // superviseUntilAdmitted reports whether mayStop has held within --safe-stop-timeout. Once no node isAsking the
@@ -70,7 +71,12 @@ func (s *supervisor) waitForConfirmation(drainTimeout time.Duration) {
 
 // mayHoldReplicas is also true for a hung broker. It is false until a broker has joined, and after its exit.
 func (n *supervisedNode) mayHoldReplicas() bool {
-	return n.isBroker() && n.entry.Loop.GetIterationCount() != 0
+	return n.isBroker() && n.entry.HasJoined.Load()
+}
+
+// isLoadingBroker is true from the join until the watchdog sees the loop run. The broker asks the catalog after that.
+func (n *supervisedNode) isLoadingBroker() bool {
+	return n.mayHoldReplicas() && n.progress.iterationCount == 0
 }
 
 // checkStopAdmission asks each broker that has not been asked, and reports whether their answers let the host stop.

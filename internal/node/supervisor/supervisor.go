@@ -196,6 +196,7 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	}
 	n.progress = progress{}
 	n.entry.Loop.Reset()
+	n.entry.HasJoined.Store(false)
 	n.entry.WasReady.Store(false)
 	n.entry.IsDrained.Store(false)
 	n.entry.StopVerdict.Store(hoststate.StopRefused)
