@@ -50,6 +50,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [APP-6](bugs/bug-APP-6-backlog-omits-survivors.md) | fixed | After a re-creation, `groups` omits the pending messages and dead letters that survived | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
 | [ARC7-1](bugs/bug-ARC7-1-hung-broker-in-the-second-wait.md) | fixed | A stopping host killed its hung broker although the stop had become unsafe | `TestHungBrokerOfAStoppingHostIsKeptWhileItsStopIsUnsafe`, `TestHostWhoseBrokerHangsDuringTheDrainStopsIfThatIsSafe` |
+| [ARC7-2](bugs/bug-ARC7-2-finalize-overfills-brokers.md) | fixed | The copies of archives that `finalize` starts overfill the brokers | `TestCopiesOfArchivesAtTheFinalizationRefuseNoPublish` |
+| [ARC7-3](bugs/bug-ARC7-3-stops-during-the-load-take-no-turns.md) | fixed | Hosts that get SIGTERM while they load their files take no turns | `TestStopWaitsForTheVerdictOfABrokerThatLoadsItsFiles` |
+| [ARC7-5](bugs/bug-ARC7-5-restart-just-after-a-start.md) | open | A restart in the first seconds after a start makes a broker refuse publishes | `TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes` |
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
 | [CLI7-2](bugs/bug-CLI7-2-attempts-restart-the-expiry.md) | fixed | Each attempt restarts a message's expiry | `TestWaitForTheRateLimitCountsTowardTheExpiry` |
@@ -524,6 +527,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [SAV7-3](bugs/bug-SAV7-3-successors-after-two-shutdowns-of-version-6.md) | open | After two shutdowns before `finalize`, `WithRetained` skips stored successors | `TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization` |
 | [SAV7-3b](bugs/bug-SAV7-3b-notice-pauses-a-small-buffer.md) | fixed | A notice paused a small receive buffer without end | `TestNoticeDoesNotPauseASmallReceiveBuffer` |
 | [SAV7-4](bugs/bug-SAV7-4-leader-without-a-gateway-link-stays-frozen.md) | fixed | After a shutdown, a broker without a link to any gateway led with frozen time | `TestTimeRunsAfterAStartOnALeaderWithoutAGatewayLink` |
+| [SAV7-5](bugs/bug-SAV7-5-false-notice-before-an-archive-is-copied.md) | fixed | A new consumer gets `no_checkpoint` from a replica that has yet to copy an archive | `TestNewConsumerGetsNoNoticeFromAReplicaThatHasYetToCopyItsArchive` |
+| [SAV7-6](bugs/bug-SAV7-6-successors-overfill-the-start.md) | fixed | Retained messages with successors overfill a broker at the start | `TestTopicsWithSuccessorsOfARetainedMessageFitTheEstimateOfTheStart`, `TestExpiryOfAnInheritedHeadMarksItsRetainedMessage`, `TestDiscardedHeadMarksItsRetainedMessage`, `TestExpiryOfAnInheritedHeadRemovesASupersededTombstone` |
 | [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
 | [SDK-2b](bugs/bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |

@@ -24,7 +24,7 @@ func TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes(t *testing.T) {
 			s.runFor(5 * time.Millisecond)
 			peakPercent = max(peakPercent, s.measureMemoryPercent())
 		}
-		knownbug.Expect(t, "ARC7-5", initialPercent < assignment.RefusalPercent && peakPercent >= assignment.RefusalPercent,
-			"the memory went from %d%% to %d%%", initialPercent, peakPercent)
+		isShown := initialPercent < assignment.RefusalPercent && peakPercent >= assignment.RefusalPercent
+		knownbug.Expect(t, "ARC7-5", isShown, "the memory went from %d%% to %d%%", initialPercent, peakPercent)
 	})
 }
