@@ -34,9 +34,7 @@ func TestBatchesOfRetriesGrowWithTheirSuccesses(t *testing.T) {
 		w.finishBatch(wire.GroupFailed, w.takeBatch()...)
 		h.runFor(time.Second)
 	}
-	if sizes := w.acknowledgeBatches(0); sizes[0] != 1 || len(sizes) > 10 {
-		t.Errorf("the batches have the sizes %v, expected one message first and at most 10 batches", sizes)
-	}
+	h.checkEqual("batch sizes", w.acknowledgeBatches(0), []int{1, 2, 4, 8, 16, 32, 64, 128, 245})
 }
 
 func TestSuccessAfterAFailedSerialRetryEndsTheSerialRetries(t *testing.T) {

@@ -172,5 +172,10 @@ func TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath(t *testing.T) {
 		worker.kill()
 		s.runFor(2 * failover.MaxPause)
 		g.expect(failover.MaxPause, 100)
+		// docs/groups.md gives the member this time to reconnect.
+		const reconnectTimeout, tolerance = 1500 * time.Millisecond, 300 * time.Millisecond
+		if delay := g.finish(); delay < reconnectTimeout-tolerance {
+			s.abortf("the longest delay of a message is %s, expected at least %s", delay, reconnectTimeout-tolerance)
+		}
 	})
 }

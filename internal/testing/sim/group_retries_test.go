@@ -19,25 +19,34 @@ import (
 var retrySeedCount = flag.Uint64("retry-seeds", scaleDown[uint64](40),
 	"number of seeds of TestGroupWithSpareCapacityKeepsUp; -run selects one to replay")
 
-// isDeadLetter reports whether a replica stores the message as a dead letter.
-func (g *groupService) isDeadLetter(key topicPosition) (isStored bool) {
-	isMessage := func(letter *wire.DeadLetter) bool {
-		return letter.Topic == key.topic && letter.Position == key.position
-	}
+// findDeadLetter returns nil unless a replica stores the message as a dead letter.
+func (g *groupService) findDeadLetter(key topicPosition) (found *wire.DeadLetter) {
 	for _, n := range g.sim.nodes {
-		if n.engine != nil && n.engine.Broker != nil && !isStored {
+		if n.engine != nil && n.engine.Broker != nil && found == nil {
 			n.engine.Broker.InspectReplica(g.sim.findShard([]byte(key.topic)), func(_ uint64, state *topic.Shard) {
-				letters := state.GetDeadLetters().ListLetters(group.ComputeID("job/+", groupName))
-				isStored = slices.ContainsFunc(letters, isMessage)
+				for _, letter := range state.GetDeadLetters().ListLetters(group.ComputeID("job/+", groupName)) {
+					if letter.Topic == key.topic && letter.Position == key.position {
+						found = letter
+					}
+				}
 			})
 		}
 	}
-	return isStored
+	return found
 }
 
-// wasSavedFromExpiry reports whether the message is a dead letter, and old enough to have become one for its age.
+func (g *groupService) isDeadLetter(key topicPosition) bool { return g.findDeadLetter(key) != nil }
+
+// wasSavedFromExpiry reports whether the message has failed, and has become a dead letter within the manual's margin
+// before its expiry: one call, and the time for the dead letter.
 func (g *groupService) wasSavedFromExpiry(key topicPosition) bool {
-	return g.sim.world.Now()-g.publishedAt[key] >= g.sim.config.Retention/2 && g.isDeadLetter(key)
+	letter, world, retention := g.findDeadLetter(key), g.sim.world, g.sim.config.Retention
+	if letter == nil || letter.AttemptCount == 0 {
+		return false
+	}
+	givenUpAt := world.Now() - time.Duration(world.GetUnixMicro()-letter.GivenUpUnixMicro)*time.Microsecond
+	margin := min(g.timeout+min(15*time.Second, retention/10), retention/2)
+	return givenUpAt-g.publishedAt[key] >= retention-margin
 }
 
 // retryWorkload is one case of TestGroupWithSpareCapacityKeepsUp.
