@@ -339,6 +339,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT7-2](bugs/bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md) | fixed | Removals on unrelated topics ended latest-only sessions | `TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly` |
 | [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | open | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` |
 | [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
+| [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

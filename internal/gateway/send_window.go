@@ -14,7 +14,8 @@ const (
 	windowPeriod       = time.Second
 	// An unused window halves in about windowMemory, so a fast link keeps the room for its bursts.
 	windowMemory = 10 * time.Second
-	// A full window resumes the deliveries once 1/resumeDivisor of it is free.
+	// A full window resumes the deliveries once 1/resumeDivisor of it is free. Until then it admits none, so that no
+	// subscription takes the room for which the blocked ones wait.
 	resumeDivisor = 4
 	// deliveryFramingBytes estimates what a protocol adds to the sizes that it passes to BeginDelivery.
 	deliveryFramingBytes = 32
@@ -39,15 +40,11 @@ type sendWindow struct {
 	// periodStartBytes is the stream offset that TCP had sent at periodStartedAt.
 	periodStartBytes uint64
 	periodStartedAt  time.Duration
-	// reservedEndBytes is the delivery offset up to which ReserveSendWindow has added room.
-	reservedEndBytes uint64
 	pollDelay        time.Duration
 	isFull, hasTimer bool
 }
 
-func (w *sendWindow) getEndBytes() uint64 {
-	return max(w.sentDeliveryBytes+w.limitBytes, w.reservedEndBytes)
-}
+func (w *sendWindow) getEndBytes() uint64 { return w.sentDeliveryBytes + w.limitBytes }
 
 // recordProgress takes the total that TCP has sent.
 func (w *sendWindow) recordProgress(now time.Duration, sentBytes uint64) {
@@ -112,7 +109,7 @@ func (c *Client) countFreeWindowBytes() uint64 {
 		c.measureSendWindow()
 	}
 	switch {
-	case deliveryBytes < w.getEndBytes():
+	case !w.isFull && deliveryBytes < w.getEndBytes():
 		return w.getEndBytes() - deliveryBytes
 	case !w.isFull:
 		w.isFull, w.pollDelay = true, max(w.pollDelay/windowPollDelayDivisor, minWindowPollDelay)
@@ -130,7 +127,7 @@ func (c *Client) pollSendWindow() bool {
 		return true
 	}
 	if c.measureSendWindow() <= w.limitBytes-w.limitBytes/resumeDivisor {
-		w.isFull, w.reservedEndBytes = false, 0
+		w.isFull = false
 		return true
 	}
 	if !w.hasTimer {
@@ -141,13 +138,8 @@ func (c *Client) pollSendWindow() bool {
 	return false
 }
 
-// ReserveSendWindow adds room for the subscriptions that resume later, if the first ones have filled the window again.
-// A protocol calls it at most once in HandleDrain.
-func (c *Client) ReserveSendWindow() {
-	if w := c.window; w != nil && w.isFull {
-		w.reservedEndBytes = c.countDeliveryBytes() + w.limitBytes/resumeDivisor
-	}
-}
+// GetSendWindowShare returns the bytes for which a full window resumes the deliveries.
+func (c *Client) GetSendWindowShare() int { return c.GetSendWindowBytes() / resumeDivisor }
 
 // GetSendWindowBytes returns the window's size, which also limits what a protocol may encode ahead of its writes.
 func (c *Client) GetSendWindowBytes() int {

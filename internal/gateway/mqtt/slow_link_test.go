@@ -275,3 +275,52 @@ func TestConcurrentReadsStarveNoSubscription(t *testing.T) {
 		t.Errorf("%d answers have arrived, expected at least 50 of the 55 that fit the link", answerCount)
 	}
 }
+
+// The locations have six times the link's rate.
+func TestLatestOnlyTopicsStarveNoOrdinaryTopic(t *testing.T) {
+	t.Parallel()
+	const topicCount, roundCount, roundInterval = 100, 60, 500 * time.Millisecond
+	n := newSingleNode(gateway.Config{})
+	accept := func(conn stream.Conn) stream.Handler { return native.Accept(n.engine.Gateway, conn) }
+	phone, driver := n.openLink(accept, slowLinkRate, 100*time.Millisecond), n.open()
+	driver.deliver(t, encodePackets(makeConnect("driver")))
+	phone.deliver(t, (&wire.Hello{Version: wire.ClientProtocolVersion, KeepaliveMillis: 60_000}).Append(nil))
+	phone.deliver(t, (&wire.Subscribe{ID: 1, Topic: []byte("offer")}).Append(nil))
+	for index := range uint32(topicCount) {
+		request := wire.Subscribe{ID: 2 + index, Start: wire.StartLatest, Topic: fmt.Appendf(nil, "location/%d", index)}
+		phone.deliver(t, (&wire.SubscribeLatest{Request: wire.ParseRawFrame(request.Append(nil))}).Append(nil))
+	}
+	readBytes, locationCount := 0, 0
+	acknowledgeLocations := func() {
+		for {
+			input := phone.written[readBytes:phone.sentBytes]
+			frameType, body, frameBytes, _ := wire.SplitFrame(input, wire.MaxClientBodyBytes)
+			if frameBytes == 0 {
+				return
+			}
+			readBytes += frameBytes
+			var message wire.LatestMessage
+			if frameType == wire.TypeLatestMessage && message.Decode(body) == nil {
+				locationCount++
+				phone.deliver(t, (&wire.LatestAcknowledgment{ID: message.ID, Count: 1}).Append(nil))
+			}
+		}
+	}
+	for round := range roundCount {
+		for index := range topicCount {
+			publishBacklog(t, driver, fmt.Sprintf("location/%d", index), 1)
+		}
+		driver.deliver(t, encodePackets(&packets.Publish{Topic: "offer", Payload: []byte("new trip")}))
+		for range roundInterval / linkStep {
+			phone.run(linkStep)
+			acknowledgeLocations()
+		}
+		offerCount := bytes.Count(phone.written[:phone.sentBytes], []byte("new trip"))
+		if delay := time.Duration(round+1-offerCount) * roundInterval; delay > 3*time.Second {
+			t.Fatalf("after %d offers, the delay is %s, expected at most 3s", round+1, delay)
+		}
+	}
+	if locationCount < 800 {
+		t.Errorf("%d locations have arrived, expected at least 800", locationCount)
+	}
+}

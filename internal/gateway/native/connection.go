@@ -240,7 +240,7 @@ func (c *connection) HandleDrain() {
 		return
 	}
 	c.filters.resume()
-	c.ReserveSendWindow()
+	c.reserveTopicShare()
 	if c.gateway.Egress != nil {
 		c.gateway.Egress.ResumeSubscriber(&c.subscriber)
 	}

@@ -30,6 +30,8 @@ type filterSet struct {
 	saves     filterfeed.SaveHistory
 	// cursorCount and heldBytes are sums over byID.
 	cursorCount, heldBytes int
+	// topicShareBytes is the rest of the ordinary topics' share (topic_share.go).
+	topicShareBytes int
 	// memberBytes is what the members of consumer groups buffer.
 	memberBytes       int
 	runningCalls      group.RunningCallBudget

@@ -103,9 +103,10 @@ func (c *connection) ConfirmSubscription(subscription *egress.Subscription) {
 
 // DeliverMessage implements egress.Sink.
 func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence uint64, content []byte) bool {
-	if !c.CanDeliver(c.subscriber.CountSubscriptions()) {
+	if !c.CanDeliver(c.subscriber.CountSubscriptions()) && !c.hasTopicShare() {
 		return false
 	}
+	c.chargeTopicShare(len(content))
 	if c.remainingCounts != nil && !c.countLimitedMessage(subscription.GetID()) {
 		return true
 	}
