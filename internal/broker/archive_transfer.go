@@ -11,8 +11,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A member requests an archive's snapshot from one source, one part at a time (archive_copy.go). The source encodes each
-// part on request, so its archive expires nothing between the first and the last.
+// A member requests an archive's snapshot from one source, one part at a time (archive_copy.go). The source encodes
+// each part on request, so its archive expires nothing between the first and the last.
 
 const (
 	// maxTransferCount parts of transferPartBytes are in flight to one broker.

@@ -57,7 +57,8 @@ func (s *supervisor) superviseUntilAdmitted(mayStop func() bool, isAsking func(*
 func (s *supervisor) waitForConfirmation(drainTimeout time.Duration) {
 	defer s.table.MayExit.Store(true)
 	s.superviseFor(drainTimeout, func() bool {
-		return !slices.ContainsFunc(s.nodes, func(n *supervisedNode) bool { return n.isAwaited() && !n.entry.IsDrained.Load() })
+		isDraining := func(n *supervisedNode) bool { return n.isAwaited() && !n.entry.IsDrained.Load() }
+		return !slices.ContainsFunc(s.nodes, isDraining)
 	})
 	s.table.AreNodesDrained.Store(true)
 	isConfirmed := func() bool {
