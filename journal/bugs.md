@@ -184,11 +184,13 @@ An unmet one is a speed target that only a benchmark shows.
 | [GIN-2](bugs/bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
 | [GIN-3](bugs/bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
 | [GRP7-1](bugs/bug-GRP7-1-restart-drops-retry-delay.md) | fixed | A gateway's restart discarded a running call's retry delay and attempt | `TestRestartOfAGatewayKeepsTheRetryDelayOfARunningCall` |
+| [GRP7-1b](bugs/bug-GRP7-1b-late-failure-is-not-counted.md) | open | A failure after the end of its join is not always counted | `TestSecondHandoverKeepsTheRetryDelayOfALateFailure` |
 | [GRP7-2](bugs/bug-GRP7-2-rule-change-misses-failed-messages.md) | fixed | A changed retention rule made failed messages expire, or become dead letters early | `TestChangedRetentionRuleAppliesToFailedMessages` |
 | [GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md) | fixed | A shutdown made dead letters of the messages that waited for a retry | `TestDowntimeDoesNotAgeAFailedMessage` |
 | [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |
 | [GRP7-5](bugs/bug-GRP7-5-expired-redelivery-removes-dead-letter.md) | fixed | An MQTT member removed a redelivered dead letter that it never got | `TestExpiredRedeliveryKeepsItsDeadLetter` |
 | [GRP7-6](bugs/bug-GRP7-6-queued-retries-expire.md) | fixed | Failed messages expired while their retry waited behind other calls | `TestExpiringRetryIsRecalledFromItsWorker` |
+| [GRP7-6b](bugs/bug-GRP7-6b-failed-messages-still-expire.md) | open | A failed message can still expire without a dead letter | `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter` |
 | [GRP7-7](bugs/bug-GRP7-7-new-group-is-not-found.md) | fixed | `group delete` said that a new group did not exist | `TestReadBarrierWaitsForEntriesThatFollowersHaveAcknowledged` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
