@@ -12,4 +12,4 @@ An independent model tester found this regression of the [send window](../send-w
 **Failed attempt.** A period of two round trips, which a probe measured, kept that feed up. It reached a tenth of the throughput of 9bf675b9 at 3 s, and a third with jitter.
 The kernel's least round trip, which the report proposed, follows a rise only after minutes.
 
-**Cost.** The window no longer keeps a router's buffer empty ([MOB-4c](bug-MOB-4c-tcp-fills-a-routers-buffer.md)). At 1.2 and 3 s, the first 30 s of a catch-up carried up to 8% less than in 9bf675b9.
+**Cost.** The window no longer keeps a router's buffer empty ([MOB-4c](bug-MOB-4c-tcp-fills-a-routers-buffer.md)). At 1.2 and 3 s, the first 30 s of a catch-up carried between 92% and 100% of what it did in 9bf675b9, in three runs each.

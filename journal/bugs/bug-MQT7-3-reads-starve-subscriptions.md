@@ -7,6 +7,6 @@ An independent model tester found this regression of the [send window](../send-w
 
 **Cause.** Answers did not await the window, but counted toward it. Over a second of them kept it full.
 
-**Fix.** The window counts only deliveries. The same run gets 139 offers, and 9bf675b9 got 138.
+**Fix.** The window counts only deliveries. The same run gets 138 offers, as in 9bf675b9.
 
 **Cost.** While answers fill the link for several seconds, the deliveries get about one window in that time.
