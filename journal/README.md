@@ -166,4 +166,5 @@ Each entry records one decision: the problem, the options with their measurement
 | [newcomer-test](newcomer-test.md) | A model's first deployment from the manual alone, and what failed |
 | [design-review](design-review.md) | Reviews by models that wrote none of the code |
 | [structure](structure.md) | The package layout and assertions |
+| [suspended-stops](suspended-stops.md) | Why a host that waits after its drain withdraws its claim to stop |
 | [linearizability](linearizability.md) | Checking conditional publishes and reads with Porcupine |

@@ -294,6 +294,9 @@ func (l *leader) answerQuery(q query) (any, error) {
 	case operationReady:
 		return nil, view.CheckReady(q.Node)
 	case operationSafeToStop:
+		if view, err = l.includePendingChange(result); err != nil {
+			return nil, err
+		}
 		names, err := selectNodes(l.buildStatus(view).Nodes, q)
 		if err != nil {
 			return nil, err

@@ -15,6 +15,9 @@ import (
 // assignment.Report.IsStopping until they exit. The second polls all brokers again. Of two hosts that do this at once, at
 // least one finds the other's claim and withdraws its own, whichever leaders they ask. The leader's reservation only
 // orders the candidates, so that they do not keep refusing each other.
+//
+// No host waits with its claim set. One whose stop is refused after its drain withdraws the claim too, and needs a new
+// admission. So a claim delays other hosts, and the placement, only for a query or a drain.
 
 // stopReservationLifetime ends the reservation of a host that has not stopped after all.
 const stopReservationLifetime = 30 * time.Second
@@ -60,7 +63,11 @@ func (a *Agent) ReserveMachineStop(ctx context.Context, setClaim ClaimFunc) erro
 	return a.claimStop(ctx, a.queryLeader, setClaim, a.listMachineBrokers()...)
 }
 
-// ConfirmStop returns nil if a stop that has begun is still safe: that of this broker, or of its whole machine.
+// WithdrawStopClaim undoes ReserveStop.
+func (a *Agent) WithdrawStopClaim() { a.hasStopClaim.Store(false) }
+
+// ConfirmStop returns nil if a stop that has begun is still safe: that of this broker, or of its whole machine. The
+// claim must be set from before the call.
 func (a *Agent) ConfirmStop(ctx context.Context, isOfMachine bool) error {
 	q := query{Operation: operationSafeToStop, Names: []string{a.config.Self.Name}}
 	if isOfMachine {
@@ -143,6 +150,20 @@ func requireSafeVerdict(ctx context.Context, queryLeader func(context.Context, q
 		return &UnsafeStopError{verdict.Reasons}
 	}
 	return nil
+}
+
+// includePendingChange returns the view of a poll, with every change that was planned before its reports arrived.
+// Such a change can give a replica to a broker whose claim the planner has not seen.
+func (l *leader) includePendingChange(result pollResult) (*control.View, error) {
+	l.commitMutex.Lock()
+	defer l.commitMutex.Unlock()
+	if l.ctx.Err() != nil {
+		return nil, errNoLeader
+	}
+	if result.view.HasState(l.node.fsm.getState()) {
+		return result.view, nil
+	}
+	return l.buildView(result.unresponsive), nil
 }
 
 // reserveStop answers ReserveStop. Once the holders of the reservation have exited, the view shows their absence.

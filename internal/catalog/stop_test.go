@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -113,4 +114,31 @@ func TestDrainedFounderPassesTheCatalogToTheOnlyOtherBroker(t *testing.T) {
 	other.waitForVoters("other")
 	founder.kill()
 	other.runQuery(query{Operation: operationRemove, Names: []string{"broker-0"}})
+}
+
+// The poll of the query ends between the planning of a change and its commit.
+func TestStopCheckIncludesAChangeThatIsBeingCommitted(t *testing.T) {
+	c := startTestCluster(t, 3)
+	leaderNode, others := c.splitByLeadership()
+	stopping := others[0]
+	waitUntil(t, func() error { return stopping.ConfirmStop(t.Context(), false) })
+	leaderNode.mutex.Lock()
+	l := leaderNode.leader
+	leaderNode.mutex.Unlock()
+
+	l.commitMutex.Lock()
+	refusals := make(chan error, 1)
+	go func() { refusals <- stopping.ConfirmStop(t.Context(), false) }()
+	time.Sleep(pollTimeout)
+	state := l.node.fsm.getState()
+	lostBroker, _ := state.FindBroker(others[1].config.Self.Name)
+	lostBroker.Lost = true
+	err := l.replicate(&control.Change{
+		Version: state.Version + 1, NextMemberID: state.NextMemberID, Brokers: []control.Broker{lostBroker},
+	})
+	l.commitMutex.Unlock()
+	checkNoError(t, err)
+	if <-refusals == nil {
+		t.Fatal("ConfirmStop succeeded, expected a refusal that follows from the change")
+	}
 }

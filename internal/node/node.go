@@ -66,6 +66,8 @@ type node struct {
 
 	hasInitialRoutes, isStopping atomic.Bool
 	goroutines                   sync.WaitGroup
+	// isStopSuspended is set while a drained broker waits for a new admission of its stop.
+	isStopSuspended atomic.Bool
 	// cleanups run in reverse order when Run returns.
 	cleanups []func()
 }

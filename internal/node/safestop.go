@@ -43,32 +43,65 @@ func (n *node) stopSafely(lifetime context.Context) error {
 }
 
 // confirmStop follows the drain. The brokers of a stopping host ask for all of them, once its last node has drained.
+//
+// A refusal suspends the stop: the broker withdraws its claim and waits for a new admission. Two hosts that kept their
+// claims would each count the other as gone, and neither would ever exit.
 func (n *node) confirmStop(ctx context.Context) error {
-	if n.canSkipSafeStop(ctx, nil) {
+	if n.config.stopsWithoutAdmission(n.cluster.ReplicaCount) && !n.agent.IsDrainedVoter() {
 		return nil
 	}
 	n.logger.Info("node drained; its replicas stay until the catalog confirms the stop")
-	mayExit := func(error) bool { return n.isHostStopping() && n.config.Supervision.Table.MayExit.Load() }
 	if supervision := n.config.Supervision; supervision != nil {
 		supervision.getEntry().IsDrained.Store(true)
-		for n.isHostStopping() && !supervision.Table.AreNodesDrained.Load() && !mayExit(nil) {
+		for n.isHostStopping() && !supervision.Table.AreNodesDrained.Load() && !n.mayHostExit() {
 			if !wakeup.Wait(ctx, enginePollInterval, nil) {
 				return nil
 			}
 		}
 	}
-	_, err := n.waitForSafeStop(ctx, func(ctx context.Context) error {
-		isOfHost := n.isHostStopping()
-		if mayExit(nil) {
-			return nil
+	defer n.isStopSuspended.Store(false)
+	_, err := n.waitForSafeStop(ctx, n.requestExitAdmission, func(refusal error) bool {
+		if n.mayHostExit() || n.canSkipSafeStop(ctx, refusal) {
+			return true
 		}
-		refusal := n.agent.ConfirmStop(ctx, isOfHost)
-		if refusal == nil && isOfHost {
-			n.config.Supervision.Table.MayExit.Store(true)
-		}
-		return refusal
-	}, mayExit)
+		n.agent.WithdrawStopClaim()
+		n.isStopSuspended.Store(true)
+		return false
+	})
 	return err
+}
+
+// requestExitAdmission is one attempt of confirmStop.
+func (n *node) requestExitAdmission(ctx context.Context) error {
+	if n.mayHostExit() {
+		return nil
+	}
+	if !n.isHostStopping() {
+		return n.confirmOrReserveStop(ctx, false, n.agent.ReserveStop)
+	}
+	// The siblings may have suspended their stops already, so they need this broker's claim.
+	setClaim := n.config.Supervision.getEntry().HasExitClaim.Store
+	setClaim(!n.isStopSuspended.Load())
+	defer setClaim(false)
+	refusal := n.confirmOrReserveStop(ctx, true, func(ctx context.Context) error {
+		return n.agent.ReserveMachineStop(ctx, setClaim)
+	})
+	if refusal == nil {
+		n.config.Supervision.Table.MayExit.Store(true)
+	}
+	return refusal
+}
+
+// confirmOrReserveStop calls reserve if the stop is suspended or the catalog refuses to confirm it. In the latter
+// case, reserve still admits brokers that hold nothing, before the placement can give them a replica.
+func (n *node) confirmOrReserveStop(ctx context.Context, isOfHost bool, reserve func(context.Context) error) error {
+	if !n.isStopSuspended.Load() {
+		err := n.agent.ConfirmStop(ctx, isOfHost)
+		if _, isAnswer := errors.AsType[*catalog.UnsafeStopError](err); !isAnswer {
+			return err
+		}
+	}
+	return reserve(ctx)
 }
 
 // waitForSafeStop is waitForStopAdmission for at most Config.SafeStopTimeout. err is the agent's.
@@ -150,7 +183,7 @@ func (n *node) waitForStopAdmission(
 // canSkipSafeStop reports whether waiting would save no message: the broker has no replica, as before the first
 // placement, or the cluster keeps no second one. A drained broker may never return, so it does not take a vote with it.
 //
-// refusal is the result of the last request, or nil. A catalog that answers admits a broker without replicas by itself,
+// refusal is the result of the last request. A catalog that answers admits a broker without replicas by itself,
 // and could give one that it has refused a replica before the exit.
 func (n *node) canSkipSafeStop(ctx context.Context, refusal error) bool {
 	if n.agent.IsDrainedVoter() {

@@ -64,8 +64,25 @@ func (n *node) hostServesClients() bool {
 
 // isAboutToExit is catalog.Config.IsStopping.
 func (n *node) isAboutToExit() bool {
-	supervision := n.config.Supervision
-	return n.isStopping.Load() || supervision != nil && supervision.Table.IsNodeStopping(supervision.Index)
+	supervision, isSuspended := n.config.Supervision, n.isStopSuspended.Load()
+	switch {
+	case n.isStopping.Load() && !isSuspended:
+		return true
+	case supervision == nil:
+		return false
+	case isSuspended && n.isHostStopping():
+		return supervision.Table.IsNodeExiting(supervision.Index)
+	case n.engine.Load() == nil && supervision.Table.AreNodesDrained.Load():
+		// A broker whose start is blocked gets no refusal, and would keep a claim for as long as its siblings wait.
+		return supervision.Table.IsNodeExiting(supervision.Index)
+	default:
+		return supervision.Table.IsNodeStopping(supervision.Index)
+	}
+}
+
+// mayHostExit reports whether the wait that follows the drain of the whole host has ended.
+func (n *node) mayHostExit() bool {
+	return n.isHostStopping() && n.config.Supervision.Table.MayExit.Load()
 }
 
 // answerStopRequest publishes, from the supervisor's request until ctx ends, whether this broker's host may stop.
@@ -88,6 +105,10 @@ func (n *node) answerStopRequest(ctx context.Context) {
 		return false
 	}
 	reserve := func(ctx context.Context) error {
+		// The supervisor reads no verdict any more, and a further request would keep the turn from other hosts.
+		if n.isHostStopping() {
+			return nil
+		}
 		return n.agent.ReserveMachineStop(ctx, func(isClaimed bool) {
 			if isClaimed {
 				verdict.Store(hoststate.StopClaimed)

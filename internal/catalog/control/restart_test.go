@@ -1,6 +1,8 @@
 package control
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -77,4 +79,23 @@ func TestRestartDoesNotWaitForReplicasOnItsOwnMachine(t *testing.T) {
 	c.step()
 	checkEqual(t, "safe to restart the sibling", c.getView().CheckRestart("broker-3").Safe, true)
 	checkEqual(t, "safe to restart a broker of another machine", c.getView().CheckRestart("broker-4").Safe, false)
+}
+
+func TestShardsAreNotRecreatedOnAMajorityOfStoppingBrokers(t *testing.T) {
+	for stoppingCount, expectedCount := range []int{testShardCount, testShardCount, 0, 0} {
+		c := newTestCluster(t, 3, 3)
+		c.kill(c.brokers...)
+		for _, broker := range c.brokers {
+			c.start(broker)
+		}
+		c.editReport = func(broker *testBroker, report *assignment.Report) {
+			report.IsStopping = slices.Contains(c.brokers[:stoppingCount], broker)
+		}
+		c.run(10 * time.Second)
+		checkEqual(t, fmt.Sprint("re-created shards with stoppingCount ", stoppingCount),
+			c.countRecreatedShards(), expectedCount)
+		c.editReport = nil
+		c.settle()
+		checkEqual(t, "re-created shards without claims", c.countRecreatedShards(), testShardCount)
+	}
 }

@@ -71,6 +71,9 @@ type StopVerdict struct {
 	Warnings []string `json:"warnings,omitempty"`
 }
 
+// HasState reports whether the view was built from state.
+func (v *View) HasState(state *State) bool { return v.state == state }
+
 // CheckStop decides whether every shard keeps a quorum and a complete copy of its stored messages,
 // and the catalog its majority, without the named brokers and those that are stopping.
 func (v *View) CheckStop(names []string) *StopVerdict {

@@ -94,6 +94,8 @@ type Node struct {
 	StopVerdict atomic.Uint32
 	// HasJoined is set before the node loads its saved states, which precedes the start of its loop.
 	HasJoined atomic.Bool
+	// HasExitClaim is the host's claim to stop while this broker asks the catalog after the drain.
+	HasExitClaim atomic.Bool
 	// MemoryHolderPID is 0 unless the node has called host.StartMemoryHolder.
 	MemoryHolderPID atomic.Uint32
 	// The supervisor writes these. PID is 0 unless Phase is PhaseRunning.
@@ -164,6 +166,17 @@ func (t *Table) IsNodeStopping(index int) bool {
 	}
 	// IsStopping is read after the verdicts, because it is set before an exit resets them.
 	return t.HasStopClaim.Load() || t.IsStopping.Load() || t.Nodes[index].KillRequestTick.Load() != 0
+}
+
+// IsNodeExiting replaces IsNodeStopping once the catalog has refused the stop of a drained host.
+func (t *Table) IsNodeExiting(index int) bool {
+	for other := range t.NodeCount.Load() {
+		if t.Nodes[other].HasExitClaim.Load() {
+			return true
+		}
+	}
+	// MayExit is read after the claims, because it is set before an admitted claim ends.
+	return t.HasStopClaim.Load() || t.MayExit.Load() || t.Nodes[index].KillRequestTick.Load() != 0
 }
 
 // ListSiblings returns the loops of all nodes but the one at index.

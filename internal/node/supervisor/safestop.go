@@ -60,6 +60,8 @@ func (s *supervisor) waitForConfirmation(drainTimeout time.Duration) {
 		isDraining := func(n *supervisedNode) bool { return n.isAwaited() && !n.entry.IsDrained.Load() }
 		return !slices.ContainsFunc(s.nodes, isDraining)
 	})
+	// The supervisor's claim from the first wait would outlast a refusal. Until one, IsStopping is the claim.
+	s.table.HasStopClaim.Store(false)
 	s.table.AreNodesDrained.Store(true)
 	isConfirmed := func() bool {
 		return s.table.MayExit.Load() || s.table.IsShutDown.Load() ||

@@ -101,6 +101,14 @@ func TestStopThatHasBecomeUnsafeDuringTheDrainWaits(t *testing.T) {
 			if countLogRecords(t, stopping, "node stopped") > 0 {
 				t.Fatal("a broker has stopped while another host was down")
 			}
+			// Two hosts that waited with their claims would count each other as gone.
+			waitUntil(t, "the host has withdrawn its claim", func() bool {
+				var status control.Status
+				output, _ := runCommand(t, "status", "--json", "--admin", survivor.AdminAddress)
+				err := json.NewDecoder(strings.NewReader(output)).Decode(&status)
+				isStopping := func(node control.NodeStatus) bool { return node.IsStopping }
+				return err == nil && status.Catalog.Available && !slices.ContainsFunc(status.Nodes, isStopping)
+			})
 			requireSuccess(t, crashed.Start())
 			requireSuccess(t, <-exit)
 		})

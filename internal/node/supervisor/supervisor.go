@@ -199,6 +199,7 @@ func (s *supervisor) handleExit(c *child, exitError error) {
 	n.entry.HasJoined.Store(false)
 	n.entry.WasReady.Store(false)
 	n.entry.IsDrained.Store(false)
+	n.entry.HasExitClaim.Store(false)
 	n.entry.StopVerdict.Store(hoststate.StopRefused)
 	n.entry.PID.Store(0)
 	reapMemoryHolder(int(n.entry.MemoryHolderPID.Swap(0)))
