@@ -64,6 +64,12 @@ func TestKnownIssuesAreTheOpenBugsAndTheExpectedFailures(t *testing.T) {
 		}
 	}
 
+	for _, id := range openIDs {
+		if !regexp.MustCompile(`\b` + regexp.QuoteMeta(id) + `[,)]`).MatchString(pages["README.md"]) {
+			t.Errorf("the known issues of README.md omit %s", id)
+		}
+	}
+
 	declaredTests := findCaptures(testDeclarationPattern, sources...)
 	for _, name := range findCaptures(testReferencePattern, index, pages["docs/known-issues.md"]) {
 		if !slices.Contains(declaredTests, name) {

@@ -16,10 +16,14 @@ func (s *Simulation) buildStatus() *control.Status {
 	return s.catalog.controller.BuildStatus(s.world.Now(), s.catalog.state)
 }
 
+// expectLoadingProblem awaits the broker's next report, since buildStatus requests none, unlike `hivelane status`.
 func (s *Simulation) expectLoadingProblem(n *node) {
-	problems := s.buildStatus().ProblemDetails
-	if !slices.ContainsFunc(problems, func(p problem.Problem) bool {
-		return p.Reason == problem.Loading && strings.Contains(p.Text, n.info.Name)
+	var problems []problem.Problem
+	if !s.pollUntil(time.Second, func() bool {
+		problems = s.buildStatus().ProblemDetails
+		return slices.ContainsFunc(problems, func(p problem.Problem) bool {
+			return p.Reason == problem.Loading && strings.Contains(p.Text, n.info.Name)
+		})
 	}) {
 		s.abortf("the status has the problems %v, expected one for the loading of %s", problems, n.info.Name)
 	}
