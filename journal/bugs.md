@@ -51,8 +51,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [APP-9](bugs/bug-APP-9-refresh-changes-subject.md) | fixed | A refreshed token of another subject stores publishes twice | `TestRefreshKeepsTheSubject`, `TestLateTokenDoesNotReplaceANewerOne` |
 | [ARC7-1](bugs/bug-ARC7-1-hung-broker-in-the-second-wait.md) | fixed | A stopping host killed its hung broker although the stop had become unsafe | `TestHungBrokerOfAStoppingHostIsKeptWhileItsStopIsUnsafe`, `TestHostWhoseBrokerHangsDuringTheDrainStopsIfThatIsSafe` |
 | [ARC7-2](bugs/bug-ARC7-2-finalize-overfills-brokers.md) | fixed | The copies of archives that `finalize` starts overfill the brokers | `TestCopiesOfArchivesAtTheFinalizationRefuseNoPublish` |
-| [ARC7-3](bugs/bug-ARC7-3-stops-during-the-load-take-no-turns.md) | fixed | Hosts that get SIGTERM while they load their files take no turns | `TestStopWaitsForTheVerdictOfABrokerThatLoadsItsFiles` |
-| [ARC7-3](bugs/bug-ARC7-3-stopping-hosts-wait-for-each-other.md) | fixed | Hosts that got SIGTERM during their start waited for each other | `TestHostsThatAreTerminatedDuringTheirStartStopInTurn`, `TestStopThatHasBecomeUnsafeDuringTheDrainWaits` |
+| [ARC7-3](bugs/bug-ARC7-3-stopping-hosts-wait-for-each-other.md) | fixed | Hosts that got SIGTERM during their start waited for each other | `TestStopWaitsForTheVerdictOfABrokerThatLoadsItsFiles`, `TestHostsThatAreTerminatedDuringTheirStartStopInTurn`, `TestStopThatHasBecomeUnsafeDuringTheDrainWaits` |
 | [ARC7-4](bugs/bug-ARC7-4-new-generation-on-exiting-brokers.md) | fixed | SIGTERM during the start after a shutdown turned it into a loss | `TestShardsAreNotRecreatedOnAMajorityOfStoppingBrokers`, `TestStopCheckIncludesAChangeThatIsBeingCommitted` |
 | [ARC7-5](bugs/bug-ARC7-5-restart-just-after-a-start.md) | open | A restart in the first seconds after a start makes a broker refuse publishes | `TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes` |
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |

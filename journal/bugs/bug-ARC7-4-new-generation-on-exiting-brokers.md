@@ -8,7 +8,7 @@ Found by an independent model tester, in 2 of about 115 starts. Two brokers exit
 
 **Cause.** A claim to stop kept new members away from a broker, but not new generations. After its drain, a broker without replicas exited by its own count, which lacks a change that is being committed. So did the catalog's answer.
 
-**Fix.** A stopping broker does not count toward the founders' majority. The catalog answers a stop query only after the change that it has already planned. A drained broker always asks, and goes by its own count only if the catalog does not answer.
+**Fix.** The first part of ARC7-3's fix makes a loading host take a turn. In addition, a stopping broker does not count toward the founders' majority. The catalog answers a stop query only after the change that it has already planned. A drained broker always asks, and goes by its own count only if the catalog does not answer.
 
 **Cost.** A stop query waits for at most the commits ahead of it. A broker without replicas that reaches no catalog waits for one more failed query before it exits.
 
