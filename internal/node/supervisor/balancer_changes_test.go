@@ -75,8 +75,9 @@ func TestReloadedBalancerClosesTheConnectionsOfASilentHost(t *testing.T) {
 	defer conn.Close()
 	// A reload starts another process, and sends this signal to the one that has the connections.
 	requireSuccess(t, c.proxy.Signal(syscall.SIGUSR1))
+	// The checker of these tests answers within 3 s. A check from before the reload must not see the pause.
+	time.Sleep(3500 * time.Millisecond)
 	requireSuccess(t, c.Nodes[0].Pause())
-	// The checker of these tests answers after 3 s.
 	const closeTimeout = 8 * time.Second
 	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(closeTimeout)))
 	_, err := io.Copy(io.Discard, conn)
