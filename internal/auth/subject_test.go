@@ -20,10 +20,13 @@ func TestLimitsAndBansHoldOnEveryGateway(t *testing.T) {
 	check(t, auth.Generate(directory, nil))
 	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 1, Gateways: 2, Replicas: 1, Credentials: directory})
 	first, second := wrapNode(t, cluster.FindNode("gateway-0"), directory), wrapNode(t, cluster.FindNode("gateway-1"), directory)
+	adminFlags := []string{
+		"--admin", cluster.Nodes[0].AdminAddress, "--tls-ca", filepath.Join(directory, auth.ClientCAPath),
+		"--admin-token-file", filepath.Join(directory, auth.AdminTokenPath),
+	}
 	runAdminCommand := func(expectedOutput string, arguments ...string) {
 		t.Helper()
-		expectCommand(t, 0, expectedOutput, append(arguments, "--admin", cluster.Nodes[0].AdminAddress,
-			"--tls-ca", filepath.Join(directory, auth.ClientCAPath), "--admin-token-file", filepath.Join(directory, auth.AdminTokenPath))...)
+		expectCommand(t, 0, expectedOutput, append(arguments, adminFlags...)...)
 	}
 	token := strings.TrimSpace(expectCommand(t, 0, "", "token", "--key", filepath.Join(directory, auth.SigningKeyPath),
 		"--subject", "eve", "--publish", "#", "--subscribe", "#", "--max-connections", "3", "--max-byte-rate", "1KiB"))
@@ -36,6 +39,13 @@ func TestLimitsAndBansHoldOnEveryGateway(t *testing.T) {
 	check(t, err)
 	if _, _, err := first.connectMQTT(token); err == nil {
 		t.Fatal("a fourth connection was admitted")
+	}
+	// The command asks the gateways of a cached status, which can omit one that has just started.
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		output, _ := runCommand(t, append([]string{"clients", "eve", "--json"}, adminFlags...)...)
+		if strings.Contains(output, "gateway-0") && strings.Contains(output, "gateway-1") {
+			break
+		}
 	}
 	runAdminCommand(`"protocol":"mqtt"`, "clients", "eve", "--json")
 
