@@ -189,6 +189,7 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 		l.stalls.endIteration()
 		l.clock.PreemptedTime = l.statistics.Stalls.Durations[StallHost]
 		l.statistics.BusyTime += now - busySince
+		l.clock.BusyTime = l.statistics.BusyTime
 		l.load.recordIteration(now, now-busySince, machine.CountMessages())
 		if running {
 			l.waitUntil(now, deadline)

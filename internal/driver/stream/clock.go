@@ -29,6 +29,8 @@ type Clock struct {
 	FailoverPausedTime time.Duration
 	// PreemptedTime is the sum of the times of a few milliseconds or more for which the machine ran something else.
 	PreemptedTime time.Duration
+	// BusyTime is the part of Now in which the driver was not waiting for work. It includes the preemptions meanwhile.
+	BusyTime time.Duration
 	// ResumedAt is the value of Now at the end of the latest pause.
 	ResumedAt time.Duration
 	// FailoverPauseEndedAt is the ResumedAt of the latest pause of at least minFailoverPause, or 0.

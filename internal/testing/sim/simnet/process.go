@@ -216,6 +216,7 @@ func (p *Process) Schedule(job *stream.Job) { p.scheduler.Schedule(job) }
 // spendTime extends the current iteration, and returns the World's time at its new end.
 func (p *Process) spendTime(duration time.Duration) time.Duration {
 	p.busyUntil = max(p.busyUntil, p.world.now) + duration
+	p.Clock.BusyTime += duration
 	return p.busyUntil
 }
 
