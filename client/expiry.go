@@ -9,8 +9,8 @@ import (
 )
 
 // WithExpiry gives the message an expiry interval, rounded up to seconds, which starts when the publish is queued. MQTT
-// subscribers do not get the message afterwards. A retained message is removed that long after it is stored. See
-// GetRemainingLifetime.
+// subscribers do not get the message afterwards, and a retained message is removed. The interval of a conditional
+// publish starts only when it is stored. See GetRemainingLifetime.
 func WithExpiry(lifetime time.Duration) PublishOption {
 	value, err := wire.FormatMessageExpiry(lifetime)
 	return PublishOption{isHeader: true, name: wire.MessageExpiryHeader, value: value, err: err}

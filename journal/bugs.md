@@ -57,7 +57,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
 | [CLI7-2](bugs/bug-CLI7-2-attempts-restart-the-expiry.md) | fixed | Each attempt restarts a message's expiry | `TestWaitForTheRateLimitCountsTowardTheExpiry` |
-| [CLI7-2b](bugs/bug-CLI7-2b-wait-of-a-retained-publish.md) | open | A retained message's expiry omits the wait of its publish | `TestWaitOfARetainedPublishCountsTowardItsExpiry` |
+| [CLI7-2b](bugs/bug-CLI7-2b-wait-of-a-retained-publish.md) | fixed | A retained message's expiry omits the wait of its publish | `TestWaitOfARetainedPublishCountsTowardItsExpiry`, `TestHeldRetainedPublishCarriesItsAge`, `TestRetainedMessageExpiresByItsAge` |
 | [CLI7-3](bugs/bug-CLI7-3-throttled-client-outlives-its-token.md) | fixed | A throttled connection outlived its token, and got no deliveries | `TestBacklogAtAnExpiryIsLimitedUnlessItHasARefresh` |
 | [CLI7-3b](bugs/bug-CLI7-3b-close-follows-the-expiry-late.md) | open | A throttled connection closes up to 10 s after its token's expiry | `TestThrottledConnectionWithoutARefreshClosesAtItsExpiry` |
 | [CLI7-4](bugs/bug-CLI7-4-successors-use-up-the-rate.md) | fixed | A publisher above its rate limit gets only a part of that rate | `TestSuccessorOfARefusedPublishUsesNoRate` |

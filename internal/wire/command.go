@@ -133,6 +133,9 @@ type PublishCommand struct {
 // Append appends the command with its kind.
 func (c *PublishCommand) Append(buffer []byte) []byte {
 	buffer = c.append(AppendUint64(append(buffer, byte(CommandPublish)), c.Producer))
+	if c.RetainedAgeMillis != 0 {
+		buffer = AppendUint32(AppendUint16(buffer, retainedAgeEscape), c.RetainedAgeMillis)
+	}
 	if c.IsConditional() {
 		buffer = c.appendExtensionFields(AppendPosition(AppendUint16(buffer, conditionEscape), c.ExpectedRetained))
 	} else if c.PublishExtension != (PublishExtension{}) {
@@ -161,7 +164,7 @@ func (c *PublishCommand) Decode(command []byte) error {
 		c.ExpectedRetained = Position{}
 		c.load((*[publishHeaderBytes]byte)(command[9:]))
 		topicBytes := int(binary.LittleEndian.Uint16(command[topicOffset-2:]))
-		if topicBytes >= conditionEscape {
+		if topicBytes >= retainedAgeEscape {
 			return c.decodeExtended(topicBytes, command[topicOffset:])
 		}
 		if contentOffset := topicOffset + topicBytes; contentOffset <= len(command) {

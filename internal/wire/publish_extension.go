@@ -8,10 +8,16 @@ const publishExtensionEscape = 1<<16 - 1
 // conditionEscape is like publishExtensionEscape, with PublishCommand.ExpectedRetained first.
 const conditionEscape = publishExtensionEscape - 1
 
+// retainedAgeEscape is followed by PublishExtension.RetainedAgeMillis and one of the other escapes. It needs Version7.
+const retainedAgeEscape = conditionEscape - 1
+
 // PublishExtension has the fields of a PublishCommand that only a gateway sets.
 type PublishExtension struct {
 	// RememberedSeconds makes the shard keep the publish's position for that long, for a lookup after MaxRetryAge.
 	RememberedSeconds uint32
+	// RetainedAgeMillis is the part of a retained message's expiry interval that has passed before the command was
+	// sent.
+	RetainedAgeMillis uint32
 	Fence             ConnectionFence
 }
 
@@ -33,9 +39,15 @@ func (e *PublishExtension) appendExtensionFields(buffer []byte) []byte {
 	return AppendUint64(AppendUint64(AppendUint64(buffer, e.Fence.Producer), e.Fence.FirstCounter), e.Fence.LastCounter)
 }
 
-// decodeExtended parses what follows escape, which is publishExtensionEscape or conditionEscape.
+// decodeExtended parses what follows escape, which is one of the three escapes.
 func (c *PublishCommand) decodeExtended(escape int, rest []byte) error {
 	r := NewReader(rest)
+	if escape == retainedAgeEscape {
+		c.RetainedAgeMillis, escape = r.ReadUint32(), int(r.ReadUint16())
+		if c.RetainedAgeMillis == 0 || escape < conditionEscape {
+			return fmt.Errorf("%w publish command: its age is zero, or no extension follows", ErrMalformed)
+		}
+	}
 	if escape == conditionEscape {
 		if c.ExpectedRetained = r.ReadPosition(); !c.IsConditional() {
 			return fmt.Errorf("%w publish command: its condition is zero or truncated", ErrMalformed)

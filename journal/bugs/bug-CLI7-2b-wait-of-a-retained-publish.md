@@ -1,7 +1,15 @@
 # CLI7-2b: a retained message's expiry omits the wait of its publish
 
-- **State:** open
-- **Test:** `TestWaitOfARetainedPublishCountsTowardItsExpiry` in `internal/gateway/mqtt`
-- **Known issue:** If a publish with the retain flag and an expiry waits for a rate limit or an outage, its expiry starts only at its last attempt, so subscribers can get it late. Publish a command that must not run late without that flag.
+- **State:** fixed
+- **Test:** `TestWaitOfARetainedPublishCountsTowardItsExpiry` in `internal/gateway/mqtt`; `TestHeldRetainedPublishCarriesItsAge` in `internal/gateway/ingress`; `TestRetainedMessageExpiresByItsAge` in `internal/broker/topic`
 
-What remains of [CLI7-2](bug-CLI7-2-attempts-restart-the-expiry.md). A shard counts the expiry from the commit. An earlier start in the message alone would make subscriptions find it absent while reads and conditions still find it, which breaks leases. A fix needs the age in the replicated command, and was not attempted.
+What remained of [CLI7-2](bug-CLI7-2-attempts-restart-the-expiry.md), which an independent model tester found. A retained offer with an expiry of 5 s was delivered after a wait of 9 s.
+
+**Cause.** A shard counted the expiry from the commit. An earlier start in the message alone would make subscriptions find it absent while reads and conditions still find it, which breaks leases.
+Ingress did just that for a publish that it had held for a leader.
+
+**Fix.** From peer protocol 7, the command has the age, and the shard subtracts it. One function gives both the age and the start in the message, also for a held publish.
+
+**A conditional publish gets its whole interval,** by design. It acquires a lease, and the age is an estimate that can be too high, so the lease could end before its holder expects.
+
+**Cost.** Up to 36 bytes in the log entry of a retained publish with an expiry that has waited for 1 ms or more.

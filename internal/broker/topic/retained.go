@@ -37,7 +37,7 @@ type retainedEntry struct {
 func (s *Shard) makeRetainedEntry(publish *wire.PublishCommand, position wire.Position) retainedEntry {
 	return retainedEntry{
 		RetainedMessage: wire.RetainedMessage{Topic: publish.Topic, Position: position, Content: publish.Content},
-		expiresAt:       s.computeRetainedExpiry(publish.Content), principal: decodePublishPrincipal(publish).Key,
+		expiresAt:       s.computeRetainedExpiry(publish), principal: decodePublishPrincipal(publish).Key,
 	}
 }
 

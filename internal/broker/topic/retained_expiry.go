@@ -25,16 +25,16 @@ func roundUpExpiry(expiresAt time.Duration) time.Duration {
 }
 
 // computeRetainedExpiry returns the log time at which a retained message that is stored now expires.
-func (s *Shard) computeRetainedExpiry(encodedContent []byte) time.Duration {
+func (s *Shard) computeRetainedExpiry(publish *wire.PublishCommand) time.Duration {
 	var content wire.Content
-	if content.Decode(encodedContent) != nil {
+	if content.Decode(publish.Content) != nil {
 		return stream.Never
 	}
 	switch lifetime, found := content.Headers.GetMessageLifetime(); {
 	case !found:
 		return stream.Never
 	case s.version >= wire.Version7:
-		return s.now + lifetime
+		return s.now + max(lifetime-time.Duration(publish.RetainedAgeMillis)*time.Millisecond, 0)
 	default:
 		return s.computeCoarseExpiry(lifetime)
 	}

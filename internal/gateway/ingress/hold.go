@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -31,11 +30,17 @@ type heldProposal struct {
 }
 
 // correctExpiryStart repeats the stamp of a publish. A new node that had no link yet did not know the cluster time.
-func (p *heldProposal) correctExpiryStart(start clustertime.Time) {
+func (i *Ingress) correctExpiryStart(p *heldProposal) {
 	var publish wire.PublishCommand
 	var content wire.Content
-	if p.hasExpiry && publish.Decode(p.command) == nil && content.Decode(publish.Content) == nil {
-		content.Headers.OverwriteExpiryStart(start)
+	if !p.hasExpiry || publish.Decode(p.command) != nil || content.Decode(publish.Content) != nil {
+		return
+	}
+	start, ageMillis := i.computeExpiryStart(publish.Flags, publish.IsConditional(), p.expiryAge+i.clock.Now-p.heldAt)
+	content.Headers.OverwriteExpiryStart(start)
+	if ageMillis != publish.RetainedAgeMillis {
+		publish.RetainedAgeMillis = ageMillis
+		p.command = publish.Append(nil)
 	}
 }
 
@@ -120,7 +125,7 @@ func (i *Ingress) releaseShard(shard wire.ShardID, budget int, isIsolated bool) 
 		case i.isTooOld(shard, proposal.transitAge+heldFor):
 			i.answer(proposal.sink, proposal.tag, wire.StatusTooOld, wire.Position{}, nil)
 		default:
-			proposal.correctExpiryStart(i.clock.GetClusterTime().Add(-heldFor - proposal.expiryAge))
+			i.correctExpiryStart(&proposal)
 			i.forwardCommand(leader, shard, proposal.sink, proposal.tag, wire.AddRetryAge(proposal.command, heldFor))
 		}
 	}

@@ -39,8 +39,10 @@ type fixture struct {
 	isWaiting bool
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: routetest.NewCluster(t, 3, 2), test: t}
+func newFixture(t *testing.T) *fixture { return newFixtureAtVersion(t, wire.PeerProtocolVersion) }
+
+func newFixtureAtVersion(t *testing.T, finalizedVersion int) *fixture {
+	f := &fixture{Cluster: routetest.NewClusterAtVersion(t, 3, 2, finalizedVersion), test: t}
 	for _, broker := range f.Brokers {
 		broker.Links.Handle(wire.TypePropose, func(_ link.Session, body []byte) error {
 			var propose wire.Propose

@@ -2,8 +2,10 @@ package ingress
 
 import (
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -48,9 +50,12 @@ func (p *Publish) countVariableBytes() int {
 	return len(p.Topic) + len(p.Publisher) + len(p.Headers) + len(p.Payload)
 }
 
-func (p *Publish) appendCommand(buffer []byte, unixMicro int64, headers wire.Headers, expected wire.Position) []byte {
+func (p *Publish) appendCommand(
+	buffer []byte, unixMicro int64, headers wire.Headers, expected wire.Position, retainedAgeMillis uint32,
+) []byte {
 	command := &wire.PublishCommand{Producer: p.Producer, PublishHeader: p.PublishHeader, Topic: p.Topic, PublishExtension: p.PublishExtension}
 	command.ExpectedRetained, command.Flags = expected, p.Flags&^wire.PublishConditional
+	command.RetainedAgeMillis = retainedAgeMillis
 	command.AddRetryAge(p.TransitAge)
 	content := &wire.Content{
 		UnixMicro: unixMicro, Flags: p.Flags, Publisher: p.Publisher, Headers: headers, Payload: p.Payload,
@@ -86,28 +91,44 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 		return false
 	}
 	i.statistics.PublishCount++
-	var expiryAge time.Duration
+	var retainedAgeMillis uint32
 	if hasExpiry {
-		// The shard removes a retained message by the time since its commit, and gateways must agree with that.
-		if publish.Flags&wire.PublishRetain == 0 {
-			expiryAge = publish.ExpiryAge
-		}
-		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(i.clock.GetClusterTime().Add(-expiryAge))
+		var start clustertime.Time
+		start, retainedAgeMillis = i.computeExpiryStart(publish.Flags, !expected.IsZero(), publish.ExpiryAge)
+		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(start)
 		headers = i.stampedHeaders
 	}
 	if leader == nil {
 		command := make([]byte, 0, publish.countVariableBytes()+64)
-		command = publish.appendCommand(command, i.clock.UnixMicro, headers, expected)
+		command = publish.appendCommand(command, i.clock.UnixMicro, headers, expected, retainedAgeMillis)
 		i.holdProposal(shard, heldProposal{
-			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge, hasExpiry: hasExpiry, expiryAge: expiryAge,
+			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge,
+			hasExpiry: hasExpiry, expiryAge: publish.ExpiryAge,
 		})
 		return true
 	}
 	byteCount := publish.countVariableBytes()
 	buffer, start := i.beginProposal(leader, byteCount, ComputeCost(byteCount), shard, sink, tag)
-	buffer = publish.appendCommand(buffer, i.clock.UnixMicro, headers, expected)
+	buffer = publish.appendCommand(buffer, i.clock.UnixMicro, headers, expected, retainedAgeMillis)
 	leader.Commit(wire.EndFrame(buffer, start), stream.Immediate)
 	return true
+}
+
+// computeExpiryStart takes the time for which a publish with an expiry interval has waited. The shard removes a
+// retained message by its own time, and must agree with the gateways, so it gets that wait as retainedAgeMillis. The
+// wait of a conditional one does not count: it acquires a lease, and age is an estimate that could end that early.
+func (i *Ingress) computeExpiryStart(
+	flags wire.PublishFlags, isConditional bool, age time.Duration,
+) (start clustertime.Time, retainedAgeMillis uint32) {
+	now := i.clock.GetClusterTime()
+	switch {
+	case flags&wire.PublishRetain == 0:
+		return now.Add(-age), 0
+	case isConditional || i.routes.GetFinalizedVersion() < wire.Version7:
+		return now, 0
+	}
+	retainedAgeMillis = uint32(min(max(age.Milliseconds(), 0), math.MaxUint32))
+	return now.Add(-time.Duration(retainedAgeMillis) * time.Millisecond), retainedAgeMillis
 }
 
 // isTooOld reports whether a copy that was sent age ago could become a duplicate. Meanwhile the producer

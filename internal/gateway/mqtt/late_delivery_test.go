@@ -7,7 +7,6 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
-	"github.com/hivelane/hivelane/internal/auth"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/gateway/native"
@@ -85,24 +84,6 @@ func TestAnswerPassesABacklogBehindAProxyOrAtAServicesStart(t *testing.T) {
 	if duration = measureAnswerBehindABacklog(t, 500, 0); duration > limit {
 		t.Errorf("a service's read took %s, expected at most %s", duration, limit)
 	}
-}
-
-func TestWaitOfARetainedPublishCountsTowardItsExpiry(t *testing.T) {
-	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 5}}})
-	n.clock.Cluster.Advance(n.clock.Now, time.Hour.Microseconds())
-	driver, dispatch := n.open(), &backloggedConn{memoryConn: &memoryConn{node: n}}
-	dispatch.handler = n.engine.MQTT.Accept(dispatch)
-	driver.deliver(t, encodePackets(makeConnect("driver", withToken("unlimited"))))
-	topics := []packets.SubOptions{{Topic: "offer"}}
-	driver.deliver(t, encodePackets(&packets.Subscribe{PacketID: 1, Subscriptions: topics}))
-	dispatch.deliver(t, encodePackets(makeConnect("dispatch", withToken("driver"))))
-	properties := &packets.Properties{MessageExpiry: new(uint32(5))}
-	offer := &packets.Publish{Topic: "offer", Payload: []byte("trip"), Retain: true, Properties: properties}
-	// The backlog takes 9 s.
-	dispatch.input = append(bytes.Repeat(encodePackets(&packets.Publish{Topic: "prices"}), 50), encodePackets(offer)...)
-	dispatch.run(13 * time.Second)
-	_, payloads := driver.takeDeliveries(t)
-	knownbug.Expect(t, "CLI7-2b", len(payloads) > 0, "an expiry of 5 s and a wait of 9 s delivered %q", payloads)
 }
 
 func TestThrottledConnectionWithoutARefreshClosesAtItsExpiry(t *testing.T) {

@@ -11,7 +11,13 @@ import (
 	"github.com/hivelane/hivelane/internal/gateway"
 )
 
-func TestWaitForTheRateLimitCountsTowardTheExpiry(t *testing.T) {
+func TestWaitForTheRateLimitCountsTowardTheExpiry(t *testing.T) { checkExpiryOfWaitingOffers(t, false) }
+
+func TestWaitOfARetainedPublishCountsTowardItsExpiry(t *testing.T) {
+	checkExpiryOfWaitingOffers(t, true)
+}
+
+func checkExpiryOfWaitingOffers(t *testing.T, isRetained bool) {
 	n := newSingleNode(gateway.Config{Verifier: limitingVerifier{auth.Limits{PublishesPerSecond: 5}}})
 	n.clock.Cluster.Advance(n.clock.Now, time.Hour.Microseconds())
 	driver, dispatch := n.open(), &backloggedConn{memoryConn: &memoryConn{node: n}}
@@ -23,7 +29,7 @@ func TestWaitForTheRateLimitCountsTowardTheExpiry(t *testing.T) {
 	dispatch.deliver(t, encodePackets(makeConnect("dispatch", withToken("driver"), withKeepAlive)))
 	sendOffer := func(payload string, expirySeconds uint32) {
 		properties := &packets.Properties{MessageExpiry: &expirySeconds}
-		offer := &packets.Publish{Topic: "offer", Payload: []byte(payload), Properties: properties}
+		offer := &packets.Publish{Topic: "offer", Payload: []byte(payload), Retain: isRetained, Properties: properties}
 		dispatch.input = append(dispatch.input, encodePackets(offer)...)
 	}
 	// The backlog takes 9 s.

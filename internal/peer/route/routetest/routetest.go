@@ -56,16 +56,23 @@ type Cluster struct {
 	test      testing.TB
 	directory wire.Directory
 	term      uint64
+	// finalizedVersion is that of each node's start.
+	finalizedVersion int
 }
 
 // NewCluster starts brokers that handle no frame yet.
 func NewCluster(test testing.TB, brokerCount, shardCount int) *Cluster {
+	return NewClusterAtVersion(test, brokerCount, shardCount, wire.PeerProtocolVersion)
+}
+
+// NewClusterAtVersion is NewCluster for a cluster that is finalized only at finalizedVersion.
+func NewClusterAtVersion(test testing.TB, brokerCount, shardCount, finalizedVersion int) *Cluster {
 	random := rand.New(rand.NewPCG(1, 2))
 	c := &Cluster{
 		World: simnet.NewWorld(random), Random: random, Logger: slog.New(slog.DiscardHandler), test: test,
 		Settings: wire.Cluster{ID: 1, ShardCount: shardCount, ReplicaCount: brokerCount, Retention: 10 * time.Minute},
 	}
-	c.directory.Version = 1
+	c.directory.Version, c.finalizedVersion = 1, finalizedVersion
 	for index := range brokerCount {
 		c.directory.Brokers = append(c.directory.Brokers, describeNode(wire.NodeID(index+1), wire.RoleBroker))
 	}
@@ -84,6 +91,7 @@ func (c *Cluster) startNode(info wire.NodeInfo) *Node {
 	node := &Node{Process: c.StartProcess(info.Address), Info: info}
 	node.Links = link.New(link.Config{
 		Self: info, ClusterID: c.Settings.ID, Directory: c.directory, Clock: &node.Clock, Network: node.Process, Random: c.Random, Logger: c.Logger,
+		FinalizedVersion: c.finalizedVersion,
 	})
 	node.Machine, node.AcceptPeer = node, node.Links.Accept
 	return node
