@@ -85,7 +85,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [COG-7](bugs/bug-COG-7-purged-messages-reach-the-handler.md) | fixed | A group's member gets purged messages from its gateway's queues | `TestPurgeReachesTheQueuesOfAMember`, `TestPurgeRecallsTheDeliveriesThatAWorkerHasNotStarted` |
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
-| [COG-9b](bugs/bug-COG-9b-deletion-leaves-dead-letters.md) | open | A shard's failure after a group's deletion leaves dead letters | `TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit` |
+| [COG-9b](bugs/bug-COG-9b-deletion-leaves-dead-letters.md) | fixed | A shard's failure after a group's deletion leaves dead letters | `TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit` |
 | [COG-10](bugs/bug-COG-10-short-calls-time-out.md) | fixed | Calls within the timeout timed out | `TestCallsWithinTheTimeoutDoNotTimeOut` |
 | [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
 | [COG-12](bugs/bug-COG-12-result-beyond-a-dropped-report.md) | fixed | A call's result beyond a dropped report makes the next owner panic | `TestResultBeyondTheStoredProgressIsDeliveredAgain` |
@@ -607,7 +607,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [TRE-2d](bugs/bug-TRE-2d-full-broker-refuses-announcements.md) | fixed | A full broker refuses the announcement of a running call | `TestFullBrokerAcceptsTheAnnouncementsOfAHeavySubject` |
 | [UNL-3](bugs/bug-UNL-3-cut-progress-skips-successors.md) | fixed | A resume with over 1,024 unfinished shards can skip successors | `TestResumeCanNameEveryUnfinishedShardOfAReadOfSuccessors` |
 | [UNL-4](bugs/bug-UNL-4-expired-shared-group-counts-as-new.md) | fixed | A `$share` group that has expired or lost its tombstone skips its backlog silently | `TestSharedGroupThatHasExpiredOrLostItsTombstoneGetsItsBacklog` |
-| [UNL-4b](bugs/bug-UNL-4b-expired-group-is-forgotten.md) | open | An expired `$share` group is forgotten after 1,024 later removals | `TestExpiredSharedGroupGetsItsBacklogAfterManyRemovals` |
+| [UNL-4b](bugs/bug-UNL-4b-expired-group-is-forgotten.md) | fixed | An expired `$share` group is forgotten after 1,024 later removals | `TestExpiredSharedGroupGetsItsBacklogAfterManyRemovals`, `TestForgottenEvictionsSurviveASnapshot` |
 | [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [UNL-5b](bugs/bug-UNL-5b-messages-expire-at-the-dead-letter-limit.md) | open | At the limit of dead letters, the messages behind a failing one expire | `TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters` |
 | [UNL-9](bugs/bug-UNL-9-disconnect-drops-publish-and-will.md) | fixed | A DISCONNECT dropped both the last publish and the will | `TestQoS0PublishBeforeADisconnectOutlastsAnOutage`, `TestWillReplacesALastPublishThatItsTopicRefuses`, `TestUnacknowledgedPublishIsDroppedAfterTheRetries` |

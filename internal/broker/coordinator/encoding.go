@@ -11,19 +11,27 @@ import (
 
 // A Store is encoded as a header and one entry per group, for a snapshot and for a later generation.
 
+// hasForgottenEvictionsFlag is set in the number of tombstones if a forgottenEvictions follows them.
+const hasForgottenEvictionsFlag = 1 << 15
+
 // AppendHeader appends what ReadHeader reads.
 func (s *Store) AppendHeader(buffer []byte) []byte {
-	buffer = wire.AppendUint16(wire.AppendUint64(buffer, s.revision), uint16(len(s.tombstones)))
+	flaggedCount := uint16(len(s.tombstones))
+	if s.forgotten != nil {
+		flaggedCount |= hasForgottenEvictionsFlag
+	}
+	buffer = wire.AppendUint16(wire.AppendUint64(buffer, s.revision), flaggedCount)
 	for _, t := range s.tombstones {
 		buffer = append(wire.AppendUint64(wire.AppendUint64(buffer, t.idHash), t.revision), byte(t.cause))
 	}
-	return wire.AppendUint32(buffer, uint32(len(s.groups)))
+	return wire.AppendUint32(append(buffer, s.forgotten...), uint32(len(s.groups)))
 }
 
 // ReadHeader takes an empty Store, and returns the number of entries that follow. After an error, the Store is
 // unchanged.
 func (s *Store) ReadHeader(r *wire.Reader) (entryCount uint64, err error) {
-	revision, tombstoneCount := r.ReadUint64(), r.ReadUint16()
+	revision, flaggedCount := r.ReadUint64(), r.ReadUint16()
+	tombstoneCount := flaggedCount &^ hasForgottenEvictionsFlag
 	if tombstoneCount > maxTombstoneCount {
 		return 0, fmt.Errorf("%w groups: %d tombstones, expected at most %d",
 			wire.ErrMalformed, tombstoneCount, maxTombstoneCount)
@@ -32,9 +40,13 @@ func (s *Store) ReadHeader(r *wire.Reader) (entryCount uint64, err error) {
 	for index := range tombstones {
 		tombstones[index] = tombstone{r.ReadUint64(), r.ReadUint64(), wire.GroupAbsence(r.ReadUint8())}
 	}
+	var forgotten forgottenEvictions
+	if flaggedCount&hasForgottenEvictionsFlag != 0 {
+		forgotten = slices.Clone(r.ReadBytes(forgottenEvictionBytes))
+	}
 	entryCount = uint64(r.ReadUint32())
 	if err = r.Finish("header of groups"); err == nil {
-		s.revision, s.tombstones = revision, tombstones
+		s.revision, s.tombstones, s.forgotten = revision, tombstones, forgotten
 	}
 	return entryCount, err
 }

@@ -41,6 +41,7 @@ type Store struct {
 	// groups is sorted by ID, and tombstones by revision.
 	groups     []*group
 	tombstones []tombstone
+	forgotten  forgottenEvictions
 	// revision is the last one issued. It is also the source of tokens, which thereby rise across a group's deletion.
 	revision  uint64
 	byteCount int64
@@ -71,7 +72,9 @@ func (s *Store) Contains(id string) bool { return s.findGroup(id) != nil }
 func (s *Store) CountGroups() int { return len(s.groups) }
 
 // CountBytes returns the memory of the groups and the tombstones.
-func (s *Store) CountBytes() int64 { return s.byteCount + int64(len(s.tombstones))*tombstoneBytes }
+func (s *Store) CountBytes() int64 {
+	return s.byteCount + int64(len(s.tombstones)*tombstoneBytes+len(s.forgotten))
+}
 
 // CountChargedBytes returns the memory of the groups.
 func (s *Store) CountChargedBytes() int64 { return s.byteCount }
@@ -90,7 +93,7 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 	case g == nil:
 		cause := s.findTombstone(command.GroupID).cause
 		if command.Operation == wire.GroupDelete {
-			s.addTombstone(command.GroupID, wire.GroupWasDeleted)
+			s.addTombstone(command.GroupID, wire.GroupWasDeleted, version)
 		}
 		return wire.StatusUnknown, position, []byte{byte(cause)}
 	}
@@ -106,10 +109,10 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 	case status != wire.StatusAcknowledged:
 	case command.Operation == wire.GroupDelete:
 		s.removeGroup(g)
-		s.addTombstone(g.id, wire.GroupWasDeleted)
+		s.addTombstone(g.id, wire.GroupWasDeleted, version)
 	case command.Operation == wire.GroupEvict:
 		s.removeGroup(g)
-		s.addTombstone(g.id, wire.GroupWasEvicted)
+		s.addTombstone(g.id, wire.GroupWasEvicted, version)
 	}
 	return status, position, update.Append(nil)
 }
@@ -177,6 +180,9 @@ func (s *Store) findTombstone(id string) tombstone {
 	if index := slices.IndexFunc(s.tombstones, func(t tombstone) bool { return t.idHash == idHash }); index >= 0 {
 		return s.tombstones[index]
 	}
+	if s.forgotten.mayContain(idHash) {
+		return tombstone{cause: wire.GroupWasEvicted}
+	}
 	return tombstone{}
 }
 
@@ -185,9 +191,12 @@ func (s *Store) removeTombstone(id string) {
 	s.tombstones = slices.DeleteFunc(s.tombstones, func(t tombstone) bool { return t.idHash == idHash })
 }
 
-func (s *Store) addTombstone(id string, cause wire.GroupAbsence) {
+func (s *Store) addTombstone(id string, cause wire.GroupAbsence, version int) {
 	s.removeTombstone(id)
 	if len(s.tombstones) == maxTombstoneCount {
+		if oldest := s.tombstones[0]; oldest.cause == wire.GroupWasEvicted && version >= wire.Version7 {
+			s.forgotten.add(oldest.idHash)
+		}
 		s.tombstones = slices.Delete(s.tombstones, 0, 1)
 	}
 	s.revision++
@@ -210,7 +219,7 @@ func (s *Store) Expire(now time.Duration, leavesTombstones bool) {
 			continue
 		}
 		if s.removeGroup(g); leavesTombstones {
-			s.addTombstone(g.id, wire.GroupWasEvicted)
+			s.addTombstone(g.id, wire.GroupWasEvicted, wire.Version7)
 		}
 	}
 }
@@ -220,7 +229,7 @@ func (s *Store) Clear() {
 	for _, g := range s.groups {
 		s.setCharge(g, 0)
 	}
-	s.groups, s.tombstones, s.deadline = nil, nil, stream.Never
+	s.groups, s.tombstones, s.forgotten, s.deadline = nil, nil, nil, stream.Never
 }
 
 // GroupInfo describes one group.

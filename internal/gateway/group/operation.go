@@ -19,7 +19,11 @@ const (
 	operatorPrincipal = ""
 )
 
-var errNoGroup = errors.New("there is no such group")
+var (
+	errNoGroup = errors.New("there is no such group")
+	errStalled = fmt.Errorf("a shard has not answered for %s; repeat the command once all are available",
+		operationStallTimeout)
+)
 
 func newOccupiedError(memberCount int) error {
 	return fmt.Errorf("the group has %d connected members; stop its workers first", memberCount)
@@ -69,8 +73,7 @@ func (o *operation) checkProgress() {
 func (o *operation) canContinue() bool {
 	now := o.tier.getTime()
 	if (!o.isAwaitingTurn && now-o.answeredAt >= operationStallTimeout) || now-o.checkedAt >= 2*operationStallTimeout {
-		o.finish(fmt.Errorf("a shard has not answered for %s; repeat the command once all are available",
-			operationStallTimeout))
+		o.finish(errStalled)
 	}
 	return !o.isFinished
 }
@@ -165,14 +168,14 @@ func (o *operation) requireGroup(done func()) {
 // done once. It only reads until the coordinator has removed the group, so a member that joins first finds it
 // unchanged. One that joins later creates a new group, whose dead letters follow those that were counted.
 func (t *Groups) Delete(id string, done func(err error)) {
-	isDeleted := false
+	isDeleted, counted, outcome := false, make([]wire.DeadLetterProgress, t.shardCount), errNoGroup
 	o := t.startOperation(id, func(err error) {
-		if isDeleted && err != nil && !errors.Is(err, errNoGroup) {
-			err = fmt.Errorf("the group is deleted, but some dead letters may remain: %w", err)
+		if isDeleted && errors.Is(err, errStalled) {
+			t.finishDiscards(id, counted)
+			err = fmt.Errorf("the group is deleted, and its dead letters follow when their shards answer: %w", err)
 		}
 		done(err)
 	})
-	counted, outcome := make([]wire.DeadLetterProgress, t.shardCount), errNoGroup
 	countOnShard := func(shard wire.ShardID, shardDone func()) {
 		o.countDeadLetters(shard, wire.DeadLetterDiscard, func(progress wire.DeadLetterProgress) {
 			if counted[shard] = progress; progress.Count > 0 {
@@ -181,13 +184,10 @@ func (t *Groups) Delete(id string, done func(err error)) {
 			shardDone()
 		})
 	}
-	discardOnShard := func(shard wire.ShardID, shardDone func()) {
-		o.removeCountedDeadLetters(shard, wire.DeadLetterDiscard, counted[shard], shardDone)
-	}
 	removeRemains := func(deletionOutcome error) {
 		isDeleted, outcome = true, selectFound(outcome, deletionOutcome)
 		o.deleteWitnesses(func() {
-			o.changeShards(discardOnShard, func() {
+			o.discardCounted(counted, func() {
 				o.deleteLeaseGroup(func(leaseOutcome error) { o.finish(selectFound(outcome, leaseOutcome)) })
 			})
 		})
@@ -199,6 +199,27 @@ func (t *Groups) Delete(id string, done func(err error)) {
 			o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupDelete}, removeRemains)
 		})
 	})
+}
+
+// discardCounted takes the dead letters of each shard, and clears the element of a shard that has discarded them.
+func (o *operation) discardCounted(counted []wire.DeadLetterProgress, done func()) {
+	o.changeShards(func(shard wire.ShardID, shardDone func()) {
+		o.removeCountedDeadLetters(shard, wire.DeadLetterDiscard, counted[shard], func() {
+			counted[shard] = wire.DeadLetterProgress{}
+			shardDone()
+		})
+	}, done)
+}
+
+// finishDiscards continues a deletion that has stalled after its commit, until all shards have answered. That is safe
+// at any time, since the dead letters of a later group follow counted.
+func (t *Groups) finishDiscards(id string, counted []wire.DeadLetterProgress) {
+	o := t.startOperation(id, func(err error) {
+		if errors.Is(err, errStalled) {
+			t.finishDiscards(id, counted)
+		}
+	})
+	o.discardCounted(counted, func() { o.finish(nil) })
 }
 
 // Seek moves the cursors of the group with the ID id, which must have no members, to where the shards' streams
