@@ -57,6 +57,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [history-and-events](history-and-events.md) | Reading a topic to its end, Server-Sent Events, and request and reply | |
 | [fair-shares](fair-shares.md) | Shares of the brokers' memory, and `purge` | repair-memory: the use of the reserve |
 | [overload](overload.md) | A gateway's memory, overload and limits per subject | |
+| [pacing-and-moves](pacing-and-moves.md) | When a gateway paces its phones, and which clients a degraded one moves | |
 | [gateway-flow-control](gateway-flow-control.md) | Windows and timeouts in a gateway | replica-reader: merged the rules for reads |
 | [flow-window](flow-window.md) | One formula for the windows of the backfill, catch-up, groups and trunks | |
 

@@ -113,6 +113,7 @@ type Gateway struct {
 	disconnections   disconnectionLog
 
 	pacer      clientPacer
+	load       loopLoad
 	linger     lingerMeter
 	mover      mover
 	statistics Statistics

@@ -168,7 +168,7 @@ func (g *Gateway) shouldKeepPhones() bool {
 		return true
 	}
 	// If the phones' own packets are the cause, their reconnects add to it, here and on the other gateways.
-	return g.pacer.isSaturated || g.pacer.interval > 0 && g.Clock.Now < g.mover.startedAt+pacingTrialDuration
+	return g.pacer.isSaturated || (g.pacer.mayPace(len(g.clients)) && g.Clock.Now < g.mover.startedAt+pacingTrialDuration)
 }
 
 // moveClients returns the next deadline.

@@ -14,13 +14,20 @@ import (
 // and asks the phones' SDKs to do the same. journal/overload.md has the measurements behind these values.
 const (
 	pacingTickInterval = 100 * time.Millisecond
-	// Pacing starts at minQueueing, below the length of an interface's queue. That can also be the jitter of a slow
-	// path, so without a risen demand it starts at minFaultQueueing.
+	// A queue counts from minFaultQueueing. With a risen demand, the network's counts from minQueueing, below the length
+	// of an interface's queue. That can also be the jitter of a slow path, so it justifies only maxFaultWriteInterval.
 	minQueueing      = 40 * time.Millisecond
 	minFaultQueueing = failover.SlowRoundTrip
-	// A wait for the loop counts only if standingTickCount ticks in a row have found it. A fan-out or a collection
-	// causes a shorter one, which drains long before a write interval would end.
-	standingTickCount = 5
+	// A queue that drains by itself delays a message less than a write interval would, so only a lasting one starts the
+	// pacing. The network's must do so before the phones take its delay for a failure. The loop's loses no packet.
+	minNetworkQueueAge = pacingTickInterval * 5 / 2
+	minLoopQueueAge    = failover.MaxPause
+	// From minStandingQueueAge on, a queue of the loop extends the interval. That of a fan-out is shorter.
+	minStandingQueueAge = 5 * pacingTickInterval
+	// A tick adds at most maxTickDuration to a queue's age, so that a single pause of the node makes no lasting queue.
+	maxTickDuration = 4 * pacingTickInterval
+	// A loop has spare time below maxBusyShare.
+	maxBusyShare = 0.85
 	// Pacing drains a queue that the phones cause within drainTickCount ticks. A delay that outlasts them belongs to the
 	// path, and so does its jitter, up to pathDelayFactor times it.
 	drainTickCount  = 30
@@ -76,11 +83,22 @@ type clientPacer struct {
 	tickAt       time.Duration
 	// recentQueueing has the network's latest measurements. pathQueueing omits those of a surge.
 	recentQueueing, pathQueueing queueingHistory
-	// loopQueueing has the waits of ready sockets for the event loop.
-	loopQueueing queueingHistory
+	// networkQueueAge and loopQueueAge are the times for which every tick has found that queue, or 0.
+	networkQueueAge, loopQueueAge time.Duration
+	// hasNetworkQueued is set from a lasting queue of the network to the end of the pacing.
+	hasNetworkQueued bool
 	// hasPathSlowed is set during a surge while a new delay neither drains nor overflows.
 	hasPathSlowed bool
 	holding       timer.Queue[*Client]
+}
+
+// queueSample is what one tick has found.
+type queueSample struct {
+	// elapsed is the time since the previous tick.
+	elapsed time.Duration
+	// networkQueueing leaves out the delay of the path.
+	networkQueueing          time.Duration
+	hasLoopQueue, isLoopBusy bool
 }
 
 // queueingHistory has one measurement per tick, the latest first.
@@ -96,8 +114,10 @@ func (g *Gateway) paceClients() time.Duration {
 	p, now := &g.pacer, g.Clock.Now
 	// The ticks of the links wake the loop often enough.
 	if now/pacingTickInterval != p.tickAt/pacingTickInterval {
+		elapsed := now - p.tickAt
+		g.load.update(g.Clock, elapsed)
 		p.measureDemand(now)
-		p.adaptInterval(g.hasQueue(), len(g.clients))
+		p.adaptInterval(g.sampleQueues(elapsed), len(g.clients))
 		if g.Ingress != nil {
 			g.Ingress.SetClientsSaturating(p.isSaturated)
 		}
@@ -114,19 +134,17 @@ func (g *Gateway) paceClients() time.Duration {
 	return p.holding.GetDeadline()
 }
 
-// hasQueue reports whether packets wait in this machine's network or for this loop. The kernel's work for them can also
-// starve the loop, which then measures neither.
-func (g *Gateway) hasQueue() bool {
-	networkQueueing := g.Links.MeasureCommonQueueing()
-	loopQueueing := g.pacer.measureStandingWait(max(g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait))
-	queueing := max(g.pacer.subtractPathDelay(networkQueueing, g.Links.IsOutlier()), loopQueueing)
-	return g.Links.IsStarved() || queueing > minFaultQueueing || (queueing > minQueueing && g.pacer.hasDemandRisen())
-}
-
-// measureStandingWait takes one tick's wait for the loop, and returns the shortest of the last standingTickCount.
-func (p *clientPacer) measureStandingWait(wait time.Duration) time.Duration {
-	p.loopQueueing.addSample(wait)
-	return slices.Min(p.loopQueueing[:standingTickCount])
+// sampleQueues finds whether packets wait in this machine's network or for this loop. The kernel's work for them can
+// also starve the loop, which then measures neither.
+func (g *Gateway) sampleQueues(elapsed time.Duration) queueSample {
+	// The links' verdict outlasts the last pause by most of a second.
+	isStarved := g.Links.IsStarved() && g.Clock.Now-g.Clock.ResumedAt < 2*pacingTickInterval
+	return queueSample{
+		elapsed:         elapsed,
+		networkQueueing: g.pacer.subtractPathDelay(g.Links.MeasureCommonQueueing(), g.Links.IsOutlier()),
+		hasLoopQueue:    isStarved || max(g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait) > minFaultQueueing,
+		isLoopBusy:      g.load.busyShare > maxBusyShare,
+	}
 }
 
 // subtractPathDelay takes one tick's measurement.
@@ -156,22 +174,57 @@ func (p *clientPacer) measureDemand(now time.Duration) {
 	elapsed := now - p.tickAt
 	p.demand += (float64(p.messageCount) - p.demand*elapsed.Seconds()) / max(elapsed, memory).Seconds()
 	p.messageCount, p.tickAt = 0, now
-	if p.interval < maxNegligibleInterval {
+	// Before the pacing starts, a queue hides a part of the demand, or has a surge for its cause.
+	isQueueNew := p.interval == 0 && p.hasQueue() && max(p.networkQueueAge, p.loopQueueAge) <= minLoopQueueAge
+	if p.interval < maxNegligibleInterval && !isQueueNew {
 		p.usualDemand += (p.demand - p.usualDemand) / usualDemandTickCount
 	}
 }
 
-func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
-	switch {
-	case hasQueue:
-		p.interval = max(p.interval+p.interval/intervalGrowthDivisor, initialWriteInterval)
+func (p *clientPacer) hasQueue() bool { return p.networkQueueAge > 0 || p.loopQueueAge > 0 }
+
+// mayPace reports whether the gateway paces its phones, or will if its queue lasts.
+func (p *clientPacer) mayPace(clientCount int) bool {
+	return p.interval > 0 || (p.hasQueue() && time.Duration(clientCount)*maxWriteIntervalPerClient >= minWriteInterval)
+}
+
+func advanceQueueAge(age time.Duration, hasQueue bool, elapsed time.Duration) time.Duration {
+	if !hasQueue {
+		return 0
+	}
+	return age + min(elapsed, maxTickDuration)
+}
+
+// updateQueueAges reports whether a queue has lasted long enough to start or extend the interval.
+func (p *clientPacer) updateQueueAges(sample queueSample) bool {
+	queueing := sample.networkQueueing
+	hasNetworkQueue := queueing > minFaultQueueing || (queueing > minQueueing && p.hasDemandRisen())
+	p.networkQueueAge = advanceQueueAge(p.networkQueueAge, hasNetworkQueue, sample.elapsed)
+	p.loopQueueAge = advanceQueueAge(p.loopQueueAge, sample.hasLoopQueue, sample.elapsed)
+	p.hasNetworkQueued = p.hasNetworkQueued || p.networkQueueAge >= minNetworkQueueAge
+	isLoopQueueLasting := p.loopQueueAge >= minLoopQueueAge || (p.interval > 0 && p.loopQueueAge >= minStandingQueueAge)
+	return isLoopQueueLasting || (p.hasNetworkQueued && hasNetworkQueue)
+}
+
+func (p *clientPacer) adaptInterval(sample queueSample, clientCount int) {
+	// The loop's spare time can be measured, and the network's cannot.
+	mayQueueAgain := sample.isLoopBusy || p.hasNetworkQueued
+	switch hasLastingQueue := p.updateQueueAges(sample); {
+	case hasLastingQueue:
+		grown := max(p.interval+p.interval/intervalGrowthDivisor, initialWriteInterval)
+		if !sample.hasLoopQueue && sample.networkQueueing <= minFaultQueueing {
+			grown = min(grown, max(p.interval, maxFaultWriteInterval))
+		}
+		p.interval = grown
 		p.isSaturated = p.isSaturated || p.hasDemandRisen()
 	case p.hasPathSlowed:
 		p.interval -= p.interval / ineffectiveIntervalDecayDivisor
-	case p.hasDemandRisen():
+	case mayQueueAgain && p.hasDemandRisen():
 		p.interval -= p.interval / slowIntervalDecayDivisor
-	default:
+	case mayQueueAgain || p.hasDemandRisen() || p.hasQueue():
 		p.interval -= p.interval / intervalDecayDivisor
+	default:
+		p.interval = 0
 	}
 	limit := maxFaultWriteInterval
 	switch {
@@ -184,7 +237,10 @@ func (p *clientPacer) adaptInterval(hasQueue bool, clientCount int) {
 	}
 	p.interval = min(p.interval, limit, time.Duration(clientCount)*maxWriteIntervalPerClient)
 	if p.interval < minWriteInterval {
-		p.interval, p.isSaturated, p.surgeTickCount = 0, false, 0
+		p.interval, p.isSaturated, p.hasNetworkQueued = 0, false, false
+		if !p.mayPace(clientCount) {
+			p.surgeTickCount = 0
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func TestOnlyALastingSurgeExtendsTheWriteInterval(t *testing.T) {
 		for tick := range 100 {
 			p.messageCount = test.countMessages(tick)
 			p.measureDemand(p.tickAt + pacingTickInterval)
-			p.adaptInterval(true, clientCount)
+			p.adaptInterval(queueSample{elapsed: pacingTickInterval, networkQueueing: time.Second}, clientCount)
 		}
 		if p.interval != test.expected {
 			t.Errorf("%s: interval = %s, expected %s", name, p.interval, test.expected)
@@ -26,18 +26,51 @@ func TestOnlyALastingSurgeExtendsTheWriteInterval(t *testing.T) {
 	}
 }
 
-func TestOnlyAStandingWaitForTheLoopCounts(t *testing.T) {
-	var p clientPacer
-	for tick := range 10 * standingTickCount {
-		wait := time.Second
-		if tick%standingTickCount == 0 {
-			wait = 0
+// runTicks gives p the same sample for duration, and returns the longest interval.
+func runTicks(p *clientPacer, sample queueSample, duration time.Duration) (longest time.Duration) {
+	sample.elapsed = pacingTickInterval
+	for range duration / pacingTickInterval {
+		p.adaptInterval(sample, 10_000)
+		longest = max(longest, p.interval)
+	}
+	return longest
+}
+
+func TestOnlyALastingQueueStartsThePacing(t *testing.T) {
+	for name, test := range map[string]struct {
+		sample queueSample
+		minAge time.Duration
+	}{
+		"loop":    {queueSample{hasLoopQueue: true, isLoopBusy: true}, 2 * time.Second},
+		"network": {queueSample{networkQueueing: time.Second}, 300 * time.Millisecond},
+	} {
+		var p clientPacer
+		for range 10 {
+			if interval := runTicks(&p, test.sample, test.minAge-pacingTickInterval); interval != 0 {
+				t.Fatalf("%s: interval = %s for a queue that drains, expected 0", name, interval)
+			}
+			runTicks(&p, queueSample{isLoopBusy: true}, pacingTickInterval)
 		}
-		if standing := p.measureStandingWait(wait); standing != 0 {
-			t.Fatalf("tick %d: standing wait = %s although the queue has drained, expected 0", tick, standing)
+		if interval := runTicks(&p, test.sample, test.minAge); interval != initialWriteInterval {
+			t.Errorf("%s: interval = %s after %s, expected %s", name, interval, test.minAge, initialWriteInterval)
 		}
 	}
-	if standing := p.measureStandingWait(minQueueing); standing != minQueueing {
-		t.Errorf("standing wait = %s, expected %s", standing, minQueueing)
+}
+
+func TestPacingEndsOnceTheLoopHasSpareTime(t *testing.T) {
+	var p clientPacer
+	runTicks(&p, queueSample{hasLoopQueue: true, isLoopBusy: true}, 5*time.Second)
+	if runTicks(&p, queueSample{isLoopBusy: true}, 5*pacingTickInterval); p.interval == 0 {
+		t.Fatal("interval = 0 while the loop is full, expected pacing")
+	}
+	if runTicks(&p, queueSample{}, pacingTickInterval); p.interval != 0 {
+		t.Errorf("interval = %s while the loop has spare time, expected 0", p.interval)
+	}
+}
+
+func TestShortQueueOfASurgeHoldsMessagesForAtMostASecond(t *testing.T) {
+	p := clientPacer{demand: 3000, usualDemand: 1000}
+	if interval := runTicks(&p, queueSample{networkQueueing: 70 * time.Millisecond}, time.Minute); interval != time.Second {
+		t.Errorf("interval = %s for a queue of 70 ms, expected 1s", interval)
 	}
 }

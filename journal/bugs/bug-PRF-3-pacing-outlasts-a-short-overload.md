@@ -1,13 +1,13 @@
 # PRF-3: the pacing of phones outlasts a short overload
 
-- **State:** open
-- **Test:** `TestPacingEndsWithAShortOverload` in `internal/testing/sim`
-- **Known issue:** If a gateway's loop has a queue for 0.5 s, its phones' deliveries are held for about 700 ms, for several seconds after the queue has drained.
+- **State:** fixed
+- **Test:** `TestPacingEndsWithAShortOverload` in `internal/testing/sim`, and `TestOnlyALastingQueueStartsThePacing`, `TestPacingEndsOnceTheLoopHasSpareTime` in `internal/gateway`
 
-Found by an independent model reviewer of the performance, with profiles and prototypes. It also showed in two of four runs without a fault.
+Found by an independent model reviewer of the performance, with profiles and prototypes. After a queue of 0.5 s in a gateway's loop, its phones' deliveries were held for about 700 ms, for several seconds.
+It also showed in two of four runs without a fault.
 
-**Cause.** `hasQueue` in `gateway/pacing.go` starts a write interval of 750 ms, which decays over seconds.
+**Cause.** One tick with a queue in the network or with starvation, or five with a queue in the loop, started a write interval of 750 ms. That decayed over seconds, whatever the loop's load.
 
-**Trial.** Pacing for the loop's queue only after 2 s, and ending it at the loop's first idle time, took the p99 after the overload from 663 to 726 ms down to 1 and 2 ms. The overload tests were not run with it.
+**Fix.** A queue of the loop must last for 2 s, and one of the network for 0.3 s. Pacing for the loop ends at the first tick with spare time and the usual demand. [pacing-and-moves.md](../pacing-and-moves.md) has the measurements.
 
-The test's p99 is about 850 ms, and 2 ms if the loop's queue starts no pacing.
+**Cost.** A lasting overload of the loop is paced 1.5 s later, and one of the network 0.2 s later.

@@ -43,7 +43,7 @@ func TestPhonesLeaveAThrottledGateway(t *testing.T) {
 func TestPacingEndsWithAShortOverload(t *testing.T) {
 	configure := func(config *Config) { config.GatewayCount = 1 }
 	testLoad(t, configure, describeMovablePhones(1000), func(g *loadGenerator) {
-		const maxLatency = 50 * time.Millisecond
+		const maxLatency = 5 * time.Millisecond
 		s, n := g.sim, g.sim.getGateway(0)
 		s.world.SetHost(n.process.Address, n.info.Machine)
 		g.publishesPerSecond = 2000
@@ -55,8 +55,9 @@ func TestPacingEndsWithAShortOverload(t *testing.T) {
 		s.runFor(1300 * time.Millisecond)
 		s.setHostBudgets(simnet.Budget{})
 		s.runFor(700 * time.Millisecond)
-		after := computeP99(g.measureFor(time.Second).deliveryLatencies)
-		knownbug.Expect(t, "PRF-3", after > maxLatency, "the p99 is %s from 0.7 s after the overload", after)
+		if after := computeP99(g.measureFor(time.Second).deliveryLatencies); after > maxLatency {
+			s.abortf("the p99 is %s from 0.7 s after the overload, expected at most %s", after, maxLatency)
+		}
 	})
 }
 

@@ -1,0 +1,19 @@
+# When a gateway paces its phones, and which clients a degraded one moves
+
+Both reactions have a high price. [Pacing](overload.md#overload-phones-packets) holds messages for 750 ms or more, and a move costs a handshake and a resume on another gateway.
+Both started at the first sign of a delay, and neither asked whether the loop had time to spare.
+
+## Pacing
+
+A phone learns of the interval's end only with its next result, so even an immediate end leaves one interval of delay. A short overload therefore must not start the pacing at all.
+
+| Signal | Before | Now |
+|---|---|---|
+| Most round trips to brokers queue | One tick of 100 ms starts it | 0.3 s. It cannot wait much longer, since a phone dials a replacement after 1.1 s without an answer |
+| Sockets wait for the loop | 0.5 s | 2 s, or 0.5 s while it paces already. That queue loses no packet, and makes each read and write larger by itself |
+| A queue of 40 to 100 ms, and a risen demand | The interval grows to 4 s | The loop's does not count, and the network's raises the interval to 1 s at most. With 70 ms of jitter, a simulated gateway had returned to its longest interval three times in 15 s |
+| The node is starved | One tick, and the verdict outlasts the last pause by up to a second | A queue of the loop, only while the pauses continue |
+| No queue, and the usual demand | The interval shrinks by 1/12 per tick | It ends at once if only the loop had queued and is under 85% busy |
+| No queue, and a risen demand | By 1/64 per tick: 12 s from 4 s to 0.6 s | By 1/12 in the same case, as after the reconnects from a lost zone |
+
+The network keeps the slow decay, since a gateway cannot measure its spare capacity. The usual demand stands still while a queue is too young to start the pacing. Otherwise it would absorb a surge in those 2 s.
