@@ -1,11 +1,17 @@
 # UNL-5b: at the limit of dead letters, the messages behind a failing one expire
 
-- **State:** open
-- **Test:** `TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters` in `internal/gateway/group`
-- **Known issue:** At a shard's limit of dead letters, a failing message blocks its topic. The valid messages behind it expire, with a notice, unless an operator makes room within their window.
+- **State:** fixed
+- **Test:** `TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters`, `TestMessageBehindADeadLetterOutlastsARefusedNotification` and `TestFailingMessageWithoutASuccessorWaitsForRoomUntilItExpires` in `internal/gateway/group`
 
-What remains of [UNL-5](bug-UNL-5-redelivered-dead-letters-expire.md), by an independent model reviewer.
+What remained of [UNL-5](bug-UNL-5-redelivered-dead-letters-expire.md), by an independent model reviewer.
 
-**Cause.** A failing message that has no room as a dead letter keeps blocking its topic, and its successors age like any backlog. With an eighth of a window at the limit, the test's message is handled.
+**Cause.** A failing message that had no room as a dead letter blocked its topic until it expired, and the messages just behind it expired with it. A refused notification had the same effect.
 
-**Untried.** Memory is finite, so a fix must give up something else: the topic's order, or new publishes to it.
+**Fix.** When such a message reaches the age at which it must be given up, and later ones wait for it, it becomes a gap. The cursor passes it only with the acknowledgment of that notice, so a crash repeats the decision.
+If only its notification is refused, the stored dead letter is passed without one.
+
+An earlier note here said that a fix must give up the topic's order or its publishes. It overlooked that the failing message is lost anyway at the end of its window.
+
+**Cost.** That message gets its notice 45 s early with the defaults, so an operator has that much less time to make room. It keeps waiting if it has no successor, or if no other message succeeds, as in an outage.
+
+The first test is changed: its messages now have timestamps, as all do that pass ingress. Without one, a message has no known expiry.

@@ -20,7 +20,8 @@ func TestForgottenEvictionsSurviveASnapshot(t *testing.T) {
 		}
 		r := wire.NewReader(encodeStore(&store))
 		if _, err := restored.ReadHeader(&r); err != nil || r.HasMore() || restored.CountBytes() != store.CountBytes() {
-			t.Fatalf("version %d: error %v and %d bytes, expected %d", version, err, restored.CountBytes(), store.CountBytes())
+			t.Fatalf("version %d: error %v and %d bytes, expected %d",
+				version, err, restored.CountBytes(), store.CountBytes())
 		}
 		countEvicted := func(prefix string) (count int) {
 			for number := range evictionCount {
