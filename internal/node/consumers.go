@@ -45,7 +45,7 @@ func (n *node) readLedShards(
 	}
 	for _, id := range ids {
 		for isFirst, isDone := true, false; !isDone; isFirst = false {
-			err := n.callEngine(ctx, func(e *engine.Engine) {
+			err := n.callEngineInBackground(ctx, func(e *engine.Engine) {
 				state, generation := e.Broker.FindLedState(id)
 				isDone = state == nil || readStep(id, state, generation, isFirst)
 				if isDone && state != nil {
@@ -80,7 +80,7 @@ func (n *node) readArchives(
 	}
 	for _, archive := range archives {
 		for isFirst, isDone := true, false; !isDone; isFirst = false {
-			err := n.callEngine(ctx, func(e *engine.Engine) {
+			err := n.callEngineInBackground(ctx, func(e *engine.Engine) {
 				archived, current := e.Broker.FindArchive(archive.Shard, archive.Generation)
 				isDone = archived == nil || current.IsInheriting() || readStep(archive.Shard, archived, current, archive.Generation, isFirst)
 			})

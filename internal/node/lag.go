@@ -37,7 +37,7 @@ func (n *node) scanClients(ctx context.Context, query gateway.ClientQuery) (*gat
 	}
 	err := n.callEngine(ctx, func(e *engine.Engine) { scan = e.Gateway.StartScan(query) })
 	for isComplete := false; err == nil && !isComplete; {
-		err = n.callEngine(ctx, func(*engine.Engine) { isComplete = scan.Continue() })
+		err = n.callEngineInBackground(ctx, func(*engine.Engine) { isComplete = scan.Continue() })
 	}
 	if err != nil {
 		return nil, err

@@ -300,11 +300,22 @@ func (n *node) listUnlinkedBrokers(ctx context.Context) ([]wire.NodeInfo, error)
 
 // callEngine runs task on the event loop and waits for it.
 func (n *node) callEngine(ctx context.Context, task func(e *engine.Engine)) error {
+	return n.callEngineWith(ctx, n.loop.Call, task)
+}
+
+// callEngineInBackground is callEngine for one step of a scan, which yields to the messages.
+func (n *node) callEngineInBackground(ctx context.Context, task func(e *engine.Engine)) error {
+	return n.callEngineWith(ctx, n.loop.CallInBackground, task)
+}
+
+func (n *node) callEngineWith(
+	ctx context.Context, call func(context.Context, func()) error, task func(e *engine.Engine),
+) error {
 	e := n.engine.Load()
 	if e == nil {
 		return errNotJoined
 	}
-	if err := n.loop.Call(ctx, func() { task(e) }); err != nil {
+	if err := call(ctx, func() { task(e) }); err != nil {
 		return fmt.Errorf("call the event loop: %w", err)
 	}
 	return nil

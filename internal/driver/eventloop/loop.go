@@ -105,6 +105,7 @@ type Loop struct {
 	rings      ringPoller
 	handshakes handshakeScheduler
 	offloads   offloadScheduler
+	background backgroundQueue
 	payloads   payloadTable
 	// pacedIterationInterval is 0 unless writes are paced.
 	pacedIterationInterval time.Duration
@@ -191,6 +192,7 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 		l.statistics.BusyTime += now - busySince
 		l.clock.BusyTime = l.statistics.BusyTime
 		l.load.recordIteration(now, now-busySince, machine.CountMessages())
+		l.background.hasLoopBacklog = deadline <= now
 		if running {
 			l.waitUntil(now, deadline)
 		}
@@ -203,6 +205,7 @@ func (l *Loop) Run(ctx context.Context, machine Machine) error {
 func (l *Loop) runIteration(machine stream.Machine) time.Duration {
 	l.statistics.PollCount++
 	l.runTasks()
+	l.runBackgroundTask()
 	l.stalls.endPhase(StallTasks, l.readTime())
 	l.readConnections()
 	l.acceptConnections()
@@ -225,7 +228,7 @@ func (l *Loop) waitUntil(now, deadline time.Duration) {
 	// A pause since the last reading, during Poll or the writes, would otherwise count as a part of the wait.
 	l.clock.Advance(now, 0, l.clock.UnixMicro)
 	timeout := time.Duration(0)
-	if deadline > now {
+	if deadline > now && l.background.tasks.Len() == 0 {
 		// waiting is set before hasTasks is read, and tryPost does the reverse, so one sees the other.
 		l.waiting.Store(true)
 		if !l.hasTasks.Load() {
@@ -286,6 +289,9 @@ func (l *Loop) Close() {
 		l.mutex.Unlock()
 		l.endLifetime()
 		l.runTasks()
+		for l.background.tasks.Len() > 0 {
+			l.background.tasks.Pop()()
+		}
 		if l.config.Shared != nil {
 			l.config.Shared.Reset()
 		}

@@ -35,14 +35,20 @@ func (l *Loop) tryPost(task func()) bool {
 // Call runs task on the loop and waits for it. It may be called from any goroutine but the loop's.
 // If it returns an error (ErrLoopStopped or that of ctx), task has not run and never will.
 func (l *Loop) Call(ctx context.Context, task func()) error {
+	return l.callThrough(ctx, task, func(run func()) { run() })
+}
+
+// callThrough is Call with a function that the loop calls in place of task, and that must run its argument on the loop.
+func (l *Loop) callThrough(ctx context.Context, task func(), schedule func(run func())) error {
 	var claimed atomic.Bool
 	done := make(chan struct{})
-	if !l.tryPost(func() {
+	run := func() {
 		if claimed.CompareAndSwap(false, true) {
 			task()
 			close(done)
 		}
-	}) {
+	}
+	if !l.tryPost(func() { schedule(run) }) {
 		return ErrLoopStopped
 	}
 	select {
