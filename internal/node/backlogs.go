@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
@@ -110,17 +111,34 @@ func (m *backlogMeasurement) finishShard(state *topic.Shard, isCurrent bool) {
 	})
 }
 
+// listMeasuredShards returns a sorted list, never nil, of the led and archived shards whose cursors request has.
+func (n *node) listMeasuredShards(ctx context.Context, request admin.BacklogRequest) ([]wire.ShardID, error) {
+	ids := []wire.ShardID{}
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker != nil {
+			ids = append(append(ids, e.Broker.ListLedShards()...), e.Broker.ListArchivedShards()...)
+		}
+	})
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id wire.ShardID) bool { return !request.HasCursors(id) }), err
+}
+
 func (n *node) measureBacklogs(ctx context.Context, request admin.BacklogRequest) (*admin.ConsumerList, error) {
+	ids, err := n.listMeasuredShards(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	request.Shards = ids
 	var queries filter.Trie[*topic.BacklogQuery]
 	var measurements []*backlogMeasurement
 	for index := range request.Consumers {
 		m := newBacklogMeasurement(&request.Consumers[index], &queries)
-		m.progress, m.consumer.Progress = admin.DecodeProgressSummary(m.consumer.Progress), ""
+		m.progress, m.consumer.Progress = admin.DecodeProgressOfShards(m.consumer.Progress, ids), ""
 		measurements = append(measurements, m)
 		runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
 	}
 	nextSlot := 0
-	// A replica that has arrived since the listing has no cursors in the request, so its shard counts as unanswered.
+	// A replica or a leadership that has arrived since its listing has no cursors, so its shard counts as unanswered.
 	skippedShards := make(map[wire.ShardID]bool)
 	measureStep := func(id wire.ShardID, state, current *topic.Shard, generation wire.Generation, isFirst bool) bool {
 		if !request.HasCursors(id) {

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -18,14 +19,27 @@ import (
 // Each cursor goes only to the hosts with a replica of its shard, so the bytes sent do not grow with the hosts. A host
 // with a broker that does not name its replicas gets all cursors.
 func TestBacklogMeasurementSendsEachCursorToItsReplicas(t *testing.T) {
-	for _, brokersPerHost := range []int{1, 2} {
-		t.Run(fmt.Sprint("brokersPerHost=", brokersPerHost), func(t *testing.T) { checkSentCursors(t, brokersPerHost) })
+	// More than maxDirectCallCount brokers are called through relays.
+	for _, layout := range []struct{ brokerCount, brokersPerHost int }{{8, 1}, {8, 2}, {maxDirectCallCount + 2, 2}} {
+		for version, contentType := range map[int]string{wire.Version7 - 1: "", wire.Version7: string(binaryEncoding)} {
+			t.Run(fmt.Sprintf("%+v,version=%d", layout, version), func(t *testing.T) {
+				checkSentCursors(t, layout.brokerCount, layout.brokersPerHost, version, contentType)
+			})
+		}
 	}
 }
 
-func checkSentCursors(t *testing.T, brokersPerHost int) {
-	const brokerCount, shardsPerBroker, replicaCount, releaseIndex, emptyIndex = 8, 16, 3, 5, 8
-	status := &control.Status{ShardCount: brokerCount * shardsPerBroker}
+func checkSentCursors(t *testing.T, brokerCount, brokersPerHost, version int, expectedContentType string) {
+	const shardsPerBroker, replicaCount, releaseIndex = 16, 3, 5
+	emptyIndex := brokerCount
+	status := &control.Status{ShardCount: brokerCount * shardsPerBroker, FinalizedVersion: version}
+	topology := NewTopology(
+		func(context.Context) (*control.Status, error) { return status, nil },
+		func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	)
+	var relayCount atomic.Int32
 	encoder := newSummaryEncoder()
 	for id := range wire.ShardID(status.ShardCount) {
 		cursor := wire.ShardCursor{Generation: wire.Generation(1 + id%5), Offset: 1000 + uint64(id)}
@@ -62,21 +76,27 @@ func checkSentCursors(t *testing.T, brokersPerHost int) {
 		}
 		mux := http.NewServeMux()
 		broker.AddPeerRoutes(mux)
-		server := httptest.NewServer(mux)
+		mux.Handle(relayPath, topology.newRelayHandler("127.0.0.1:0"))
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if contentType := request.Header.Get("Content-Type"); contentType != expectedContentType {
+				t.Errorf("%s has Content-Type %q, expected %q", request.URL, contentType, expectedContentType)
+			}
+			if request.URL.Path == relayPath {
+				relayCount.Add(1)
+			}
+			mux.ServeHTTP(response, request)
+		}))
 		t.Cleanup(server.Close)
 		name, machine := fmt.Sprint("broker-", index), fmt.Sprint("host-", index/brokersPerHost)
 		status.Nodes = append(status.Nodes, control.NewNodeStatus(wire.NodeInfo{
 			Name: name, Machine: machine, Address: server.Listener.Addr().String(), Roles: wire.RoleBroker,
 		}))
 	}
-	topology := NewTopology(
-		func(context.Context) (*control.Status, error) { return status, nil },
-		func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		},
-	)
 	if list := mustListConsumers(t, topology); len(list.Consumers) != 2 || list.MissingShardCount != 0 {
 		t.Fatalf("List() = %+v, expected two consumers and no missing shard", list)
+	}
+	if count := relayCount.Load(); (count > 0) != (brokerCount > maxDirectCallCount) {
+		t.Errorf("%d brokers got %d requests to relay", brokerCount, count)
 	}
 
 	for index := range requests {
@@ -141,5 +161,21 @@ func TestBacklogOfAGroupWithManyBlockedTopicsIsExact(t *testing.T) {
 	expected := Backlog{PendingCount: shardCount * topicCount, DeadLetterCount: 7}
 	if actual := list.Consumers[0].Backlog; actual != expected || list.MissingShardCount > 0 {
 		t.Errorf("the backlog is %+v without %d shards, expected %+v", actual, list.MissingShardCount, expected)
+	}
+}
+
+func TestDecodedProgressHasOnlyTheSelectedShards(t *testing.T) {
+	encoder := newSummaryEncoder()
+	for id := range wire.ShardID(1024) {
+		encoder.startShard(id, wire.ShardCursor{Generation: wire.Generation(1 + id%3), Offset: uint64(id)}, nil, 0)
+	}
+	whole := DecodeProgressSummary(encoder.getText())
+	expected := ProgressSummary{whole[0], whole[500], whole[1023]}
+	actual := DecodeProgressOfShards(encoder.getText(), []wire.ShardID{0, 500, 1023})
+	if !reflect.DeepEqual(actual, expected) || cap(actual) != len(expected) {
+		t.Errorf("decoded %v with capacity %d, expected %v", actual, cap(actual), expected)
+	}
+	if empty := DecodeProgressOfShards(encoder.getText(), nil); empty == nil {
+		t.Error("the progress of no shards is nil, which means a group without a coordinator")
 	}
 }

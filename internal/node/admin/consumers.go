@@ -92,7 +92,7 @@ func (ConsumersRequest) Validate() error { return nil }
 type BacklogRequest struct {
 	Consumers []Consumer `json:"consumers"`
 	// Shards, unless it is nil, is the sorted list of shards to which each Consumer.Progress is restricted.
-	Shards []wire.ShardID `json:"shards,omitzero"`
+	Shards ShardList `json:"shards,omitzero"`
 }
 
 // HasCursors reports whether the consumers' progress covers a shard.
@@ -118,7 +118,7 @@ type ConsumerList struct {
 	// LedShards has the shards that one broker has read as their leader. A cluster's answer omits it.
 	LedShards []wire.ShardID `json:"led_shards,omitempty"`
 	// ReplicaShards has the shards of which one broker has a replica. Only its list of names has it.
-	ReplicaShards []wire.ShardID `json:"replica_shards,omitzero"`
+	ReplicaShards ShardList `json:"replica_shards,omitzero"`
 	// replicaShardsByAddress collects ReplicaShards in a cluster's answer.
 	replicaShardsByAddress map[string][]wire.ShardID
 }
@@ -145,8 +145,8 @@ type Consumers struct {
 
 // AddPeerRoutes serves the other nodes.
 func (c *Consumers) AddPeerRoutes(mux *http.ServeMux) {
-	mux.Handle("POST "+ConsumersPath, newRequestHandler(c.ListStored))
-	mux.Handle("POST "+backlogsPath, newRequestHandler(c.MeasureBacklogs))
+	mux.Handle("POST "+ConsumersPath, newPeerRequestHandler(c.ListStored))
+	mux.Handle("POST "+backlogsPath, newPeerRequestHandler(c.MeasureBacklogs))
 	c.addGroupCommandRoutes(mux)
 }
 
@@ -270,7 +270,7 @@ func (c *Consumers) askBrokers(
 	}
 	shardCount, brokers := status.ShardCount, selectNodes(status, c.Topology.mayLead)
 	buildCall := func(addresses []string) nodeCall {
-		return newNodeCall(path, buildRequest(addresses), storageCallTimeout)
+		return selectPeerEncoding(status).newCall(path, buildRequest(addresses), storageCallTimeout)
 	}
 	merged := &ConsumerList{replicaShardsByAddress: make(map[string][]wire.ShardID)}
 	var coverage shardCoverage

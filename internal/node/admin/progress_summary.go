@@ -169,12 +169,24 @@ func compareShardSummaries(a, b ShardSummary) int { return cmp.Compare(a.id, b.i
 
 // DecodeProgressSummary returns nil for an empty or malformed text.
 func DecodeProgressSummary(text string) ProgressSummary {
+	return decodeProgressSummary(text, control.MaxShardCount, func(wire.ShardID) bool { return true })
+}
+
+// DecodeProgressOfShards is DecodeProgressSummary for only the shards in ids, which is sorted.
+func DecodeProgressOfShards(text string, ids []wire.ShardID) ProgressSummary {
+	return decodeProgressSummary(text, len(ids), func(id wire.ShardID) bool {
+		_, found := slices.BinarySearch(ids, id)
+		return found
+	})
+}
+
+func decodeProgressSummary(text string, maxShardCount int, isSelected func(wire.ShardID) bool) ProgressSummary {
 	encoded, err := base64.StdEncoding.DecodeString(text)
 	if err != nil || len(encoded) == 0 {
 		return nil
 	}
 	r := wire.NewReader(encoded[1:])
-	shards := make(ProgressSummary, 0, min(len(encoded)/minShardBytes, control.MaxShardCount))
+	shards := make(ProgressSummary, 0, min(len(encoded)/minShardBytes, maxShardCount))
 	var generation wire.Generation
 	readCursor := func() wire.ShardCursor {
 		generation ^= wire.Generation(r.ReadUvarint())
@@ -193,7 +205,9 @@ func DecodeProgressSummary(text string) ProgressSummary {
 			key := wire.TopicKey(r.ReadUint64())
 			summary.Topics[key] = readCursor()
 		}
-		shards = append(shards, summary)
+		if isSelected(id) {
+			shards = append(shards, summary)
+		}
 	}
 	slices.SortFunc(shards, compareShardSummaries)
 	return shards

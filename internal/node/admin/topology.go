@@ -88,55 +88,66 @@ type nodeCall struct {
 	Path    string          `json:"path"`
 	Body    json.RawMessage `json:"body"`
 	Timeout time.Duration   `json:"timeout"`
+	// Encoding is that of Body and of the answer. A relayRequest has the encoding of its call.
+	Encoding encoding `json:"-"`
 }
 
 func newNodeCall(path string, request any, timeout time.Duration) nodeCall {
-	body, _ := json.Marshal(request) // Requests have only strings, integers and finite numbers.
-	return nodeCall{Path: path, Body: body, Timeout: timeout}
+	return jsonEncoding.newCall(path, request, timeout)
 }
 
 // nodeAnswer has either Body or Error.
 type nodeAnswer struct {
 	Body  json.RawMessage `json:"body,omitempty"`
 	Error string          `json:"error,omitempty"`
+	// Encoding is that of the call.
+	Encoding encoding `json:"-"`
 }
 
 func (a nodeAnswer) decode(response any) error {
 	if a.Error != "" {
 		return fmt.Errorf("%w: %s", errNoAnswer, a.Error)
 	}
-	return newYieldingDecoder(bytes.NewReader(a.Body)).Decode(response)
+	return a.Encoding.decode(bytes.NewReader(a.Body), response)
 }
 
-func (t *Topology) callNode(ctx context.Context, node peer, call nodeCall) (answer nodeAnswer) {
+func (t *Topology) callNode(ctx context.Context, node peer, call nodeCall) nodeAnswer {
 	ctx, cancel := withRunningTimeout(ctx, call.Timeout)
 	defer cancel()
-	if err := t.postJSON(ctx, node, call.Path, call.Body, &answer.Body); err != nil {
+	body, err := t.postCall(ctx, node, call)
+	if err != nil {
 		return nodeAnswer{Error: err.Error()}
 	}
-	return answer
+	return nodeAnswer{Body: body, Encoding: call.Encoding}
 }
 
-func (t *Topology) postJSON(ctx context.Context, node peer, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.address+path, bytes.NewReader(body))
+// postCall returns the body of the answer, which is valid JSON unless call has another encoding.
+func (t *Topology) postCall(ctx context.Context, node peer, call nodeCall) (json.RawMessage, error) {
+	url := "http://" + node.address + call.Path
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(call.Body))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	t.setRecipient(request.Header, node.name)
+	if call.Encoding != jsonEncoding {
+		request.Header.Set("Content-Type", string(call.Encoding))
+	}
 	response, err := t.client.Do(request)
 	if err != nil {
-		return errors.Unwrap(err)
+		return nil, errors.Unwrap(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
+		return nil, errors.New(response.Status)
 	}
 	// The connection is reused only after the end of the body has been read.
 	encoded, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
+	if err != nil || call.Encoding != jsonEncoding {
+		return encoded, err
 	}
-	return newYieldingDecoder(bytes.NewReader(encoded)).Decode(result)
+	var body json.RawMessage
+	err = jsonEncoding.decode(bytes.NewReader(encoded), &body)
+	return body, err
 }
 
 // callPeers calls each peer directly, and returns the answers in the same order.
@@ -231,7 +242,8 @@ func (t *Topology) callRelay(ctx context.Context, relay peer, request relayReque
 	defer stopHeaderTimer()
 	keepCall := context.AfterFunc(headerContext, func() { cancel(errRelaySilent) })
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { keepCall() }})
-	err = t.callNode(ctx, relay, newNodeCall(relayPath, request, request.Call.Timeout+relayTimeout)).decode(&answers)
+	call := request.Call.Encoding.newCall(relayPath, request, request.Call.Timeout+relayTimeout)
+	err = t.callNode(ctx, relay, call).decode(&answers)
 	return answers, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -247,7 +259,8 @@ type relayRequest struct {
 func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 	return func(response http.ResponseWriter, httpRequest *http.Request) {
 		var request relayRequest
-		err := newYieldingDecoder(http.MaxBytesReader(response, httpRequest.Body, 2*maxRequestBytes)).Decode(&request)
+		encoding := getPeerEncoding(httpRequest)
+		err := encoding.decode(http.MaxBytesReader(response, httpRequest.Body, 2*maxRequestBytes), &request)
 		isForeign := func(address string) bool {
 			return getHostPart(address) != getHostPart(ownAddress) || strings.ContainsAny(address, "@/")
 		}
@@ -267,7 +280,7 @@ func (t *Topology) newRelayHandler(ownAddress string) http.HandlerFunc {
 		answers := t.callPeers(httpRequest.Context(), peers, request.Call)
 		compressor := gzip.NewWriter(response)
 		defer compressor.Close()
-		_ = json.NewEncoder(compressor).Encode(answers) // An error here means that the caller has gone.
+		_ = encoding.encode(compressor, answers) // An error here means that the caller has gone.
 	}
 }
 
