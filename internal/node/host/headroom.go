@@ -13,7 +13,7 @@ import (
 // multiply the payloads in the heap, which cost no marking. The heap's limit takes precedence (journal/real-phones.md).
 const (
 	// A collection of up to briefMarkTime adds no headroom, and each further millisecond adds headroomPerMillisecond.
-	// That lets a node with real phones reach the 2 minutes after which the runtime collects anyway.
+	// That lets a node with real phones reach its next scheduled collection.
 	briefMarkTime          = 25 * time.Millisecond
 	headroomPerMillisecond = 10 << 20
 	// maxAddedHeadroomBytes also bounds the effect of a pause of the process, which counts as marking.
@@ -23,11 +23,12 @@ const (
 	defaultCollectorPercent = 100
 )
 
-// ScaleHeapHeadroom adjusts the collector's percentage after each collection from now on, unless GOGC sets it.
-// With several processors, the collector does not take the event loop's.
+// ScaleHeapHeadroom adjusts the collector's percentage after each collection from now on, and schedules the periodic
+// ones, unless GOGC is set. With several processors, the collector does not take the event loop's.
 func ScaleHeapHeadroom() {
 	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) == 1 {
 		scheduleHeadroomUpdate(readCollectorTotals())
+		scheduleCollections(runtime.GC)
 	}
 }
 
