@@ -21,10 +21,11 @@ func newPurgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "purge FILTER",
 		Short: "Remove the messages of the matching topics and free their memory",
-		Long: `Remove the stored and the retained messages of the topics that match FILTER, on every replica. This cannot
-be undone. A subscriber that had not received them gets a gap with the reason "purged". Later publishes are
-stored as usual, so stop a runaway client first. The command first shows how much it would remove, and asks
-for confirmation. It fails unless every broker that holds the messages has confirmed their removal.`,
+		Long: `Remove the stored and the retained messages of the topics that match FILTER, on every replica, with their
+dead letters and the notifications of those. This cannot be undone. A subscriber that had not received them
+gets a gap with the reason "purged". Later publishes are stored as usual, so stop a runaway client first. The
+command first shows how much it would remove, and asks for confirmation. It fails unless every broker that
+holds the messages has confirmed their removal.`,
 		Example: "  hivelane purge 'driver/4711/#'\n  hivelane purge 'driver/4711/#' --yes",
 		Args:    cobra.ExactArgs(1),
 	}

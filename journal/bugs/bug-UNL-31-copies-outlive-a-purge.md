@@ -1,13 +1,15 @@
 # UNL-31: copies of a message outlive its purge
 
-- **State:** open
-- **Test:** `TestPurgeRemovesTheNotificationOfADeadLetter` in `internal/catalog/processtest`
-- **Known issue:** `purge` leaves the copies of a payload in notifications under `dead-letter/`, which need a purge of their own, and in pending wills. Message files can keep its bytes for up to a window.
+- **State:** fixed
+- **Test:** `TestPurgeRemovesTheNotificationOfADeadLetter` in `internal/catalog/processtest`; `TestPurgeOfAbsentNotificationsTakesNoRule` in `internal/broker/topic`
 
 An independent model tester purged a message that had become a dead letter, and read its payload in the notification.
 
-**Cause.** A purge removes what is stored under the matching topics. A notification has another topic, and wills and sessions are records. The test runs the notification.
+**Cause.** A purge removed what is stored under the matching topics, and a notification has another topic.
 
-**Untried.** `purge` could repeat itself for `dead-letter/+/FILTER`, and cancel the wills of the matching topics.
+**Fix.** The command then purges `dead-letter/+/FILTER`. That filter reaches every shard, which would have made the limit of 256 purges per window one of the whole cluster.
+So from peer protocol 7, a shard without such a notification stores no rule for it.
 
-The report also named purged bytes in message files, which may stay for a window but were gone after 25 s in the tester's run. A restored backup has the purges and bans of its time, by design.
+**Cost.** A purge takes twice as long. For an unreachable broker, the catalog keeps half as many purges, and at most 63 with 1,024 shards, also of single topics.
+
+The report also named [wills and message files](bug-UNL-31b-wills-and-files-outlive-a-purge.md). A restored backup has the purges and bans of its time, by design.

@@ -1,6 +1,8 @@
 package topic
 
 import (
+	"bytes"
+
 	"github.com/hivelane/hivelane/internal/wire"
 	"github.com/hivelane/hivelane/internal/wire/filter"
 )
@@ -17,12 +19,27 @@ func (s *Shard) applyPurge(encoded []byte) (wire.Status, wire.PurgeResult) {
 	}
 	var result wire.PurgeResult
 	if command.FirstSlot == 0 {
-		if !s.addPurgeRule(command.Filter, maxPurgeRuleCount) {
+		if !s.lacksNotifications(command.Filter) && !s.addPurgeRule(command.Filter, maxPurgeRuleCount) {
 			return wire.StatusTopicQuota, result
 		}
 		result.PurgedBytes = s.releasePurged(command.Filter)
 	}
 	return wire.StatusAcknowledged, result
+}
+
+// lacksNotifications reports whether pattern is below "dead-letter/" and matches no stored message. Every purge is
+// followed by such a one on all shards, which must not use up their rules.
+func (s *Shard) lacksNotifications(pattern []byte) bool {
+	if s.version < wire.Version7 || !bytes.HasPrefix(pattern, []byte(wire.FormatDeadLetterTopic(""))) {
+		return false
+	}
+	// The index is local to a replica, so the result must not depend on whether it was enough.
+	selector := Selector{Filter: pattern, coversAllGroups: true}
+	slots, isComplete := s.listMatchingSlots(selector, s.GetStartOffset())
+	if slots == nil && !isComplete {
+		slots = s.walkMatchingSlots(selector, s.GetStartOffset(), 0)
+	}
+	return len(slots) == 0
 }
 
 // releasePurged removes the charges, the retained messages and the dead letters of the topics that match pattern.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func TestPurgeRemovesTheNotificationOfADeadLetter(t *testing.T) {
@@ -42,6 +41,7 @@ func TestPurgeRemovesTheNotificationOfADeadLetter(t *testing.T) {
 	stopWorker()
 	<-workerDone
 	c.run(0, "Purged", "purge", "rider/7/#", "--yes")
-	isReadable := hasNotification()
-	knownbug.Expect(t, "UNL-31", isReadable, "isReadable=%t for the payload in %s", isReadable, notificationTopic)
+	if hasNotification() {
+		t.Errorf("%s has the payload after the purge", notificationTopic)
+	}
 }

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/problem"
@@ -135,7 +137,33 @@ func (s *Storage) completePurge(ctx context.Context, p *clusterPurge) (isComplet
 	return len(confirmation.OutdatedShards) == 0, nil
 }
 
-func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (report *PurgeReport, err error) {
+// purgeCluster also purges the notifications of the topics' dead letters, which have the same payloads. They come
+// second, since a group can publish one until it has learned of the first purge.
+func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*PurgeReport, error) {
+	report, err := s.purgeFilter(ctx, request)
+	notifications := PurgeRequest{Filter: wire.FormatDeadLetterTopic("+/" + request.Filter)}
+	// A message below "dead-letter/" has no notification.
+	if err != nil || strings.HasPrefix(request.Filter, wire.FormatDeadLetterTopic("")) ||
+		filter.Match([]byte(request.Filter), []byte(notifications.Filter)) {
+		return report, err
+	}
+	var second *PurgeReport
+	if err = notifications.Validate(); err == nil {
+		second, err = s.purgeFilter(ctx, notifications)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%q is purged, but the notifications of its dead letters are not: %w",
+			request.Filter, err)
+	}
+	report.PurgedBytes += second.PurgedBytes
+	report.RecordError = cmp.Or(report.RecordError, second.RecordError)
+	names := append(report.UnconfirmedBrokers, second.UnconfirmedBrokers...)
+	slices.Sort(names)
+	report.UnconfirmedBrokers = slices.Compact(names)
+	return report, nil
+}
+
+func (s *Storage) purgeFilter(ctx context.Context, request PurgeRequest) (report *PurgeReport, err error) {
 	p := &clusterPurge{
 		request: PurgeRequest{Filter: request.Filter}, archiveRequest: ArchivePurgeRequest{Filter: request.Filter},
 		entries: map[wire.ShardID]assignment.PurgeEntry{}, report: PurgeReport{Filter: request.Filter},
