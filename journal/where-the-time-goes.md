@@ -9,6 +9,7 @@ One machine runs out of cores and sockets near 250,000 phones, and its network i
 3. Do a million real phones and 120 groups stay correct, and recover, when a broker's host, a gateway's host and a zone fail at peak traffic?
 4. If so, does `real-phones.toml` run at scale 1, and does a machine then cost more than on the small fleet?
 5. Does the answer to question 3 hold for the release? The quarantine of starved hosts, the catalog's admission, the trunks' redials and the admission of handshakes have changed since, and none has run with phones on a fleet. The smallest comparable fleet is that of question 3, after a rehearsal on ten machines.
+6. Once the repair, the quarantine and the handshakes are bounded by the capacity that is left, does that fleet pass the loss and the return of a zone? The targets are no failed publish of a service, services paused for under 2 s, and the phones back within 12 s. One machine has neither a million sockets, nor 126 hosts of which a few are starved at random. A fleet of 6 + 6 hosts first checks the script and the build.
 
 ## Method
 

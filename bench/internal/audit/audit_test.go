@@ -166,7 +166,18 @@ func TestOutcomes(t *testing.T) {
 	if result.Classes[0] != expected {
 		t.Errorf("class = %+v, expected %+v", result.Classes[0], expected)
 	}
-	if actual, expected := [6]SecondResult(result.Seconds), [6]SecondResult{2: {0, 1}, 3: {1, 0}, 4: {1, 0}, 5: {0, 1}}; actual != expected {
+	expectedSeconds := [6]SecondResult{2: {0, 1, 0}, 3: {1, 0, 0}, 4: {1, 0, 0}, 5: {0, 1, 0}}
+	if actual := [6]SecondResult(result.Seconds); actual != expectedSeconds {
+		t.Errorf("seconds = %v, expected %v", actual, expectedSeconds)
+	}
+}
+
+func TestFailuresOfServicesAreCountedBySecond(t *testing.T) {
+	services := strings.Replace(testWorkload, "name = 'c'", "name = 'c'\nconnection_count = 1", 1)
+	batch := Batch{Publishers: []*PublisherLog{buildPublisherLog("1 2 3 4 refused")}}
+	result := checkLogs(t, services, target.Consecutive, batch)
+	expected := [6]SecondResult{4: {1, 0, 1}, 5: {0, 1, 1}}
+	if actual := [6]SecondResult(result.Seconds); actual != expected {
 		t.Errorf("seconds = %v, expected %v", actual, expected)
 	}
 }

@@ -54,6 +54,8 @@ func (r *GroupResult) Merge(other GroupResult) {
 type SecondResult struct {
 	RefusedCount int64 `json:"refused_count"`
 	UnknownCount int64 `json:"unknown_count"`
+	// ServiceFailureCount is the part of both that services have sent. A phone's publishes fail while it reconnects.
+	ServiceFailureCount int64 `json:"service_failure_count"`
 }
 
 // Result is indexed like the classes, groups and seconds of its plan.
@@ -85,6 +87,7 @@ func (r *Result) Merge(other *Result) {
 	for i, second := range other.Seconds {
 		r.Seconds[i].RefusedCount += second.RefusedCount
 		r.Seconds[i].UnknownCount += second.UnknownCount
+		r.Seconds[i].ServiceFailureCount += second.ServiceFailureCount
 	}
 }
 
@@ -153,7 +156,7 @@ func CheckPartition(plan *workload.Plan, guarantees target.Guarantees, partition
 			for _, log := range publishers[key] {
 				a.loadOutcomes(log.Publisher%class.PublishersPerTopic, log.Records)
 			}
-			a.countOutcomes(&a.result.Classes[class.Index])
+			a.countOutcomes(class)
 			a.indexAcknowledged(&a.result.Classes[class.Index])
 			for _, log := range subscriptions[key] {
 				if plan.Groups[log.Group].MembersPerPartition == 0 {
@@ -197,7 +200,8 @@ func (a *auditor) loadOutcomes(publisher int, records []byte) {
 	}
 }
 
-func (a *auditor) countOutcomes(result *ClassResult) {
+func (a *auditor) countOutcomes(class *workload.Class) {
+	result := &a.result.Classes[class.Index]
 	result.ScheduledCount += int64(len(a.publishes))
 	for i := range a.publishes {
 		p := &a.publishes[i]
@@ -215,6 +219,9 @@ func (a *auditor) countOutcomes(result *ClassResult) {
 		} else {
 			result.UnknownCount++
 			second.UnknownCount++
+		}
+		if !class.ArePhones {
+			second.ServiceFailureCount++
 		}
 		if a.plan.IsSteady(p.scheduled) {
 			result.SteadyFailureCount++
