@@ -29,13 +29,15 @@ const (
 // handshakeScheduler paces client handshakes so that a reconnect storm cannot stall delivery.
 //
 // A handshake runs on its own goroutine, but only in steps that the loop grants. A step lasts until
-// the socket is not ready, so it never blocks, and a silent client holds up nobody. The loop grants
-// one step per iteration and leaves one processor for itself, if there are several.
+// the socket is not ready, so it never blocks, and a silent client holds up nobody. The pacer decides
+// how many steps an iteration grants.
 type handshakeScheduler struct {
 	queue handshakeQueue
 	// byDeadline holds every handshake until it reaches the front, finished or not.
-	byDeadline   fifo.Queue[*handshake]
-	runningCount int
+	byDeadline fifo.Queue[*handshake]
+	// grantedCount and grantedTime are the number and the charges of the steps that the latest iteration has granted.
+	grantedCount int
+	grantedTime  time.Duration
 	// largeCount counts the unfinished handshakes with isLarge.
 	largeCount int
 	pacer      handshakePacer
@@ -47,9 +49,9 @@ type handshake struct {
 	loop     *Loop
 	listener *Listener
 	deadline time.Duration
-	// queuedAt is the time at which the latest step was requested, and stepStartedAt that at which it was granted.
-	queuedAt, stepStartedAt time.Duration
-	socket                  *handshakeSocket // Nil until the first step and after the last.
+	// queuedAt is the time at which the latest step was requested, and charge its estimated duration.
+	queuedAt, charge time.Duration
+	socket           *handshakeSocket // Nil until the first step and after the last.
 
 	descriptor int
 	remote     netip.AddrPort
@@ -96,10 +98,11 @@ func (h *handshake) scheduleStep() {
 	h.loop.handshakes.queue.push(h)
 }
 
-// runHandshakes expires handshakes, grants a step, and returns the time by which it must run again.
+// runHandshakes expires handshakes, grants steps, and returns the time by which it must run again.
 // hasBacklog means that the next iteration starts at once, and has other work.
 func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 	s := &l.handshakes
+	s.grantedCount, s.grantedTime = 0, 0
 	for s.byDeadline.Len() > 0 && (s.byDeadline.Get(0).finished || s.byDeadline.Get(0).deadline <= l.clock.Now) {
 		h := s.byDeadline.Pop()
 		h.expired = true
@@ -108,33 +111,52 @@ func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 			return 0 // Closing a socket is as slow as a write, so a mass timeout is paced too.
 		}
 	}
-	if !s.queue.isEmpty() && s.runningCount < max(1, runtime.GOMAXPROCS(0)-1) {
-		if s.pacer.isPaused(l.clock.Now, hasBacklog) {
-			return s.pacer.pausedUntil
-		}
-		if s.queue.phones.isOverdue(l.clock.Now) {
-			l.clock.HandshakeBacklogAt = l.clock.Now
-		}
-		s.queue.pop(l.clock.Now).grantStep()
-		return 0
-	}
+	deadline := stream.Never
 	if s.byDeadline.Len() > 0 {
-		return s.byDeadline.Get(0).deadline
+		deadline = s.byDeadline.Get(0).deadline
 	}
-	return stream.Never
+	if !s.queue.isEmpty() {
+		deadline = min(deadline, l.grantSteps(hasBacklog))
+	}
+	return deadline
+}
+
+// grantSteps returns the time by which it must run again.
+func (l *Loop) grantSteps(hasBacklog bool) time.Duration {
+	s, processorCount := &l.handshakes, runtime.GOMAXPROCS(0)
+	if s.queue.phones.isOverdue(l.clock.Now) {
+		l.clock.HandshakeBacklogAt = l.clock.Now
+	}
+	if processorCount == 1 {
+		// A collector that is marking needs the idle time, and the handshakes' garbage keeps it busy.
+		s.pacer.addCredit(l.readTime(), hasBacklog || l.marking.checkMarking(l.clock.Now))
+	} else {
+		// Neither the steps nor most of the marking take the loop's time.
+		s.pacer.credit, s.pacer.updatedAt = maxStepTurn, l.clock.Now
+	}
+	for !s.queue.isEmpty() && !s.pacer.isAtLimit(processorCount) {
+		if s.pacer.credit <= 0 {
+			return s.pacer.getCreditTime()
+		}
+		h := s.queue.pop(l.clock.Now)
+		switch {
+		case h.finished:
+		case h.isAbandoned():
+			h.fail(io.EOF)
+			s.pacer.credit -= closeCharge
+		default:
+			h.grantStep()
+		}
+	}
+	return stream.Never // The end of a step wakes the loop.
 }
 
 func (h *handshake) grantStep() {
-	if h.finished {
-		return
-	}
-	if h.isAbandoned() {
-		h.fail(io.EOF)
-		return
-	}
+	s := &h.loop.handshakes
 	h.queued, h.ready, h.running = false, false, true
-	h.stepStartedAt = h.loop.readTime()
-	h.loop.handshakes.runningCount++
+	h.charge = s.pacer.chargeStep(h.isAnswered)
+	s.grantedCount++
+	s.grantedTime += h.charge
 	if h.socket != nil {
 		h.socket.steps <- struct{}{}
 		return
@@ -142,29 +164,26 @@ func (h *handshake) grantStep() {
 	socket := &handshakeSocket{handshake: h, steps: make(chan struct{}, 1)}
 	h.socket = socket
 	h.loop.goroutines.Go(func() {
+		socket.stepStartedAt = h.loop.readTime()
 		growStack()
 		c := &conn{loop: h.loop, listener: h.listener, descriptor: h.descriptor, remote: h.remote}
 		err := h.listener.negotiate(c, socket)
 		if !socket.aborted {
-			h.loop.Post(func() { h.finish(c, err) })
+			duration := h.loop.readTime() - socket.stepStartedAt
+			h.loop.Post(func() { h.finish(c, err, duration) })
 		}
 	})
 }
 
-func (h *handshake) endStep() {
+func (h *handshake) endStep(duration time.Duration) {
 	h.running = false
-	s, now := &h.loop.handshakes, h.loop.readTime()
-	s.runningCount--
-	// With several processors, neither the steps nor most of the marking take the loop's time.
-	if runtime.GOMAXPROCS(0) == 1 {
-		s.pacer.recordStep(now, now-h.stepStartedAt)
-	}
+	h.loop.handshakes.pacer.recordStep(h.isAnswered, h.charge, duration)
 }
 
 // suspend runs when a step has ended because the socket was not ready. countedBytes is what the handshake has read
 // toward largeHandshakeBytes. The arguments are copies: the goroutine continues without a step when the loop closes.
-func (h *handshake) suspend(countedBytes int, isAnswered bool) {
-	h.endStep()
+func (h *handshake) suspend(countedBytes int, isAnswered bool, duration time.Duration) {
+	h.endStep(duration)
 	h.isAnswered = isAnswered
 	s := &h.loop.handshakes
 	if !h.finished && !h.isLarge && countedBytes > largeHandshakeBytes {
@@ -189,8 +208,8 @@ func (h *handshake) markFinished() {
 }
 
 // finish runs when the goroutine has ended.
-func (h *handshake) finish(c *conn, err error) {
-	h.endStep()
+func (h *handshake) finish(c *conn, err error, duration time.Duration) {
+	h.endStep(duration)
 	if err != nil {
 		h.fail(err)
 		return
@@ -231,8 +250,9 @@ func (h *handshake) shutDown() {
 type handshakeSocket struct {
 	handshake *handshake
 	// steps receives a value for each step, and is closed to abort the handshake.
-	steps     chan struct{}
-	readBytes int
+	steps         chan struct{}
+	stepStartedAt time.Duration
+	readBytes     int
 	// exemptBytes do not count toward largeHandshakeBytes.
 	exemptBytes int
 	hasWritten  bool
@@ -245,10 +265,11 @@ var errHandshakeAborted = errors.New("handshake aborted")
 func (s *handshakeSocket) waitForStep() {
 	loop := s.handshake.loop
 	countedBytes, hasWritten := s.readBytes-s.exemptBytes, s.hasWritten
-	loop.Post(func() { s.handshake.suspend(countedBytes, hasWritten) })
+	duration := loop.readTime() - s.stepStartedAt
+	loop.Post(func() { s.handshake.suspend(countedBytes, hasWritten, duration) })
 	select {
 	case _, granted := <-s.steps:
-		s.aborted = !granted
+		s.aborted, s.stepStartedAt = !granted, loop.readTime()
 	case <-loop.lifetime.Done():
 		s.aborted = true
 	}

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"crypto/tls"
-	"math"
 	"net"
 	"strings"
 	"testing"
@@ -57,8 +56,8 @@ func queueHandshakes(
 
 // withholdSteps makes loop grant no step until resume is called.
 func withholdSteps(t *testing.T, loop *Loop) (resume func()) {
-	callOnLoop(t, loop, func() { loop.handshakes.runningCount += math.MaxInt16 })
-	return func() { callOnLoop(t, loop, func() { loop.handshakes.runningCount -= math.MaxInt16 }) }
+	callOnLoop(t, loop, func() { loop.handshakes.pacer.runningTime += time.Hour })
+	return func() { callOnLoop(t, loop, func() { loop.handshakes.pacer.runningTime -= time.Hour }) }
 }
 
 func TestServiceHandshakePrecedesTheBacklogOfPhones(t *testing.T) {

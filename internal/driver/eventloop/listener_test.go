@@ -128,7 +128,8 @@ func TestStalledHandshakesTimeOut(t *testing.T) {
 			expectClose(t, client)
 		}
 		waitUntil(t, loop, func() bool {
-			return loop.statistics.HandshakeFailureCount == 3 && loop.statistics.ClientConnectionCount == 0 && loop.handshakes.runningCount == 0
+			return loop.statistics.HandshakeFailureCount == 3 && loop.statistics.ClientConnectionCount == 0 &&
+				loop.handshakes.pacer.runningTime == 0
 		})
 	})
 }

@@ -142,7 +142,7 @@ func NewLoop(config Config) (*Loop, error) {
 	}
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, DefaultHandshakeTimeout)
 	l := &Loop{config: config, logger: cmp.Or(config.Logger, slog.Default()), start: time.Now()}
-	l.marking.readCollectorCounts, l.handshakes.pacer.marking = new(collectorProbe).readCounts, &l.marking
+	l.marking.readCollectorCounts = new(collectorProbe).readCounts
 	l.scheduler = scheduler.New(&l.clock, l.readTime)
 	l.stalls = stallRecorder{logger: l.logger, statistics: &l.statistics.Stalls, readUsage: readProcessUsage}
 	connectionLimit, reservedDescriptors, err := divideFileLimit(config.MaxClientConnections)

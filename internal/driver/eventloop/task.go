@@ -89,24 +89,24 @@ type offloadScheduler struct {
 // Offload implements stream.Network.
 func (l *Loop) Offload(work, done func()) { l.offloads.queue.Push(offload{work, done}) }
 
-// startOffloads starts one piece of work per iteration: on one core, all that were started would run
-// before the loop's next turn. It returns the time by which it must run again.
+// startOffloads starts one piece of work per iteration, or one for each step of a handshake that the iteration has
+// granted, since each handshake brings a token. On one core, all that were started run before the loop's next turn.
+// It returns the time by which it must run again.
 func (l *Loop) startOffloads() time.Duration {
 	s := &l.offloads
-	if s.queue.Len() == 0 || s.runningCount == maxRunningOffloads {
-		return stream.Never
-	}
-	next := s.queue.Pop()
-	s.runningCount++
-	l.goroutines.Go(func() {
-		growStack()
-		next.work()
-		l.Post(func() {
-			s.runningCount--
-			next.done()
+	for range min(max(l.handshakes.grantedCount, 1), s.queue.Len(), maxRunningOffloads-s.runningCount) {
+		next := s.queue.Pop()
+		s.runningCount++
+		l.goroutines.Go(func() {
+			growStack()
+			next.work()
+			l.Post(func() {
+				s.runningCount--
+				next.done()
+			})
 		})
-	})
-	if s.queue.Len() == 0 {
+	}
+	if s.queue.Len() == 0 || s.runningCount == maxRunningOffloads {
 		return stream.Never
 	}
 	return 0

@@ -41,6 +41,7 @@ func (l *Loop) SetPacing(pacing stream.Pacing) {
 func (l *Loop) runSchedulerRound() time.Duration {
 	return l.scheduler.RunRound(scheduler.Load{
 		IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration, RunBetweenWrites: l.readPeersIfDue,
+		HandshakeStepTime: l.handshakes.grantedTime,
 	})
 }
 
