@@ -168,3 +168,25 @@ func TestPublishesWithAndWithoutACounterKeepTheirOrder(t *testing.T) {
 	c.brokers[3].Kill()
 	c.dispatch.expectPayloads(expected...)
 }
+
+func TestRepeatedQoS2PublishKeepsItsExpiry(t *testing.T) {
+	c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+	// The session is on the first three brokers, and the topic on the others.
+	clientID, topic := findClientID(0, ""), findTopic("offer/", 3)
+	driver, dispatch := c.connect(1, "driver"), c.connect(0, clientID, withSession(60))
+	driver.subscribe(topic)
+	for _, broker := range c.brokers[3:] {
+		c.world.Block(c.gateways[0].Address, broker.Address)
+	}
+	expirySeconds := uint32(1)
+	offer := &packets.Publish{
+		Topic: topic, Payload: []byte("offer"), QoS: 2, PacketID: 1,
+		Properties: &packets.Properties{MessageExpiry: &expirySeconds},
+	}
+	dispatch.send(offer)
+	c.run(100 * time.Millisecond)
+	c.gateways[0].Kill()
+	offer.Duplicate = true
+	c.resume(1, clientID, withSession(60)).send(offer)
+	driver.expectPayloads("offer")
+}
