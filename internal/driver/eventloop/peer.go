@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
@@ -170,7 +171,9 @@ func (l *Loop) DialPeer(address string, accept stream.Acceptor, fail func(err er
 			return
 		}
 		p, err := l.config.PeerDialer.dial(l.lifetime, address, ServiceLink)
-		if errors.Is(err, admission.ErrBusy) || errors.Is(err, syscall.ECONNREFUSED) {
+		if hasNoListener(err) {
+			err = fmt.Errorf("%w: %w", stream.ErrNoListener, err)
+		} else if errors.Is(err, admission.ErrBusy) || errors.Is(err, syscall.ECONNREFUSED) {
 			err = fmt.Errorf("%w: %w", stream.ErrRefused, err)
 		}
 		if err != nil {
@@ -178,6 +181,14 @@ func (l *Loop) DialPeer(address string, accept stream.Acceptor, fail func(err er
 			return
 		}
 		l.adoptPeer(p, accept, fail)
+	})
+}
+
+// hasNoListener reports whether the result of dialFirst has a refused connection for each address record.
+func hasNoListener(err error) bool {
+	joined, isJoined := err.(interface{ Unwrap() []error })
+	return isJoined && !slices.ContainsFunc(joined.Unwrap(), func(failure error) bool {
+		return !errors.Is(failure, syscall.ECONNREFUSED)
 	})
 }
 

@@ -154,7 +154,8 @@ func TestDialPeerIsRefusedUntilANodeServesLinks(t *testing.T) {
 			return acceptEcho(conn)
 		}
 		callOnLoop(t, loop, func() { loop.DialPeer(port.GetAddress(), accept, func(err error) { results <- err }) })
-		if err := receiveValue(t, results); !errors.Is(err, expected) {
+		err := receiveValue(t, results)
+		if !errors.Is(err, expected) || errors.Is(err, stream.ErrNoListener) != (state == "closed") {
 			t.Fatalf("DialPeer() to a port that is %s = %v, expected %v", state, err, expected)
 		}
 	}
@@ -165,5 +166,5 @@ func TestDialPeerIsRefusedUntilANodeServesLinks(t *testing.T) {
 		expectDial("serving", nil)
 	}
 	requireNoError(t, port.Close())
-	expectDial("closed", stream.ErrRefused)
+	expectDial("closed", stream.ErrNoListener)
 }

@@ -7,6 +7,7 @@ package stream
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"time"
 )
@@ -103,6 +104,9 @@ type Pacing struct {
 // ErrRefused marks a failure of Network.DialPeer at a reachable machine: no process listens at the address, or it is
 // starting or has too many handshakes.
 var ErrRefused = errors.New("connection refused")
+
+// ErrNoListener is the ErrRefused of an address at which no process listens.
+var ErrNoListener = fmt.Errorf("%w: no process listens", ErrRefused)
 
 // Network is what a tier can ask of its driver.
 type Network interface {

@@ -16,9 +16,10 @@ import (
 //	is discarded                               cancels it before the claim
 //	has a delay, and the session continues     cancels it once its own will is stored, since the handshake may fail
 //	is due, and its gateway has said so        publishes it before the claim
+//	is due, and its gateway has exited         publishes it before the claim
 //	is due unless its gateway has a DISCONNECT leaves it undecided
 //
-// Only its own gateway knows how a connection has ended, and a paused one cannot be told from a dead one. So that
+// Only its own gateway knows how a connection has ended, and a silent one may only be paused. So that
 // gateway may still cancel an undecided will, until verdictTimeout has passed or the new connection publishes.
 //
 // Invariants:
@@ -106,7 +107,7 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 		cancelled = append(cancelled, latest)
 	case stored.isWillDelayed && !isSessionEnding:
 		delayed = append(delayed, latest)
-	case stored.owner != 0 && h.client.server.canLeaveWillsUndecided():
+	case stored.owner != 0 && h.client.server.canLeaveWillsUndecided() && !h.hasOwnerExited(stored):
 		latest.isUndecided = true
 		undecided = append(undecided, latest)
 	default:

@@ -39,7 +39,23 @@ func TestTakeoverLeavesAWillToItsPausedGateway(t *testing.T) {
 	}
 }
 
-// The gateway that has the DISCONNECT cannot be told from a dead one, whose will must precede that publish.
+func TestResetLinksLeaveAWillToItsPausedGateway(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch := c.subscribeToWills()
+	driver := c.connect(0, "driver", withSession(600), withWill("status/driver", 0))
+	c.gateways[0].Pause()
+	driver.send(new(packets.Disconnect))
+	for _, broker := range c.brokers {
+		broker.ResetConnections(1)
+	}
+	c.run(time.Second)
+	c.connect(1, "driver", withSession(600))
+	c.world.Schedule(time.Second, c.gateways[0].Resume)
+	c.run(time.Minute)
+	dispatch.expectPayloads()
+}
+
+// The gateway that has the DISCONNECT cannot be told from one without power, whose will must precede that publish.
 func TestPublishOfTheNextConnectionLeavesAWillToItsPausedGateway(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	payloads := c.subscribeToWills().recordPayloads()
@@ -61,25 +77,27 @@ func TestWillOfADeadGatewayPrecedesTheNextPublish(t *testing.T) {
 			[]string{"offline", "online"},
 		},
 		"the next gateway dies too": {func(c *cluster, _ *client) {
-			c.gateways[2].Kill()
+			c.gateways[2].PowerOff()
 			c.connect(1, "driver").publish(findTopic("status/", 0), "online")
 		}, []string{"offline", "online"}},
 		"normal DISCONNECT": {
 			func(_ *cluster, driver *client) { driver.send(new(packets.Disconnect)) }, []string{"offline"},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, gateway.Config{})
-			c.gateways = append(c.gateways, c.startGateway("gateway-2"))
-			payloads := c.subscribeToWills().recordPayloads()
-			// The clean start makes the will due long before its delay has passed.
-			c.connect(0, "driver", withSession(600), withWill(findTopic("status/", 0), 300))
-			c.run(time.Second)
-			c.gateways[0].Kill()
-			test.act(c, c.connect(2, "driver"))
-			c.run(6 * time.Second)
-			checkEqual(t, "payloads", fmt.Sprint(*payloads), fmt.Sprint(test.expected))
-		})
+		for fault, crash := range map[string]func(*node){"kill": (*node).Kill, "power cut": (*node).PowerOff} {
+			t.Run(name+"/"+fault, func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				c.gateways = append(c.gateways, c.startGateway("gateway-2"))
+				payloads := c.subscribeToWills().recordPayloads()
+				// The clean start makes the will due long before its delay has passed.
+				c.connect(0, "driver", withSession(600), withWill(findTopic("status/", 0), 300))
+				c.run(time.Second)
+				crash(c.gateways[0])
+				test.act(c, c.connect(2, "driver"))
+				c.run(6 * time.Second)
+				checkEqual(t, "payloads", fmt.Sprint(*payloads), fmt.Sprint(test.expected))
+			})
+		}
 	}
 }
 

@@ -134,10 +134,18 @@ func TestWill(t *testing.T) {
 		{"gateway dies and client reconnects", 0, func(c *cluster, _ *client) {
 			c.gateways[0].Kill()
 			reconnect(c)
+		}, 0, time.Millisecond},
+		{"gateway loses power and client reconnects", 0, func(c *cluster, _ *client) {
+			c.gateways[0].PowerOff()
+			reconnect(c)
 		}, verdictTimeout - 10*time.Millisecond, 20 * time.Millisecond},
 		{"gateway dies and client reconnects within the delay", 20, func(c *cluster, _ *client) { c.gateways[0].Kill(); reconnect(c) }, -1, 0},
 		{"gateway dies and client starts clean", 20, func(c *cluster, _ *client) {
 			c.gateways[0].Kill()
+			c.connect(1, "driver")
+		}, 0, time.Millisecond},
+		{"gateway loses power and client starts clean", 20, func(c *cluster, _ *client) {
+			c.gateways[0].PowerOff()
 			c.connect(1, "driver")
 		}, verdictTimeout - 10*time.Millisecond, 20 * time.Millisecond},
 		{"takeover", 0, func(c *cluster, _ *client) { c.connect(1, "driver") }, 0, time.Millisecond},

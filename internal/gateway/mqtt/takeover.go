@@ -12,7 +12,7 @@ import (
 
 const (
 	// releaseTimeout is how long a client waits for its previous connection to settle its will and save
-	// its latest cursors. After it, as when that gateway is dead, the client resumes from the last periodic save.
+	// its latest cursors. After it, or at once if that gateway has exited, the client resumes from the last save.
 	releaseTimeout      = 250 * time.Millisecond
 	releasePollInterval = 5 * time.Millisecond
 	// The timeout starts up to maxReleaseExtension later if a failover delays the notice, or delays a read of the
@@ -74,7 +74,7 @@ func (h *handshake) claimSession(current result, stored *sessionRecord) {
 			h.abort("claim the session for a late CONNECT", wire.StatusTooOld)
 			return
 		}
-		if stored != nil && stored.owner != h.noticedOwner {
+		if stored != nil && stored.owner != h.noticedOwner && !h.hasOwnerExited(stored) {
 			h.client.server.sendTakeoverNotice(stored, func() {})
 		}
 		h.confirmCleanStart(h.storeWill)
@@ -127,7 +127,7 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 		return
 	}
 	h.predecessor = stored.getConnectionID()
-	if h.needsRelease(stored) && h.awaitRelease(stored) {
+	if h.needsRelease(stored) && !h.hasOwnerExited(stored) && h.awaitRelease(stored) {
 		return
 	}
 	h.session.shiftProvisionalCursors(stored)
@@ -170,6 +170,14 @@ func (h *handshake) readSession(readsAge bool) {
 func (h *handshake) needsRelease(stored *sessionRecord) bool {
 	return stored.owner != 0 &&
 		(stored.willToken != 0 || (!h.client.hasCleanStart && (stored.isResumable || h.session.isPersistent())))
+}
+
+// hasOwnerExited reports whether the process of the owner of stored has provably ended. Until that is known, each call
+// asks the leader of the session's shard.
+func (h *handshake) hasOwnerExited(stored *sessionRecord) bool {
+	host := h.client.server.gateway
+	return stored.owner != 0 && stored.ownerNode != host.Self.ID &&
+		host.Links.HasExited(stored.ownerNode, host.Routes.GetRoute(h.session.shard).Leader)
 }
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.

@@ -108,6 +108,7 @@ type Manager struct {
 	statistics Statistics
 
 	pauseHistory pauseHistory
+	exits        exitTable
 }
 
 // New returns a Manager that starts to dial in its first Poll.
@@ -122,6 +123,7 @@ func New(config Config) *Manager {
 	m.handleLinkFrame(wire.TypeDirectoryRequest, m.handleDirectoryRequest)
 	m.handleLinkFrame(wire.TypeDirectory, m.handleDirectory)
 	m.handleLinkFrame(wire.TypeFinalized, m.handleFinalized)
+	m.initializeExitTable()
 	// A broker gets its directory from the catalog, and would only cross its peers' dials.
 	if !config.Self.Roles.Has(wire.RoleBroker) {
 		for _, address := range config.Seeds {
@@ -199,6 +201,7 @@ func (m *Manager) addPeer(peer *Peer) {
 		m.remoteBrokers = append(m.remoteBrokers, peer)
 	}
 	m.peers[peer.Info.ID], m.hasUnlinkedBrokersCached = peer, false
+	delete(m.exits.lostGateways, peer.Info.ID)
 	for _, observer := range m.observers {
 		observer.HandlePeerUp(peer)
 	}
@@ -209,6 +212,7 @@ func (m *Manager) removePeer(peer *Peer) {
 	clear(m.recentPeers[:])
 	m.hasUnlinkedBrokersCached = false
 	m.noteSessionEnd(peer)
+	m.recordLostGateway(peer)
 	for _, observer := range m.observers {
 		observer.HandlePeerDown(peer)
 	}

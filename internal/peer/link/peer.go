@@ -64,6 +64,8 @@ type Peer struct {
 	isLocal  bool
 	// isDown is set by SetDownBrokers.
 	isDown bool
+	// isClosedByPeer is set if the transport has ended the session, and no decision of this node.
+	isClosedByPeer bool
 	// target is set if this node dialed, unless checkAnswer has released it.
 	target   *dialTarget
 	liveness liveness
@@ -204,6 +206,7 @@ func (p *Peer) HandleDrain() {}
 
 // HandleClose implements stream.Handler.
 func (p *Peer) HandleClose(err error) {
+	p.isClosedByPeer = true
 	p.noteEndByPeer()
 	p.close(err)
 }

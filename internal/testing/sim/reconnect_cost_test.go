@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttclient"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -48,6 +47,8 @@ func TestReconnectAfterAGatewaysDeathTakesFewLogEntries(t *testing.T) {
 		killed.crash(false)
 		waitForPhones(survivor)
 		entryCount := float64(s.countCommittedEntries()-initialCount) / phoneCount
-		knownbug.Expect(t, "PRF-1", entryCount > maxEntryCount, "%.1f log entries per reconnect", entryCount)
+		if entryCount > maxEntryCount {
+			t.Errorf("%.1f log entries per reconnect, expected at most %d", entryCount, maxEntryCount)
+		}
 	})
 }

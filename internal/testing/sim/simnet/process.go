@@ -183,7 +183,9 @@ func (p *Process) dial(address string, target port, accept stream.Acceptor, fail
 		case p.isDead:
 		case w.IsBlocked(p.Address, address) || w.IsBlocked(address, p.Address) || server != nil && server.isPoweredOff:
 			w.Schedule(w.Conditions.DialTimeout, func() { p.Call(func() { fail(errDialTimeout) }) })
-		case server == nil || server.getAcceptor(target) == nil:
+		case server == nil || server.isDead:
+			p.Call(func() { fail(stream.ErrNoListener) })
+		case server.getAcceptor(target) == nil:
 			p.Call(func() { fail(stream.ErrRefused) })
 		default:
 			local := &conn{process: p}
