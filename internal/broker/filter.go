@@ -43,17 +43,19 @@ type filterFeed struct {
 	wideCost int
 }
 
-// filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of three
+// filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of four
 // states:
 //
 //   - Open: epoch is the shard's in filterTable.epochs, and the entry counts in shard.filterFeedCount.
 //   - Closed: the shard's epoch has risen, and the gateway has yet to be told.
+//   - Deferred: the request has no answer yet, and sentOffset is that of its cursor (filter_restart.go).
 //   - Removed: epoch is removedEpoch.
 type filterShard struct {
 	// sentOffset is the end of the last span that was sent.
 	sentOffset uint64
 	epoch      uint32
 	id         wire.ShardID
+	isDeferred bool
 }
 
 const removedEpoch = 0
@@ -68,10 +70,13 @@ type filterTable struct {
 	feeds fifo.Queue[*filterFeed]
 	// progressJob sends the closures and the watermarks, for one feed per step.
 	progressJob stream.Job
-	// unvisited is the rest of the current pass that sends closures. needsClosurePass starts another after it.
-	unvisited        []*filterFeed
-	needsClosurePass bool
-	scans            scanQueue
+	// unvisited is the rest of the current pass that sends closures and deferred answers. needsPass starts another
+	// after it.
+	unvisited []*filterFeed
+	needsPass bool
+	// deferringShards are those with hasDeferredFeeds.
+	deferringShards []*shard
+	scans           scanQueue
 	// wideCost is limited by maxWideFeedCost, and the gateways know announcedLimit.
 	wideCost       int
 	announcedLimit wire.WideFilterLimit
@@ -108,7 +113,7 @@ func findFilterShard(shards []filterShard, id wire.ShardID) *filterShard {
 
 // isOpen accepts a nil entry.
 func (t *filterTable) isOpen(entry *filterShard) bool {
-	return entry != nil && entry.epoch == t.epochs[entry.id]
+	return entry != nil && entry.epoch == t.epochs[entry.id] && !entry.isDeferred
 }
 
 func (f *filterFeed) sendProgress(kind wire.ProgressKind, spans wire.Spans) {
@@ -194,20 +199,21 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	if err := filter.Validate(f.filter); err != nil {
 		return err
 	}
-	return b.addFilterShards(f, request.Added)
-}
-
-// addFilterShards opens or refuses each shard of added, and answers with at most three frames. The span of
-// an opened shard starts after the filter's last match, so a reader that has missed nothing there needs no scan.
-func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 	previousID := -1
-	for span := range added.All() {
+	for span := range request.Added.All() {
 		if int(span.Shard) <= previousID || int(span.Shard) >= len(b.shards) {
 			return fmt.Errorf("%w filter feed: shard is %d, expected one above %d and below %d",
 				wire.ErrMalformed, span.Shard, previousID, len(b.shards))
 		}
 		previousID = int(span.Shard)
 	}
+	b.addFilterShards(f, request.Added, true)
+	return nil
+}
+
+// addFilterShards opens, defers or refuses each shard of added, and answers with at most three frames. The span of
+// an opened shard starts after the filter's last match, so a reader that has missed nothing there needs no scan.
+func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans, mayDefer bool) {
 	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
 	opened, refused, restarts := b.filters.spans[:0], wire.Spans(nil), b.filters.restarts[:0]
 	query := topic.NewFilterQuery([]byte(f.filter))
@@ -226,7 +232,12 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 			if len(merged) == 0 || merged[len(merged)-1].id != s.id {
 				merged = append(merged, filterShard{id: s.id})
 			}
-			s.openFilterShard(&merged[len(merged)-1])
+			entry := &merged[len(merged)-1]
+			if mayDefer && s.shouldDeferFeed(span.GetEnd()) {
+				s.deferFilterShard(entry, span.GetEnd())
+				continue
+			}
+			s.openFilterShard(entry)
 			quiet := s.getHeadSpan()
 			quiet.StartOffset = s.state.FindQuietOffset(&query)
 			opened = opened.Add(quiet)
@@ -241,7 +252,6 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans) error {
 	f.sendProgress(wire.ProgressRestart, restarts)
 	f.sendProgress(wire.ProgressWatermark, opened)
 	f.sendProgress(wire.ProgressClosure, refused)
-	return nil
 }
 
 // isQuietAcrossRestarts reports whether a scan from cursor would start at this generation with a wire.GapRestart, for
@@ -253,7 +263,7 @@ func (s *shard) isQuietAcrossRestarts(query *topic.FilterQuery, cursor wire.Shar
 
 func (s *shard) openFilterShard(entry *filterShard) {
 	if table := &s.broker.filters; !table.isOpen(entry) {
-		entry.epoch, entry.sentOffset = table.epochs[s.id], s.state.GetEndOffset()
+		entry.epoch, entry.sentOffset, entry.isDeferred = table.epochs[s.id], s.state.GetEndOffset(), false
 		s.addFilterFeedCount(1)
 	}
 }
@@ -264,7 +274,7 @@ func (b *Broker) removeFilterShard(entry *filterShard) {
 		b.shards[entry.id].addFilterFeedCount(-1)
 	}
 	if entry != nil {
-		entry.epoch = removedEpoch
+		entry.epoch, entry.isDeferred = removedEpoch, false
 	}
 }
 

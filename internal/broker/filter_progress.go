@@ -23,8 +23,12 @@ func (s *shard) closeFilterFeeds() {
 	table := &s.broker.filters
 	table.epochs[s.id] = max(table.epochs[s.id]+1, removedEpoch+1)
 	s.addFilterFeedCount(-s.filterFeedCount)
-	table.needsClosurePass = true
-	s.broker.network.Schedule(&table.progressJob)
+	s.broker.scheduleFeedPass()
+}
+
+func (b *Broker) scheduleFeedPass() {
+	b.filters.needsPass = true
+	b.network.Schedule(&b.filters.progressJob)
 }
 
 func (b *Broker) scheduleWatermark(f *filterFeed) {
@@ -41,6 +45,9 @@ func (t *filterTable) getWatermarkDeadline() time.Duration {
 
 // startWatermarks schedules progressJob if a watermark is due, and otherwise returns the time at which one is.
 func (b *Broker) startWatermarks() time.Duration {
+	if len(b.filters.deferringShards) > 0 {
+		b.checkDeferringShards()
+	}
 	if deadline := b.filters.getWatermarkDeadline(); deadline > b.clock.Now {
 		return deadline
 	}
@@ -51,14 +58,15 @@ func (b *Broker) startWatermarks() time.Duration {
 // runProgressStep gives closures precedence, since their feeds deliver nothing until they are opened again.
 func (b *Broker) runProgressStep() (hasMoreWork bool) {
 	table := &b.filters
-	if len(table.unvisited) == 0 && table.needsClosurePass {
-		table.needsClosurePass, table.unvisited = false, make([]*filterFeed, table.feeds.Len())
+	if len(table.unvisited) == 0 && table.needsPass {
+		table.needsPass, table.unvisited = false, make([]*filterFeed, table.feeds.Len())
 		for index := range table.unvisited {
 			table.unvisited[index] = table.feeds.Get(index)
 		}
 	}
 	switch {
 	case len(table.unvisited) > 0:
+		b.answerDeferredShards(table.unvisited[0], true)
 		b.sendClosures(table.unvisited[0])
 		table.unvisited[0], table.unvisited = nil, table.unvisited[1:]
 	case table.getWatermarkDeadline() <= b.clock.Now:
@@ -74,7 +82,7 @@ func (b *Broker) sendClosures(f *filterFeed) {
 	table := &b.filters
 	table.spans = table.spans[:0]
 	for index := range f.shards {
-		if entry := &f.shards[index]; entry.epoch != removedEpoch && !table.isOpen(entry) {
+		if entry := &f.shards[index]; entry.epoch != removedEpoch && !entry.isDeferred && !table.isOpen(entry) {
 			entry.epoch, table.spans = removedEpoch, table.spans.Add(wire.Span{Shard: entry.id})
 		}
 	}
@@ -97,6 +105,7 @@ func (b *Broker) sendWatermark(f *filterFeed) {
 		}
 	}
 	f.sendProgress(wire.ProgressWatermark, table.spans)
+	b.answerDeferredShards(f, false)
 	b.compactFilterFeed(f)
 	if len(f.shards) > 0 {
 		b.scheduleWatermark(f)

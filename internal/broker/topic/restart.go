@@ -76,6 +76,9 @@ func (s *Shard) ForgetStop() { s.isStopped = false }
 // AwaitsRestartHistory reports whether the shard cannot tell yet what a reader of an earlier generation has missed.
 func (s *Shard) AwaitsRestartHistory() bool { return s.isInheriting && s.config.StoppedGeneration != 0 }
 
+// GetStoppedGeneration returns Config.StoppedGeneration.
+func (s *Shard) GetStoppedGeneration() wire.Generation { return s.config.StoppedGeneration }
+
 func (s *Shard) followsRestart() bool { return len(s.restarts.generations) > 0 }
 
 func (s *Shard) applyStop() wire.Status {

@@ -70,10 +70,12 @@ func measureRestart() {
 	publishFor(3*time.Second, true)
 	waitUntilHandled(services...)
 	check(cluster.ShutDown(ctx))
+	startedAt := time.Now()
 	for _, host := range cluster.Nodes {
 		check(host.Start())
 	}
 	check(cluster.WaitUntilReady(ctx))
+	fmt.Printf("ready=%s ", time.Since(startedAt).Round(time.Millisecond))
 	startProfiles(cluster.Nodes...)
 	publishFor(8*time.Second, true)
 	fmt.Printf("scans=%.0f ", sumMetric("hivelane_broker_fetches_total", cluster.Nodes...))
