@@ -77,6 +77,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [retries](retries.md) | Bisection, concurrent retries and the age of failed messages | |
 | [dead-letters](dead-letters.md) | A store on each shard, which lasts as long as the group | |
 | [many-groups](many-groups.md) | A restart costs no scan of each shard, and a recovery gets a fixed share of a saturated loop | |
+| [readers-in-a-recovery](readers-in-a-recovery.md) | Which catch-up goes first, and when a feed waits or closes | |
 | [lost-groups](lost-groups.md) | A group starts at the end only if it is known to be new | |
 | [group-operations](group-operations.md) | Membership at scale, gap notices and abandoned groups | |
 | [mqtt](mqtt.md) | MQTT sessions on stateless gateways | mqtt-failure-answers: failure codes; mqtt-redelivery: packet identifiers; mqtt-holds: renewals |

@@ -315,10 +315,10 @@ An unmet one is a speed target that only a benchmark shows.
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | open | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages` |
-| [LIM-4](bugs/bug-LIM-4-bulk-readers-starve-a-failover.md) | open | A subscriber that has left its feed cannot return beside bulk readers | `TestServiceCatchesUpBesideBulkReaders` |
+| [LIM-4](bugs/bug-LIM-4-bulk-readers-starve-a-failover.md) | fixed | A subscriber that had left its feed could not return beside bulk readers | `TestServiceCatchesUpBesideBulkReaders`, `TestCachesShareTheirLimitWithoutDisplacingEachOther` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | open | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
-| [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | open | Stalled readers get other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
+| [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | fixed | Stalled readers got other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
 | [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
@@ -504,6 +504,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [REC-10](bugs/bug-REC-10-shard-without-a-route.md) | fixed | A gateway that started in an outage gives a filter no cursor for some shards | `TestFilterHasACursorForAShardWithoutARoute` |
 | [REC-11](bugs/bug-REC-11-refusal-with-a-lost-answer.md) | fixed | A refusal whose answer was lost blocked or reordered a publisher | `TestRepetitionOfARefusedPublishIsRefusedAgain` |
 | [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md) | fixed | A kill among 9,000 wide filters stopped unrelated topics again | `TestWorkCausedByHandshakesDoesNotLengthenTheirTurn` |
+| [REG-2](bugs/bug-REG-2-feeds-of-inheriting-shards.md) | fixed | Readers that returned during a restart scanned each shard that still inherited | `TestReadersThatReturnDuringARestartScanNoShard` |
 | [REL-1](bugs/bug-REL-1-false-notices-after-a-shutdown.md) | fixed | A new group or checkpoint gets `no_checkpoint` after a shutdown | `TestNewConsumerAfterAShutdownGetsEveryMessageAndNoNotice`, `TestMessageThatExpiredBeforeAShutdownIsNoLoss`, `TestEveryReadIsEqualWithAndWithoutShutdowns` |
 | [REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md) | open | A shutdown can add a second notice of a purge or a rule | `TestNewCheckpointAfterAShutdownAndAPurge` |
 | [REL-2](bugs/bug-REL-2-origin-with-a-default-port.md) | fixed | A WebSocket origin with the scheme wss had no default port | `TestUpgradeChecksPathHostOriginAndSubprotocol` |

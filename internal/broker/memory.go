@@ -48,7 +48,8 @@ type memoryAccount struct {
 	readerBytes int64
 	// snapshotBytes is the size of the outgoing snapshots at the last sweep step. Incoming ones are in the ledger.
 	snapshotBytes int64
-	foreignBytes  int64
+	// foreignBytes is the memory of the node's other tiers, of which foreignBufferBytes can be dropped.
+	foreignBytes, foreignBufferBytes int64
 
 	isExhausted bool
 	// announcedBytes is the Credit.UsedBytes that the other brokers have.
@@ -77,11 +78,12 @@ func (b *Broker) getInFlightBytes() int64 {
 }
 
 // getCompleteBytes returns the broker's memory with the messages that it has yet to copy. It leaves out the
-// transient memory: what is in flight, the purged messages that are about to be erased, and the inherited heads that
-// the reserve holds.
+// transient memory: what is in flight, the gateway's buffers, the purged messages that are about to be erased, and the
+// inherited heads that the reserve holds.
 func (b *Broker) getCompleteBytes() int64 {
 	headBytes := min(b.memory.ledger.HeadBytes, b.config.MemoryLimitBytes/100*headReservePercent)
-	return b.getMemoryBytes() - b.getInFlightBytes() - headBytes - b.pool.CountUsedBytes() + b.countMessageBytes()
+	transientBytes := b.getInFlightBytes() + b.memory.foreignBufferBytes + headBytes
+	return b.getMemoryBytes() - transientBytes - b.pool.CountUsedBytes() + b.countMessageBytes()
 }
 
 // countMessageBytes returns the part of getCompleteBytes for stored messages.
@@ -119,8 +121,11 @@ func (s *shard) accountMemory(overheadBytes, logBytes int64) {
 	s.overheadBytes, s.logBytes = overheadBytes, logBytes
 }
 
-// SetForeignMemoryBytes makes the memory of the node's other tiers count toward the limit.
-func (b *Broker) SetForeignMemoryBytes(byteCount int64) { b.memory.foreignBytes = byteCount }
+// SetForeignMemoryBytes makes the memory of the node's other tiers count toward the limit. bufferBytes of totalBytes
+// take from the reserve, so that a client that stops reading gets no publish refused. The caller limits those.
+func (b *Broker) SetForeignMemoryBytes(totalBytes, bufferBytes int64) {
+	b.memory.foreignBytes, b.memory.foreignBufferBytes = totalBytes, bufferBytes
+}
 
 func (b *Broker) getMemoryBytes() int64 { return b.GetOwnMemoryBytes() + b.memory.foreignBytes }
 

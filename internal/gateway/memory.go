@@ -99,6 +99,9 @@ func (g *Gateway) SetMemoryLimit(limitBytes int64) {
 // GetMemoryBytes returns what the clients hold.
 func (g *Gateway) GetMemoryBytes() int64 { return g.memory.state.Used + g.memory.buffers.Used }
 
+// GetBufferBytes returns the part of GetMemoryBytes that is in the clients' buffers.
+func (g *Gateway) GetBufferBytes() int64 { return g.memory.buffers.Used }
+
 // GetBufferCapacity returns the number of bytes that the clients' buffers share.
 func (g *Gateway) GetBufferCapacity() int64 { return g.memory.buffers.Capacity }
 

@@ -19,15 +19,16 @@ type bulkWork struct {
 	// sweeps has the topics whose subscriptions are being visited.
 	sweeps fifo.Queue[sweep]
 	// subscribers may have a runnable subscription.
-	subscribers fifo.Queue[*Subscriber]
+	subscribers alternatingQueue[*Subscriber]
 	// finishedFetches have waiters to wake.
 	finishedFetches fifo.Queue[*fetch]
 }
 
 func (e *Egress) scheduleSubscriber(subscriber *Subscriber) {
-	if !subscriber.isScheduled && !subscriber.isBlocked && subscriber.findNextRunnable() != nil {
-		subscriber.isScheduled = true
-		e.bulk.subscribers.Push(subscriber)
+	p := selectPriority(subscriber.urgentCount > 0)
+	if !subscriber.isScheduled[p] && !subscriber.isBlocked && subscriber.findNextRunnable() != nil {
+		subscriber.isScheduled[p] = true
+		e.bulk.subscribers.pushElement(subscriber, p)
 		e.network.Schedule(&e.bulk.catchUpJob)
 	}
 }
@@ -103,8 +104,10 @@ func (e *Egress) runCatchUpStep() (hasMoreWork bool) {
 			b.finishedFetches.Pop()
 		}
 	}
-	if b.subscribers.Len() > 0 {
-		e.runSubscriber(b.subscribers.Pop())
+	if b.subscribers.countElements() > 0 {
+		subscriber, p := b.subscribers.popElement()
+		subscriber.isScheduled[p] = false
+		e.runSubscriber(subscriber)
 	}
-	return b.subscribers.Len()+b.finishedFetches.Len() > 0
+	return b.subscribers.countElements()+b.finishedFetches.Len() > 0
 }

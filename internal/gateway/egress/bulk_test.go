@@ -169,7 +169,7 @@ func TestDeliveryDoesNotAllocate(t *testing.T) {
 			f.runUntilIdle()
 		}
 	}
-	for f.egress.cache.firstSerial == 0 {
+	for f.egress.liveCache.firstSerial == 0 {
 		deliverBatch()
 	}
 	if count := testing.AllocsPerRun(5, deliverBatch); count != 0 {

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxCacheBytes limits the cache. On overflow the oldest chunk is dropped, and readers fetch instead.
+	// maxCacheBytes limits the sum of the two caches. On overflow the larger one drops its oldest chunk, and readers
+	// fetch instead. So pages cannot displace the live messages with which a subscription returns to its feed.
 	maxCacheBytes   = 32 << 20
 	cacheChunkBytes = 128 << 10
 	// maxCacheAge lets most phones that reconnect to a hot topic resume with few fetches.
@@ -39,6 +40,8 @@ type cache struct {
 	firstSerial uint64
 	byteCount   int
 	maxAge      time.Duration
+	// sibling shares maxCacheBytes with this cache.
+	sibling *cache
 }
 
 func newCache(retention time.Duration) cache { return cache{maxAge: min(retention, maxCacheAge)} }
@@ -59,8 +62,12 @@ func (c *cache) store(content []byte, now time.Duration) cacheAddress {
 
 func (c *cache) addChunk(capacity int, now time.Duration) *cacheChunk {
 	var chunk *cacheChunk
-	for c.byteCount+capacity > maxCacheBytes {
-		chunk = c.evictChunk()
+	for c.byteCount+c.sibling.byteCount+capacity > maxCacheBytes {
+		larger := c
+		if c.sibling.byteCount > c.byteCount {
+			larger = c.sibling
+		}
+		chunk = larger.evictChunk()
 	}
 	if chunk == nil || cap(chunk.data) != capacity {
 		chunk = &cacheChunk{data: make([]byte, 0, capacity)}
@@ -82,7 +89,7 @@ func (c *cache) contains(address cacheAddress) bool {
 	return uint64(address)>>cacheOffsetBits >= c.firstSerial
 }
 
-// load returns content that is valid until the next store. The cache must contain address.
+// load returns content that is valid until the next store in either cache. The cache must contain address.
 func (c *cache) load(address cacheAddress) (content []byte, storedAt time.Duration) {
 	chunk := c.chunks.Get(int(uint64(address)>>cacheOffsetBits - c.firstSerial))
 	reader := wire.NewReader(chunk.data[address&(1<<cacheOffsetBits-1):])
@@ -199,11 +206,12 @@ func (e *Egress) recordMessage(t *topic, previousHead wire.Position, content []b
 	if recent.start.Epoch != previousHead.Epoch || recent.start.Sequence+uint64(recent.addresses.Len()) != previousHead.Sequence {
 		*recent = messageRun{start: previousHead}
 	}
-	for recent.addresses.Len() >= maxRecentCount || recent.addresses.Len() > 0 && !e.cache.contains(recent.addresses.Get(0)) {
+	for recent.addresses.Len() >= maxRecentCount ||
+		(recent.addresses.Len() > 0 && !e.liveCache.contains(recent.addresses.Get(0))) {
 		recent.addresses.Pop()
 		recent.start.Sequence++
 	}
-	recent.addresses.Push(e.cache.store(content, e.clock.Now))
+	recent.addresses.Push(e.liveCache.store(content, e.clock.Now))
 }
 
 // findMessage returns the message after a subscription's cursor, if the cache has it.
@@ -219,7 +227,7 @@ func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
 		if e.getSubscriber(s).resumedAt <= lag.page.fetchedAt {
 			pageStaleAt = neverStale
 		}
-		if content, found = lag.page.findMessage(&e.cache, s.cursor, pageStaleAt); found {
+		if content, found = lag.page.findMessage(&e.pageCache, s.cursor, pageStaleAt); found {
 			return content, true
 		}
 		lag.page = nil
@@ -227,12 +235,12 @@ func (e *Egress) findMessage(s *Subscription) (content []byte, found bool) {
 	if h == nil {
 		return nil, false
 	}
-	if content, found = h.recent.findMessage(&e.cache, s.cursor, staleAt); found || lag == nil {
+	if content, found = h.recent.findMessage(&e.liveCache, s.cursor, staleAt); found || lag == nil {
 		return content, found
 	}
-	lag.page = h.findPage(&e.cache, s.cursor, e.clock.Now)
+	lag.page = h.findPage(&e.pageCache, s.cursor, e.clock.Now)
 	if lag.page == nil {
 		return nil, false
 	}
-	return lag.page.findMessage(&e.cache, s.cursor, neverStale)
+	return lag.page.findMessage(&e.pageCache, s.cursor, neverStale)
 }

@@ -59,3 +59,22 @@ func TestOneFetchRenewsTheLeaseOfAHotTopic(t *testing.T) {
 		t.Fatalf("FetchCount = %d, expected 1", count)
 	}
 }
+
+func TestCachesShareTheirLimitWithoutDisplacingEachOther(t *testing.T) {
+	live, pages, content := newCache(time.Minute), newCache(time.Minute), make([]byte, 10_000)
+	live.sibling, pages.sibling = &pages, &live
+	fill := func(c *cache) {
+		for range 2 * maxCacheBytes / len(content) {
+			if c.store(content, 0); live.byteCount+pages.byteCount > maxCacheBytes {
+				t.Fatalf("the caches have %d and %d bytes, expected at most %d", live.byteCount, pages.byteCount, maxCacheBytes)
+			}
+		}
+	}
+	address := live.store(content, 0)
+	if fill(&pages); !live.contains(address) || pages.byteCount < maxCacheBytes-cacheChunkBytes {
+		t.Fatalf("the caches have %d and %d bytes, expected the live chunk to stay", live.byteCount, pages.byteCount)
+	}
+	if fill(&live); min(live.byteCount, pages.byteCount) < maxCacheBytes/2-2*cacheChunkBytes {
+		t.Fatalf("the caches have %d and %d bytes, expected half of the limit each", live.byteCount, pages.byteCount)
+	}
+}

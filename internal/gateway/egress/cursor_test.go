@@ -169,6 +169,7 @@ func TestCatchUpOnADistantNetwork(t *testing.T) {
 
 func TestCacheIsBounded(t *testing.T) {
 	c := newCache(time.Minute)
+	c.sibling = new(cache)
 	first := c.store([]byte("first"), 0)
 	for size := 1; size <= 200; size++ {
 		content := make([]byte, size*5000)

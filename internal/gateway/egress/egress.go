@@ -70,7 +70,9 @@ type Egress struct {
 	subscribers slab[*Subscriber]
 	lags        slab[*lagState]
 
-	cache   cache
+	// liveCache has the messages of feeds, and pageCache those of fetches.
+	liveCache, pageCache cache
+
 	sources sourceTable
 	fetches fetchTable
 	relays  relayTable
@@ -94,9 +96,10 @@ func New(config Config) *Egress {
 	e := &Egress{
 		clock: config.Clock, links: config.Links, routes: config.Routes, reader: reader.New(config.Clock, config.Links, config.Routes),
 		network: config.Network, random: config.Random, logger: config.Logger,
-		topics: newTopicTable(), cache: newCache(cluster.Retention),
+		topics: newTopicTable(), liveCache: newCache(cluster.Retention), pageCache: newCache(cluster.Retention),
 		sources: newSourceTable(cluster.ShardCount), fetches: newFetchTable(),
 	}
+	e.liveCache.sibling, e.pageCache.sibling = &e.pageCache, &e.liveCache
 	e.bulk.sweepJob = stream.Job{Class: stream.FanOut, RunStep: e.runSweepStep}
 	e.bulk.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: e.runCatchUpStep}
 	e.links.Handle(wire.TypeFeedOpened, e.handleFeedOpened)
@@ -144,9 +147,11 @@ func (e *Egress) Poll() time.Duration {
 		e.restartStalledFetches()
 	}
 	e.sendFetches()
-	e.cache.expire(e.clock.Now)
+	e.liveCache.expire(e.clock.Now)
+	e.pageCache.expire(e.clock.Now)
 	if e.removing.Len() > 0 || e.fetches.canSend() {
 		return e.clock.Now
 	}
-	return min(e.sources.getDeadline(), e.relays.getDeadline(), e.fetches.deferred.GetDeadline(), e.cache.getDeadline())
+	cacheDeadline := min(e.liveCache.getDeadline(), e.pageCache.getDeadline())
+	return min(e.sources.getDeadline(), e.relays.getDeadline(), e.fetches.deferred.GetDeadline(), cacheDeadline)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/timer"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/gateway/reader"
@@ -38,6 +37,8 @@ type fetch struct {
 	page *page
 	// plan is for this page until its result has arrived, and then for the next.
 	plan pagePlan
+	// priority is that of the first waiter.
+	priority priority
 
 	request   uint64
 	costBytes int
@@ -54,7 +55,7 @@ type fetch struct {
 type fetchTable struct {
 	byKey    map[fetchKey]*fetch
 	deferred timer.Queue[*fetch]
-	ready    fifo.Queue[*fetch]
+	ready    alternatingQueue[*fetch]
 	// outstanding is oldest first, and usedBytes the sum of its costs.
 	outstanding []*fetch
 	usedBytes   int
@@ -64,7 +65,7 @@ type fetchTable struct {
 func newFetchTable() fetchTable { return fetchTable{byKey: make(map[fetchKey]*fetch)} }
 
 func (table *fetchTable) canSend() bool {
-	return table.ready.Len() > 0 && table.usedBytes < fetchWindowBytes
+	return table.ready.countElements() > 0 && table.usedBytes < fetchWindowBytes
 }
 
 // estimateFetchBytes guesses the size of the page after cursor.
@@ -87,11 +88,12 @@ func (e *Egress) joinFetch(lag *lagState) {
 	key := fetchKey{topic: e.getTopic(s), after: s.cursor}
 	f := table.byKey[key]
 	if f == nil {
-		f = &fetch{fetchKey: key, plan: lag.plan}
+		e.updatePriority(lag)
+		f = &fetch{fetchKey: key, plan: lag.plan, priority: selectPriority(lag.isUrgent)}
 		table.byKey[key] = f
 		key.topic.referenceCount++
 		if lag.failureCount == 0 {
-			table.ready.Push(f)
+			table.ready.pushElement(f, f.priority)
 		} else {
 			table.deferred.Add(e.clock.Now+timer.ComputeBackoff(minFetchBackoff, maxFetchBackoff, lag.failureCount-1, e.random.Uint64()), f)
 		}
@@ -111,10 +113,11 @@ func (e *Egress) sendFetches() {
 		if !found {
 			break
 		}
-		table.ready.Push(f)
+		table.ready.pushElement(f, f.priority)
 	}
 	for budget := fetchesPerPoll; budget > 0 && table.canSend(); budget-- {
-		e.startFetch(table.ready.Pop())
+		f, _ := table.ready.popElement()
+		e.startFetch(f)
 	}
 }
 
@@ -177,7 +180,7 @@ func (e *Egress) finishFetch(f *fetch, outcome *page) {
 		e.network.Schedule(&e.bulk.catchUpJob)
 		if outcome != nil && outcome.addresses.Len() > 0 {
 			h := e.ensureHistory(f.topic)
-			h.addPage(&e.cache, outcome)
+			h.addPage(&e.pageCache, outcome)
 			h.renewLease(outcome.start, outcome.start != outcome.after, outcome.fetchedAt)
 		}
 	}
@@ -198,7 +201,7 @@ func (e *Egress) restartStalledFetches() {
 		if f.round.CheckStall() {
 			// The losses that a part of the replicas offered may not be the smallest.
 			f.acceptsLoss, f.fallback = false, nil
-			e.fetches.ready.Push(e.fetches.takeOutstanding(index))
+			e.fetches.ready.pushElement(e.fetches.takeOutstanding(index), f.priority)
 		}
 	}
 }
@@ -216,7 +219,7 @@ func (e *Egress) handleFetchResult(_ link.Session, body []byte) error {
 	answer.start = result.Cursor
 	messages := wire.NewReader(result.Messages)
 	for messages.HasMore() {
-		answer.addresses.Push(e.cache.store(messages.ReadBytes32(), e.clock.Now))
+		answer.addresses.Push(e.pageCache.store(messages.ReadBytes32(), e.clock.Now))
 	}
 	if err := messages.Finish("fetch result frame"); err != nil {
 		return err

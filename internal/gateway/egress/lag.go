@@ -37,7 +37,10 @@ type lagState struct {
 	queue     lagQueue
 	// isOvertaken is set in queueBacklog from the progress of a subscription in queueNearHead until its own.
 	isOvertaken bool
-	plan        pagePlan
+	// isUrgent follows from the progress of the cursor and of the topic's head since their initial values (priority.go).
+	isUrgent                   bool
+	initialCursor, initialHead wire.Position
+	plan                       pagePlan
 	// turn orders the runnable list, and lasts through a fetch. cursorAtTurn is the cursor when it was drawn.
 	turn         uint64
 	cursorAtTurn wire.Position
@@ -127,6 +130,7 @@ func (e *Egress) passTurn(lag *lagState) {
 func (e *Egress) queueTurn(lag *lagState) {
 	e.lastTurn++
 	lag.turn, lag.cursorAtTurn, lag.queue = e.lastTurn, lag.subscription.cursor, e.selectQueue(lag.subscription)
+	e.updatePriority(lag)
 	lag.getRunnableList().pushBack(lag)
 }
 
@@ -136,6 +140,7 @@ func (e *Egress) endLag(s *Subscription) {
 		e.leaveFetch(lag)
 	}
 	lag.getRunnableList().remove(lag)
+	lag.setUrgent(false)
 	e.lags.release(&s.lag)
 	t := e.getTopic(s)
 	t.laggingCount--
@@ -151,12 +156,12 @@ func (e *Egress) leaveFetch(lag *lagState) {
 	lag.fetch.waiters.remove(lag)
 	lag.fetch, lag.costBytes = nil, 0
 	lag.getRunnableList().insertByTurn(lag)
+	e.updatePriority(lag)
 	e.scheduleSubscriber(subscriber)
 }
 
 // runSubscriber gives one turn to a Subscriber's next runnable subscription.
 func (e *Egress) runSubscriber(subscriber *Subscriber) {
-	subscriber.isScheduled = false
 	lag := subscriber.findNextRunnable()
 	if lag == nil || subscriber.isBlocked {
 		return

@@ -52,8 +52,10 @@ type Subscriber struct {
 	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
 	isBlocked bool
 	isRemoved bool
-	// isScheduled is set while the Subscriber is in bulkWork.subscribers.
-	isScheduled bool
+	// isScheduled is set while the Subscriber is in bulkWork.subscribers with that priority.
+	isScheduled [priorityCount]bool
+	// urgentCount is the number of its subscriptions with lagState.isUrgent.
+	urgentCount int32
 	// fetchingBytes is the sum of its subscriptions' lagState.costBytes.
 	fetchingBytes int32
 	// resumedAt is the time of the last ResumeSubscriber.

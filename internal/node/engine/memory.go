@@ -18,5 +18,5 @@ func (e *Engine) shareMemory() {
 	}
 	e.memorySharedAt = e.clock.Now
 	e.Gateway.SetMemoryLimit(ComputeGatewayLimit(e.memoryLimitBytes, e.Broker.GetOwnMemoryBytes()))
-	e.Broker.SetForeignMemoryBytes(e.Gateway.GetMemoryBytes())
+	e.Broker.SetForeignMemoryBytes(e.Gateway.GetMemoryBytes(), e.Gateway.GetBufferBytes())
 }

@@ -83,9 +83,9 @@ func (s *Simulation) startBulkReader(gateway *node, topic string, lastSequence u
 	return reader
 }
 
-// measureLagBesideBulkReaders returns how far a service is behind, 10 s after it has had to move to the gateway of
-// readerCount bulk readers.
-func measureLagBesideBulkReaders(t *testing.T, readerCount int) (lag time.Duration) {
+// measureLagBesideBulkReaders returns how far a service is behind, at most and 10 s after it has had to move to the
+// gateway of readerCount bulk readers.
+func measureLagBesideBulkReaders(t *testing.T, readerCount int) (longestLag, lag time.Duration) {
 	const historyCount, publishInterval = 30, time.Millisecond
 	configure := func(config *Config) { config.GatewayCount, config.HostCount, config.ShardCount = 3, 7, 8 }
 	runLoad(t, configure, loadProfile{}, func(g *loadGenerator) {
@@ -116,22 +116,26 @@ func measureLagBesideBulkReaders(t *testing.T, readerCount int) (lag time.Durati
 				publisher.publishUnchecked("live", 1, 1000)
 				publishedCount++
 				s.runFor(publishInterval)
+				lag = time.Duration(publishedCount-receivedCount) * publishInterval
+				longestLag = max(longestLag, lag)
 			}
 		}
 		publishFor(2 * time.Second)
 		lost.crash(true)
 		publishFor(10 * time.Second)
-		lag = time.Duration(publishedCount-receivedCount) * publishInterval
 	})
-	return lag
+	return longestLag, lag
 }
 
 func TestServiceCatchesUpBesideBulkReaders(t *testing.T) {
 	t.Parallel()
-	if lag := measureLagBesideBulkReaders(t, 0); lag > failover.SlowRoundTrip {
-		t.Errorf("the service is %s behind without readers, expected at most %s", lag, failover.SlowRoundTrip)
+	for _, readerCount := range []int{0, 400} {
+		longestLag, lag := measureLagBesideBulkReaders(t, readerCount)
+		if longestLag > failover.MaxPause || lag > failover.SlowRoundTrip {
+			t.Errorf("beside %d readers, the service was up to %s behind and finally %s, expected at most %s and %s",
+				readerCount, longestLag, lag, failover.MaxPause, failover.SlowRoundTrip)
+		}
 	}
-	expectKnownPause(t, "LIM-4", measureLagBesideBulkReaders(t, 400))
 }
 
 // countRefusalsBesideStalledReaders fills the brokers of hosts with all roles to 66%, starts readerCount
@@ -177,11 +181,11 @@ func countRefusalsBesideStalledReaders(t *testing.T, readerCount int) (refusedCo
 
 func TestStalledReadersGetNoPublishRefused(t *testing.T) {
 	t.Parallel()
-	if count := countRefusalsBesideStalledReaders(t, 0); count > 0 {
-		t.Errorf("%d publishes are refused without readers, expected 0", count)
+	for _, readerCount := range []int{0, 600} {
+		if count := countRefusalsBesideStalledReaders(t, readerCount); count > 0 {
+			t.Errorf("%d publishes are refused beside %d readers, expected 0", count, readerCount)
+		}
 	}
-	count := countRefusalsBesideStalledReaders(t, 600)
-	knownbug.Expect(t, "LIM-7", count > 0, "%d publishes are refused", count)
 }
 
 // The filters of a node at its limit open 3 million feeds. This test has a thirtieth of those, on slower cores.
