@@ -632,7 +632,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-31](bugs/bug-UNL-31-copies-outlive-a-purge.md) | fixed | Copies of a message outlive its purge | `TestPurgeRemovesTheNotificationOfADeadLetter`, `TestPurgeOfAbsentNotificationsTakesNoRule` |
 | [UNL-31b](bugs/bug-UNL-31b-wills-and-files-outlive-a-purge.md) | open | A pending will and the bytes in message files outlive a purge | `TestPurgeRemovesAPendingWill` |
 | [UNL-32](bugs/bug-UNL-32-unconfirmed-purge-and-ban-succeed.md) | fixed | `purge` and `ban` exited with 0 although a node lacked the change | `TestUnconfirmedPurgeOrBanFails`, `TestBanNamesTheNodesThatLackIt` |
-| [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | open | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject` |
+| [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | fixed | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject`, `TestWallClockCancelsDueWillsEquallyOnARestoredReplica` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-34](bugs/bug-UNL-34-separated-gateways-count-separately.md) | open | Gateways without a common broker enforce a token's limits separately | `TestGatewaysWithoutACommonBrokerShareALimit` |
 | [UNL-37](bugs/bug-UNL-37-watchdog-kills-starved-nodes.md) | open | The watchdog takes a starved node for a hung one | `TestStarvedGatewayIsNeitherResetNorKilled` |

@@ -1,6 +1,10 @@
 package broker
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
 
 // willCancellationsPerVisit bounds the commands that one visit of the sweep proposes to a shard.
 const willCancellationsPerVisit = 2048
@@ -15,6 +19,16 @@ type banList struct {
 // SetBannedSubjects replaces the bans by a sorted list, which it retains.
 func (b *Broker) SetBannedSubjects(subjects []string) {
 	b.sweep.bans = banList{subjects: subjects, needsScan: slices.Repeat([]bool{true}, len(b.shards))}
+}
+
+// listBannedWillSubjects returns the subjects whose wills a new leader's first entry cancels. That entry's log time
+// includes the start of an outage, so a cancellation that followed it would be too late.
+func (s *shard) listBannedWillSubjects() []string {
+	bans := &s.broker.sweep.bans
+	if len(bans.subjects) == 0 || !bans.needsScan[s.id] || s.state.GetVersion() < wire.Version7 {
+		return nil
+	}
+	return s.state.SelectWillSubjects(bans.subjects, willCancellationsPerVisit)
 }
 
 // cancelBannedWills covers the wills that no gateway can cancel, because their connection or gateway has ended.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -101,6 +100,7 @@ func TestFirstEntryOfATermPublishesNoWillOfABannedSubject(t *testing.T) {
 	if caseCount == 0 {
 		t.Fatal("the leader appended an entry in every outage, expected some without one")
 	}
-	knownbug.Expect(t, "UNL-32b", publishedCount > 0,
-		"%d of %d wills were published by an entry that followed the ban", publishedCount, caseCount)
+	if publishedCount > 0 {
+		t.Errorf("%d of %d wills were published by an entry that followed the ban", publishedCount, caseCount)
+	}
 }

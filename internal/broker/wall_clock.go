@@ -29,18 +29,20 @@ func (s *shard) getClockStart() clockStart {
 	}
 }
 
-func (s *shard) buildWallClockCommand(start clockStart) []byte {
-	return wire.AppendWallClockCommand(nil, s.broker.clock.UnixMicro, start.clusterTime.Add(s.group.GetLogTime()))
+func (s *shard) buildWallClockCommand(start clockStart, bannedSubjects ...string) []byte {
+	clusterTime := start.clusterTime.Add(s.group.GetLogTime())
+	return wire.AppendWallClockCommand(nil, s.broker.clock.UnixMicro, clusterTime, bannedSubjects...)
 }
 
 // BuildNoOp implements replica.NoOpBuilder. A new leader's first entry can already publish a will.
 func (s *shard) BuildNoOp() []byte {
-	if !s.state.NeedsWallClock() {
+	bannedSubjects := s.listBannedWillSubjects()
+	if !s.state.NeedsWallClock() && len(bannedSubjects) == 0 {
 		s.proposedStart = clockStart{}
 		return wire.TickCommand
 	}
 	s.proposedStart = s.getClockStart()
-	return s.buildWallClockCommand(s.proposedStart)
+	return s.buildWallClockCommand(s.proposedStart, bannedSubjects...)
 }
 
 // proposeWallClock precedes each command. It follows a pause of the leader, or a step of its wall clock.

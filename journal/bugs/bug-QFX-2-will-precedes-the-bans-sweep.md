@@ -14,4 +14,4 @@ Those wills were due before the ban.
 This is reasoned from that trace, in which the entry was in the log before the ban in 4 of 25 such runs. Some entry must publish a will, and the majority can fail right after it was sent. A next leader that has the entry cannot tell whether it was committed
 and the will delivered. If it was, dropping the will would reuse its position (G4), and withholding it would leave a gap (B3). A second entry that confirms the first has the same window.
 
-**Untried.** An independent model reviewer accepted that argument only for an entry that was appended before the ban. It does not cover the first entry of the next term.
+An independent model reviewer accepted that argument only for an entry that was appended before the ban. The first entry of the next term was [UNL-32b](bug-UNL-32b-will-follows-a-ban-after-an-outage.md), which is fixed.

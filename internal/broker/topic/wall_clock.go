@@ -18,13 +18,16 @@ func (s *Shard) NeedsWallClock() bool {
 
 // applyWallClock precedes the expiries of its entry.
 func (s *Shard) applyWallClock(command []byte) wire.Status {
-	unixMicro, clusterTime, err := wire.DecodeWallClockCommand(command)
+	unixMicro, clusterTime, bannedSubjects, err := wire.DecodeWallClockCommand(command)
 	if err != nil {
 		return wire.StatusInvalid
 	}
 	s.startUnixMicro = unixMicro - s.now.Microseconds()
 	if !clusterTime.IsZero() {
 		s.startClusterTime = clusterTime.Add(-s.now)
+	}
+	if len(bannedSubjects) > 0 && s.version >= wire.Version7 {
+		s.cancelWills(bannedSubjects)
 	}
 	return wire.StatusAcknowledged
 }

@@ -2,33 +2,67 @@ package topic
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// listWills iterates over the pending wills of the sorted subjects, with their subjects. It visits every keyed record.
+func (s *Shard) listWills(subjects []string) iter.Seq2[*keyedRecord, string] {
+	return func(yield func(*keyedRecord, string) bool) {
+		for _, record := range s.records.queue {
+			var content wire.Content
+			if len(record.willTopic) == 0 || content.Decode(record.value) != nil {
+				continue
+			}
+			index, isListed := slices.BinarySearch(subjects, string(content.Publisher))
+			if isListed && !yield(record, subjects[index]) {
+				return
+			}
+		}
+	}
+}
+
 // BuildWillCancellations returns at most maxCount commands, each of which cancels a pending will of one of
-// the sorted subjects. It visits every keyed record.
+// the sorted subjects.
 func (s *Shard) BuildWillCancellations(subjects []string, maxCount int) (commands [][]byte) {
-	for _, record := range s.records.queue {
+	for record := range s.listWills(subjects) {
 		if len(commands) == maxCount {
 			break
 		}
-		var content wire.Content
-		if len(record.willTopic) == 0 || content.Decode(record.value) != nil {
-			continue
+		// The empty record is the one that a published will leaves, and stops a delayed copy of its creation.
+		command := wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte(record.key), Owner: []byte(record.owner),
+			TimeToLiveMillis: uint64(producerLifetime.Milliseconds()),
 		}
-		if _, isListed := slices.BinarySearch(subjects, string(content.Publisher)); isListed {
-			// The empty record is the one that a published will leaves, and stops a delayed copy of its creation.
-			command := wire.RecordCommand{
-				Operation: wire.RecordPut, Key: []byte(record.key), Owner: []byte(record.owner),
-				TimeToLiveMillis: uint64(producerLifetime.Milliseconds()),
-			}
-			commands = append(commands, command.Append(nil))
-		}
+		commands = append(commands, command.Append(nil))
 	}
 	return commands
+}
+
+// SelectWillSubjects returns up to maxCount of the sorted subjects that have a pending will, in order.
+func (s *Shard) SelectWillSubjects(subjects []string, maxCount int) []string {
+	selected := map[string]bool{}
+	for _, subject := range s.listWills(subjects) {
+		if len(selected) == maxCount {
+			break
+		}
+		selected[subject] = true
+	}
+	return slices.Sorted(maps.Keys(selected))
+}
+
+// cancelWills ends the wills of the sorted subjects without publishing them, even those that are due.
+func (s *Shard) cancelWills(subjects []string) {
+	// The order gives the records their versions, and that of the queue is local to a replica.
+	compareKeys := func(a, b *keyedRecord) int { return cmp.Compare(a.key, b.key) }
+	for _, record := range slices.SortedFunc(maps.Keys(maps.Collect(s.listWills(subjects))), compareKeys) {
+		s.endWill(record)
+	}
+	s.updateDeadline()
 }
 
 // willCreationLifetime outlasts any copy of the command that has created a will with a fence: its retries, its wait
@@ -105,16 +139,21 @@ func (s *Shard) getWillRetainedLimit() usage {
 	return retainedLimit.add(usage{retainedLimit.count / 8, retainedLimit.bytes / 8})
 }
 
-// publishWill ends a pending will. It publishes even above the topic's quota.
-func (s *Shard) publishWill(record *keyedRecord) {
-	encoded, fence := record.splitWill()
-	flags := record.willFlags &^ wire.WillFenced
+// endWill replaces a pending will by an empty record.
+func (s *Shard) endWill(record *keyedRecord) {
 	ended := &keyedRecord{key: record.key, owner: record.owner, request: record.request, writtenAt: s.now, expiresAt: s.now + producerLifetime}
-	if fence.Counter != 0 {
+	if _, fence := record.splitWill(); fence.Counter != 0 {
 		// The answer to the command that has ended the will still needs the record.
 		ended.expiresAt = max(record.writtenAt+willCreationLifetime, s.now+time.Second)
 	}
 	s.records.replace(record, ended)
+}
+
+// publishWill ends a pending will. It publishes even above the topic's quota.
+func (s *Shard) publishWill(record *keyedRecord) {
+	encoded, fence := record.splitWill()
+	flags := record.willFlags &^ wire.WillFenced
+	s.endWill(record)
 
 	var content wire.Content
 	_ = content.Decode(encoded) // isValidRecord or splitWill has decoded it.
