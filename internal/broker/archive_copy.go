@@ -65,10 +65,12 @@ type archiveCopy struct {
 
 // iterateNeededArchives yields the generations whose archives this replica must have, with their ages.
 func (s *shard) iterateNeededArchives() iter.Seq2[wire.Generation, time.Duration] {
-	if s.state.GetVersion() < wire.Version7 || s.state.IsInheriting() {
-		return func(func(wire.Generation, time.Duration) bool) {}
+	// With a single function, the compiler inlines the callers' loops, which would otherwise allocate in every sweep.
+	return func(yield func(wire.Generation, time.Duration) bool) {
+		if s.state.GetVersion() >= wire.Version7 && !s.state.IsInheriting() {
+			s.state.IterateStoppedGenerations(s.group.GetLogTime())(yield)
+		}
 	}
-	return s.state.IterateStoppedGenerations(s.group.GetLogTime())
 }
 
 // findStoppedArchive returns nil unless the broker has an archive with every acknowledged message of the generation,

@@ -23,3 +23,20 @@ func TestReportInPartsHasEachReplicaOnce(t *testing.T) {
 		}
 	}
 }
+
+// Each broker reports twice per second, and visits each replica as often.
+func TestReportAndSweepAllocateNothingPerReplica(t *testing.T) {
+	const shardCount = 2 * reportPartReplicaCount
+	b := newFixture(t, shardCount, Config{}).brokers[0].broker
+	if count := testing.AllocsPerRun(10, func() { b.BuildReport() }); count > 8 {
+		t.Errorf("a report of %d replicas makes %.0f allocations, expected at most 8", shardCount, count)
+	}
+	count := testing.AllocsPerRun(10, func() {
+		for _, s := range b.shards {
+			s.maintain()
+		}
+	})
+	if count > 0 {
+		t.Errorf("a sweep of %d replicas makes %.0f allocations, expected none", shardCount, count)
+	}
+}

@@ -59,14 +59,13 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		}
 		return cursor.Offset
 	}
-	value := state.GetRecordValue(m.cursorKey)
 	if m.consumer.Type == admin.ConsumerCheckpoint {
 		// A shard without a cursor has lost it, or belongs to a partition that the checkpoint's subscribers do not read.
 		m.pending = topic.BacklogQuery{}
 		if !state.IsRecreated() || !m.consumer.CursorShards.Contains(id) {
 			m.pending.Offset = math.MaxUint64
 		}
-		for span := range wire.Spans(value).All() {
+		for span := range wire.Spans(state.GetRecordValue(m.cursorKey)).All() {
 			m.pending.Offset = convertToOffset(span.GetEnd())
 		}
 		if summary, found := m.progress.FindShard(id); found {
@@ -74,15 +73,12 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		}
 		return
 	}
-	m.pending = topic.BacklogQuery{
-		Offset: convertToOffset(group.DecodeLeaseCursor(value)), GroupID: m.consumer.ID,
-		DeadLetterTopic: m.deadLetterTopic,
-	}
-	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
-		m.pending.Offset = convertToOffset(wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset})
-	}
-	if summary, _ := m.progress.FindShard(id); m.progress != nil {
-		m.pending.Offset, m.pending.TopicOffsets = convertToOffset(summary.Cursor), nil
+	m.pending = topic.BacklogQuery{GroupID: m.consumer.ID, DeadLetterTopic: m.deadLetterTopic}
+	if m.progress == nil {
+		m.pending.Offset = convertToOffset(m.findLeaseCursor(state))
+	} else {
+		summary, _ := m.progress.FindShard(id)
+		m.pending.Offset = convertToOffset(summary.Cursor)
 		if len(summary.Topics) > 0 {
 			m.pending.TopicOffsets = make(map[wire.TopicKey]uint64)
 		}
@@ -98,6 +94,15 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 	}
 	redelivered := wire.NewReader(state.GetRecordValue(m.redeliveryKey))
 	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
+}
+
+// findLeaseCursor returns the cursor of a group without a coordinator.
+func (m *backlogMeasurement) findLeaseCursor(state *topic.Shard) wire.ShardCursor {
+	value := state.GetRecordValue(m.cursorKey)
+	if offset, isEvicted := state.GetEvictedOffset(m.cursorKey); isEvicted && value == nil {
+		return wire.ShardCursor{Generation: state.GetGeneration(), Offset: offset}
+	}
+	return group.DecodeLeaseCursor(value)
 }
 
 // finishShard takes false for an archive, whose dead letters the current generation has inherited.

@@ -27,8 +27,10 @@ type lossProjector struct {
 func (v *View) newLossProjector(memory *memoryUse) *lossProjector {
 	p := &lossProjector{memoryUse: memory, state: v.state, targets: make([][]int, len(v.state.Shards))}
 	p.machines, p.zones = placement.NumberFailureDomains(v.state.buildPlacementInput().Brokers)
-	for id, shard := range v.state.Shards {
-		for _, member := range shard.Target {
+	for id := range v.state.iterateShardIDs() {
+		target := v.state.Shards[id].Target
+		p.targets[id] = make([]int, 0, len(target))
+		for _, member := range target {
 			p.targets[id] = append(p.targets[id], v.nodes[member.Node].brokerIndex)
 		}
 	}
@@ -45,12 +47,12 @@ func (p *lossProjector) projectLoss(isLost func(broker int) bool) (gainedBytes [
 		}
 	}
 	gainedFractions := make([]float64, len(p.zones))
-	var candidates []int
+	var survivors, candidates []int
 	for id, target := range p.targets {
 		if !slices.ContainsFunc(target, isLost) {
 			continue
 		}
-		survivors := slices.DeleteFunc(slices.Clone(target), isLost)
+		survivors = slices.DeleteFunc(append(survivors[:0], target...), isLost)
 		candidates = p.appendCandidates(candidates[:0], survivors, machineLimits)
 		totalLimit := 0.0
 		for _, machine := range candidates {
