@@ -454,7 +454,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | None; its file names a benchmark |
 | [PRF-3](bugs/bug-PRF-3-pacing-outlasts-a-short-overload.md) | fixed | The pacing of phones outlasts a short overload | `TestPacingEndsWithAShortOverload`, `TestOnlyALastingQueueStartsThePacing`, `TestPacingEndsOnceTheLoopHasSpareTime` |
 | [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | unmet | The measurement of the groups' backlogs takes bursts of CPU time | None; its file names a benchmark |
-| [PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md) | open | Acknowledgments take turns with a fan-out | `TestAcknowledgmentsDelayNoFanOut` |
+| [PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md) | fixed | Acknowledgments take turns with a fan-out | `TestAcknowledgmentsDelayNoFanOut`, `TestLargeFanOutEndsWithinItsLimitOnABusyLoop`, `TestAcknowledgmentDelayBesideAStandingFanOut` |
 | [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | documented | A banned subject's will can precede its cancellation | `TestWillThatWasDueBeforeABanIsPublished` |
 | [QFX-2b](bugs/bug-QFX-2b-new-leader-awaits-the-sweep.md) | fixed | A new leader published a banned subject's wills before its first sweep | `TestBanInAnOutageCancelsTheWillsThatFallDueAfterIt` |

@@ -92,3 +92,23 @@ mechanism to replace, 39 in the simulator, and 121 for the scheduler and its int
 
 The listeners stay in `eventloop`. A handshake passes its descriptor between the loop and a goroutine at each step, and the TLS and WebSocket codec writes into the
 connection's pooled send queue, so a separate package would need the poller, the connection and the queue exported.
+
+## A fan-out on a busy loop
+
+With `real-phones.toml`, the largest hot topic needs about 17 ms of each node. The loop's other work takes two thirds of its time, so the fan-out took three to five times that ([PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md)).
+The runs had three nodes with all roles at scale 0.012, for 30 s, and four of them ran side by side on a machine of 32 cores. All were correct. Each row but the first includes the second.
+
+| Change | Hot topics' p99 of each run, ms | Their p99 in the median second | The trips' p99 in the median second |
+|---|---|---|---|
+| None | 71, 79, 90, 92, 127, 422 | 37 to 49 | 2.6 to 3.5 |
+| **A sparse client's acknowledgment waits up to 30 ms** | 63, 74, 371 | 32 to 63 | 2.4 to 4.4 |
+| Twice the turn | 56, 71, 83 | 29 to 32 | 2.8 to 3.3 |
+| Four times | 48, 49, 60 | 21 to 27 | 3.1 to 3.8 |
+| Eight times | 39, 41, 43 | 19 to 23 | 4.5 to 4.9 |
+| **A turn of 0.5 ms once the fan-out is 10 ms old** | 43, 43, 60 | 21 to 28 | 3.0 to 3.1 |
+| 1 ms once it is 15 ms old | 51, 66, 113 | 22 to 32 | 3.4 to 4.5 |
+
+The first guess was that the acknowledgments matter most. Their gain alone is within the noise. A longer turn works because the other classes then batch, and it costs them its length at each hop.
+The age confines that cost to the largest fan-outs. The trips' p99 of a whole run varied from 3.4 to 114 ms without any change, so these runs cannot show a cost there; it was 3.5, 5.1 and 10 ms with the chosen rule.
+
+Holding all acknowledgments would limit a client that waits for each to 33 publishes/s beside a standing fan-out. So only a client without a write in the last 10 ms waits, and no peer.

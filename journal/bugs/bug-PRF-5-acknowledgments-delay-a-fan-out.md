@@ -1,13 +1,13 @@
 # PRF-5: acknowledgments take turns with a fan-out
 
-- **State:** open
-- **Test:** `TestAcknowledgmentsDelayNoFanOut` in `internal/driver/scheduler`
-- **Known issue:** On a gateway with many publishers, their acknowledgments take more of the loop than a fan-out does. That can double the time until a hot topic's last subscriber has its message.
+- **State:** fixed
+- **Test:** `TestAcknowledgmentsDelayNoFanOut`, `TestLargeFanOutEndsWithinItsLimitOnABusyLoop` and `TestAcknowledgmentDelayBesideAStandingFanOut` in `internal/driver/scheduler`
 
-Found by an independent model reviewer of the performance, with profiles and prototypes.
+Found by an independent model reviewer of the performance, with profiles and prototypes. On a gateway with many publishers, a hot topic's last subscriber waited several times as long as its writes took.
 
-**Cause.** Each round gives a fan-out half a quantum, and the due acknowledgments a whole one (`runJobTurns`, `writeAcknowledgments`).
+**Cause.** Each round gave a fan-out half a quantum, and the due acknowledgments a whole one.
 
-**The test** has a simulated clock, on which a fan-out with 20 ms of writes takes 56 ms.
+**Fix.** While a fan-out has work, a busy loop lets the acknowledgments of sparse clients wait. A fan-out that is 10 to 100 ms old gets turns of 0.5 ms.
+The hot topics' p99 fell from 71 ms or more to between 43 and 60 ms. [write-scheduler.md](../write-scheduler.md#a-fan-out-on-a-busy-loop) has each part's gain.
 
-**Trial.** With acknowledgments waiting for up to 30 ms behind a fan-out, a surge's p99 in the median second was 16 and 21 ms instead of 32 and 33. A run without that change also had 16 ms once, so the gain is not proven.
+**Cost.** During a fan-out, a client that rarely publishes gets its acknowledgment up to 30 ms later. During a large one, other messages wait up to 0.5 ms at each node that runs it.

@@ -128,6 +128,10 @@ func TestSaturatedClassesGetTheirSharesAndQueuesStayBounded(t *testing.T) {
 		f.now += time.Microsecond
 		catchUpTime += time.Microsecond
 	})
+	for f.now <= maxLateFanOutAge+lateFanOutTurn {
+		f.runRound(Load{})
+	}
+	f.written, catchUpTime = nil, 0
 	for range roundCount {
 		f.runRound(Load{})
 		if count := f.queues[stream.FanOut].flows.Len(); count > maxBatchFlowCount {
