@@ -34,10 +34,18 @@ type catchUpQueue struct {
 func (g *Group) startCatchUp(f *follower) {
 	f.state, f.sentIndex, f.lagCount, f.snapshotIndex = followerCatchingUp, f.matchIndex, 0, 0
 	// A failover waits for the few entries that a follower lacks, so those skip the queue.
-	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= catchUpSliceBytes && f.link.HasCatchUpCredit() {
+	limitBytes := min(catchUpSliceBytes, g.countCatchUpCredit(f))
+	if f.matchIndex >= g.log.baseIndex && g.log.countBytesAfter(f.matchIndex) <= limitBytes && f.link.HasCatchUpCredit() {
 		g.continueCatchUp(f)
 	}
-	if f.state == followerCatchingUp && !f.isQueued {
+	if f.state == followerCatchingUp {
+		g.queueCatchUp(f)
+	}
+}
+
+func (g *Group) queueCatchUp(f *follower) {
+	f.state = followerCatchingUp
+	if !f.isQueued {
 		f.isQueued = true
 		g.set.catchUps.items = append(g.set.catchUps.items, catchUp{group: g, follower: f})
 	}
@@ -80,8 +88,13 @@ func hasRoomForCatchUp(link *session) bool {
 
 // continueCatchUp sends one frame and returns its cost in bytes.
 func (g *Group) continueCatchUp(f *follower) int {
+	creditBytes := g.countCatchUpCredit(f)
+	if creditBytes == 0 && (f.snapshot != nil || f.sentIndex < g.leadership.sentIndex) {
+		f.state = followerHeldBack
+		return 0
+	}
 	if f.snapshot != nil {
-		chunkBytes := g.sendSnapshotChunk(f)
+		chunkBytes := g.sendSnapshotChunk(f, creditBytes)
 		f.link.RecordCatchUp(chunkBytes)
 		return chunkBytes
 	}
@@ -90,7 +103,9 @@ func (g *Group) continueCatchUp(f *follower) int {
 		return snapshotCostBytes + g.continueEncoding(f)
 	}
 	afterIndex := f.sentIndex
-	f.sentIndex = g.log.findBatchEnd(afterIndex, g.leadership.sentIndex, maxBatchBytes)
+	if afterIndex < g.leadership.sentIndex {
+		f.sentIndex = g.log.findBatchEnd(afterIndex, g.leadership.sentIndex, min(maxBatchBytes, creditBytes))
+	}
 	g.sendEntries(f.link, f.ID, afterIndex, f.sentIndex, wire.AppendReportNow, nil)
 	if f.sentIndex == g.leadership.sentIndex {
 		f.state, f.streamingSince, f.awaitedIndex = followerStreaming, g.set.clock.Now, 0

@@ -16,8 +16,9 @@ const foundingRankDelay = 500 * time.Millisecond
 // election is a member's state as a voter and as a candidate.
 type election struct {
 	votedFor wire.MemberID
-	grants   []wire.MemberID
-	timeout  time.Duration
+	// preVotes are those of the latest request. votes are those of the term, in which this member has campaigned.
+	preVotes, votes []wire.MemberID
+	timeout         time.Duration
 	// Until defendsUntil, a pre-candidate refuses other candidates with an equal log and a higher member ID. If
 	// two granted each other's pre-votes, the vote would split. A request that crosses this member's arrives within a
 	// round trip. The limit keeps a pre-candidate that cannot win from blocking the other.
@@ -63,7 +64,7 @@ func (g *Group) enterTerm(term uint64) {
 		invariant.Panicf("shard %d: term=%d does not follow term=%d", g.shard, term, g.term)
 	}
 	g.term, g.election.votedFor, g.election.termLeader = term, 0, 0
-	g.following.matchIndex = g.commitIndex
+	g.election.votes, g.following.matchIndex = g.election.votes[:0], g.commitIndex
 }
 
 func (g *Group) setLeader(leader wire.Member, link *session) {
@@ -171,9 +172,9 @@ func (g *Group) requestVotes(request wire.VoteRequest) {
 			link.Commit(request.Append(link.Buffer(0), header), stream.Immediate)
 		}
 	}
-	g.election.grants = g.election.grants[:0]
+	g.election.preVotes = g.election.preVotes[:0]
 	if g.mayVoteFor(g.log.getLastPosition()) {
-		g.countGrant(g.self.ID)
+		g.countGrant(g.self.ID, request.IsPreVote)
 	}
 }
 
@@ -184,13 +185,18 @@ func (g *Group) awaitElection() {
 	g.set.reschedule(g, g.set.clock.Now+g.set.roundTripMargin+timeout+time.Duration(g.set.random.Int64N(int64(timeout))))
 }
 
-func (g *Group) countGrant(voter wire.MemberID) {
-	g.election.grants = append(g.election.grants, voter)
+func (g *Group) countGrant(voter wire.MemberID, isPreVote bool) {
+	grants := &g.election.votes
+	if isPreVote {
+		grants = &g.election.preVotes
+	}
+	*grants = append(*grants, voter)
 	switch {
-	case !g.configurations.getLatest().isQuorum(g.election.grants):
-	case g.role == rolePreCandidate:
+	case !g.configurations.getLatest().isQuorum(*grants):
+	case isPreVote:
 		g.startCampaign(roleCandidate)
 	default:
+		g.role = roleCandidate
 		g.becomeLeader()
 	}
 }
@@ -275,8 +281,15 @@ func (g *Group) handleVoteReply(voter wire.Member, term uint64, r *wire.Reader) 
 	case term > g.term:
 		g.becomeFollower(term)
 	case term < g.term || !reply.IsGranted:
-	case reply.IsPreVote && g.role == rolePreCandidate, !reply.IsPreVote && g.role == roleCandidate:
-		g.countGrant(voter.ID)
+	case reply.IsPreVote && g.role == rolePreCandidate, !reply.IsPreVote && g.awaitsVotes():
+		g.countGrant(voter.ID, reply.IsPreVote)
 	}
 	return nil
+}
+
+// awaitsVotes holds until the term has had a leader, also after the campaign's timeout has started the next pre-vote.
+// A voter that is slower than that timeout could otherwise never elect anyone.
+func (g *Group) awaitsVotes() bool {
+	isCampaigning := g.role == roleCandidate || g.role == rolePreCandidate
+	return isCampaigning && g.election.votedFor == g.self.ID && g.election.termLeader == 0
 }

@@ -124,7 +124,7 @@ func (g *Group) GetLogTime() time.Duration {
 func (g *Group) SetHasReaders(hasReaders bool) {
 	hadReaders := g.hasReaders
 	g.hasReaders = hasReaders
-	if hasReaders && !hadReaders {
+	if hasReaders != hadReaders {
 		g.sendProgress(0, stream.Deferred)
 	}
 }

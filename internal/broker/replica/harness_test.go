@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,8 +23,8 @@ type testLink struct {
 	queue       []byte
 	// isStalled holds the frames without ending the session.
 	isStalled bool
-	// isSlow is the sender's opinion of the receiver.
-	isSlow bool
+	// isSlow and hasBacklog are the sender's opinion of the receiver.
+	isSlow, hasBacklog bool
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -32,9 +33,17 @@ func (l *testLink) Commit(buffer []byte, _ stream.Urgency) { l.queue = buffer }
 func (l *testLink) CountQueuedBytes() int                  { return len(l.queue) }
 func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
+func (l *testLink) HasBacklog() bool                       { return l.hasBacklog }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
+
+func (l *testLink) CountSpareBytes() int {
+	if l.hasBacklog {
+		return 0
+	}
+	return math.MaxInt
+}
 
 // testNode is a broker with one replica, whose state is the list of applied commands.
 type testNode struct {
@@ -218,7 +227,7 @@ func (c *testCluster) heal() {
 		}
 	}
 	for _, link := range c.links {
-		link.isStalled = false
+		link.isStalled, link.hasBacklog = false, false
 	}
 }
 

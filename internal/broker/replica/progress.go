@@ -28,6 +28,8 @@ const (
 	// linkWarmUp keeps a broker that has just returned out of the chains while its other links, to
 	// followers and to gateways, are still being dialed.
 	linkWarmUp = 2 * time.Second
+	// maxUnprobedBytes limits the old entries that a new leader sends to a quarantined broker, which may have them.
+	maxUnprobedBytes = 4 << 10
 	// snapshotRetryDelay spaces the snapshots for a follower that discards them for lack of memory.
 	snapshotRetryDelay = 5 * time.Second
 )
@@ -40,6 +42,8 @@ const (
 	followerProbing
 	// followerCatchingUp sends a snapshot or old entries, paced by the Set's catch-up queue.
 	followerCatchingUp
+	// followerHeldBack is a catch-up that waits for a slow broker's spare capacity (hold_back.go).
+	followerHeldBack
 	// followerStreaming receives every broadcast.
 	followerStreaming
 )
@@ -142,6 +146,8 @@ func (g *Group) createFollower(member wire.Member) *follower {
 	}
 	switch {
 	case f.link == nil:
+	case f.link.IsQuarantined() && len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) > maxUnprobedBytes:
+		g.sendProbe(f)
 	case l.sentIndex < l.noOpIndex && g.configurations.getLatest().isVoter(f.ID):
 		// After an election a voter nearly always has the log up to its base, and a probe would delay the
 		// failover. This direct frame establishes contact with a follower that is later at the end of a chain.
@@ -384,12 +390,19 @@ func (g *Group) checkFollower(f *follower) bool {
 		return true
 	case f.state == followerCatchingUp:
 		return false
+	case f.state == followerHeldBack:
+		if g.countCatchUpCredit(f) > 0 {
+			g.queueCatchUp(f)
+		}
+		return false
 	case f.state == followerProbing:
 		f.lagCount++
 		if (f.lagCount < eagerProbeCount || f.lagCount%eagerProbeCount == 0) && !f.awaitsProbeReply {
 			g.sendProbe(f)
 		}
 		return false
+	case f.link.HasBacklog() && f.matchIndex < g.leadership.sentIndex && g.isDispensable(f):
+		g.holdBack(f)
 	case f.matchIndex >= f.awaitedIndex:
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0
 	case g.leadership.stallCount > 0:

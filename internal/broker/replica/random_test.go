@@ -75,6 +75,9 @@ func (c *testCluster) takeRandomStep(step int) {
 	case draw < 990:
 		n.group.Update(c.record)
 		n.group.SetHasReaders(draw%2 == 0)
+		if link := c.links[[2]int{a, b}]; link != nil {
+			link.hasBacklog = draw%3 != 0
+		}
 	case draw < 997 && len(c.nodes) < 9:
 		c.replaceMember(c.random.IntN(len(c.record.Target)))
 	case draw >= 997 && c.countCrashedNodes() < len(c.record.Founders)/2:

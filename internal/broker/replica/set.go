@@ -23,6 +23,10 @@ type Link interface {
 	// HasCatchUpCredit is false while too many of the bytes of RecordCatchUp are in flight.
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)
+	// HasBacklog and CountSpareBytes limit the frames to a quarantined broker that nothing waits for. The latter is
+	// math.MaxInt for any other, and RecordCatchUp lowers it.
+	HasBacklog() bool
+	CountSpareBytes() int
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.

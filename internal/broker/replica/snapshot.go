@@ -34,7 +34,8 @@ type SnapshotReader interface {
 type outgoingSnapshot struct {
 	writer SnapshotWriter
 	// header starts the first part, since a receiver takes it from one chunk.
-	header []byte
+	header      []byte
+	headerBytes int
 	// parts are encoded and not sent yet.
 	parts     [][]byte
 	sentBytes uint64
@@ -56,7 +57,7 @@ func (g *Group) startSnapshot(f *follower) {
 	header := wire.AppendUint64(wire.AppendUint64(nil, g.commitIndex), g.log.getTerm(g.commitIndex))
 	header = wire.AppendBytes32(wire.AppendUint64(header, uint64(g.GetLogTime())), g.configurations[0].Append(nil))
 	header = g.log.terms.truncateAfter(g.commitIndex).encode(header)
-	f.snapshot = &outgoingSnapshot{writer: g.machine.NewSnapshotWriter(), header: header}
+	f.snapshot = &outgoingSnapshot{writer: g.machine.NewSnapshotWriter(), header: header, headerBytes: len(header)}
 	f.snapshotIndex, f.snapshotBytes, f.sentIndex = g.commitIndex, 0, g.commitIndex
 	g.set.catchUps.encoding = catchUp{group: g, follower: f}
 }
@@ -90,10 +91,11 @@ func (g *Group) isLogKeptForSnapshot(excessBytes int) bool {
 	return slices.ContainsFunc(g.leadership.followers, func(f *follower) bool { return f.isResponsive() && excessBytes <= f.snapshotBytes })
 }
 
-func (g *Group) sendSnapshotChunk(f *follower) int {
+func (g *Group) sendSnapshotChunk(f *follower, creditBytes int) int {
 	snapshot := f.snapshot
 	// A part exceeds its limit by up to one entry of any size.
-	chunk := wire.SnapshotChunk{Offset: snapshot.sentBytes, Data: snapshot.parts[0][:min(len(snapshot.parts[0]), 2*maxBatchBytes)]}
+	chunkBytes := min(len(snapshot.parts[0]), 2*maxBatchBytes, max(creditBytes, snapshot.headerBytes))
+	chunk := wire.SnapshotChunk{Offset: snapshot.sentBytes, Data: snapshot.parts[0][:chunkBytes]}
 	snapshot.parts[0] = snapshot.parts[0][len(chunk.Data):]
 	if len(snapshot.parts[0]) == 0 {
 		snapshot.parts[0], snapshot.parts = nil, snapshot.parts[1:]

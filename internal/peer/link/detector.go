@@ -56,6 +56,8 @@ const (
 	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
 	largeClusterBrokerCount = 16
 	handshakeTimeout        = 3 * time.Second
+	// maxQuarantinedSilence leaves time for an echo within wire.MaxLinkAge.
+	maxQuarantinedSilence = wire.MaxLinkAge / 2
 	// maxQueuedBytes ends a session whose peer is alive but does not keep up. Tiers throttle far below it.
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
@@ -201,6 +203,9 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	if silence < max(commonSilence, congestedSilence) {
 		return true
 	}
+	if silence < maxQuarantinedSilence && p.isTimeoutUseless() {
+		return true
+	}
 	h := p.liveness.host
 	if h == nil || silence >= failover.MaxBrokerLinkTimeout {
 		return false
@@ -214,7 +219,7 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 func (m *Manager) checkEstablishedSession(peer *Peer) {
 	state := &peer.liveness
 	switch {
-	case peer.hasQuarantineBacklog():
+	case peer.hasQuarantineBacklog() && !m.isNeeded(peer.Info.ID):
 		peer.close(fmt.Errorf("frames wait for %s in queues", peer.EstimateRoundTrip()))
 	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
 		peer.closeAfterTimeout(fmt.Errorf("nothing received for %s", state.currentSilence))
@@ -273,7 +278,10 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	if err := heartbeat.Decode(body); err != nil {
 		return err
 	}
-	if silence := convertFromMillis(heartbeat.Health.ExcusedSilenceMillis); !peer.isSilenceExcused(silence) {
+	// A silence in which this node was paused says nothing about the path, and has ended.
+	pausedTime := m.pauseHistory.sumPausesSince(m.clock, heartbeat.Echo)
+	silence := convertFromMillis(heartbeat.Health.ExcusedSilenceMillis)
+	if silence > 0 && !peer.isSilenceExcused(silence-pausedTime) {
 		peer.closeAfterTimeout(fmt.Errorf("the peer received nothing for %s", silence))
 		return nil
 	}
@@ -285,7 +293,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 		heartbeat.Health.IsReceiverOutlier = false // The silence was a pause of this gateway, which has ended.
 	}
 	m.storeHealthReport(peer, heartbeat.Health)
-	peer.liveness.delay.addEcho(m.clock, &heartbeat, m.pauseHistory.sumPausesSince(m.clock, heartbeat.Echo))
+	peer.liveness.delay.addEcho(m.clock, &heartbeat, pausedTime)
 	// One slow host is no congestion, and must not lengthen the timeouts or pace the other links.
 	// A ring does not show the network's queues, and would hide them.
 	if !peer.isLocal && !peer.IsSuspected() && !peer.IsQuarantined() {

@@ -8,8 +8,28 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A slow host is suspected at once, and quarantined if it stays slow. Both select routes, and a majority
-// of a group must share them to replace its leader. agreement.go makes the nodes reach the same verdict.
+// A slow host is suspected at once, and quarantined if it stays slow. Each node has its own verdict, and agreement.go
+// makes them reach the same one. These are all effects of a node's verdict on a host's brokers:
+//
+//	suspected    replica  They get no leadership, and a voter supports a candidate that has lost them as its leader.
+//	             route    Followers become proxies for them, and pass on their results.
+//	             reader   Reads prefer other replicas.
+//	             link     Their reports and queues do not count as the cluster's.
+//	quarantined  replica  Followers challenge them as leaders, and they lose their positions in the chains.
+//	                      While their link has a backlog, the followers that no quorum needs are held back.
+//	             route    The requests of their shards are repeated once, if those have a fast majority.
+//	             reader   Feeds leave them, as they leave a slow relay.
+//	             link     Their catch-up has a window (spare_window.go), and their round trip is not in the baseline.
+//	                      A long backlog ends a session, unless quorums need the broker. If they do, or if the
+//	                      host reports pauses, only a silence of maxQuarantinedSilence ends it.
+//	             node     The status names the host that was slow last.
+//	recovering   replica  They get no leadership back, even if they have left the quarantine early.
+//
+// Invariants:
+//   - No verdict changes a quorum. A commit and an election count a slow member as any other.
+//   - A leader is replaced only if a majority of its voters finds it slow.
+//   - The followers that a leader does not hold back are a quorum, and no report lists the others as in sync.
+//   - At most a quarter of the hosts, or one, stay in the quarantine while they are not suspected.
 
 const (
 	// A broker without leaderships can look fast, so a quarantine outlasts the last slow round trip. Its duration
@@ -83,11 +103,25 @@ func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Durat
 		}
 		h.quarantinedUntil = now + h.quarantineDuration
 	}
-	isReplaced := h != table.lastSlowHost && now >= h.suspectedUntil
+	isReplaced := h.isQuarantined && now >= h.suspectedUntil && table.countLaterSlowHosts(h) >= table.getQuarantineLimit()
 	if h.isQuarantined && (isReplaced || now >= h.quarantinedUntil) {
 		h.wasReplaced = isReplaced
 		m.endQuarantine(h)
 	}
+}
+
+// getQuarantineLimit returns the number of hosts that stay in the quarantine although they look fast again,
+// as a host without work does. The limit keeps a series of faults from filling the quarantine with healthy hosts.
+func (t *hostTable) getQuarantineLimit() int { return max((len(t.hosts)+1)/4, 1) }
+
+// countLaterSlowHosts returns the number of quarantined hosts that were slow more recently than h.
+func (t *hostTable) countLaterSlowHosts(h *host) (count int) {
+	for _, other := range t.hosts {
+		if other.isQuarantined && other.suspectedUntil > h.suspectedUntil {
+			count++
+		}
+	}
+	return count
 }
 
 func (m *Manager) quarantineHost(h *host) {
@@ -112,9 +146,18 @@ func (m *Manager) endQuarantine(h *host) {
 	m.config.Logger.Info("quarantine ended", "machine", h.machine)
 	h.isQuarantined = false
 	if m.hostTable.lastSlowHost == h {
-		m.hostTable.lastSlowHost = nil
+		m.hostTable.lastSlowHost = m.hostTable.findLastSlowHost()
 	}
 	m.hostTable.notifyObservers()
+}
+
+func (t *hostTable) findLastSlowHost() (last *host) {
+	for _, h := range t.hosts {
+		if h.isQuarantined && (last == nil || h.suspectedUntil > last.suspectedUntil) {
+			last = h
+		}
+	}
+	return last
 }
 
 func (t *hostTable) notifyObservers() {
@@ -128,6 +171,10 @@ func (t *hostTable) notifyObservers() {
 func computeBacklogLimit(duration time.Duration) time.Duration {
 	return max(failover.MaxPause, duration/backlogLimitDivisor)
 }
+
+// SetNeededPredicate sets the function that reports whether most groups with a broker have no quorum without it. No
+// backlog ends the session with such a broker, since the next session would carry the same entries after an election.
+func (m *Manager) SetNeededPredicate(isNeeded func(broker wire.NodeID) bool) { m.isNeeded = isNeeded }
 
 // hasQuarantineBacklog reports whether the session with a slow host queues for more than computeBacklogLimit, and
 // should end. The tiers have repeated those frames elsewhere, and the host could serve nothing new until the last of
@@ -145,4 +192,17 @@ func (p *Peer) hasQuarantineBacklog() bool {
 	// The margin lets the other end, whose quarantine of this host began at about outlierSince, act first.
 	margin := convertFromMillis(p.liveness.report.SlowRoundTripMillis) + failover.SuspicionDuration
 	return m.IsOutlier() && p.estimateRoundTripBeforeSilence() > computeBacklogLimit(now-m.assessment.outlierSince)+margin
+}
+
+// isTimeoutUseless reports whether the peer's work has left its host already, as far as it can, and a new session
+// would only add to the load that makes it silent. A node that hears no fast host may be cut off instead, which it
+// finds out only by the end of its sessions.
+func (p *Peer) isTimeoutUseless() bool {
+	m, h := p.manager, p.liveness.host
+	if h == nil || !h.isQuarantined {
+		return false
+	}
+	heardSince := m.clock.Now - m.selectTiming(p).minTimeout
+	isFastAndHeard := func(other *host) bool { return !other.isQuarantined && other.heardAt > heardSince }
+	return slices.ContainsFunc(m.hostTable.hosts, isFastAndHeard) && (h.opinion.pausedTime > 0 || m.isNeeded(p.Info.ID))
 }

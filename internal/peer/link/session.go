@@ -29,6 +29,10 @@ type Session interface {
 	// HasCatchUpCredit limits the bytes of RecordCatchUp that are in flight in a congested network (window.go).
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)
+	// HasBacklog and CountSpareBytes limit the frames to a quarantined broker that nothing waits for. The latter is
+	// math.MaxInt for any other, and RecordCatchUp lowers it.
+	HasBacklog() bool
+	CountSpareBytes() int
 
 	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
 	GetMaxFrameAge() time.Duration

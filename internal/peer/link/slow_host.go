@@ -154,8 +154,7 @@ type hostTable struct {
 	medianBytes int
 	// commonRoundTrip is the recent peak that three quarters of the hosts reach, or 0 with fewer than two hosts.
 	commonRoundTrip time.Duration
-	// lastSlowHost is nil or the quarantined host that was slow most recently. The others leave the quarantine as
-	// soon as they are no longer suspected, so that a series of faults does not fill it with healthy hosts.
+	// lastSlowHost is nil or the quarantined host that was slow most recently.
 	lastSlowHost *host
 	// namedHost is nil or the host that this node's heartbeats name as slow.
 	namedHost *host

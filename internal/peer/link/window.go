@@ -31,6 +31,11 @@ type sendWindow struct {
 	// samples has the values of sent at the ticks since delivered.
 	sent, delivered sendTotals
 	samples         fifo.Queue[sendTotals]
+	spare           spareWindow
+}
+
+func (w *sendWindow) countCatchUpBytesInFlight() int64 {
+	return w.sent.catchUpBytes - w.delivered.catchUpBytes
 }
 
 type sendTotals struct {
@@ -46,12 +51,14 @@ func (p *Peer) updateWindow() {
 	}
 	w.sent.sampledAt = now
 	w.samples.Push(w.sent)
+	inFlightBytes := w.countCatchUpBytesInFlight()
 	for w.samples.Len() > 0 && w.samples.Get(0).sampledAt <= p.liveness.echoedAt {
 		sample := w.samples.Pop()
 		w.size.RecordDelivery(now, sample.allBytes-w.delivered.allBytes)
 		w.delivered = sample
 	}
 	w.limitBytes = w.size.ComputeSize(now)
+	p.updateSpareWindow(inFlightBytes - w.countCatchUpBytesInFlight())
 }
 
 func (p *Peer) exceedsWindow(byteCount int64) bool {
@@ -81,5 +88,5 @@ func (p *Peer) RecordCatchUp(byteCount int) { p.window.sent.catchUpBytes += int6
 
 // HasCatchUpCredit implements Session. The share is fixed, because other frames can keep the window full.
 func (p *Peer) HasCatchUpCredit() bool {
-	return !p.exceedsWindow(catchUpShareDivisor * (p.window.sent.catchUpBytes - p.window.delivered.catchUpBytes))
+	return !p.exceedsWindow(catchUpShareDivisor * p.window.countCatchUpBytesInFlight())
 }

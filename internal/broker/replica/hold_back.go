@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A slow broker's capacity must go to the groups that need it for a quorum. So the other groups hold their followers
+// on it back while its link has a backlog, and let them catch up within Link.CountSpareBytes. Such a follower is not
+// caught up, so no report lists it as in sync. It counts toward a commit only with what it has stored, as any other.
+
+// isDispensable reports whether neither a commit nor a delivery waits for f. A follower that is held back is not
+// caught up, so those that remain are always a quorum.
+func (g *Group) isDispensable(f *follower) bool {
+	// Readers leave a follower that is no commit point, so only those count that it reports after its backlog.
+	if f.hasReaders && f.state != followerStreaming && f.matchIndex >= f.sentIndex {
+		return false
+	}
+	isOtherCaughtUp := func(other *follower) bool { return other != f && other.isCaughtUp() }
+	return g.configurations.getLatest().isQuorum(g.selectMembers(g.set.memberIDs[:0], isOtherCaughtUp))
+}
+
+// countCatchUpCredit returns the number of bytes that f's catch-up may send before it is held back.
+func (g *Group) countCatchUpCredit(f *follower) int {
+	if spareBytes := f.link.CountSpareBytes(); spareBytes < math.MaxInt && g.isDispensable(f) {
+		return spareBytes
+	}
+	return math.MaxInt
+}
+
+// holdBack stops the broadcasts to a streaming follower, which was the head of its own chain.
+func (g *Group) holdBack(f *follower) {
+	f.state, f.sentIndex = followerHeldBack, g.leadership.sentIndex
+	g.planChains()
+}
+
+// NeedsBroker reports whether most of the groups with a voter on node have no reachable quorum without it.
+func (s *Set) NeedsBroker(node wire.NodeID) bool {
+	sharedCount, neededCount := 0, 0
+	for _, g := range s.groups {
+		if g == nil || !g.HasState() {
+			continue
+		}
+		latest := g.configurations.getLatest()
+		for _, voter := range latest.listVoters() {
+			if voter.Node != node {
+				continue
+			}
+			sharedCount++
+			isVoter := func(id wire.MemberID) bool { return id == voter.ID }
+			if !latest.isQuorum(slices.DeleteFunc(g.listReachableVoters(), isVoter)) {
+				neededCount++
+			}
+		}
+	}
+	return 2*neededCount > sharedCount
+}

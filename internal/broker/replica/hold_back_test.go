@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// startBacklog makes the leader, member 1, find a backlog on its link to id. The link delivers nothing for a tick.
+func (c *testCluster) startBacklog(id int, text string) {
+	link := c.links[[2]int{1, id}]
+	c.setSlow(true, id, 1)
+	link.hasBacklog, link.isStalled = true, true
+	c.propose(1, text)
+	c.run(2 * tickInterval)
+	link.isStalled = false
+	c.run(time.Second)
+}
+
+func (c *testCluster) expectInSync(expected ...wire.MemberID) {
+	c.t.Helper()
+	if actual := c.getNode(1).group.BuildReport().InSync; !slices.Equal(actual, expected) {
+		c.t.Fatalf("InSync = %v, expected %v", actual, expected)
+	}
+}
+
+func TestHeldBackFollowerIsNotInSyncUntilItHasCaughtUp(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startBacklog(3, "a")
+	c.propose(1, "b")
+	c.run(5 * time.Second)
+	c.expectApplied("a b", 1, 2)
+	c.expectApplied("a", 3)
+	c.expectInSync(1, 2)
+
+	c.links[[2]int{1, 3}].hasBacklog = false
+	c.run(time.Second)
+	c.expectApplied("a b", 3)
+	c.expectInSync(1, 2, 3)
+}
+
+func TestFollowersThatAreNotHeldBackAreAQuorum(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startBacklog(3, "a")
+	c.startBacklog(2, "b")
+	c.propose(1, "c")
+	c.run(time.Second)
+	c.expectApplied("a b c", 1, 2)
+	c.expectApplied("a", 3)
+}
+
+func TestHeldBackFollowerCatchesUpOnceACommitNeedsIt(t *testing.T) {
+	for _, crashedID := range []int{1, 2} {
+		c, survivorID := newTestCluster(t, 1, 3), 3-crashedID
+		c.startBacklog(3, "a")
+		c.links[[2]int{2, 3}].hasBacklog = true
+		c.propose(1, "b")
+		c.run(time.Second)
+		c.crash(crashedID)
+		c.run(3 * tickInterval)
+		c.propose(survivorID, "c")
+		c.run(tickInterval)
+		c.expectApplied("a b c", survivorID, 3)
+	}
+}
+
+func TestHeldBackFollowerWithReadersGetsItsEntries(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startBacklog(3, "a")
+	c.propose(1, "b")
+	c.getNode(3).group.SetHasReaders(true)
+	c.run(3 * tickInterval)
+	c.expectApplied("a b", 3)
+}
+
+func TestVoteCountsAfterTheCampaignsTimeout(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.crash(1)
+	candidate := c.getNode(2).group
+	candidate.startCampaign(roleCandidate)
+	c.deliverFrame(2, 3)
+	candidate.handleTimer()
+	if c.deliverFrame(3, 2); !candidate.IsLeader() || candidate.GetTerm() != 2 {
+		t.Errorf("IsLeader() = %t in term %d, expected true in term 2", candidate.IsLeader(), candidate.GetTerm())
+	}
+}
+
+func TestLateVoteElectsNoLeaderThatHasResigned(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	candidate := c.getNode(2).group
+	candidate.startCampaign(roleCandidate)
+	c.deliverFrame(2, 3)
+	c.deliverFrame(3, 2)
+	c.expectLeader(2)
+	c.deliverFrame(2, 1)
+	candidate.becomeFollower(candidate.term)
+	candidate.startPreVote()
+	for c.deliverFrame(1, 2) {
+		if candidate.IsLeader() {
+			t.Fatalf("member 2 leads term %d a second time", candidate.term)
+		}
+	}
+}
+
+func TestBrokerIsNeededOnceAnotherMemberIsUnreachable(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	for _, expected := range []bool{false, true} {
+		if actual := c.getNode(1).set.NeedsBroker(3); actual != expected {
+			t.Errorf("NeedsBroker(3) = %t, expected %t", actual, expected)
+		}
+		c.crash(2)
+	}
+}

@@ -1,0 +1,78 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+)
+
+// A quarantined host has one queue for the frames that a commit waits for, and for those that only keep a replica
+// current. The second kind may use only the capacity that the first leaves. So it stops while the session has a
+// backlog, and then resumes within a window that grows as in TCP's slow start (journal/held-back-followers.md).
+//
+// A silence is no backlog. A host that is often paused can still keep up, and its replicas may be needed at any time.
+
+const (
+	// Every other broker has a window for the host, so their sum must not be a long queue.
+	minSpareWindowBytes = 1 << 10
+	// The window grows by 1/spareGrowthDivisor per round trip.
+	spareGrowthDivisor = 2
+	// It is at least what the session has recently delivered in failover.SlowRoundTrip.
+	spareFloorDivisor = int64(windowDuration / failover.SlowRoundTrip)
+	// A backlog outlasts its last slow round trip by backlogMemory, in which the groups that need the host recover.
+	backlogMemory = failover.SuspicionDuration
+	// A round trip that has stayed slow for pathPeriod without such frames is not caused by them.
+	pathPeriod = failover.MaxPause
+)
+
+// spareWindow is the zero value outside of a quarantine.
+type spareWindow struct {
+	limitBytes   int64
+	backlogUntil time.Duration
+	// pathRoundTrip is the part of the round trip that fewer frames would not remove.
+	pathRoundTrip time.Duration
+	// During a backlog, periodRoundTrip is the shortest round trip since periodStartedAt.
+	periodRoundTrip, periodStartedAt time.Duration
+}
+
+// updateSpareWindow runs once per tick, and takes the bytes of RecordCatchUp that have arrived since the last one.
+func (p *Peer) updateSpareWindow(deliveredBytes int64) {
+	w, now := &p.window.spare, p.clock.Now
+	if !p.liveness.host.isQuarantined {
+		*w = spareWindow{}
+		return
+	}
+	roundTrip := p.estimateRoundTripBeforeSilence()
+	w.pathRoundTrip, w.periodRoundTrip = min(w.pathRoundTrip, roundTrip), min(w.periodRoundTrip, roundTrip)
+	isSlow := roundTrip > w.pathRoundTrip+p.manager.hostTable.slowRoundTrip
+	switch {
+	case p.HasBacklog():
+		if now-w.periodStartedAt >= pathPeriod {
+			w.pathRoundTrip, w.periodRoundTrip, w.periodStartedAt = w.periodRoundTrip, roundTrip, now
+		}
+	case isSlow:
+		w.limitBytes, w.periodRoundTrip, w.periodStartedAt = w.limitBytes/2, roundTrip, now
+	case 2*(p.window.countCatchUpBytesInFlight()+deliveredBytes) >= w.limitBytes:
+		w.limitBytes += deliveredBytes / spareGrowthDivisor
+	}
+	if isSlow {
+		w.backlogUntil = now + backlogMemory
+	}
+	w.limitBytes = max(w.limitBytes, minSpareWindowBytes+(p.window.limitBytes-windowPolicy.BaseSize)/spareFloorDivisor)
+}
+
+// HasBacklog implements Session.
+func (p *Peer) HasBacklog() bool { return p.clock.Now < p.window.spare.backlogUntil }
+
+// CountSpareBytes implements Session.
+func (p *Peer) CountSpareBytes() int {
+	switch w := &p.window.spare; {
+	case w.limitBytes == 0:
+		return math.MaxInt
+	case p.HasBacklog():
+		return 0
+	default:
+		return int(max(w.limitBytes-p.window.countCatchUpBytesInFlight(), 0))
+	}
+}
