@@ -185,7 +185,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [GIN-2](bugs/bug-GIN-2-fallback-of-pins-fills-the-brokers.md) | fixed | A few wildcards made small brokers keep all expired topics | `TestWildcardsBelowTheLimitOfPinsKeepNoExpiredTopics` |
 | [GIN-3](bugs/bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
 | [GRP7-1](bugs/bug-GRP7-1-restart-drops-retry-delay.md) | fixed | A gateway's restart discarded a running call's retry delay and attempt | `TestRestartOfAGatewayKeepsTheRetryDelayOfARunningCall` |
-| [GRP7-1b](bugs/bug-GRP7-1b-late-failure-is-not-counted.md) | open | A failure after the end of its join is not always counted | `TestSecondHandoverKeepsTheRetryDelayOfALateFailure` |
+| [GRP7-1b](bugs/bug-GRP7-1b-late-failure-is-not-counted.md) | fixed | A failure after the end of its join is not always counted | `TestSecondHandoverKeepsTheRetryDelayOfALateFailure` |
+| [GRP7-1c](bugs/bug-GRP7-1c-late-failure-of-a-batch.md) | open | A batch's late failure counts only for each topic's first message | `TestLateFailureOfABatchCountsForEachMessage` |
 | [GRP7-2](bugs/bug-GRP7-2-rule-change-misses-failed-messages.md) | fixed | A changed retention rule made failed messages expire, or become dead letters early | `TestChangedRetentionRuleAppliesToFailedMessages` |
 | [GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md) | fixed | A shutdown made dead letters of the messages that waited for a retry | `TestDowntimeDoesNotAgeAFailedMessage` |
 | [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |

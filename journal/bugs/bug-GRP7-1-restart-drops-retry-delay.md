@@ -11,4 +11,4 @@ An independent model tester sent SIGTERM to a gateway during a call, which then 
 
 **Failed attempt.** The SDK first answered the message's next delivery itself, as it does for timeouts. That passed with one member. With three, the simulator repeated attempt 1 in two of three seeds, since the shard had moved.
 
-**Cost.** Go programs must be rebuilt. The owner keeps the failure in memory until it has read the message, so a second handover in that moment still repeats the attempt. Of a failed batch, only each topic's first message counts the attempt.
+**Cost.** Go programs must be rebuilt. [GRP7-1b](bug-GRP7-1b-late-failure-is-not-counted.md) covers a second handover. Of a failed batch, only each topic's first message counts the attempt.

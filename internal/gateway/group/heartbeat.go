@@ -145,6 +145,9 @@ func (a *attachment) sendHeartbeat(hasReports bool) {
 	case !m.isLeaving() || a.id == 0:
 		a.id = t.drawID()
 	}
+	if len(m.lateFailures) > 0 {
+		a.returnLateFailures()
+	}
 	releaseSlots := func() {}
 	if hasReports {
 		a.isHeartbeatDue, releaseSlots = false, a.acquireSlots()

@@ -10,9 +10,9 @@ import (
 
 // A call that fails after the end of its join has no pending delivery, and its shard may have another owner. The
 // coordinator passes the failure to that owner before it frees the topic. The owner applies it in place of the
-// message's next delivery.
+// message's next delivery, or returns it to the coordinator if it gives up the shard first.
 
-// lateFailureLifetime ends the wait for a message that has been handled or removed, or whose shard has moved again.
+// lateFailureLifetime ends the wait for a message that has been handled or removed.
 const lateFailureLifetime = time.Minute
 
 type lateFailure struct {
@@ -20,15 +20,26 @@ type lateFailure struct {
 	receivedAt time.Duration
 }
 
+// computeRemainingDelay returns 0 only if the handler has named no delay.
+func (f *lateFailure) computeRemainingDelay(now time.Duration) (delayMillis uint32) {
+	if f.DelayMillis == 0 {
+		return 0
+	}
+	return uint32(max(int64(f.DelayMillis)-(now-f.receivedAt).Milliseconds(), 1))
+}
+
 // HandleLateFailures precedes the EndCalls of their calls. It does not retain failures.
 func (m *Member) HandleLateFailures(failures wire.LateFailures) {
 	a, isAttached := m.coordination.(*attachment)
-	if !isAttached || !a.hasDeclaredCalls() || m.state >= memberClosed {
-		return
+	if isAttached && a.hasDeclaredCalls() && m.state < memberClosed {
+		a.reportLateFailures(failures)
 	}
+}
+
+func (a *attachment) reportLateFailures(failures wire.LateFailures) {
 	failuresByShard := make(map[wire.ShardID]wire.LateFailures)
 	for failed := range failures.All {
-		if int(failed.Shard) < m.tier.shardCount {
+		if int(failed.Shard) < a.member.tier.shardCount {
 			failuresByShard[failed.Shard] = failuresByShard[failed.Shard].Add(failed)
 		}
 	}
@@ -48,6 +59,21 @@ func (m *Member) addLateFailures(failures wire.LateFailures) {
 	}
 }
 
+// returnLateFailures precedes a heartbeat. It passes on the failures whose shards that heartbeat may give up.
+func (a *attachment) returnLateFailures() {
+	m := a.member
+	var returned wire.LateFailures
+	for _, digest := range slices.Sorted(maps.Keys(m.lateFailures)) {
+		failed := m.lateFailures[digest]
+		if o := a.shards[failed.Shard]; o == nil || o.isReleased || m.state >= memberClosed {
+			failed.DelayMillis = failed.computeRemainingDelay(m.tier.getTime())
+			returned = returned.Add(failed.LateFailure)
+			delete(m.lateFailures, digest)
+		}
+	}
+	a.reportLateFailures(returned)
+}
+
 // findLateFailure returns that of the first queued message.
 func (s *strand) findLateFailure() (_ lateFailure, found bool) {
 	if len(s.member.lateFailures) == 0 {
@@ -63,12 +89,9 @@ func (s *strand) applyLateFailure(failed lateFailure) {
 	m, head, now := s.member, s.queue.getHead(), s.member.tier.getTime()
 	delete(m.lateFailures, failed.Digest)
 	report := m.buildFailureReport(&wire.GroupResult{
-		DelayMillis: failed.DelayMillis, StartedSequence: m.getLastSequence(),
+		DelayMillis: failed.computeRemainingDelay(now), StartedSequence: m.getLastSequence(),
 		IsSingle: failed.CallSize == 1, CallSize: failed.CallSize,
 	})
-	if report.delay > 0 {
-		report.delay = max(report.delay-(now-failed.receivedAt), time.Millisecond)
-	}
 	if s.isRetry(head.end) && s.failure.countAttempts(head.end) >= failed.Attempt {
 		// The group has already counted this attempt, as when it took the end of the join for a crash.
 		s.setDelay(report.delay)

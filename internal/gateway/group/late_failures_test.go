@@ -1,0 +1,56 @@
+package group_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// reportLateFailure fails a call after the end of its join, and returns the worker's next join without advancing the
+// time after the report.
+func (h *harness) reportLateFailure(retryDelay time.Duration, successors ...string) *topicWorker {
+	w := h.joinTopicWorker(1)
+	h.publishWithTimestamp(findTopic(0), append([]string{"failing"}, successors...)...)
+	batch := w.takeBatch()
+	h.checkEqual("deliveries", len(batch), 1+len(successors))
+	message := batch[0]
+	call := wire.GroupCall{Shard: message.Shard, Key: wire.ComputeTopicKey(message.Topic)}
+	w.closeMember(group.Moved)
+	w = h.joinTopicWorker(1, call)
+	h.runFor(time.Second)
+	h.process.Call(func() {
+		w.member.HandleLateFailures(wire.LateFailures(nil).Add(wire.LateFailure{
+			Shard: message.Shard, Digest: wire.ComputeMessageDigest(message.Topic, message.Position),
+			Attempt: message.Attempt, CallSize: uint32(len(batch)),
+			DelayMillis: uint32(retryDelay.Milliseconds()), DurationMillis: 1000,
+		}))
+		w.member.EndCalls([]wire.GroupCall{call})
+	})
+	return w
+}
+
+// The handover delays cover the round trips between the report and the owner's reread of the message.
+func TestSecondHandoverKeepsTheRetryDelayOfALateFailure(t *testing.T) {
+	const retryDelay, caseCount, delayStep = 20 * time.Second, 20, 250 * time.Microsecond
+	for _, reason := range []group.CloseReason{group.Left, group.Moved} {
+		for index := range caseCount {
+			handoverDelay := time.Duration(index) * delayStep
+			t.Run(fmt.Sprint("reason ", reason, " after ", handoverDelay), func(t *testing.T) {
+				h := newHarness(t, 0, 0)
+				w := h.reportLateFailure(retryDelay)
+				h.runFor(handoverDelay)
+				w.closeMember(reason)
+				w.expectBatch("")
+				next := h.joinTopicWorker(2)
+				h.runFor(retryDelay - time.Second)
+				next.expectBatch("")
+				// A member that has moved keeps its shards for a moment.
+				h.runFor(3 * time.Second)
+				next.expectBatch("failing#2")
+			})
+		}
+	}
+}
