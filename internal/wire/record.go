@@ -153,9 +153,14 @@ type RecordCommand struct {
 	// follows what rules have expired of the filter, and the value with StatusUnknown is its GapReceipt.
 	Filter []byte
 	// Hold defers the time to live of a written or renewed record until that hold ends.
-	Hold  Hold
-	Value []byte
+	Hold Hold
+	// ReplacedWill ends if the command writes its record, and only then.
+	ReplacedWill ReplacedWill
+	Value        []byte
 }
+
+// replacingOperation is an escape in the encoded Operation, which ReplacedWill and the rest of the Operation follow.
+const replacingOperation RecordOperation = 0xfd
 
 // heldOperation is an escape in the encoded Operation, which Hold and the rest of the Operation follow.
 const heldOperation RecordOperation = 0xfe
@@ -166,6 +171,9 @@ const filteredOperation RecordOperation = 0xff
 // Append appends the command with its kind.
 func (c *RecordCommand) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(CommandRecord))
+	if replaced := c.ReplacedWill; len(replaced.Key) > 0 || replaced.IsDue || c.Operation == replacingOperation {
+		buffer = AppendBool(AppendBytes16(append(buffer, byte(replacingOperation)), replaced.Key), replaced.IsDue)
+	}
 	if c.Hold != (Hold{}) || c.Operation == heldOperation {
 		buffer = c.Hold.Append(append(buffer, byte(heldOperation)))
 	}
@@ -182,7 +190,10 @@ func (c *RecordCommand) Append(buffer []byte) []byte {
 func (c *RecordCommand) Decode(command []byte) error {
 	r := NewReader(command)
 	r.ReadUint8()
-	c.Operation, c.Filter, c.Hold = RecordOperation(r.ReadUint8()), nil, Hold{}
+	c.Operation, c.Filter, c.Hold, c.ReplacedWill = RecordOperation(r.ReadUint8()), nil, Hold{}, ReplacedWill{}
+	if c.Operation == replacingOperation {
+		c.ReplacedWill, c.Operation = ReplacedWill{r.ReadBytes16(), r.ReadBool()}, RecordOperation(r.ReadUint8())
+	}
 	if c.Operation == heldOperation {
 		c.Hold, c.Operation = r.ReadHold(), RecordOperation(r.ReadUint8())
 	}

@@ -224,7 +224,8 @@ func (s *Shard) applyRecord(encoded []byte) (wire.Status, wire.Position, []byte)
 
 func (s *Shard) isValidRecordCommand(command *wire.RecordCommand) bool {
 	return s.isKnownOperation(command.Operation) && command.TimeToLiveMillis <= maxTimeToLiveMillis &&
-		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic)
+		len(command.Owner) <= wire.MaxRecordOwnerBytes && isValidRecord(command.Key, command.Value, command.WillTopic) &&
+		s.isValidReplacedWill(command)
 }
 
 func isValidRecord(key, value, willTopic []byte) bool {
@@ -302,6 +303,7 @@ func (s *Shard) updateRecord(record *keyedRecord, command *wire.RecordCommand) w
 		if record == nil {
 			s.expiryMarks.remove(command.Key)
 		}
+		s.endReplacedWill(command.ReplacedWill, written.owner)
 	default:
 		return wire.StatusConflict
 	}

@@ -83,8 +83,9 @@ func (s *Shard) applyUnprovenRecord(encoded []byte) {
 		_, other := will.splitWill()
 		return other.Producer != fence.Producer
 	}
-	isWillDue := stored != nil && len(stored.willTopic) > 0 && stored.expiresAt <= s.now
-	endsWillNow := command.Operation == wire.RecordRenew && command.TimeToLiveMillis == 0
+	isDue := func(will *keyedRecord) bool { return will != nil && len(will.willTopic) > 0 && will.expiresAt <= s.now }
+	isWillDue := isDue(stored) || isDue(s.records.byKey[string(command.ReplacedWill.Key)])
+	endsWillNow := command.ReplacedWill.IsDue || (command.Operation == wire.RecordRenew && command.TimeToLiveMillis == 0)
 	if isWillDue || endsWillNow || slices.ContainsFunc(s.records.willsBySession[fence.Session], isOtherConnection) {
 		return
 	}

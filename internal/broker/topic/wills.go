@@ -1,6 +1,7 @@
 package topic
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"maps"
@@ -132,6 +133,31 @@ func (s *Shard) listEarlierWills(written *keyedRecord) (list []byte) {
 		}
 	}
 	return list
+}
+
+func (s *Shard) isValidReplacedWill(command *wire.RecordCommand) bool {
+	key := command.ReplacedWill.Key
+	return len(key) == 0 || (s.version >= wire.Version7 && len(command.WillTopic) > 0 &&
+		len(key) <= wire.MaxRecordKeyBytes && !bytes.Equal(key, command.Key))
+}
+
+// endReplacedWill follows the creation of a will for owner. Its empty record may exceed recordLimit, since that
+// creation can no longer be refused.
+func (s *Shard) endReplacedWill(replaced wire.ReplacedWill, owner string) {
+	if len(replaced.Key) == 0 {
+		return
+	}
+	cancelled := keyedRecord{owner: owner, writtenAt: s.now, expiresAt: s.now + wire.CancelledWillLifetime}
+	switch record := s.findRecord(replaced.Key); {
+	case record == nil:
+		cancelled.key = string(replaced.Key)
+		s.records.overwrite(nil, &cancelled)
+	case replaced.IsDue && len(record.willTopic) > 0:
+		s.publishWill(record)
+	default:
+		cancelled.key = record.key
+		s.records.overwrite(record, &cancelled)
+	}
 }
 
 // getWillRetainedLimit has a reserve above retainedLimit, since a will can no longer be refused.

@@ -87,3 +87,50 @@ func TestWillAboveTheTopicsQuotaFencesItsConnection(t *testing.T) {
 	checkEqual(t, "status of the late publish", status, wire.StatusUnknown)
 	checkEqual(t, "message count", len(f.messages), 1)
 }
+
+func TestCreationOfAWillEndsTheReplacedOne(t *testing.T) {
+	buildWill := func(key string, replaced wire.ReplacedWill) wire.RecordCommand {
+		return wire.RecordCommand{
+			Operation: wire.RecordSwap, Key: []byte(key), TimeToLiveMillis: 10_000, WillTopic: []byte("status"),
+			Value: encodeContent(key), ReplacedWill: replaced,
+		}
+	}
+	for _, test := range []struct {
+		name                         string
+		version                      int
+		isDue, isLate, hasConflict   bool
+		expectedStatus               wire.Status
+		expectedNow, expectedFinally string
+	}{
+		{name: "cancelled", version: 7, expectedFinally: "second"},
+		{name: "due", version: 7, isDue: true, expectedNow: "first", expectedFinally: "firstsecond"},
+		{name: "created late", version: 7, isDue: true, isLate: true, expectedFinally: "second"},
+		{name: "conflict", version: 7, hasConflict: true, expectedStatus: wire.StatusConflict, expectedFinally: "first"},
+		{name: "not finalized", version: 6, expectedStatus: wire.StatusInvalid, expectedFinally: "first"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newFixtureOfVersion(t, topic.Config{}, test.version)
+			joinPayloads := func() (payloads string) {
+				for _, message := range f.messages {
+					var content wire.Content
+					checkEqual(t, "Decode error", content.Decode(message.Content), nil)
+					payloads += string(content.Payload)
+				}
+				return payloads
+			}
+			first := buildWill("first", wire.ReplacedWill{})
+			if !test.isLate {
+				f.operate(first, wire.StatusAcknowledged)
+			}
+			if test.hasConflict {
+				f.operate(wire.RecordCommand{Operation: wire.RecordPut, Key: []byte("second")}, wire.StatusAcknowledged)
+			}
+			f.operate(buildWill("second", wire.ReplacedWill{Key: first.Key, IsDue: test.isDue}), test.expectedStatus)
+			checkEqual(t, "payloads after the creation", joinPayloads(), test.expectedNow)
+			f.operate(first, wire.StatusConflict)
+			checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
+			f.advance(time.Minute)
+			checkEqual(t, "payloads after the delay", joinPayloads(), test.expectedFinally)
+		})
+	}
+}

@@ -16,11 +16,14 @@ import (
 //	is discarded                               cancels it before the claim
 //	has a delay, and the session continues     cancels it once its own will is stored, since the handshake may fail
 //	is due, and its gateway has said so        publishes it before the claim
-//	is due, and its gateway has exited         publishes it before the claim
+//	is due, and its gateway has exited         publishes it before the CONNACK
 //	is due unless its gateway has a DISCONNECT leaves it undecided
 //
 // Only its own gateway knows how a connection has ended, and a silent one may only be paused. So that
 // gateway may still cancel an undecided will, until verdictTimeout has passed or the new connection publishes.
+//
+// A client mostly keeps its will's topic. So the creation of its will also ends one earlier will of the same shard,
+// which saves the handshake a round trip.
 //
 // Invariants:
 //   - The session's record refers to each of these wills until it is settled.
@@ -95,6 +98,7 @@ func (s *Server) canLeaveWillsUndecided() bool {
 // That precedes the claim, which overwrites the only reference to them.
 func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding bool, next func()) {
 	var undecided, cancelled []willReference
+	h.dueWillToken = 0
 	// A will stays undecided for only one further connection, so that no series of them postpones it.
 	due, delayed := splitWills(stored.earlierWills)
 	if isSessionEnding {
@@ -110,6 +114,10 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 	case stored.owner != 0 && h.client.server.canLeaveWillsUndecided() && !h.hasOwnerExited(stored):
 		latest.isUndecided = true
 		undecided = append(undecided, latest)
+	case h.canReplaceWill(latest):
+		// The claim keeps the reference, in case the handshake fails before storeWill.
+		latest.isUndecided, h.dueWillToken = true, latest.token
+		undecided = append(undecided, latest)
 	default:
 		due = append(due, latest)
 	}
@@ -119,10 +127,26 @@ func (h *handshake) settleStoredWills(stored *sessionRecord, isSessionEnding boo
 	h.endWills(due, true, func() { h.endWills(slices.Concat(cancelled, delayed[:excessCount]), false, next) })
 }
 
-// adoptListedWills takes the result of the will's creation, which is a list of wire.EarlierWill.
-func (h *handshake) adoptListedWills(list []byte) {
+func (h *handshake) canReplaceWill(earlier willReference) bool {
+	return h.willContent != nil && earlier.shard == h.will.shard && h.client.server.canLeaveWillsUndecided()
+}
+
+// selectReplacedWill returns the earlier will that ends with the creation of this connection's, or the zero value. An
+// undecided one is due. A will without a delay replaces no delayed one, since a failed handshake would publish it.
+func (h *handshake) selectReplacedWill() willReference {
+	for _, earlier := range slices.Backward(h.will.listEarlierWills()) {
+		isCancelled := !earlier.isUndecided && h.will.getDelay() > 0
+		if (earlier.token == h.dueWillToken || isCancelled) && h.canReplaceWill(earlier) {
+			return earlier
+		}
+	}
+	return willReference{}
+}
+
+// adoptListedWills takes the result of the creation that has ended replaced, which is a list of wire.EarlierWill.
+func (h *handshake) adoptListedWills(list []byte, replaced willReference) {
 	var added []willReference
-	known := h.will.listEarlierWills()
+	known := slices.DeleteFunc(h.will.listEarlierWills(), func(next willReference) bool { return next == replaced })
 	for r := wire.NewReader(list); r.HasMore(); {
 		listed := r.ReadEarlierWill()
 		key := wire.NewReader(bytes.TrimPrefix(listed.Key, []byte(willKeyPrefix)))

@@ -46,8 +46,8 @@ const maxClientIDBytes = 1024
 //	admitWill           checks the will's permission and rate
 //	claimSession        swaps the record. A conflict leads to prepareTakeover, which leads back here (takeover.go)
 //	confirmCleanStart   makes a session resumable that a Clean Start has created
-//	storeWill           creates the will's record
-//	cancelEarlierWills  cancels the delayed wills that this connection replaces (earlier_wills.go)
+//	storeWill           creates the will's record, and ends one earlier will with it
+//	cancelEarlierWills  cancels the other delayed wills that this connection replaces (earlier_wills.go)
 //	accept              sends the CONNACK
 //
 // Invariants:
@@ -82,6 +82,8 @@ type handshake struct {
 	// counts from releasableSince, which is stream.Never while the notice is not stored.
 	noticedOwner               uint64
 	noticedAt, releasableSince time.Duration
+	// dueWillToken is 0, or names the earlier will that storeWill publishes.
+	dueWillToken uint64
 	// savedAtUnixMicro is writtenAtUnixMicro of the resumed record, or 0.
 	savedAtUnixMicro int64
 }
@@ -222,7 +224,7 @@ func (h *handshake) admitWill(minDelay time.Duration, next func()) {
 func (h *handshake) storeWill() {
 	s, content := h.client.server, h.willContent
 	if content == nil {
-		h.activate()
+		h.finish()
 		return
 	}
 	if s.clock.Now-h.session.writtenAt > leaseSlack {
@@ -230,6 +232,16 @@ func (h *handshake) storeWill() {
 		h.will.record = willAbsent
 		h.abort("store the will", wire.StatusTooOld)
 		return
+	}
+	replaced := h.selectReplacedWill()
+	if replaced.token != 0 && !replaced.isUndecided {
+		// A connection that the gateway refuses must leave the earlier will pending.
+		if !h.activate() {
+			h.will.record = willAbsent
+			h.abort("accept the connection", wire.StatusRetry)
+			return
+		}
+		h.will.replacesEarlier = true
 	}
 	if h.client.version == packet.Version5 && (h.session.isPersistent() || h.client.sendsPositions) {
 		content.Headers = h.session.appendOriginHeader(content.Headers)
@@ -243,6 +255,9 @@ func (h *handshake) storeWill() {
 		TimeToLiveMillis: uint64(h.will.getPostponedDelay().Milliseconds()), Hold: h.will.hold.getID(),
 		WillTopic: h.will.topic, WillFlags: content.Flags, Value: content.Append(nil),
 	}
+	if replaced.token != 0 {
+		command.ReplacedWill = wire.ReplacedWill{Key: formatWillKey(replaced.token), IsDue: replaced.isUndecided}
+	}
 	// With the last counter of this connection, the will follows even a publish that waits in a paused gateway.
 	fence := wire.WillFence{
 		Producer: h.session.producer, Counter: h.session.lastCounter | (countersPerConnection - 1),
@@ -253,8 +268,8 @@ func (h *handshake) storeWill() {
 		h.will.version, h.will.isCreatedOnce = answer.getVersion(), !answer.hasUnansweredCopy
 		if answer.isAcknowledged() {
 			h.will.hold.recordWrite(startedAt)
-			h.adoptListedWills(answer.value)
-			h.activate()
+			h.adoptListedWills(answer.value, replaced)
+			h.finish()
 			return
 		}
 		if !answer.hasUnansweredCopy {
@@ -264,9 +279,14 @@ func (h *handshake) storeWill() {
 	})
 }
 
-func (h *handshake) activate() {
+// activate reports whether the connection is open, and the gateway has admitted it.
+func (h *handshake) activate() bool {
 	// MQTT allows one and a half times the keepalive.
-	if h.client.IsClosed() || !h.client.Activate(h.client.getKeepAlive()*3/2, 0) {
+	return !h.client.IsClosed() && (h.client.IsActive() || h.client.Activate(h.client.getKeepAlive()*3/2, 0))
+}
+
+func (h *handshake) finish() {
+	if !h.activate() {
 		h.abort("accept the connection", wire.StatusRetry)
 		return
 	}

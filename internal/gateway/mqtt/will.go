@@ -13,8 +13,6 @@ const (
 	willLeaseSlack = proposalTimeout
 	// slowCancellationDelay is well within releaseTimeout, and spares a normal DISCONNECT a second save.
 	slowCancellationDelay = 10 * time.Millisecond
-	// cancelledWillLifetime outlasts any copy of the command that creates the will.
-	cancelledWillLifetime = time.Minute
 	// A CONNECT waits for its will's rate for half of the default handshake timeout.
 	maxWillWait = 5 * time.Second
 )
@@ -226,7 +224,7 @@ func (w *will) endWill(shard wire.ShardID, token uint64, isDue bool, done func(s
 func (w *will) buildWillCancellation(token uint64) wire.RecordCommand {
 	return wire.RecordCommand{
 		Operation: wire.RecordPut, Key: formatWillKey(token), Owner: w.session.client.getRecordOwner(),
-		TimeToLiveMillis: uint64(cancelledWillLifetime.Milliseconds()),
+		TimeToLiveMillis: uint64(wire.CancelledWillLifetime.Milliseconds()),
 	}
 }
 

@@ -18,9 +18,10 @@ func (s *Simulation) countCommittedEntries() (count uint64) {
 	return count / uint64(s.config.ReplicaCount)
 }
 
-// A reconnect needs a read of the session, the claim, the new will and the cancellation of the earlier one.
+// A reconnect needs a read of the session, the claim and the new will. A third of these phones return before the proof
+// of the exit, and also send notices.
 func TestReconnectAfterAGatewaysDeathTakesFewLogEntries(t *testing.T) {
-	const phoneCount, maxEntryCount = 200, 6
+	const phoneCount, maxEntryCount = 200, 5
 	testLoad(t, func(config *Config) { config.ShardCount = 8 }, loadProfile{}, func(g *loadGenerator) {
 		s, killed, survivor := g.sim, g.sim.getGateway(0), g.sim.getGateway(1)
 		environment := &mqttclient.Environment{World: s.world, Random: s.random, Gateways: listAddresses(killed)}
