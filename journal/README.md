@@ -39,7 +39,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [stale-catalog](stale-catalog.md) | Old or restored voters wait for the other brokers, which detect a rollback | |
 | [recorded-purges](recorded-purges.md) | The catalog keeps a purge for the replicas that have missed it | |
 | [placement](placement.md) | Spreading a crash's load over many brokers | lanes: only within a lane |
-| [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync`; flow-window: the window's formula |
+| [repair-latency](repair-latency.md) | A repair yields to live traffic | stalls: corrects the guess about `fdatasync`; flow-window: the window's formula; repair-pacing: the backfill's floor |
+| [repair-pacing](repair-pacing.md) | A zone's repair and return use only spare capacity | |
 | [congestion](congestion.md) | A network that loses capacity as a whole | |
 | [node-health](node-health.md) | One health state per node, and silences that congestion excuses | slow-host-pauses: fewer excuses |
 | [load-balancer](load-balancer.md) | HAProxy frees the phones of a silent host, and leaves a draining one its clients | |

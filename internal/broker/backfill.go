@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// maxBackfillRequestBytes take well under a millisecond at either end. The link pacer holds no reply of
-	// minBackfillRequestBytes.
-	minBackfillRequestBytes = 32 << 10
+	// maxBackfillRequestBytes take well under a millisecond at either end. One request of minBackfillRequestBytes is
+	// always in flight, so it must be small beside the live traffic of a broker without spare capacity.
+	minBackfillRequestBytes = 4 << 10
 	maxBackfillRequestBytes = 128 << 10
 	// minCongestedBackfillBytes stay in flight during a congestion, which closes the window and slows live replication.
-	minCongestedBackfillBytes = 2 * minBackfillRequestBytes
+	minCongestedBackfillBytes = 64 << 10
 	// maxBackfillBytesPerSecond costs about 40% of the broker's core. A loop that runs late may catch up
 	// with maxBackfillBurst of that rate.
 	maxBackfillBytesPerSecond = 256e6
@@ -225,6 +225,7 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 		}
 	}
 	if source != nil {
+		b.backfill.window.recordDistance(b.clock.Now, b.links.GetMedianDistance())
 		b.sendBackfillRequest(task, source)
 		return true
 	}

@@ -27,8 +27,8 @@ const (
 	backfillProbeDuration = 200 * time.Millisecond
 
 	// Whatever the delay, a backfill may copy 1/liveShareDivisor of the bytes that live replication stores,
-	// with up to liveShareWindowBytes in flight.
-	liveShareDivisor     = 2
+	// with up to liveShareWindowBytes in flight. That share must fit beside a load of 90% of the capacity.
+	liveShareDivisor     = 16
 	liveShareWindowBytes = 1 << 20
 )
 
@@ -81,6 +81,14 @@ func (w *backfillWindow) selectRequestBytes(now time.Duration, inFlightBytes int
 func (w *backfillWindow) recordRequest(requestBytes int64) {
 	// A share that was not used, as while no source was reachable, permits no burst.
 	w.liveBytes = min(max(w.liveBytes-liveShareDivisor*requestBytes, 0), liveShareDivisor*maxBackfillRequestBytes)
+}
+
+// recordDistance takes the round trip without any queue. The first replies wait behind the snapshots, and would make
+// that queue the window's target.
+func (w *backfillWindow) recordDistance(now, distance time.Duration) {
+	if !w.hasProbed && distance > 0 {
+		w.size.RecordRoundTrip(now, distance)
+	}
 }
 
 // recordReply takes an answered request. isProbe is as of the time when it was sent.

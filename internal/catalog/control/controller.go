@@ -28,7 +28,8 @@ type Options struct {
 	// Half of it is how long a reporting broker may lack a session that no congestion explains.
 	RepairDelay time.Duration
 	// MassFailureDelay replaces a shorter RepairDelay when congestion or a network fault is more likely than
-	// a crash: half of the brokers or more are unreachable, or the broker still has slow sessions to most machines.
+	// a crash: half of the brokers or more are unreachable, or most of a zone, or the broker still has slow sessions
+	// to most machines.
 	MassFailureDelay time.Duration
 	// RebalanceDelay is how long no broker must have joined before a rebalance, so that a batch of new
 	// brokers causes only one. MaxRebalanceDelay bounds the total wait.
@@ -68,6 +69,8 @@ type Controller struct {
 	brokenSince map[[2]wire.NodeID]time.Duration
 	// linkedUptimes has the last uptime at which most machines had a session to each candidate for Down.
 	linkedUptimes map[wire.NodeID]time.Duration
+	// zoneLossUptimes has the last uptime at which each zone was lost (recordLostZones).
+	zoneLossUptimes map[string]time.Duration
 	// voters and leader are the data directories in the catalog's Raft configuration.
 	voters []uint64
 	leader uint64
@@ -85,6 +88,7 @@ type Controller struct {
 	pendingShards   []wire.ShardID
 	groups          [][]slot
 	nextBatchUptime time.Duration
+	pacer           repairPacer
 	// deferredShards need a new target but have no leader to adopt it, or await the first report or the exit of its broker.
 	deferredShards []wire.ShardID
 	// noRoomShards need a replica for which no broker has the memory. Views share the map, so it is never modified.
@@ -109,6 +113,8 @@ type observation struct {
 	report    assignment.Report
 	// slowLinksUptime is the uptime of the last report without HasFastLinks.
 	slowLinksUptime time.Duration
+	// stepUptime is the uptime at which the broker last got paced members.
+	stepUptime time.Duration
 	// voterDigest identifies the catalog configuration in the broker's own Raft log.
 	voterDigest uint64
 }
@@ -127,6 +133,7 @@ func NewController(options Options, now time.Duration, unixSeconds int64) *Contr
 		lastJoinAt:       now,
 		observations:     map[wire.NodeID]*observation{},
 		brokenSince:      map[[2]wire.NodeID]time.Duration{},
+		zoneLossUptimes:  map[string]time.Duration{},
 		linkedUptimes:    map[wire.NodeID]time.Duration{},
 	}
 }
@@ -223,9 +230,11 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 		return c.planFirstPlacement(now, unixSeconds, state)
 	}
 	isRebalanceDue := c.isRebalancePending && c.canRebalance(now, state)
-	isRoomRetryDue := c.isLimitedByMemory && c.uptime >= c.nextRoomRetryUptime
+	// The room that the placement found for a paced shard may be gone by its step.
+	isRoomRetryDue := (c.isLimitedByMemory || len(c.pacer.shards) > 0) && c.uptime >= c.nextRoomRetryUptime
 	isPlacementDue := c.isPlacementStale || isRebalanceDue || isRoomRetryDue
-	if !c.hasNewEvidence && !isPlacementDue {
+	isStepDue := len(c.pacer.shards) > 0 && c.uptime >= c.pacer.nextCheckUptime
+	if !c.hasNewEvidence && !isPlacementDue && !isStepDue {
 		return nil
 	}
 	c.hasNewEvidence = false
@@ -245,6 +254,10 @@ func (c *Controller) Plan(now time.Duration, unixSeconds int64, state *State) *C
 	c.planTargetBatch(view, change)
 	// Until the last change has committed, a status must not take the old targets for final.
 	c.isPlacementStale = len(change.Shards)+len(c.pendingShards) > 0
+	if !c.isPlacementStale {
+		c.planPacedTargets(view, change)
+		c.isPlacementStale = len(change.Shards) > 0 && len(c.pacer.shards) == 0
+	}
 	if len(change.Shards) > 0 {
 		return change
 	}

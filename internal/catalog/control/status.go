@@ -170,6 +170,7 @@ func (v *View) BuildStatus() *Status {
 		len(v.describeStoppingBrokers(nil)) == 0
 	v.describeRollback(status)
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
+	v.describePacedRepair(status)
 	v.describeAwaitedBrokers(status)
 	v.describeAwaitedRestore(status)
 	v.describeLoading(status)

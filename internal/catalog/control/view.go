@@ -21,8 +21,11 @@ type View struct {
 	hasPendingTargets   bool
 	noRoomShards        map[wire.ShardID]bool
 	misplacedShardCount int
-	unixSeconds         int64
-	uptime              time.Duration
+	// pacedShardCount and queueingNames are from the repairPacer.
+	pacedShardCount int
+	queueingNames   []string
+	unixSeconds     int64
+	uptime          time.Duration
 	// awaitedNames is the result of Controller.listAwaitedBrokers.
 	awaitedNames   []string
 	hasSavedShards bool
@@ -62,6 +65,8 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 		hasPendingTargets:   c.hasPendingTargets(state),
 		noRoomShards:        c.noRoomShards,
 		misplacedShardCount: c.misplacedShardCount,
+		pacedShardCount:     len(c.pacer.shards),
+		queueingNames:       c.pacer.queueingNames,
 		unixSeconds:         c.unixSeconds,
 		uptime:              c.uptime,
 	}
@@ -92,7 +97,7 @@ func (c *Controller) NewView(now time.Duration, state *State, unresponsive ...wi
 
 // hasPendingTargets reports whether Plan may yet change targets for the current set of brokers.
 func (c *Controller) hasPendingTargets(state *State) bool {
-	return c.isRebalancePending || c.isPlacementStale || len(c.deferredShards) > 0 ||
+	return c.isRebalancePending || c.isPlacementStale || len(c.deferredShards)+len(c.pacer.shards) > 0 ||
 		c.plannedState == nil || !slices.Equal(c.plannedState.Brokers, state.Brokers)
 }
 

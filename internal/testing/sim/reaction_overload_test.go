@@ -34,6 +34,8 @@ func (z zoneLoss) measureLongestDelivery(t *testing.T, seed uint64) (longest tim
 		config.Seed = seed
 		config.HostCount, config.ZoneCount, config.ShardCount = brokerCount+gatewayCount, 3, 8*brokerCount
 		config.BrokerCount, config.GatewayCount = brokerCount, gatewayCount
+		// The repair starts within the measurement.
+		config.Controller.MassFailureDelay = config.Controller.RepairDelay
 		if !z.hasRepair {
 			config.Controller.RepairDelay, config.Controller.MassFailureDelay = time.Hour, time.Hour
 		}
@@ -60,10 +62,10 @@ func (z zoneLoss) measureLongestDelivery(t *testing.T, seed uint64) (longest tim
 
 func TestRepairOfAZoneOverloadsNoSurvivor(t *testing.T) {
 	t.Parallel()
-	if longest := (zoneLoss{}).measureLongestDelivery(t, 1); longest > failover.MaxPause {
-		t.Errorf("a delivery took %s without a repair, expected at most %s", longest, failover.MaxPause)
+	longest := searchPause(t, maxLoadSeed, zoneLoss{hasRepair: true}.measureLongestDelivery)
+	if longest > failover.MaxPause {
+		t.Errorf("a delivery took %s, expected at most %s", longest, failover.MaxPause)
 	}
-	expectKnownPause(t, "DSN-1", searchPause(t, maxLoadSeed, zoneLoss{hasRepair: true}.measureLongestDelivery))
 }
 
 // Each shard of the slow survivor needs it for a majority. Its backlog is less than a second of work.

@@ -1,0 +1,227 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// After a large loss, as of a zone, new members are paced: each broker receives them in small steps, and a step waits
+// for spare capacity (journal/repair-pacing.md). A broker's share is the mean number of replicas without any failure.
+//
+//   - A member above its broker's share is work that stays: the repair of one of three zones adds half to each
+//     survivor's. It waits for as long as the capacity is lacking, unless only a few machines lack it.
+//   - A member within that share refills a new or restarted broker. That relieves the survivors, so it is only slowed.
+//
+// The repair of one machine is never paced, and neither is the re-creation of a shard.
+
+const (
+	// A loss is large if its brokers are on several machines, and more than 1/largeLossDivisor of all.
+	largeLossDivisor = 8
+	// One step gives a broker up to 1/stepDivisor of its share, rounded up.
+	stepDivisor = 24
+	// stepInterval lets the reports show the effect of a step. Only a refill whose copies are complete goes faster.
+	stepInterval = ReportInterval
+	// maxRefillInterval spaces the steps of a refill whose brokers report queues.
+	maxRefillInterval = 3 * stepInterval
+	// minFastLinksDuration without a reported queue shows spare capacity for work that stays.
+	minFastLinksDuration = 3 * ReportInterval
+	// Queues on one machine, or on up to 1/noisyMachineDivisor of them, are those machines' own fault. Their shards then
+	// need a further fast replica all the more, so they get a step per noisyStepInterval.
+	noisyMachineDivisor = 4
+	noisyStepInterval   = 10 * time.Second
+)
+
+// repairPacer is active from a large loss until its repair, or the refill after it, has no shard left to start.
+type repairPacer struct {
+	isActive bool
+	// startUptime is the uptime at which isActive was set.
+	startUptime time.Duration
+	// shards get their targets from Controller.groups. They are next examined at nextCheckUptime.
+	shards          []pacedShard
+	nextCheckUptime time.Duration
+	// queueingNames are the brokers that lacked spare capacity at the last check. Views share the slice.
+	queueingNames []string
+}
+
+type pacedShard struct {
+	id wire.ShardID
+	// receivers are the brokers that get a new member, as indexes of State.Brokers.
+	receivers []int
+	// lacksReplica is set if the shard's target has a failed member. Otherwise the shard only moves.
+	isAboveShare, lacksReplica bool
+}
+
+// getShareCount returns the mean number of replicas per broker if none had failed, rounded up.
+func (s *State) getShareCount() int {
+	return (len(s.Shards)*s.Cluster.ReplicaCount + len(s.Brokers) - 1) / len(s.Brokers)
+}
+
+// countSelectedMachines takes isSelected by index of State.Brokers.
+func (s *State) countSelectedMachines(isSelected []bool) int {
+	machines := map[string]bool{}
+	for index, broker := range s.Brokers {
+		if isSelected[index] {
+			machines[broker.Info.Machine] = true
+		}
+	}
+	return len(machines)
+}
+
+// hasLargeLoss counts the brokers that are Down, absent with their zone, or restarted and not yet repaired.
+func (c *Controller) hasLargeLoss(view *View) bool {
+	state := view.state
+	isAffected := make([]bool, len(state.Brokers))
+	for index, broker := range state.Brokers {
+		isAbsent := !view.IsLive(broker.Info.ID) && c.awaitsZone(&broker, c.getSilence(broker.Info.ID))
+		isAffected[index] = isAbsent || (broker.Down && !broker.Lost)
+	}
+	for id := range state.iterateShardIDs() {
+		for _, member := range state.Shards[id].Members {
+			// A repair that lacks the memory copies nothing.
+			if broker := view.getBrokerOf(member); (broker.Info.ID != member.Node || broker.Down) && !c.noRoomShards[id] {
+				isAffected[view.nodes[member.Node].brokerIndex] = true
+			}
+		}
+	}
+	affectedCount := len(state.listBrokerNames(isAffected))
+	return largeLossDivisor*affectedCount > len(state.Brokers) && state.countSelectedMachines(isAffected) > 1
+}
+
+// separatePacedShards moves the shards that get a new member from pendingShards to the pacer, if that is active.
+func (c *Controller) separatePacedShards(view *View) {
+	state, pacer, hasLargeLoss := view.state, &c.pacer, c.hasLargeLoss(view)
+	if hasLargeLoss && !pacer.isActive {
+		*pacer = repairPacer{isActive: true, startUptime: c.uptime}
+	}
+	if !pacer.isActive {
+		return
+	}
+	replicaCounts := make([]int, len(state.Brokers))
+	for id := range state.iterateShardIDs() {
+		for _, member := range state.Shards[id].Target {
+			replicaCounts[view.nodes[member.Node].brokerIndex]++
+		}
+	}
+	pacer.shards = nil
+	c.pendingShards = slices.DeleteFunc(c.pendingShards, func(id wire.ShardID) bool {
+		isFailed := func(member wire.Member) bool { return !view.IsLive(member.Node) || view.getBrokerOf(member).Down }
+		shard := pacedShard{id: id, lacksReplica: slices.ContainsFunc(state.Shards[id].Target, isFailed)}
+		for _, s := range c.groups[id] {
+			if _, exists := view.findMember(id, s); exists {
+				continue
+			}
+			shard.receivers = append(shard.receivers, s.broker)
+			isPredecessor := func(member wire.Member) bool { return view.nodes[member.Node].brokerIndex == s.broker }
+			if !slices.ContainsFunc(state.Shards[id].Target, isPredecessor) {
+				replicaCounts[s.broker]++
+				shard.isAboveShare = shard.isAboveShare || replicaCounts[s.broker] > state.getShareCount()
+			}
+		}
+		if len(shard.receivers) > 0 {
+			pacer.shards = append(pacer.shards, shard)
+		}
+		return len(shard.receivers) > 0
+	})
+	pacer.isActive = hasLargeLoss || c.isRebalancePending || len(pacer.shards) > 0
+}
+
+// brokerCapacities is the evidence of spare capacity, by index of State.Brokers.
+type brokerCapacities struct {
+	// isQueueing is set by a report without HasFastLinks, for minFastLinksDuration.
+	isQueueing []bool
+	// isCopying is set while a member is incomplete. A copy takes the capacity that is left, so it lasts long if there is
+	// little.
+	isCopying []bool
+	// areQueuesLocal is set if isQueueing is confined to the machines that may be noisy.
+	areQueuesLocal bool
+}
+
+func (c *Controller) measureCapacities(view *View) *brokerCapacities {
+	state := view.state
+	isQueueing, isCopying := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
+	for index, broker := range state.Brokers {
+		if o := c.observations[broker.Info.ID]; o != nil && !broker.Down {
+			isQueueing[index] = c.uptime-o.slowLinksUptime < minFastLinksDuration
+		}
+	}
+	for id := range state.iterateShardIDs() {
+		for _, member := range state.Shards[id].Target {
+			if node := view.nodes[member.Node]; node.isLive && !view.hasAllMessages(id, member) && view.findLeader(id) != nil {
+				isCopying[node.brokerIndex] = true
+			}
+		}
+	}
+	maxNoisyCount := max(state.countIncludedMachines()/noisyMachineDivisor, 1)
+	return &brokerCapacities{
+		isQueueing: isQueueing, isCopying: isCopying, areQueuesLocal: state.countSelectedMachines(isQueueing) <= maxNoisyCount,
+	}
+}
+
+// canReceive reports whether the broker with the index receiver may get its member of shard now.
+func (c *Controller) canReceive(view *View, capacities *brokerCapacities, shard pacedShard, receiver int) bool {
+	brokers := view.state.Brokers
+	o := c.observations[brokers[receiver].Info.ID]
+	// A move has one more replica until its copy ends.
+	if o == nil || (capacities.isCopying[receiver] && (shard.isAboveShare || !shard.lacksReplica)) {
+		return false
+	}
+	if !shard.isAboveShare {
+		isSlow := func(s slot) bool { return !s.isVacant && !view.nodes[brokers[s.broker].Info.ID].report.HasFastLinks }
+		switch elapsed := c.uptime - o.stepUptime; {
+		case slices.ContainsFunc(c.groups[shard.id], isSlow):
+			return elapsed >= maxRefillInterval
+		case capacities.isCopying[receiver]:
+			return elapsed >= stepInterval
+		}
+		return true
+	}
+	if slices.ContainsFunc(c.groups[shard.id], func(s slot) bool { return capacities.isQueueing[s.broker] }) {
+		return capacities.areQueuesLocal && c.uptime-max(o.stepUptime, c.pacer.startUptime) >= noisyStepInterval
+	}
+	return c.uptime-o.stepUptime >= stepInterval
+}
+
+// planPacedTargets adds the next step of each broker that has the capacity to change.
+func (c *Controller) planPacedTargets(view *View, change *Change) {
+	state, pacer := view.state, &c.pacer
+	if len(pacer.shards) == 0 || c.uptime < pacer.nextCheckUptime {
+		return
+	}
+	capacities := c.measureCapacities(view)
+	pacer.nextCheckUptime, pacer.queueingNames = c.uptime+batchInterval, state.listBrokerNames(capacities.isQueueing)
+	stepCount, receivedCounts := (state.getShareCount()+stepDivisor-1)/stepDivisor, make([]int, len(state.Brokers))
+	pacer.shards = slices.DeleteFunc(pacer.shards, func(shard pacedShard) bool {
+		mustWait := func(receiver int) bool {
+			return receivedCounts[receiver] == stepCount || !c.canReceive(view, capacities, shard, receiver)
+		}
+		if len(change.Shards) == maxBatchShardCount || slices.ContainsFunc(shard.receivers, mustWait) {
+			return false
+		}
+		for _, receiver := range shard.receivers {
+			receivedCounts[receiver]++
+		}
+		c.planTargetOrDefer(view, shard.id, change)
+		return true
+	})
+	for index, receivedCount := range receivedCounts {
+		if receivedCount > 0 {
+			c.observations[state.Brokers[index].Info.ID].stepUptime = c.uptime
+		}
+	}
+}
+
+// describePacedRepair adds a problem to status while shards wait for their step.
+func (v *View) describePacedRepair(status *Status) {
+	if v.pacedShardCount == 0 {
+		return
+	}
+	advice := "they start as the earlier copies end"
+	if len(v.queueingNames) > 0 {
+		advice = problem.FormatNames(v.queueingNames) + " report queues, so restore or add brokers, or lower the load"
+	}
+	status.Add(problem.New(problem.ShardsUnderReplicated, "the new replicas of %d shards wait for spare capacity; %s",
+		v.pacedShardCount, advice).WithMagnitude("paced", v.pacedShardCount))
+}

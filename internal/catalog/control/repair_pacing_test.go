@@ -1,0 +1,108 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/problem"
+	"github.com/hivelane/hivelane/internal/catalog/assignment"
+)
+
+// zonedCluster has four brokers in each of three zones.
+type zonedCluster struct {
+	*testCluster
+	firstZone, survivors []*testBroker
+	// queueing are the brokers that report queues.
+	queueing []*testBroker
+}
+
+func newZonedCluster(t *testing.T) *zonedCluster {
+	const brokerCount, zoneSize = 12, 4
+	c := &zonedCluster{testCluster: newEmptyCluster(t, brokerCount, 3)}
+	for index := range brokerCount {
+		c.addBroker().Info.Zone = fmt.Sprint("zone-", index/zoneSize)
+	}
+	c.firstZone, c.survivors = c.brokers[:zoneSize], c.brokers[zoneSize:]
+	c.editReport = func(broker *testBroker, report *assignment.Report) {
+		report.HasFastLinks = !slices.Contains(c.queueing, broker)
+	}
+	c.settle()
+	return c
+}
+
+func (c *zonedCluster) countUnderReplicated() int { return c.getStatus().UnderReplicatedShardCount }
+
+func (c *zonedCluster) reportsWait() bool {
+	return slices.ContainsFunc(c.getStatus().ProblemDetails, func(found problem.Problem) bool {
+		return strings.Contains(found.Text, "wait for spare capacity")
+	})
+}
+
+func TestZoneThatReturnsHostByHostIsCopiedOnce(t *testing.T) {
+	c := newZonedCluster(t)
+	memberCount := len(c.admitted)
+	c.kill(c.firstZone...)
+	c.run(10 * time.Second)
+	for _, broker := range c.firstZone {
+		c.run(4 * time.Second)
+		c.start(broker)
+	}
+	c.settle()
+	checkEqual(t, "new members", len(c.admitted)-memberCount, testShardCount)
+}
+
+func TestRepairOfAZoneWaitsForSpareCapacity(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing = c.survivors
+	c.kill(c.firstZone...)
+	c.run(5 * time.Minute)
+	checkEqual(t, "under-replicated shards without spare capacity", c.countUnderReplicated(), testShardCount)
+	checkEqual(t, "status reports the wait", c.reportsWait(), true)
+
+	c.queueing = nil
+	c.run(minFastLinksDuration + stepInterval/2)
+	if count := testShardCount - c.countUnderReplicated(); count == 0 || count > len(c.survivors) {
+		t.Errorf("the first step has repaired %d shards, expected 1 to %d", count, len(c.survivors))
+	}
+	if duration := c.settle(); duration > 15*time.Second {
+		t.Errorf("the repair took %s with spare capacity, expected at most 15 s", duration)
+	}
+	checkEqual(t, "status reports the wait", c.reportsWait(), false)
+}
+
+func TestNoisyMachinesDoNotStopTheRepairOfAZone(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing = []*testBroker{c.survivors[0], c.survivors[len(c.survivors)-1]}
+	c.kill(c.firstZone...)
+	c.run(3 * time.Minute)
+	checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
+}
+
+func TestReturnedZoneIsRefilledInStepsWhateverTheQueues(t *testing.T) {
+	for _, downDuration := range []time.Duration{time.Second, time.Minute} {
+		c := newZonedCluster(t)
+		c.queueing = c.brokers
+		c.kill(c.firstZone...)
+		c.run(downDuration)
+		for _, broker := range c.firstZone {
+			c.start(broker)
+		}
+		c.run(maxRefillInterval / 2)
+		if count := testShardCount - c.countUnderReplicated(); count > len(c.firstZone) {
+			t.Errorf("after %s, the first step has refilled %d shards, expected at most %d",
+				downDuration, count, len(c.firstZone))
+		}
+		c.settle()
+	}
+}
+
+func TestRepairOfOneMachineIsNotPaced(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing = c.brokers
+	c.kill(c.brokers[0])
+	c.run(DefaultRepairDelay + time.Second)
+	checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
+}

@@ -1,0 +1,49 @@
+# A zone's repair and return use only spare capacity
+
+## Problem
+
+One of three zones dies at 70% load. The survivors carry that load, until the repair adds half to their replication work ([DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md)).
+The zone's return then copied all of its replicas at once. On a fleet, the two failed 4.4 million publishes.
+
+## Design
+
+| Part | Rule | Where |
+|---|---|---|
+| The wait | A broker that fell silent with most of its zone becomes `down` after 30 s, also if other hosts of the zone have returned meanwhile | `catalog/control/liveness.go` |
+| Work that stays | A broker gets replicas above its usual share in steps of a 24th of that share. A step needs its earlier copies complete, and 3 s without queues on the shard's brokers | `repair_pacing.go` |
+| Noise | If at most a quarter of the machines, or one, report queues, their shards get a step every 10 s anyway | The same |
+| The return | The same steps, but they never stop, since they relieve the survivors. A shard that only moves waits for the earlier copies | The same |
+| The backfill | Its least window is 4 KiB instead of 32, its floor a 16th of the live bytes instead of half, and its first round trip is the links' distance | `broker/backfill_window.go` |
+
+The pacing applies after a loss of several machines with over an eighth of the brokers. So one host's repair is as fast as before.
+
+## What each part gains
+
+The simulator ran 9 brokers in three zones with 72 shards and 2,000 publishes/s, at three quarters of their CPU time. The zone died after 20 s. Each row adds to the previous one, and has the longest delivery of four seeds in seconds.
+
+| Change | Down for 15 s: meanwhile; after the return | Down for 70 s: the same |
+|---|---|---|
+| None | 3.7 to 5.2; 21 to 29 | 20 to 35; 16 to 34 |
+| The wait, and a 32nd of the shards per second while no broker queues | 0.1; 1.4 to 2.0 | 11 to 21; 9 to 30 |
+| No floor for the backfill | Not run | 0.9 to 5.0; 2.7 to 32 |
+| Requests from 4 KiB, and a floor of a 16th | 0.1; 0.6 to 1.2 | 0.4; 1.7 to 22 |
+| Steps per broker, and for the return too | 0.1; 0.3 to 0.4 | 0.4 to 0.5; 0.5 to 1.1 |
+| Moves wait for the earlier copies, and the distance as the first round trip | 0.1; 0.3 to 0.4 | 0.3 to 0.5; 0.5 to 0.7 |
+
+The first row failed 20,000 to 73,000 publishes per run, and the last none.
+
+## Wrong guesses
+
+- **Pacing the catalog's steps would suffice.** An earlier trial said so, with cheaper bytes. But one request of 32 KiB in flight took a third or more of a simulated broker, whatever else waited. So a single copy overloaded its receiver.
+- **The backfill could pause while the node's links queue.** Five variants gained nothing. A saturated node counts its long iterations as pauses and subtracts them, so it measures round trips of 0.
+- **The wait could end when the zone is no longer lost.** Its hosts return one by one, so the first would get the replicas of all others.
+- **The wait could start at a quarter of the brokers.** That is one host of four.
+
+The event loop's busy time was not tried as a signal. A real loop makes smaller batches when it has time, so it is busy long before it is full, and a capped network does not show in it.
+
+## Cost
+
+- A lost zone's shards stay at two replicas for 26 s longer, and without spare capacity until the zone returns. `status` says so.
+- A restarted zone needs up to 24 steps. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
+- A backfill whose window noise keeps closed copies a 16th of the live rate instead of half. It ends with the retention window at the latest.
+- A queue shows only near the capacity, so a long repair leaves the survivors little slack.
