@@ -1,13 +1,13 @@
 # UNL-37: the watchdog takes a starved node for a hung one
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestStarvedGatewayIsNeitherResetNorKilled` in `internal/node/supervisor`
-- **Known issue:** If a gateway that lacks CPU time needs 1.4 s for one iteration, its supervisor resets its clients and kills it, which adds their handshakes to its siblings' load. Fleets killed 36 to 204 nodes that way around a zone's restart.
 
 From the project's earlier records ([catalog-overload.md](../catalog-overload.md)). An independent model reviewer read the cause in the code. The fleets' kills were not traced.
 
 **Cause.** The watchdog resets the clients of a node after 0.6 s without an iteration, or after 1.4 s if it uses CPU time, and then also kills a gateway (`node/supervisor/watchdog.go`). It does not ask whether the loop's thread is runnable.
 
-**The test** runs the watchdog's rules on the CPU time of a starved node. It has no processes.
+**Fix.** From the fourth tick of a stall, the supervisor reads the states of the node's threads. The limits of 0.6 s and 1.4 s count only the ticks at which none is runnable, and a limit of 30 s counts all. The rule about CPU time is gone, with its test.
+`TestBusyProcessIsRunnableUntilItIsStopped` checks the reading on a real process.
 
-**Proposed fix,** not tried. Wait 30 s for a runnable node, as for a broker. An endless loop would then hold its clients for longer.
+**Cost.** An endless loop holds its MQTT clients for 30 s instead of 1.4 s, or until their keepalive. Counting the CPU time of the stall would keep the short limit, but a guest can be charged for the time that its hypervisor takes, and a gateway with a backlog of handshakes uses its CPU too.

@@ -1,13 +1,13 @@
 package supervisor
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // newSelfCommand runs this very executable, also after an upgrade has replaced its file.
@@ -27,11 +27,16 @@ func startOnThread(command *exec.Cmd) error {
 	return command.Start()
 }
 
-// readCPUTime returns 0 for a process that has just ended.
-func (c *child) readCPUTime() time.Duration {
-	// This is the ID that clock_getcpuclockid(3) computes: the inverted PID, above the number of the scheduler's clock.
-	const clockTypeBitCount, schedulerClock = 3, 2
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(int32(^c.process.Pid<<clockTypeBitCount|schedulerClock), &cpuTime)
-	return time.Duration(cpuTime.Nano())
+// hasRunnableThread reports whether a thread of the process runs or waits for a CPU. The loop's goroutine may wait for
+// any of them. It returns false for a process that has just ended.
+func (c *child) hasRunnableThread() bool {
+	if c.process == nil {
+		return false
+	}
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", c.process.Pid))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		// The state follows the thread's name, which is in parentheses and may contain any character (proc_pid_stat(5)).
+		stat, _ := os.ReadFile(path)
+		return bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
+	})
 }

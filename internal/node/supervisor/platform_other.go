@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"time"
 )
 
 func newSelfCommand(arguments []string) (*exec.Cmd, error) {
@@ -18,6 +17,6 @@ func restoreProcessName() {}
 
 func resetConnections(*os.Process, []int, func() bool) (int, error) { return 0, errors.ErrUnsupported }
 
-func (*child) readCPUTime() time.Duration { return 0 }
+func (*child) hasRunnableThread() bool { return false }
 
 func startOnThread(command *exec.Cmd) error { return command.Start() }

@@ -27,25 +27,9 @@ func TestClientResetLeavesTimeForAStockClientToReconnect(t *testing.T) {
 	}
 }
 
-func TestBusyNodeKeepsItsClientsForLonger(t *testing.T) {
-	for cpuTimePerTick, expected := range map[time.Duration]int{0: resetTickCount, time.Millisecond: resetTickCount, tickInterval / 10: busyResetTickCount} {
-		var p progress
-		var resetTicks []int
-		for tick := range 100 {
-			p.recordTick(1)
-			if p.checkResetDue(func() time.Duration { return time.Hour + time.Duration(tick)*cpuTimePerTick }) {
-				resetTicks = append(resetTicks, tick)
-			}
-		}
-		if len(resetTicks) != 1 || resetTicks[0] != expected {
-			t.Errorf("with %s of CPU time per tick, the resets are at ticks %v, expected one at %d", cpuTimePerTick, resetTicks, expected)
-		}
-	}
-}
-
 func TestKillOfABrokerNeedsARecentAdmission(t *testing.T) {
 	s := &supervisor{table: new(hoststate.Table), logger: slog.New(slog.DiscardHandler)}
-	for _, stalledTickCount := range []int{brokerKillTickCount, resetTickCount} {
+	for _, stalledTickCount := range []int{maxStallTickCount, resetTickCount} {
 		s.nodes = append(s.nodes, &supervisedNode{
 			plan: &NodePlan{Roles: wire.RoleBroker}, entry: s.table.AddNode("broker"), progress: progress{iterationCount: 1, stalledTickCount: stalledTickCount},
 		})
@@ -76,7 +60,8 @@ func TestKillOfABrokerNeedsARecentAdmission(t *testing.T) {
 func TestProgressCountsTicksWithoutAnIteration(t *testing.T) {
 	var p progress
 	countTicksUntilHung := func(iterationCount uint64) (tickCount int) {
-		for p.recordTick(iterationCount); tickCount < 1000 && p.stalledTickCount < gatewayKillTickCount; p.recordTick(iterationCount) {
+		recordTick := func() { p.recordTick(iterationCount, func() bool { return false }) }
+		for recordTick(); tickCount < 1000 && !p.isHung(gatewayKillTickCount); recordTick() {
 			tickCount++
 		}
 		return tickCount

@@ -2,7 +2,7 @@ package supervisor
 
 import (
 	"errors"
-	"os"
+	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,15 +11,17 @@ import (
 	"github.com/hivelane/hivelane/internal/node/host"
 )
 
-func TestCPUTimeOfAProcessThatRunsGrows(t *testing.T) {
-	process, err := os.FindProcess(os.Getpid())
-	requireSuccess(t, err)
-	self := &child{process: process}
-	start := self.readCPUTime()
-	waitUntil(t, "the CPU time has grown", func() bool { return self.readCPUTime() > start })
+func TestBusyProcessIsRunnableUntilItIsStopped(t *testing.T) {
+	command := exec.Command("/bin/sh", "-c", "while :; do :; done")
+	requireSuccess(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	busy := &child{process: command.Process}
+	waitUntil(t, "the process is runnable", busy.hasRunnableThread)
+	requireSuccess(t, command.Process.Signal(syscall.SIGSTOP))
+	waitUntil(t, "the stopped process is not runnable", func() bool { return !busy.hasRunnableThread() })
 }
 
-// Both clusters wait for brokerKillTickCount, so they run at the same time.
+// Both clusters wait for maxStallTickCount, so they run at the same time.
 func TestHungBrokerLosesItsClientsButNoReplicaThatIsNeeded(t *testing.T) {
 	t.Parallel()
 	pauseNodeWithClient := func(h *devcluster.Node) (index int) {

@@ -269,7 +269,7 @@ func (s *supervisor) drainNodes(needsConfirmation bool) {
 			n.sendSignal(syscall.SIGTERM)
 		}
 		// A hung node has already lost its clients and leaderships, and would only use up --shutdown-timeout.
-		if n.progress.stalledTickCount >= gatewayKillTickCount {
+		if n.progress.isHung(gatewayKillTickCount) {
 			n.sendSignal(syscall.SIGKILL)
 		}
 	}

@@ -13,6 +13,10 @@ import (
 
 // The watchdog counts ticks and reads no clock. A ticker drops the ticks that its reader misses, so a pause
 // of the supervisor or of the whole machine counts as one tick.
+//
+// A node that has a runnable thread is starved or overloaded far more often than in an endless loop. Its clients'
+// handshakes would only add to the load of siblings that are as short of CPU time. So the short limits count only the
+// ticks at which the node is stopped or blocked, and maxStallTickCount counts all.
 const (
 	tickInterval = failover.MaxPause / 20
 	// resetTickCount leaves time within failover.MaxPause for the second that stock MQTT clients wait before they
@@ -20,14 +24,10 @@ const (
 	resetTickCount = 6
 	// gatewayKillTickCount makes the kill follow the longest timeout of a gateway's link, and precede failover.MaxPause.
 	gatewayKillTickCount = int(failover.MaxGatewayLinkTimeout/tickInterval) + 1
-	// busyResetTickCount applies instead of resetTickCount to a node that uses CPU time. Such a node is more often overloaded
-	// than in an endless loop, and reconnecting clients would add to the load.
-	busyResetTickCount = gatewayKillTickCount
-	// A node is busy if it has used minBusyCPUTime in the busyPeriodTickCount ticks before resetTickCount.
-	busyPeriodTickCount = 3
-	minBusyCPUTime      = busyPeriodTickCount * tickInterval / 20
-	// brokerKillTickCount is far longer, because a broker that resumes still has its replicas.
-	brokerKillTickCount = int(30 * time.Second / tickInterval)
+	// The first unexaminedTickCount ticks of a stall count as blocked, since an idle loop waits for that long.
+	unexaminedTickCount = 3
+	// maxStallTickCount is far longer. It applies to any broker too, because one that resumes still has its replicas.
+	maxStallTickCount = int(30 * time.Second / tickInterval)
 	// drainStallTickCount ends the wait for a node that hangs during its drain, which --shutdown-timeout would only
 	// prolong. It outlasts the work that follows the end of a node's loop.
 	drainStallTickCount = int(20 * time.Second / tickInterval)
@@ -40,34 +40,34 @@ const (
 // progress follows one event loop.
 type progress struct {
 	iterationCount uint64
-	// stalledTickCount is the number of ticks since iterationCount changed.
-	stalledTickCount int
-	// periodCPUTime is the process's CPU time at the start of the period that decides isBusy.
-	periodCPUTime time.Duration
-	isBusy        bool
+	// stalledTickCount is the number of ticks since iterationCount changed, and blockedTickCount the number of those
+	// without a runnable thread.
+	stalledTickCount, blockedTickCount int
+	wasReset                           bool
 }
 
 // recordTick counts no stall for an iterationCount of 0, which is a loop that has not started.
-func (p *progress) recordTick(iterationCount uint64) {
+func (p *progress) recordTick(iterationCount uint64, isRunnable func() bool) {
 	if iterationCount != p.iterationCount || iterationCount == 0 {
 		*p = progress{iterationCount: iterationCount}
 		return
 	}
 	p.stalledTickCount++
+	if p.stalledTickCount <= unexaminedTickCount || !isRunnable() {
+		p.blockedTickCount++
+	}
 }
 
-// checkResetDue is called after each recordTick, and returns true once per stall.
-func (p *progress) checkResetDue(readCPUTime func() time.Duration) bool {
-	switch p.stalledTickCount {
-	case resetTickCount - busyPeriodTickCount:
-		p.periodCPUTime = readCPUTime()
-	case resetTickCount:
-		p.isBusy = readCPUTime()-p.periodCPUTime >= minBusyCPUTime
-		return !p.isBusy
-	case busyResetTickCount:
-		return p.isBusy
-	}
-	return false
+// isHung takes the limit for a node that is stopped or blocked.
+func (p *progress) isHung(maxBlockedTickCount int) bool {
+	return p.blockedTickCount >= maxBlockedTickCount || p.stalledTickCount >= maxStallTickCount
+}
+
+// checkResetDue returns true once per stall.
+func (p *progress) checkResetDue() bool {
+	isDue := !p.wasReset && p.isHung(resetTickCount)
+	p.wasReset = p.wasReset || isDue
+	return isDue
 }
 
 func (p *progress) getStall() time.Duration { return time.Duration(p.stalledTickCount) * tickInterval }
@@ -83,11 +83,11 @@ func (w *watchdog) recordKill(tick uint64) { w.nextKillTick = tick + killInterva
 func (s *supervisor) checkHungNodes() {
 	tick := s.table.TickCount.Load()
 	for _, n := range s.nodes {
-		n.progress.recordTick(n.entry.Loop.GetIterationCount())
+		n.progress.recordTick(n.entry.Loop.GetIterationCount(), n.hasRunnableThread)
 		if n.progress.stalledTickCount == 0 {
 			n.entry.KillRequestTick.Store(0)
 		}
-		if n.plan.servesClients() && n.progress.checkResetDue(n.readCPUTime) {
+		if n.plan.servesClients() && n.progress.checkResetDue() {
 			s.startClientReset(n)
 		}
 		if !n.isKillDue() || !s.watchdog.mayKill(tick) {
@@ -110,9 +110,9 @@ func (n *supervisedNode) isRunningBroker() bool {
 func (n *supervisedNode) isKillDue() bool {
 	holdsClients := n.hasResetFailed.Load() && n.entry.Loop.GetConnectionCount() > 0
 	if n.isBroker() && !holdsClients {
-		return n.progress.stalledTickCount >= brokerKillTickCount
+		return n.progress.stalledTickCount >= maxStallTickCount
 	}
-	return n.progress.stalledTickCount >= gatewayKillTickCount
+	return n.progress.isHung(gatewayKillTickCount)
 }
 
 // startClientReset works on another goroutine, because 100,000 connections take many ticks.
