@@ -102,18 +102,24 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	return change, nil
 }
 
-// AddNewBrokers extends change, a result of Register, by those of registrations whose names and addresses neither it
-// nor state has. One commit then admits many brokers of a starting cluster. Register finds them on record afterwards.
+// AddNewBrokers extends change, a result of Register, by those of registrations that Register would admit after it, and
+// whose names and addresses it does not have. One commit then admits many processes of a cluster or a zone that starts.
+// Register finds them on record afterwards.
 func (c *Controller) AddNewBrokers(now time.Duration, state *State, change *Change, registrations []Registration) {
+	// Two restarts can change the survivors of one shard, so each is planned on the state after the earlier ones.
+	next, err := state.Apply(change)
 	for _, registration := range registrations {
 		info := &registration.Info
 		conflicts := func(broker Broker) bool { return broker.Info.Name == info.Name || broker.Info.Address == info.Address }
-		hasPredecessor := slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == info.Name })
-		if hasPredecessor || slices.ContainsFunc(change.Brokers, conflicts) || slices.ContainsFunc(state.Brokers, conflicts) {
+		if err != nil || slices.ContainsFunc(change.Brokers, conflicts) {
 			continue
 		}
-		if own, err := c.Register(now, state, registration); err == nil {
+		// A refused process gets its error from its own call of Register.
+		if own, _ := c.Register(now, next, registration); own != nil {
 			change.Brokers = append(change.Brokers, own.Brokers...)
+			change.Predecessors = append(change.Predecessors, own.Predecessors...)
+			change.Shards, change.HasLoss = append(change.Shards, own.Shards...), change.HasLoss || own.HasLoss
+			next, err = next.Apply(own)
 		}
 	}
 }

@@ -2,10 +2,11 @@ package control
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -41,6 +42,39 @@ func TestRestartedBrokersRegisterInFewCommits(t *testing.T) {
 	for now := time.Duration(0); now < time.Minute; now += ReportInterval / 2 {
 		controller.advanceUptime(now)
 	}
-	count := countCommits(time.Minute, 2)
-	knownbug.Expect(t, "UNL-53", count > maxCommitCount, "%d restarted brokers took %d commits", brokerCount, count)
+	if count := countCommits(time.Minute, 2); count > maxCommitCount {
+		t.Errorf("%d restarted brokers took %d commits, expected at most %d", brokerCount, count, maxCommitCount)
+	}
+}
+
+func TestRestartsInOneCommitGiveTheSameRecordAsSingleOnes(t *testing.T) {
+	c := newTestCluster(t, 6, 3)
+	restarted := c.brokers[:4]
+	for id := range c.state.Shards {
+		c.state.Shards[id].Generation = wire.Generation(c.getUnixSeconds())
+		c.state.Shards[id].Survivors = []wire.NodeID{restarted[1].Info.ID, restarted[2].Info.ID}
+	}
+	c.state.Cluster.Retention = time.Hour
+	c.kill(restarted...)
+	var waiting []Registration
+	for _, broker := range restarted {
+		c.start(broker)
+		waiting = append(waiting, broker.Registration)
+	}
+	initial := c.state
+	for _, registration := range waiting {
+		c.commit(c.controller.Register(c.now, c.state, registration))
+	}
+	expected := c.state
+	checkEqual(t, "last survivor", expected.Shards[0].Survivors[1], restarted[2].Info.ID)
+
+	c.state = initial
+	change, err := c.controller.Register(c.now, initial, waiting[0])
+	c.controller.AddNewBrokers(c.now, initial, change, waiting)
+	c.commit(change, err)
+	checkEqual(t, "LossVersion", c.state.LossVersion, c.state.Version)
+	checkEqual(t, "equal brokers", slices.Equal(c.state.Brokers, expected.Brokers), true)
+	checkEqual(t, "equal shards", reflect.DeepEqual(c.state.Shards, expected.Shards), true)
+	slices.Reverse(expected.Predecessors)
+	checkEqual(t, "equal predecessors", slices.Equal(c.state.Predecessors, expected.Predecessors), true)
 }
