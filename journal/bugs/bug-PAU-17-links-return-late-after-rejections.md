@@ -1,8 +1,7 @@
 # PAU-17: links return late after a firewall's rejections
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestGatewayLinksAgainAfterAFirewallHasRejectedIt` in `internal/peer/trunk`
-- **Known issue:** After a firewall has rejected connections between hosts for 10 s or longer, a fleet with trunks links again slowly. With 81 brokers, cut-off gateways were ready 2.4 s after the last rejection, and had all links after 3.7 s. The delay grows with the fleet, up to about 20 s.
 
 Found by an independent model tester, as a cost of the [fix of SAT-2](../catalog-overload.md#the-runs-on-a-fleet). A firewall answered with TCP resets for 20 to 25 s, between TLS hosts on six shared CPUs.
 Nothing was lost, and the rejection of one zone paused clients for less than 0.5 s. So clients wait for those links only if they have no other gateway, or if another failure follows.
@@ -17,4 +16,9 @@ Nothing was lost, and the rejection of one zone paused clients for less than 0.5
 **Cause.** A rejected dial fails with `ECONNREFUSED`, like that of a dead process, and `recordRefusal` backs off from it. A restarted broker ends the backoff with its new ID, but this one keeps its ID.
 The 20 s are `maxRefusalDelay`; no fleet of that size was measured.
 
-**Not attempted.** A node could forget its refusals when it regains its first trunk. That would not help a node that kept some trunks, and it adds dials to the storm that the backoff prevents, which only a fleet can measure.
+**Fix** (`peer/trunk/refusals.go`). A broker that answers with the ID that was rejected proves that it was not dead, so its answer ends the backoff of all rejected brokers. That adds no dial after a real crash.
+With few rejected brokers the first answer could still be late, so the limit after a TCP reset follows their number instead of the cluster's size, down to 2.5 s. A third of the brokers gives the old limit, and a refusal by admission keeps it.
+
+**Rejected.** A flat limit of 2 s would send the handshakes of a whole fleet to a restarted zone four times as fast. Floors of 1.5 and 2 s exceeded the dials that `TestDialsOfADeadHostBackOffInALargeFleet` permits: 235 and 198 against 192.
+
+**Cost.** Each node dials a single dead broker every 1.25 to 2.5 s, whatever the fleet's size. A node that a firewall separates from one broker alone can still need 2.9 s. The table's runs on real processes were not repeated.

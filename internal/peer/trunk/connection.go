@@ -8,6 +8,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -103,7 +104,7 @@ func (t *Trunks) dialTrunk(node wire.NodeInfo, slot uint16, generation uint32) {
 		t.config.Logger.Debug("dial failed", "address", node.Address, "error", err)
 		delete(t.planner.isDialing, node.Address)
 		if errors.Is(err, stream.ErrRefused) {
-			t.recordRefusal(node)
+			t.recordRefusal(node, !errors.Is(err, admission.ErrBusy))
 		}
 	})
 }

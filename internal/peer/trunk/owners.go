@@ -17,8 +17,13 @@ import (
 // disagree, their hosts merely have another connection.
 
 const (
+	// takeoverDelay is how long a node must have run without a pause before it takes a trunk from a stalled sibling.
+	takeoverDelay = time.Second
 	// rebalanceDelay is how long a node must have run without a pause before it takes a trunk from a healthy sibling.
 	rebalanceDelay = 3 * time.Second
+	// A node that pauses after it has taken trunks back takes no more until minReturnInterval after that. Each of its
+	// stalls would otherwise move them there and back.
+	minReturnInterval = time.Minute
 	// maxRebalancesPerPlan spreads those dials, for which no session waits. A change of the directory can move most
 	// trunks of every host, and a burst of handshakes stalls further owners.
 	maxRebalancesPerPlan = 2
@@ -114,7 +119,12 @@ func (t *Trunks) replaceOwner(owner *link.Peer, hasFailed bool) {
 	}
 }
 
+// replaceStalledOwners does nothing on a node that was paused itself. It would be no better an owner, and the dials would
+// take more of the host's CPU time.
 func (t *Trunks) replaceStalledOwners() {
+	if t.clock.ResumedAt > 0 && t.clock.Now-t.clock.ResumedAt < takeoverDelay {
+		return
+	}
 	for _, s := range t.owner.siblings {
 		if isStalled(s.peer) {
 			t.replaceOwner(s.peer, true)
@@ -129,18 +139,25 @@ func (t *Trunks) replaceLostOwner(owner *link.Peer, hasFailed bool) {
 	}
 }
 
+// isStable reports whether this node has run without a pause for long enough to take trunks from a healthy sibling.
+func (t *Trunks) isStable() bool {
+	now, resumedAt, rebalancedAt := t.clock.Now, t.clock.ResumedAt, t.planner.rebalancedAt
+	hasPausedAgain := rebalancedAt > 0 && resumedAt > rebalancedAt && now-rebalancedAt < minReturnInterval
+	return now-resumedAt >= rebalanceDelay && !hasPausedAgain
+}
+
 // rebalanceOwner returns a trunk to its preferred owner, so that takeovers do not pile them on a few nodes.
 func (t *Trunks) rebalanceOwner(ranking ownerRanking, r *route) {
 	r.misplacedCount++
 	// Brokers that the directory lacks may have no ring with each other. Their ranks then differ, and they would take
 	// each trunk from each other until they have registered.
 	isUnlisted := isBroker(&t.self) && !t.getFleet().listsSelf
-	if isUnlisted || t.clock.Now-t.clock.ResumedAt < rebalanceDelay || !t.shouldTakeOver(ranking, r) {
+	if isUnlisted || !t.isStable() || !t.shouldTakeOver(ranking, r) {
 		r.misplacedCount = 0
 	}
 	// One plan may see a sibling's short stall, which shifts the ranks.
 	if r.misplacedCount > 1 && t.planner.rebalanceCount < maxRebalancesPerPlan {
-		t.planner.rebalanceCount++
+		t.planner.rebalanceCount, t.planner.rebalancedAt = t.planner.rebalanceCount+1, t.clock.Now
 		t.takeOver(r)
 	}
 }

@@ -25,10 +25,6 @@ const (
 	// process. Each of them opens a trunk, so at dialInterval they would overload the host before it has registered.
 	// They do not stop, because the answer could also have come from an older process at an outdated IP address.
 	supersededDialInterval = time.Minute
-	// The more nodes dial one machine, the rarer each must. So the backoff after refusals grows until a node dials the
-	// machine once in refusalDelayPerBroker times the cluster's brokers, and each broker once in maxRefusalDelay at least.
-	refusalDelayPerBroker = 25 * time.Millisecond
-	maxRefusalDelay       = 20 * time.Second
 	// ringWait is how long a node that has started or resumed waits for its rings, which may bring it trunks.
 	ringWait = 300 * time.Millisecond
 )
@@ -44,13 +40,6 @@ type machineDials struct {
 	hasDialed              bool
 }
 
-// refusalBackoff follows the consecutive refused dials of one process. It has died, is starting or has too many
-// handshakes. A restarted broker has a new ID, so it is dialed at once when the directory lists it.
-type refusalBackoff struct {
-	refusalCount int
-	nextDialAt   time.Duration
-}
-
 type planner struct {
 	fleet                 *fleet
 	startedAt, nextPlanAt time.Duration
@@ -61,6 +50,8 @@ type planner struct {
 	unplannedRoutes []*route
 	// rebalanceCount is the number of dials that rebalanceOwner has started in the current plan.
 	rebalanceCount int
+	// rebalancedAt is the time of the latest of them, or 0.
+	rebalancedAt time.Duration
 	// dialedSockets has the sessions for which this node has dialed a TCP connection.
 	dialedSockets []*link.Peer
 
@@ -172,17 +163,6 @@ func (t *Trunks) dialMachine(ranking ownerRanking, dials *machineDials) bool {
 	dials.waitStart, dials.hasDialed = now, true
 	t.dialTrunk(*target, 0, generation)
 	return true
-}
-
-func (t *Trunks) recordRefusal(node wire.NodeInfo) {
-	f, id := t.getFleet(), node.ID
-	refusalCount, limit := t.planner.refusals[id].refusalCount+1, time.Duration(len(f.brokers))*refusalDelayPerBroker
-	if m := f.machines[node.Machine]; m != nil {
-		limit *= time.Duration(m.countOwners())
-	}
-	limit = min(limit, maxRefusalDelay)
-	delay := timer.ComputeBackoff(dialInterval, limit, refusalCount, uint64(t.self.ID^id)+uint64(t.clock.Now))
-	t.planner.refusals[id] = refusalBackoff{refusalCount: refusalCount, nextDialAt: t.clock.Now + delay}
 }
 
 // isOpeningTrunk reports whether machine has accepted a connection that is not open yet. Another would only add packets.

@@ -171,7 +171,7 @@ func (t *Trunks) addPath(r *route, endpoint wire.Endpoint) {
 		t.table.nodes[node.id] = node
 	}
 	t.table.unreachable = slices.DeleteFunc(t.table.unreachable, func(other *remoteNode) bool { return other == node })
-	delete(t.planner.refusals, node.id)
+	t.endBackoff(node.id)
 	added := &path{route: r, node: node, handle: endpoint.Handle}
 	r.paths = append(r.paths, added)
 	node.paths = append(node.paths, added)
