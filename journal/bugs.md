@@ -125,10 +125,11 @@ An unmet one is a speed target that only a benchmark shows.
 | [DES-4](bugs/bug-DES-4-start-depends-on-missing-ranges.md) | fixed | A new checkpoint could get a false notice during a backfill | `TestStartOfANewCursorWaitsForAMissingRange` |
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
-| [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | open | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
+| [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | fixed | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
 | [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | open | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | open | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
+| [DSN-L4](bugs/bug-DSN-L4-stalls-move-every-trunk.md) | fixed | Each stall of a node moves its trunks there and back | `TestStallsOfNoisyNodesCauseFewDials` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestFullClusterStartsFromSlowDisksOrIsRefused`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
@@ -415,7 +416,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PAU-15](bugs/bug-PAU-15-late-report-and-a-home-without-a-leader.md) | fixed | Topics stopped after a late report while the home had no leader | `TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments` |
 | [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestBusyTopicContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
 | [PAU-16](bugs/bug-PAU-16-late-reports-with-many-tokens.md) | fixed | Late reports with many tokens stopped a gateway | `TestDigestsWithDistinctTokensCauseFewEvictions`, `TestRepeatedDigestAddsOneTopic` |
-| [PAU-17](bugs/bug-PAU-17-links-return-late-after-rejections.md) | open | Links return late after a firewall's rejections | `TestGatewayLinksAgainAfterAFirewallHasRejectedIt` |
+| [PAU-17](bugs/bug-PAU-17-links-return-late-after-rejections.md) | fixed | Links return late after a firewall's rejections | `TestGatewayLinksAgainAfterAFirewallHasRejectedIt` |
 | [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
 | [PER-2](bugs/bug-PER-2-rate-blocks-pings.md) | fixed | A rate limit left PINGREQs unanswered, and the reconnect dropped the backlog | `TestThrottledConnectionGetsOneResponsePerPing`, `TestReadAheadKeepsTheBytesAndTheCloseForTheResume` |
 | [PER-2b](bugs/bug-PER-2b-ping-behind-a-large-backlog.md) | documented | A PINGREQ behind a large backlog is not answered in time | `TestPingBeyondTheReadAheadWaits` |
@@ -636,7 +637,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | fixed | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject`, `TestWallClockCancelsDueWillsEquallyOnARestoredReplica` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-34](bugs/bug-UNL-34-separated-gateways-count-separately.md) | open | Gateways without a common broker enforce a token's limits separately | `TestGatewaysWithoutACommonBrokerShareALimit` |
-| [UNL-37](bugs/bug-UNL-37-watchdog-kills-starved-nodes.md) | open | The watchdog takes a starved node for a hung one | `TestStarvedGatewayIsNeitherResetNorKilled` |
+| [UNL-37](bugs/bug-UNL-37-watchdog-kills-starved-nodes.md) | fixed | The watchdog takes a starved node for a hung one | `TestStarvedGatewayIsNeitherResetNorKilled` |
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-39](bugs/bug-UNL-39-clean-sessions-refused-after-a-kill.md) | fixed | After a kill, clean sessions with wide filters could not subscribe again | `TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit` |
 | [UNL-40](bugs/bug-UNL-40-admin-restart-closes-phones.md) | fixed | Two crashes of the admin process outlasted the balancer's timeout | `TestAdminProcessRestartsWithinTheBalancersTimeout` |
@@ -652,7 +653,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | open | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` |
 | [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |
 | [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | None; its file names a benchmark |
-| [UNL-53](bugs/bug-UNL-53-restarted-brokers-register-singly.md) | open | Restarted brokers register one per commit | `TestRestartedBrokersRegisterInFewCommits` |
+| [UNL-53](bugs/bug-UNL-53-restarted-brokers-register-singly.md) | fixed | Restarted brokers register one per commit | `TestRestartedBrokersRegisterInFewCommits` |
 | [UNL-54](bugs/bug-UNL-54-repeats-after-a-drain-or-a-lost-home.md) | documented | A long call repeats after a drain, and a group's window after the loss of its home | `TestCallThatOutlastsADrainIsRepeatedOnlyAfterItsTimeout` |
 | [UNL-55](bugs/bug-UNL-55-latest-only-on-a-slow-link.md) | documented | Latest-only locations on 60 topics of a slow link are 2.6 s old | `TestSharedSubscriptionKeepsItsBacklog` |
 | [UPG-1](bugs/bug-UPG-1-divergence-in-a-mixed-cluster.md) | fixed | An upgrade lost acknowledged messages and renumbered others | Deleted with the support for 8b2de0e |

@@ -156,7 +156,8 @@ func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 	}
 	maxNoisyCount := max(state.countIncludedMachines()/noisyMachineDivisor, 1)
 	return &brokerCapacities{
-		isQueueing: isQueueing, isCopying: isCopying, areQueuesLocal: state.countSelectedMachines(isQueueing) <= maxNoisyCount,
+		isQueueing: isQueueing, isCopying: isCopying,
+		areQueuesLocal: state.countSelectedMachines(isQueueing) <= maxNoisyCount,
 	}
 }
 

@@ -119,8 +119,8 @@ func (t *Trunks) replaceOwner(owner *link.Peer, hasFailed bool) {
 	}
 }
 
-// replaceStalledOwners does nothing on a node that was paused itself. It would be no better an owner, and the dials would
-// take more of the host's CPU time.
+// replaceStalledOwners does nothing on a node that was paused itself. It would be no better an owner, and the dials
+// would take more of the host's CPU time.
 func (t *Trunks) replaceStalledOwners() {
 	if t.clock.ResumedAt > 0 && t.clock.Now-t.clock.ResumedAt < takeoverDelay {
 		return
