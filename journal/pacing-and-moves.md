@@ -17,3 +17,16 @@ A phone learns of the interval's end only with its next result, so even an immed
 | No queue, and a risen demand | By 1/64 per tick: 12 s from 4 s to 0.6 s | By 1/12 in the same case, as after the reconnects from a lost zone |
 
 The network keeps the slow decay, since a gateway cannot measure its spare capacity. The usual demand stands still while a queue is too young to start the pacing. Otherwise it would absorb a surge in those 2 s.
+
+## Full gateways
+
+A loop that is full of its own work has long iterations, which count as pauses, and slow round trips. Beside idle brokers, or beside a host that has just returned, every such gateway was degraded and sent its services to the others ([LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md)).
+
+| Option | Verdict |
+|---|---|
+| A loop that is busy with its own work is never slow | Not built. A host with a six times slower CPU is just as busy, and its services must leave within 2 s (`TestOneHostIsSlowWhenTheLoadStarts`) |
+| Compare its load with the brokers' | Not built. That says nothing about other gateways, unless they are the same nodes |
+| Heartbeats say whose loop is full, and the brokers tell each gateway about the others | Three gateways that became full at once still asked 27 to 33 of 33 services to move. Each one's own verdict came 0.3 s before the reports |
+| **The same, and a gateway that has just become full waits 0.8 s for those reports** | None moved in 12 seeds, against 33 to 56 without either |
+
+The two flags need peer protocol 7, and add two bytes to a heartbeat while one is set. A gateway that lacks CPU time is full too, but not of its own work, so it is degraded as before.

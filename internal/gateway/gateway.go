@@ -113,7 +113,6 @@ type Gateway struct {
 	disconnections   disconnectionLog
 
 	pacer      clientPacer
-	load       loopLoad
 	linger     lingerMeter
 	mover      mover
 	statistics Statistics

@@ -115,7 +115,6 @@ func (g *Gateway) paceClients() time.Duration {
 	// The ticks of the links wake the loop often enough.
 	if now/pacingTickInterval != p.tickAt/pacingTickInterval {
 		elapsed := now - p.tickAt
-		g.load.update(g.Clock, elapsed)
 		p.measureDemand(now)
 		p.adaptInterval(g.sampleQueues(elapsed), len(g.clients))
 		if g.Ingress != nil {
@@ -143,7 +142,7 @@ func (g *Gateway) sampleQueues(elapsed time.Duration) queueSample {
 		elapsed:         elapsed,
 		networkQueueing: g.pacer.subtractPathDelay(g.Links.MeasureCommonQueueing(), g.Links.IsOutlier()),
 		hasLoopQueue:    isStarved || max(g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait) > minFaultQueueing,
-		isLoopBusy:      g.load.busyShare > maxBusyShare,
+		isLoopBusy:      g.Links.GetBusyShare() > maxBusyShare,
 	}
 }
 

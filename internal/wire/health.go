@@ -23,6 +23,10 @@ type HealthReport struct {
 	ResponsiveBrokerCount uint16
 	// MedianRoundTripMillis is the median of the sender's current round trips to other machines.
 	MedianRoundTripMillis uint16
+	// IsLoopFull is set if the sender's event loop has little spare time. AreOtherGatewaysFull is set if that holds for
+	// at least half of the gateways that the sender knows, apart from the receiver. Both need Version7, and end the
+	// Heartbeat if either is set.
+	IsLoopFull, AreOtherGatewaysFull bool
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {

@@ -101,6 +101,9 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	if !f.ClusterTime.IsZero() {
 		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
 		buffer = AppendBool(AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate), f.AllowsIdle)
+		if f.Health.IsLoopFull || f.Health.AreOtherGatewaysFull {
+			buffer = AppendBool(AppendBool(buffer, f.Health.IsLoopFull), f.Health.AreOtherGatewaysFull)
+		}
 	}
 	return EndFrame(buffer, start)
 }
@@ -113,9 +116,13 @@ func (f *Heartbeat) Decode(body []byte) error {
 	f.Health.read(&r)
 	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
 	f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = false, false, false
+	f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = false, false
 	if !f.ClusterTime.IsZero() {
 		f.WallClockOffset = time.Duration(r.ReadUint64())
 		f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = r.ReadBool(), r.ReadBool(), r.ReadBool()
+		if r.HasMore() {
+			f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = r.ReadBool(), r.ReadBool()
+		}
 	}
 	return r.Finish("heartbeat frame")
 }

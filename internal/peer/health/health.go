@@ -159,6 +159,8 @@ func (m *Monitor) findIsolation() Status {
 
 func (m *Monitor) findDegradation() Status {
 	switch links := m.config.Links; {
+	case m.config.Routes != nil && links.MayShareOverload():
+		// The clients' own load makes this gateway slow, and their reconnects would add to that of the others.
 	case links.IsStarved():
 		return Status{Degraded, ReasonStarved}
 	case links.IsOutlier():

@@ -103,6 +103,7 @@ type Manager struct {
 	hostTable  hostTable
 	assessment ownAssessment
 	pauses     pauseMeter
+	load       loadMeter
 	overload   overloadMeter
 	congestion congestionMeter
 	queueing   queueingMeter

@@ -77,6 +77,7 @@ func (m *Manager) buildHealthReport(receiver *Peer) wire.HealthReport {
 	if receiver.state == sessionEstablished && receiver.isSilent() {
 		report.ExcusedSilenceMillis = convertToMillis(receiver.liveness.currentSilence)
 	}
+	m.reportLoad(receiver, &report)
 	return report
 }
 
@@ -144,6 +145,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 // hostOpinion is the sum of the reports of one host's brokers at a tick.
 type hostOpinion struct {
 	isLimitExceeded, isReportingSlow, isReportingOutlier bool
+	areOtherGatewaysFull                                 bool
 	pausedTime, preemptedTime                            time.Duration
 }
 
@@ -215,6 +217,7 @@ func (m *Manager) collectReport(peer *Peer) {
 	opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
 	opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
 	opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
+	opinion.areOtherGatewaysFull = opinion.areOtherGatewaysFull || state.report.AreOtherGatewaysFull
 	opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 	opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
 	counts.maxCountOfAnyAge = max(counts.maxCountOfAnyAge, reportedCount)
@@ -273,6 +276,7 @@ func (m *Manager) isMajority(votesYes func(h *host) bool) bool {
 func (m *Manager) assessThisNode() {
 	m.compareBrokerCounts()
 	m.assessCPU()
+	m.measureLoad()
 	now, tickInterval := m.clock.Now, m.tick.interval
 	for _, h := range m.hostTable.hosts {
 		if !m.hasRoundTrip(h) && !h.isIdle && now < h.outlierVoteUntil {

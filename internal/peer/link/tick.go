@@ -60,6 +60,7 @@ type sessionTotals struct {
 	goodput     float64
 	isThrottled bool
 	brokers     brokerCounts
+	gateways    gatewayCounts
 	silences    silenceTotals
 	// slowLinkCount of the remoteBrokerCount sessions with brokers on other machines queue for a slow round trip.
 	remoteBrokerCount, slowLinkCount int
@@ -168,6 +169,7 @@ func (m *Manager) measureSession(peer *Peer) {
 		m.tick.totals.silences.add(peer)
 	}
 	m.addGoodput(&peer.liveness.report)
+	m.tick.totals.gateways.add(peer.Info.Roles, peer.liveness.report.IsLoopFull, 1)
 	m.collectOpinion(peer)
 	m.collectReport(peer)
 }

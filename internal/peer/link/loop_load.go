@@ -1,0 +1,102 @@
+package link
+
+import (
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+// A gateway with a full event loop looks slow to the brokers, but its clients gain nothing on gateways that are as
+// full. Gateways have no links to each other. So each tells the brokers whether its loop is full, and they tell each
+// gateway whether the others are (journal/pacing-and-moves.md).
+
+const (
+	// loadMemory is the time constant of a loop's shares.
+	loadMemory = 250 * time.Millisecond
+	// A loop is full above minFullShare. It is so by its own work if that exceeds minWorkShare without the preemptions.
+	minFullShare = 0.8
+	minWorkShare = 0.7
+	// fullDuration is how long both last after their last tick. It outlasts the verdicts that a full loop has caused.
+	fullDuration = failover.MaxPause
+	// loadReportDelay covers the heartbeat of another gateway to a broker, and that broker's to this node.
+	loadReportDelay = failover.MaxPause * 2 / 5
+)
+
+// loadMeter measures how this node's event loop has recently spent its time.
+type loadMeter struct {
+	// busyShare is the share of the time in which the loop had work, and workShare the same without its preemptions.
+	busyShare, workShare float64
+	// measuredAt, busyTime and preemptedTime are the clock's values at the previous update.
+	measuredAt, busyTime, preemptedTime time.Duration
+	// fullSince is the start of the period that ends at fullUntil.
+	fullSince, fullUntil, fullOfWorkUntil time.Duration
+	// gateways is that of the last complete tick, and includes this node.
+	gateways gatewayCounts
+}
+
+// gatewayCounts counts the nodes that serve clients.
+type gatewayCounts struct{ count, fullCount int }
+
+// add counts a node with roles weight times, if it serves clients.
+func (c *gatewayCounts) add(roles wire.Roles, isFull bool, weight int) {
+	if !roles.Has(wire.RoleIngress | wire.RoleEgress) {
+		return
+	}
+	c.count += weight
+	if isFull {
+		c.fullCount += weight
+	}
+}
+
+// GetBusyShare returns the recent share of the time in which this node's event loop had work.
+func (m *Manager) GetBusyShare() float64 { return m.load.busyShare }
+
+// MayShareOverload reports whether this node's own work, and no lack of CPU time, has recently filled its event loop,
+// and the other gateways are full too or cannot have reported that yet.
+func (m *Manager) MayShareOverload() bool {
+	now, l := m.clock.Now, &m.load
+	return now < l.fullOfWorkUntil && (now < l.fullSince+loadReportDelay || m.AreOtherGatewaysFull())
+}
+
+// AreOtherGatewaysFull reports whether most other machines find at least half of the other gateways' loops full.
+func (m *Manager) AreOtherGatewaysFull() bool {
+	return m.isMajority(func(h *host) bool { return h.opinion.areOtherGatewaysFull })
+}
+
+func (m *Manager) isLoopFull() bool { return m.clock.Now < m.load.fullUntil }
+
+// measureLoad runs once per tick, after the sessions have been measured.
+func (m *Manager) measureLoad() {
+	l, clock := &m.load, m.clock
+	if elapsed := clock.Now - l.measuredAt; elapsed > 0 {
+		busyShare := float64(clock.BusyTime-l.busyTime) / float64(elapsed)
+		workShare := max(busyShare-float64(clock.PreemptedTime-l.preemptedTime)/float64(elapsed), 0)
+		weight := min(float64(elapsed)/float64(loadMemory), 1)
+		l.busyShare += weight * (busyShare - l.busyShare)
+		l.workShare += weight * (workShare - l.workShare)
+		l.measuredAt, l.busyTime, l.preemptedTime = clock.Now, clock.BusyTime, clock.PreemptedTime
+	}
+	if l.busyShare > minFullShare {
+		if !m.isLoopFull() {
+			l.fullSince = clock.Now
+		}
+		l.fullUntil = clock.Now + fullDuration
+		if l.workShare > minWorkShare {
+			l.fullOfWorkUntil = l.fullUntil
+		}
+	}
+	l.gateways = m.tick.totals.gateways
+	l.gateways.add(m.config.Self.Roles, m.isLoopFull(), 1)
+}
+
+// reportLoad completes the report for receiver.
+func (m *Manager) reportLoad(receiver *Peer, report *wire.HealthReport) {
+	if receiver.state != sessionEstablished || receiver.GetVersion() < wire.Version7 {
+		return
+	}
+	others := m.load.gateways
+	others.add(receiver.Info.Roles, receiver.liveness.report.IsLoopFull, -1)
+	report.IsLoopFull = m.isLoopFull()
+	report.AreOtherGatewaysFull = others.fullCount > 0 && 2*others.fullCount >= others.count
+}
