@@ -8,7 +8,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/base/invariant"
-	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -104,7 +103,7 @@ func (t *Trunks) dialTrunk(node wire.NodeInfo, slot uint16, generation uint32) {
 		t.config.Logger.Debug("dial failed", "address", node.Address, "error", err)
 		delete(t.planner.isDialing, node.Address)
 		if errors.Is(err, stream.ErrRefused) {
-			t.recordRefusal(node, !errors.Is(err, admission.ErrBusy))
+			t.recordRefusal(node, errors.Is(err, stream.ErrNoListener))
 		}
 	})
 }

@@ -16,7 +16,7 @@ type testFleet struct {
 	*linktest.Fleet[*Trunks]
 	// dialCount counts the dials of trunks.
 	dialCount int
-	// rejectsBlockedDials makes the dial of a blocked address fail at once with stream.ErrRefused.
+	// rejectsBlockedDials makes the dial of a blocked address fail at once with stream.ErrNoListener.
 	rejectsBlockedDials bool
 }
 
@@ -28,7 +28,7 @@ type countingNetwork struct {
 func (n countingNetwork) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
 	n.fleet.dialCount++
 	if n.fleet.rejectsBlockedDials && n.fleet.IsBlocked(n.Address, address) {
-		n.fleet.Schedule(0, func() { n.Call(func() { fail(stream.ErrRefused) }) })
+		n.fleet.Schedule(0, func() { n.Call(func() { fail(stream.ErrNoListener) }) })
 		return
 	}
 	n.Process.DialPeer(address, accept, fail)
