@@ -322,9 +322,7 @@ func (b *Broker) scanWithLimiter(
 		matches.addRemovedHeads(&result, cursor.Offset, b.computeRemovedHeadLimit(request.Filter))
 	}
 	if selector.Key != wire.WholeShardKey && len(matches.frames) > 0 {
-		if archived := b.findStoppedArchive(request.Shard, cursor.Generation); archived != nil {
-			result.DeferredAge = state.ComputeArchivedAge(matches.firstOffset, archived.getAge()+archived.missedLogTime)
-		}
+		result.DeferredAge = b.computeStoredAge(state, &matches)
 	}
 	if limiter != nil && limiter.isExceeded {
 		result.IsDeferred, result.DeferredAge = true, limiter.age

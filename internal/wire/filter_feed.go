@@ -181,8 +181,8 @@ type ScanResult struct {
 	// Check is valid for the cursors in Range, once the reader has had the notice of Gap.
 	Check RemovalCheck
 	// IsDeferred means that a ScanAgeLimit has ended Range before a match, which has DeferredAge. A scan of a
-	// ScannedTopic has no limit. Its DeferredAge is 0, or in the archive of a shutdown an upper bound of its first
-	// message's age without the downtime.
+	// ScannedTopic has no limit. Its DeferredAge is 0, or an upper bound of its first message's age without the
+	// downtime.
 	IsDeferred  bool
 	DeferredAge time.Duration
 	// RemovedHeads is empty, or names each topic with a removed match after the cursor. Range then starts at the first

@@ -22,7 +22,7 @@ type TopicPage struct {
 	Receipt wire.GapReceipt
 	// RemovedHeads is that of the wire.ScanResult with the gap.
 	RemovedHeads []wire.RemovedHead
-	// ArchivedAge, unless it is 0, is an upper bound of the messages' age without the downtime of shutdowns.
+	// ArchivedAge, unless it is 0, is an upper bound of the messages' age without the shard's downtime.
 	ArchivedAge time.Duration
 	// Range ends after the request's Cursor, and can end after its End.
 	Range  wire.Span

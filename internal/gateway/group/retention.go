@@ -21,7 +21,7 @@ type expiryEstimate struct {
 	// retention is that of the topic when its last message was received or queued.
 	retention time.Duration
 	// appendedAfter, unless it is 0, is a wall time from which the age of the messages counts at the earliest. Their
-	// timestamps also count the downtime of a shutdown.
+	// timestamps also count the downtime of the shard.
 	appendedAfter time.Duration
 	// isExpiryKnown means that the strand has read a retry under the current rules.
 	isExpiryKnown bool
