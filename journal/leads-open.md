@@ -59,3 +59,5 @@ None lost a message or gave a wrong answer. These failed, and each also does at 
 | A JWKS whose only key is `null` removes all keys | An invalid key is skipped and an unlisted one is removed, as the manual says; `status` names the cause |
 | A slow `WithRetained` consumer lacked its end marker | Not reproduced: all 260 subscriptions got it, after at most 34 s |
 | A second gateway's death skips the wait for a running call | Not reproduced in three runs, with the fixes of FSD-3 and FSD-4 |
+| `TestMQTTSeedsWithShutdowns` once gave a `lost` notice at seed 7 | Not reproduced: seeds 1 to 1,000 passed at 1fd932e1, and 800 further ones at 604ebde1. The build of that run is unknown |
+| After a gateway's kill, MQTT repetitions once arrived out of order | Not reproduced within a topic: 30,152 repetitions to six sessions, with topics and wildcards in both versions, were in order and had the DUP flag through 16 kills on real processes. 451 preceded an earlier message of another topic, which no promise excludes |

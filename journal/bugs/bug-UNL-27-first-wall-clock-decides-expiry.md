@@ -8,6 +8,9 @@ An independent model reviewer found it among the limits that only the manual and
 
 **Cause.** Only a wall clock spans the stop. All gateways use [that of the new epoch](../cluster-time.md), so that they agree.
 
-**Untried.** The epoch could take the median of the first majority's clocks.
+**No complete fix is possible.** Two of three hosts must serve alone, and if their clocks differ, nothing says which is right.
+
+**Left to try,** for three or more clocks. The catalog's first leader could commit their median as a correction of the epoch, which tables and pongs would carry, and MQTT deliveries would wait for.
+A correction that each gateway computes from its own links is not enough. It can lower a message's age after another gateway has dropped it, and the message then arrives after its successors.
 
 The report's other case, a skew before `finalize`, concerned peer protocol 5, which can no longer join.
