@@ -320,7 +320,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | open | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages` |
 | [LIM-4](bugs/bug-LIM-4-bulk-readers-starve-a-failover.md) | fixed | A subscriber that had left its feed could not return beside bulk readers | `TestServiceCatchesUpBesideBulkReaders`, `TestCachesShareTheirLimitWithoutDisplacingEachOther` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
-| [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | open | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
+| [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | fixed | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
 | [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | fixed | Stalled readers got other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
 | [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
@@ -405,7 +405,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PAU-5](bugs/bug-PAU-5-failover-on-a-distant-network.md) | open | A failover takes over 2 s at a round trip above 280 ms | `TestHostHangsAfterAllRoundTripsHaveJumped` |
 | [PAU-6](bugs/bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
 | [PAU-7](bugs/bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
-| [PAU-7b](bugs/bug-PAU-7b-many-phones-wait-on-an-outlier.md) | open | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
+| [PAU-7b](bugs/bug-PAU-7b-many-phones-wait-on-an-outlier.md) | fixed | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
 | [PAU-8](bugs/bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
 | [PAU-9](bugs/bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
 | [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | fixed | Subscribers below a capped relay without a broker pause for over 2 s | `TestPauseBelowACappedRelayThatIsOnlyAGateway` |

@@ -13,7 +13,7 @@ A phone learns of the interval's end only with its next result, so even an immed
 | Sockets wait for the loop | 0.5 s | 2 s, or 0.5 s while it paces already. That queue loses no packet, and makes each read and write larger by itself |
 | A queue of 40 to 100 ms, and a risen demand | The interval grows to 4 s | The loop's does not count, and the network's raises the interval to 1 s at most. With 70 ms of jitter, a simulated gateway had returned to its longest interval three times in 15 s |
 | The node is starved | One tick, and the verdict outlasts the last pause by up to a second | A queue of the loop, only while the pauses continue |
-| No queue, and the usual demand | The interval shrinks by 1/12 per tick | It ends at once if only the loop had queued and is under 85% busy |
+| No queue, and the usual demand | The interval shrinks by 1/12 per tick | It ends at once if only the loop had queued and is at most 80% busy |
 | No queue, and a risen demand | By 1/64 per tick: 12 s from 4 s to 0.6 s | By 1/12 in the same case, as after the reconnects from a lost zone |
 
 The network keeps the slow decay, since a gateway cannot measure its spare capacity. The usual demand stands still while a queue is too young to start the pacing. Otherwise it would absorb a surge in those 2 s.
@@ -27,6 +27,29 @@ A loop that is full of its own work has long iterations, which count as pauses, 
 | A loop that is busy with its own work is never slow | Not built. A host with a six times slower CPU is just as busy, and its services must leave within 2 s (`TestOneHostIsSlowWhenTheLoadStarts`) |
 | Compare its load with the brokers' | Not built. That says nothing about other gateways, unless they are the same nodes |
 | Heartbeats say whose loop is full, and the brokers tell each gateway about the others | Three gateways that became full at once still asked 27 to 33 of 33 services to move. Each one's own verdict came 0.3 s before the reports |
-| **The same, and a gateway that has just become full waits 0.8 s for those reports** | None moved in 12 seeds, against 33 to 56 without either |
+| **The same, and a gateway that has just become full waits for those reports** | None moved in 12 seeds, against 33 to 56 without either |
+
+The wait is two heartbeat periods and two ticks: 0.2 to 1.2 s. A fixed 0.8 s added about 0.4 s to the pause beside a slow host with all roles, which reached 2.15 s at seed 1.
+Spreading a full gateway's services over 1 s, and keeping the rest once its loop has spare time, would avoid overloading a single other gateway. Together with that wait, the same test paused for 2.1 to 2.4 s in three of six seeds, so it is left out.
 
 The two flags need peer protocol 7, and add two bytes to a heartbeat while one is set. A gateway that lacks CPU time is full too, but not of its own work, so it is degraded as before.
+
+## Which phones a degraded gateway keeps
+
+| Its state | Its phones |
+|---|---|
+| An outlier whose round trips queue for 1 s, or whose sessions have timed out. Neither its demand has risen, nor is it or the others full | Move at once, as after a crash |
+| Preempted | Stay |
+| It has a queue, in the first 4 s | Stay, since pacing may make it healthy |
+| An outlier after a demand that was risen for 12 ticks in a row | Stay. One tick sufficed before, and a throttled loop reads in bursts |
+| Starved after such a demand | Stay only while the other gateways are full too |
+| Any other | Move within 10 s, or four times as slowly while the others are full |
+
+The longest delivery with 1,000 phones on a gateway whose output to its peers is delayed, in six simulated seeds:
+
+| Delay | 0.3 s | 0.5 s | 0.7 s | 0.9 s | 1.1 s | 1.4 s |
+|---|---|---|---|---|---|---|
+| All move once the round trips queue for 0.8 s | 1.2 to 1.6 s | 1.4 to 1.5 s | 1.6 to 1.8 s | 1.9 to 2.0 s | 2.3 s | 2.3 s |
+| **At 1 s, or once the sessions have timed out** | The same | The same | The same | The same | 1.3 s | 1.3 s |
+
+A gateway's estimate of a new delay lags by up to two heartbeat periods. So the brokers ended its sessions before the estimate had passed 0.5 s, and the measurement began again.

@@ -19,6 +19,11 @@ const (
 	degradedMovePeriod = 10 * time.Second
 	// An outlier may deliver nothing, so a few clients do not wait for that whole period.
 	maxOutlierMoveInterval = 2 * time.Millisecond
+	// An outlier delivers nothing in time if its round trips queue for maxUsableQueueing, or its sessions have timed out.
+	// Its phones then leave as they would after a crash.
+	maxUsableQueueing = failover.MaxPause / 2
+	// While the other gateways are full, a phone's move takes fullMoveFactor times as long.
+	fullMoveFactor = 4
 	// A gateway that paces its phones moves none in the first pacingTrialDuration, in which that may make it healthy.
 	pacingTrialDuration = 4 * time.Second
 	// A degraded gateway rejects a client for searchDuration. A client that still comes back has found no better one.
@@ -52,8 +57,10 @@ type mover struct {
 	// searches has the producers that were rejected. It is nil while the gateway is healthy.
 	searches map[uint64]search
 	// remaining have not been asked to move. The next one is due at nextAt.
-	remaining                   []*Client
-	startedAt, nextAt, interval time.Duration
+	remaining         []*Client
+	startedAt, nextAt time.Duration
+	// interval follows the move of a phone, and serviceInterval that of any other client.
+	interval, serviceInterval time.Duration
 }
 
 // search has the times of a producer's first and latest attempt to connect, and the absence after which it starts again.
@@ -129,18 +136,19 @@ func (g *Gateway) handleHealthChange(status health.Status) {
 		g.startMoves(0)
 		return
 	}
-	serviceCount := g.startMoves(degradedMovePeriod)
+	g.startMoves(degradedMovePeriod)
 	if status.Reason == health.ReasonOutlier {
 		m.interval = min(m.interval, maxOutlierMoveInterval)
 	}
-	m.nextAt -= time.Duration(serviceCount) * m.interval
+	m.serviceInterval = 0
 }
 
-// startMoves spreads the requests to move over period, and returns how many of the first are to services.
-func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
-	m := &g.mover
+// startMoves spreads the requests to move over period.
+func (g *Gateway) startMoves(period time.Duration) {
+	m, serviceCount := &g.mover, 0
 	m.startedAt = g.Clock.Now
 	m.remaining, m.nextAt, m.interval = slices.Clone(g.clients), g.Clock.Now, period/time.Duration(max(len(g.clients), 1))
+	m.serviceInterval = m.interval
 	// Services go first, so that their TLS handshakes do not queue behind those of the phones. That includes the
 	// members of groups, which can need most of a drain to finish their deliveries.
 	for index, c := range m.remaining {
@@ -149,7 +157,6 @@ func (g *Gateway) startMoves(period time.Duration) (serviceCount int) {
 			serviceCount++
 		}
 	}
-	return serviceCount
 }
 
 func (c *Client) setHeartbeatInterval(interval time.Duration) {
@@ -158,17 +165,43 @@ func (c *Client) setHeartbeatInterval(interval time.Duration) {
 
 func (c *Client) isPhone() bool { return !c.isService && !c.hasJoinedGroup }
 
-// shouldKeepPhones reports whether a gateway that is not healthy neither moves nor rejects phones.
+// isUnusable reports whether a fault delays this gateway's links so much that its phones must all move at once.
+func (g *Gateway) isUnusable() bool {
+	if g.Health.GetStatus() != (health.Status{State: health.Degraded, Reason: health.ReasonOutlier}) {
+		return false
+	}
+	mayBeOverload := g.pacer.isSaturated || g.Links.IsFullOfWork() || g.Links.AreOtherGatewaysFull()
+	isDelayTooLong := g.pacer.recentQueueing[0] >= maxUsableQueueing || g.Links.AreMostSessionsNew()
+	return isDelayTooLong && !mayBeOverload
+}
+
+// shouldKeepPhones reports whether a gateway that is not healthy neither moves nor rejects phones. If the phones' own
+// packets are the cause, their reconnects add to it, here and on the other gateways.
 func (g *Gateway) shouldKeepPhones() bool {
 	switch status := g.Health.GetStatus(); {
-	case status.State != health.Degraded:
+	case status.State != health.Degraded || g.isUnusable():
 		return false
 	case status.Reason == health.ReasonPreempted:
 		// A reconnect costs a phone more than the milliseconds that it would gain.
 		return true
+	case g.pacer.mayPace(len(g.clients)) && g.Clock.Now < g.mover.startedAt+pacingTrialDuration:
+		return true
+	case status.Reason == health.ReasonStarved:
+		// The kernel's work for a risen demand starves the other gateways too.
+		return g.pacer.isRiseLasting() && g.Links.AreOtherGatewaysFull()
 	}
-	// If the phones' own packets are the cause, their reconnects add to it, here and on the other gateways.
-	return g.pacer.isSaturated || (g.pacer.mayPace(len(g.clients)) && g.Clock.Now < g.mover.startedAt+pacingTrialDuration)
+	return g.pacer.isRiseLasting()
+}
+
+// getPhoneInterval returns the time from one phone's move to the next.
+func (g *Gateway) getPhoneInterval() time.Duration {
+	switch {
+	case g.isUnusable():
+		return 0
+	case g.Health.GetStatus().State == health.Degraded && g.Links.AreOtherGatewaysFull():
+		return fullMoveFactor * g.mover.interval
+	}
+	return g.mover.interval
 }
 
 // moveClients returns the next deadline.
@@ -180,16 +213,20 @@ func (g *Gateway) moveClients() time.Duration {
 		})
 	}
 	for budget := clientsPerPoll; budget > 0 && len(m.remaining) > 0 && g.Clock.Now >= m.nextAt; budget-- {
-		if m.remaining[0].isPhone() && g.shouldKeepPhones() {
+		c, interval := m.remaining[0], m.serviceInterval
+		if c.isPhone() && g.shouldKeepPhones() {
 			m.nextAt = g.Clock.Now + pacingTickInterval
 			m.interval = (degradedMovePeriod - pacingTrialDuration - pacingTickInterval) / time.Duration(len(m.remaining))
 			break
 		}
+		if c.isPhone() {
+			interval = g.getPhoneInterval()
+		}
 		// A move would repeat a member's calls, and gain it only milliseconds.
-		if c := m.remaining[0]; !c.hasJoinedGroup || g.Health.GetStatus().Reason != health.ReasonPreempted {
+		if !c.hasJoinedGroup || g.Health.GetStatus().Reason != health.ReasonPreempted {
 			c.requestMove()
 		}
-		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+m.interval
+		m.remaining[0], m.remaining, m.nextAt = nil, m.remaining[1:], m.nextAt+interval
 	}
 	if len(m.remaining) == 0 {
 		return stream.Never

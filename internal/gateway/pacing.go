@@ -26,8 +26,6 @@ const (
 	minStandingQueueAge = 5 * pacingTickInterval
 	// A tick adds at most maxTickDuration to a queue's age, so that a single pause of the node makes no lasting queue.
 	maxTickDuration = 4 * pacingTickInterval
-	// A loop has spare time below maxBusyShare.
-	maxBusyShare = 0.85
 	// Pacing drains a queue that the phones cause within drainTickCount ticks. A delay that outlasts them belongs to the
 	// path, and so does its jitter, up to pathDelayFactor times it.
 	drainTickCount  = 30
@@ -74,8 +72,9 @@ type clientPacer struct {
 	// isSaturated is set from a queue during a risen demand to the end of the pacing.
 	isSaturated bool
 	// surgeTickCount counts the consecutive ticks of a surge. At minSurgeTickCount, it stays until the pacing ends.
-	surgeTickCount int
-	surgeStartedAt time.Duration
+	// riseTickCount does the same for a risen demand.
+	surgeTickCount, riseTickCount int
+	surgeStartedAt                time.Duration
 	// demand is the phones' publishes and deliveries per second, and usualDemand its average while the interval is negligible.
 	demand, usualDemand float64
 	// messageCount is the number of those since tickAt.
@@ -142,7 +141,7 @@ func (g *Gateway) sampleQueues(elapsed time.Duration) queueSample {
 		elapsed:         elapsed,
 		networkQueueing: g.pacer.subtractPathDelay(g.Links.MeasureCommonQueueing(), g.Links.IsOutlier()),
 		hasLoopQueue:    isStarved || max(g.Clock.ClientReads.Wait, g.Clock.SparseWrites.Wait) > minFaultQueueing,
-		isLoopBusy:      g.Links.GetBusyShare() > maxBusyShare,
+		isLoopBusy:      !g.Links.HasSpareTime(),
 	}
 }
 
@@ -226,21 +225,31 @@ func (p *clientPacer) adaptInterval(sample queueSample, clientCount int) {
 		p.interval = 0
 	}
 	limit := maxFaultWriteInterval
-	switch {
-	case p.surgeTickCount == minSurgeTickCount:
+	if p.surgeTickCount == minSurgeTickCount {
 		limit = maxWriteInterval
-	case p.demand > surgeDemandRatio*p.usualDemand:
-		p.surgeTickCount++
-	default:
-		p.surgeTickCount = 0
 	}
+	p.surgeTickCount = advanceTickCount(p.surgeTickCount, p.demand > surgeDemandRatio*p.usualDemand)
+	p.riseTickCount = advanceTickCount(p.riseTickCount, p.hasDemandRisen())
 	p.interval = min(p.interval, limit, time.Duration(clientCount)*maxWriteIntervalPerClient)
 	if p.interval < minWriteInterval {
 		p.interval, p.isSaturated, p.hasNetworkQueued = 0, false, false
 		if !p.mayPace(clientCount) {
-			p.surgeTickCount = 0
+			p.surgeTickCount, p.riseTickCount = 0, 0
 		}
 	}
+}
+
+// advanceTickCount counts consecutive ticks with isConditionMet, and stays at minSurgeTickCount.
+func advanceTickCount(count int, isConditionMet bool) int {
+	if count < minSurgeTickCount && !isConditionMet {
+		return 0
+	}
+	return min(count+1, minSurgeTickCount)
+}
+
+// isRiseLasting reports whether the queue has come with a risen demand that was no burst, such as one of delayed reads.
+func (p *clientPacer) isRiseLasting() bool {
+	return p.isSaturated && p.riseTickCount == minSurgeTickCount
 }
 
 func (c *Client) countDemand() {

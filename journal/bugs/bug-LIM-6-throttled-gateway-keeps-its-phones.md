@@ -1,14 +1,13 @@
 # LIM-6: a starved gateway keeps its phones
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestPhonesLeaveAThrottledGateway` in `internal/testing/sim`
-- **Known issue:** A gateway that gets 2 to 10% of a core, as under a CPU quota, reports `degraded` but can keep all its active phones. Their messages took up to 22 s.
 
-Found by an independent model tester, on real processes. It showed in 7 of 7 runs. Without the phones' traffic, all of them moved.
+Found by an independent model tester, on real processes. A gateway that got 2 to 10% of a core reported `degraded` but kept all its active phones, in 7 of 7 runs. Their messages took up to 22 s.
 
-**Cause.** Starvation counts as a queue (`gateway/pacing.go`). A throttled loop reads in bursts, so one tick finds a risen demand and sets `isSaturated`. Only the end of the pacing clears that, which starvation prevents.
-`shouldKeepPhones` then neither moves nor rejects a phone.
+**Cause.** Starvation counts as a queue (`gateway/pacing.go`). A throttled loop reads in bursts, so one tick found a risen demand and set `isSaturated`. Only the end of the pacing clears that, which starvation prevents.
+`shouldKeepPhones` then neither moved nor rejected a phone.
 
-**Proposed fix.** Keep no phone for `ReasonStarved` beyond the trial of 4 s, and set `isSaturated` only for a lasting surge. The kernel's work for the phones' own packets can also starve a loop, so that needs the runs of [overload.md](../overload.md) again.
+**Fix.** Beyond the trial of 4 s, only a rise of 12 ticks in a row keeps phones, and on a starved gateway only while the other gateways are full too. See [pacing-and-moves.md](../pacing-and-moves.md#which-phones-a-degraded-gateway-keeps).
 
-Without `isSaturated` in `shouldKeepPhones`, all phones of the test left.
+**Cost.** Until an upgrade is finalized, no gateway knows that the others are full. One that the kernel's work for its own phones starves then moves them after 4 s.

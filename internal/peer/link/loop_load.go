@@ -19,8 +19,6 @@ const (
 	minWorkShare = 0.7
 	// fullDuration is how long both last after their last tick. It outlasts the verdicts that a full loop has caused.
 	fullDuration = failover.MaxPause
-	// loadReportDelay covers the heartbeat of another gateway to a broker, and that broker's to this node.
-	loadReportDelay = failover.MaxPause * 2 / 5
 )
 
 // loadMeter measures how this node's event loop has recently spent its time.
@@ -49,14 +47,23 @@ func (c *gatewayCounts) add(roles wire.Roles, isFull bool, weight int) {
 	}
 }
 
-// GetBusyShare returns the recent share of the time in which this node's event loop had work.
-func (m *Manager) GetBusyShare() float64 { return m.load.busyShare }
+// HasSpareTime reports whether this node's event loop is not full at present.
+func (m *Manager) HasSpareTime() bool { return m.load.busyShare <= minFullShare }
 
-// MayShareOverload reports whether this node's own work, and no lack of CPU time, has recently filled its event loop,
-// and the other gateways are full too or cannot have reported that yet.
+// IsFullOfWork reports whether this node's own work, and no lack of CPU time, has recently filled its event loop.
+func (m *Manager) IsFullOfWork() bool { return m.clock.Now < m.load.fullOfWorkUntil }
+
+// MayShareOverload reports whether IsFullOfWork holds, and the other gateways are full too or cannot have said so yet.
 func (m *Manager) MayShareOverload() bool {
-	now, l := m.clock.Now, &m.load
-	return now < l.fullOfWorkUntil && (now < l.fullSince+loadReportDelay || m.AreOtherGatewaysFull())
+	return m.IsFullOfWork() && (m.clock.Now < m.load.fullSince+m.getLoadReportDelay() || m.AreOtherGatewaysFull())
+}
+
+// getLoadReportDelay covers the heartbeat of another gateway to a broker, that broker's to this node, and their ticks.
+func (m *Manager) getLoadReportDelay() time.Duration {
+	if len(m.remoteBrokers) == 0 {
+		return 0
+	}
+	return 2 * (m.selectRoleTiming(m.remoteBrokers[0]).heartbeatPeriod + m.tick.interval)
 }
 
 // AreOtherGatewaysFull reports whether most other machines find at least half of the other gateways' loops full.

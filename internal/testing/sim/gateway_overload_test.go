@@ -9,7 +9,6 @@ import (
 	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	subscriptions "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -18,8 +17,7 @@ import (
 // burst of reads for a surge depends on the period and the seed, so the test has several.
 func TestPhonesLeaveAThrottledGateway(t *testing.T) {
 	t.Parallel()
-	const phoneCount, movePeriod, maxRemainingCount = 2000, 10 * time.Second, 100
-	remainingCount := 0
+	const phoneCount, movePeriod = 2000, 10 * time.Second
 	for index := range uint64(12) {
 		pausedTime := time.Duration(300+50*(index%4)) * time.Millisecond
 		runLoad(t, func(config *Config) { config.Seed += index }, describeMovablePhones(phoneCount), func(g *loadGenerator) {
@@ -31,13 +29,11 @@ func TestPhonesLeaveAThrottledGateway(t *testing.T) {
 				s.abortf("%s is not degraded", n.info.Name)
 			}
 			s.runFor(movePeriod + 3*failover.MaxPause)
-			remainingCount = n.engine.Gateway.GetStatistics().ConnectionCount
+			if count := n.engine.Gateway.GetStatistics().ConnectionCount; count > 0 {
+				s.abortf("%d clients have stayed for 16 s, expected 0", count)
+			}
 		})
-		if remainingCount > maxRemainingCount {
-			break
-		}
 	}
-	knownbug.Expect(t, "LIM-6", remainingCount > maxRemainingCount, "%d clients have stayed for 16 s", remainingCount)
 }
 
 func TestPacingEndsWithAShortOverload(t *testing.T) {

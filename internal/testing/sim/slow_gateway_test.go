@@ -69,6 +69,6 @@ func TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed(t *testing.T) {
 		g.publishesPerSecond = profile.clientCount / 4
 		g.sim.runFor(5 * time.Second)
 		defer g.sim.startBottleneck(g.sim.getGateway(0), bottleneck{delay: 1100 * time.Millisecond})()
-		expectKnownPause(t, "PAU-7b", g.measureLongestDelivery(8*time.Second, 5*failover.MaxPause))
+		g.measureLongestDelivery(8*time.Second, failover.MaxPause)
 	})
 }
