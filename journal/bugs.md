@@ -629,7 +629,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-25b](bugs/bug-UNL-25b-wildcard-gets-earlier-messages.md) | open | A wildcard whose shard was silent at its SUBSCRIBE can get earlier messages | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
 | [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | open | After a stop of all nodes, the first node's wall clock decides the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
-| [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | open | Silent connections without a token use up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |
+| [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | fixed | Silent connections without a token used up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |
 | [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | open | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-31](bugs/bug-UNL-31-copies-outlive-a-purge.md) | fixed | Copies of a message outlive its purge | `TestPurgeRemovesTheNotificationOfADeadLetter`, `TestPurgeOfAbsentNotificationsTakesNoRule` |

@@ -86,6 +86,7 @@ func (c *Client) adoptIdentity(identity *auth.Identity) error {
 	}
 	if c.identity == nil {
 		c.joinAccount(identity.Subject)
+		stream.SetAnonymous(c.Conn, false)
 	}
 	const maxLifetime = 100 * 365 * 24 * time.Hour
 	clock := c.gateway.Clock

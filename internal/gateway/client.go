@@ -118,6 +118,7 @@ func (g *Gateway) Register(c *Client, conn stream.Conn, protocol Protocol) {
 	now := g.Clock.Now
 	*c = Client{Conn: conn, gateway: g, protocol: protocol, lastReceivedAt: g.Clock.GetRunningTime(), closeAt: now + g.config.HandshakeTimeout, expiresAt: stream.Never}
 	c.checkAt, c.connectedAt, c.account = roundDeadline(c.closeAt), now, &account{connectionCount: 1}
+	stream.SetAnonymous(conn, g.config.Verifier != nil)
 	c.handshakeBytes = int32(stream.CountHandshakeBytes(conn))
 	c.UpdateUsage()
 	heap.Push(&g.clients, c)

@@ -55,6 +55,8 @@ type conn struct {
 	abandonedBytes int
 	// The socket's SO_LINGER is 0 while one of these is set.
 	resetsOnClose, resetsOnCrash bool
+	// isAnonymous is the value of stream.SetAnonymous.
+	isAnonymous bool
 	// inputMillis is the time of the latest event that announced input while isInputPostponable. It may wrap.
 	isInputPostponable bool
 	inputMillis        uint32

@@ -41,6 +41,7 @@ type handshakeScheduler struct {
 	// largeCount counts the unfinished handshakes with isLarge.
 	largeCount int
 	pacer      handshakePacer
+	evictions  evictionQueues
 }
 
 // handshake is a client connection before the machine knows of it. The loop owns its fields,
@@ -62,6 +63,7 @@ type handshake struct {
 	finished, isLarge        bool
 	// isAnswered is set once the server has written, which follows the expensive part of a TLS handshake.
 	isAnswered bool
+	evictionState
 }
 
 func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.AddrPort) error {
@@ -70,6 +72,7 @@ func (l *Loop) beginHandshake(listener *Listener, descriptor int, remote netip.A
 		return err
 	}
 	l.handshakes.byDeadline.Push(h)
+	l.addEvictionCandidate(h)
 	return nil
 }
 
@@ -103,6 +106,7 @@ func (h *handshake) scheduleStep() {
 func (l *Loop) runHandshakes(hasBacklog bool) time.Duration {
 	s := &l.handshakes
 	s.grantedCount, s.grantedTime = 0, 0
+	l.findEvictionQueue()
 	for s.byDeadline.Len() > 0 && (s.byDeadline.Get(0).finished || s.byDeadline.Get(0).deadline <= l.clock.Now) {
 		h := s.byDeadline.Pop()
 		h.expired = true
@@ -196,6 +200,7 @@ func (h *handshake) suspend(countedBytes int, isAnswered bool, duration time.Dur
 	case h.isLarge && s.largeCount > maxLargeCount:
 		h.fail(fmt.Errorf("%d other handshakes above %d bytes are unfinished", maxLargeCount, largeHandshakeBytes))
 	default:
+		h.loop.addEvictionCandidate(h)
 		h.scheduleStep()
 	}
 }
@@ -215,7 +220,8 @@ func (h *handshake) finish(c *conn, err error, duration time.Duration) {
 		return
 	}
 	h.markFinished()
-	h.loop.watchers[h.descriptor] = c
+	h.loop.watchers[h.descriptor], h.conn = c, c
+	h.loop.addEvictionCandidate(h)
 	c.readable, c.hungUp, c.handshakeStartedAt = true, h.hungUp, h.deadline-h.loop.config.HandshakeTimeout
 	c.flow.IsService = h.listener.config.IsForServices
 	h.loop.startConnection(c, h.listener.accept)

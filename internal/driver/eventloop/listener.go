@@ -161,7 +161,7 @@ func (s *Listener) acceptConnection() bool {
 		// The next client's arrival is the next attempt.
 		l.logRefusal(s, err)
 		return false
-	case l.statistics.ClientConnectionCount >= l.statistics.MaxClientConnections:
+	case l.statistics.ClientConnectionCount >= l.statistics.MaxClientConnections && !l.evictConnection():
 		s.refuse(descriptor, errConnectionLimit)
 		return true
 	}

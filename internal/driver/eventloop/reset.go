@@ -15,8 +15,12 @@ func (c *conn) hasPendingInput() bool {
 	if c.unconsumed != nil {
 		return true
 	}
+	return hasSocketInput(c.descriptor)
+}
+
+func hasSocketInput(descriptor int) bool {
 	var first [1]byte
-	byteCount, _, _ := unix.Recvfrom(c.descriptor, first[:], unix.MSG_PEEK)
+	byteCount, _, _ := unix.Recvfrom(descriptor, first[:], unix.MSG_PEEK)
 	return byteCount > 0
 }
 

@@ -101,7 +101,7 @@ func (l *Loop) computeLoad() uint64 {
 	if l.siblings.isStandby {
 		load += loadFlagStandby
 	}
-	if l.statistics.ClientConnectionCount >= l.statistics.MaxClientConnections {
+	if l.isFull() {
 		load += loadFlagFull
 	}
 	return load

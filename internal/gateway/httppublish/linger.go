@@ -45,3 +45,6 @@ func (l *lingeringConn) stopTimer() {
 		l.timer.Stop()
 	}
 }
+
+// SetAnonymous implements stream.SetAnonymous.
+func (l *lingeringConn) SetAnonymous(isAnonymous bool) { stream.SetAnonymous(l.Conn, isAnonymous) }
