@@ -28,7 +28,7 @@ const (
 func ScaleHeapHeadroom() {
 	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) == 1 {
 		scheduleHeadroomUpdate(readCollectorTotals())
-		scheduleCollections(runtime.GC)
+		(&collectionSchedule{readSample: readHeapSample, collect: runtime.GC}).scheduleCheck()
 	}
 }
 
