@@ -19,8 +19,8 @@ const (
 	degradedMovePeriod = 10 * time.Second
 	// An outlier may deliver nothing, so a few clients do not wait for that whole period.
 	maxOutlierMoveInterval = 2 * time.Millisecond
-	// An outlier delivers nothing in time if its round trips queue for maxUsableQueueing, or its sessions have timed out.
-	// Its phones then leave as they would after a crash.
+	// An outlier delivers nothing in time if its round trips queue for maxUsableQueueing, or its sessions have timed
+	// out. Its phones then leave as they would after a crash.
 	maxUsableQueueing = failover.MaxPause / 2
 	// While the other gateways are full, a phone's move takes fullMoveFactor times as long.
 	fullMoveFactor = 4

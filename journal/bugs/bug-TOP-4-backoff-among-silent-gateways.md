@@ -1,13 +1,16 @@
 # TOP-4: the SDK backs off among silent gateways that it does not need
 
-- **State:** open
-- **Test:** `TestClientsOfSeparateTiersPassASilentZone` in `internal/testing/sim`
-- **Known issue:** If SDK clients list a few ingress hosts among many egress hosts and a zone falls silent, 6 to 14% of them wait for over 2 s, and up to 22 s.
+- **State:** fixed
+- **Test:** `TestClientsOfSeparateTiersPassASilentZone` in `internal/testing/sim`, and `TestServerThatLacksTheRoleIsDialedLast`, `TestPhoneBacksOffOnlyOnceItKnowsTheRolesOfAllServers` in `internal/sdk/clientcore`
 
-Found by an independent model tester, on real processes. 200 clients listed 3 ingress and 45 egress hosts, in 4 of 4 runs. With both roles on all hosts, at most one client exceeded 2 s.
+Found by an independent model tester, on real processes. 200 clients listed 3 ingress and 45 egress hosts. After a zone fell silent, 6 to 14% of them waited for over 2 s, and up to 22 s, in 4 of 4 runs.
 
-**Cause.** Each dial without an answer doubles the wait before the next (`sdk/clientcore/servers.go`), and a client that needs one of two hosts walks through the whole list. A known wrong role changes no order (`selector.go`).
+**Cause.** Each dial without an answer doubled the wait before the next (`sdk/clientcore/servers.go`), and a client that needs one of two hosts walks through the whole list. A known wrong role changed no order (`selector.go`).
+For a phone, each wrong role also counted toward its backoff after rejections.
 
-**Proposed fix.** Reset the backoff at any server's answer, and dial the servers that are known to have the role first.
+**Fix.** A server's first welcome with the wrong role resets the backoff. Servers that are known to lack the role come last. With a short keepalive, the first eight dials that no server has accepted double nothing, since they cost no handshake.
+The test's pause was 3.7 to 4.9 s, and is 1.2 to 1.35 s in 20 seeds.
 
-The test pauses for 3.7 to 4.9 s, and for 1.3 s without the doubling.
+**Not taken.** Dialing the servers that are known to have the role first would prefer the gateway that has just failed, or has asked the client to move.
+
+**Cost.** A service whose network drops everything sends up to eight more SYNs before it backs off. The fix needs the new SDK.

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -51,6 +52,8 @@ type serverSelector struct {
 	rejectionCount int
 	retryAt        time.Duration
 	lastErr        error
+	// discoveredAt is the time of the latest first welcome of a server without the missing roles.
+	discoveredAt time.Duration
 	// isIsolationDialDue permits one dial for the replacement of an isolated gateway.
 	isIsolationDialDue bool
 }
@@ -63,6 +66,8 @@ func newServerSelector(addresses []string, random *rand.Rand) serverSelector {
 	return serverSelector{servers: servers, hedgeDelay: initialHedgeDelay}
 }
 
+func (s *serverSelector) resetBackoff() { s.hedgeCount, s.raceCount, s.rejectionCount = 0, 0, 0 }
+
 // takeServer returns the next server that can be dialed now, or else the time when there will be one.
 // A server whose connection is suspected can be dialed, since it may be a load balancer.
 func (s *serverSelector) takeServer(now time.Duration, missingRoles wire.Roles, connections []*Connection) (selected *server, retryAt time.Duration) {
@@ -72,17 +77,26 @@ func (s *serverSelector) takeServer(now time.Duration, missingRoles wire.Roles, 
 			continue
 		}
 		dueAt := max(candidate.retryAt, s.retryAt)
-		if candidate.roles != 0 && !candidate.roles.Has(missingRoles) {
-			// It helps only if it was restarted with other roles.
+		// A server that lacks the roles helps only if it was restarted with others, so it is the last choice.
+		lacksRoles := candidate.roles != 0 && !candidate.roles.Has(missingRoles)
+		if lacksRoles {
 			dueAt += maxRedialDelay
 		}
-		if dueAt <= now {
-			s.moveToEnd(candidate)
-			return candidate, now
+		if dueAt > now {
+			retryAt = min(retryAt, dueAt)
+			continue
 		}
-		retryAt = min(retryAt, dueAt)
+		if !lacksRoles {
+			selected = candidate
+			break
+		}
+		selected = cmp.Or(selected, candidate)
 	}
-	return nil, retryAt
+	if selected == nil {
+		return nil, retryAt
+	}
+	s.moveToEnd(selected)
+	return selected, now
 }
 
 // moveToEnd makes all other servers precede last.

@@ -26,7 +26,10 @@ const (
 	initialHedgeDelay      = 250 * time.Millisecond
 	minHedgeDelay          = 30 * time.Millisecond
 	maxHedgeDelay          = 400 * time.Millisecond
-	// From minBackoffHedgeCount such dials in a row, the interval of a client with a long keepalive doubles up to maxDialInterval.
+	// Each pending dial doubles that interval. A failed host accepts no connection, and a dial that no server has
+	// accepted costs no handshake. So maxFreeDialCount of those do not count, and a client passes a silent zone.
+	maxFreeDialCount = 8
+	// From minBackoffHedgeCount hedges in a row, the interval of a client with a long keepalive doubles up to maxDialInterval.
 	minBackoffHedgeCount = 2
 	maxDialInterval      = 30 * time.Second
 	// After minBackoffRejectionCount rejections in a row, its redial delay applies to all servers, and grows to maxRejectionDelay.
@@ -65,13 +68,8 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if c.findMissingRoles() == 0 || (c.findUnansweredRoles() == 0 && !isReplacementDue) {
 		return stream.Never
 	}
-	pendingCount := 0
-	for _, connection := range c.connections {
-		if connection.state != stateEstablished {
-			pendingCount++
-		}
-	}
-	isHedge, raceAt := pendingCount > 0 || c.isDialingBackedOff(), c.getRaceTime()
+	isPending := func(connection *Connection) bool { return connection.state != stateEstablished }
+	isHedge, raceAt := slices.ContainsFunc(c.connections, isPending) || c.isDialingBackedOff(), c.getRaceTime()
 	if dialAt := min(c.selector.hedgeAt, raceAt); isHedge && now < dialAt {
 		return dialAt
 	}
@@ -79,6 +77,7 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	if selected == nil {
 		return retryAt
 	}
+	pendingCount := c.countDialsForBackoff()
 	connection := &Connection{Address: selected.listedAddress, core: c, server: selected, startedAt: now}
 	c.connections = append(c.connections, connection)
 	c.selector.isIsolationDialDue = false
@@ -91,6 +90,21 @@ func (c *Core) dialMissingRoles(now time.Duration) time.Duration {
 	c.selector.hedgeAt = now + c.computeDialInterval(now, pendingCount)
 	c.config.Driver.Dial(connection)
 	return min(c.selector.hedgeAt, c.getRaceTime())
+}
+
+// countDialsForBackoff returns the number of pending dials that may show a saturation.
+func (c *Core) countDialsForBackoff() int {
+	acceptedCount, unacceptedCount := 0, 0
+	for _, connection := range c.connections {
+		switch {
+		case connection.state == stateEstablished || connection.startedAt < c.selector.discoveredAt:
+		case connection.state == stateDialing && c.config.Keepalive <= DefaultKeepalive:
+			unacceptedCount++
+		default:
+			acceptedCount++
+		}
+	}
+	return acceptedCount + max(unacceptedCount-maxFreeDialCount, 0)
 }
 
 // isDialingBackedOff reports whether a client with a long keepalive has found several servers silent. If the dials of
@@ -155,9 +169,16 @@ func (c *Core) adoptConnection(now time.Duration, connection *Connection, welcom
 	if c.clusterID != 0 && welcome.ClusterID != c.clusterID && selected.clusterID != c.clusterID {
 		return fmt.Errorf("it belongs to cluster %016x, expected cluster %016x", welcome.ClusterID, c.clusterID)
 	}
+	isFirstWelcome := selected.roles == 0
 	selected.roles = welcome.Roles
 	c.selector.setClusterID(selected.listedAddress, welcome.ClusterID)
 	if !welcome.Roles.Has(c.findMissingRoles()) {
+		if isFirstWelcome {
+			// The answer shows that neither the client's link nor the cluster is saturated. A later one of the same
+			// server does not count, or a client whose own servers are all down would never back off.
+			c.selector.resetBackoff()
+			c.selector.discoveredAt, c.selector.hedgeAt = now, now
+		}
 		return &StatusError{Status: wire.StatusWrongRole}
 	}
 	selected.isRefusing = false
@@ -191,7 +212,7 @@ func (c *Core) cancelSurplusDials() {
 	if c.findMissingRoles() != 0 {
 		return
 	}
-	c.selector.hedgeCount, c.selector.raceCount, c.selector.rejectionCount = 0, 0, 0
+	c.selector.resetBackoff()
 	for _, connection := range slices.Clone(c.connections) {
 		if connection.state != stateEstablished {
 			connection.release()

@@ -267,5 +267,7 @@ func TestClientsOfSeparateTiersPassASilentZone(t *testing.T) {
 		}
 		longest = measurePublishes()
 	})
-	expectKnownPause(t, "TOP-4", longest)
+	if longest > failover.MaxPause {
+		t.Errorf("the last client waited for %s, expected at most %s", longest, failover.MaxPause)
+	}
 }
