@@ -51,9 +51,11 @@ func (f *fleet) start(ctx context.Context, plan *workload.Plan, options *Options
 	f.remotes, f.clockOffsets = make([]*generator.Remote, count), make([]time.Duration, count)
 	f.progress, f.lastDeliveryTimes = make([]generator.Progress, count), make([]time.Duration, count)
 	if len(options.Workers) > 0 {
+		// Idle priority would also yield to unrelated programs, which delays the phones' own handshakes.
+		sharesCores := count > len(options.Workers)*options.WorkerCoreCount
 		return f.callAll(ctx, func(ctx context.Context, index int, _ *generator.Remote) error {
-			address := options.Workers[index%len(options.Workers)]
-			connection, err := worker.Dial(ctx, address, options.WorkerToken, index >= f.layout.ForegroundCount)
+			address, isBackground := options.Workers[index%len(options.Workers)], index >= f.layout.ForegroundCount
+			connection, err := worker.Dial(ctx, address, options.WorkerToken, isBackground && sharesCores)
 			if err == nil {
 				f.remotes[index] = generator.NewRemote("worker "+address, connection)
 			}
