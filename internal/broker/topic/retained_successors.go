@@ -113,10 +113,12 @@ func (s *retainedSet) markForgottenSuccessor(message *retainedEntry, epoch uint6
 }
 
 // mayHaveForgottenSuccessor reports whether a message may have followed after in an epoch whose record is gone.
-// The result is exact while after is the position of the retained message.
+// The result is exact while after is the position of the retained message, and no archive has a later one.
 func (s *Shard) mayHaveForgottenSuccessor(name []byte, after wire.Position) bool {
 	if retained := s.retained.find(name); retained != nil && retained.Position == after {
-		return s.hasForgottenSuccessor(retained)
+		// A source before wire.Version7 also sets the mark for successors in several archives, so those must tell.
+		// When this generation sets it, it forgets the archived head too.
+		return s.hasForgottenSuccessor(retained) && !after.Before(s.findArchivedHead(name))
 	}
 	if after.Epoch <= s.findArchivedHead(name).Epoch {
 		return false // The archives can tell.
@@ -185,7 +187,7 @@ func (p *successorPage) readSuccessors(name []byte, after wire.Position) bool {
 func (p *successorPage) addArchivedSuccessors(name []byte, after, head wire.Position) {
 	s := p.shard
 	retained := s.retained.find(name)
-	isRetained := retained != nil && retained.Position == after
+	hasNoForgottenSuccessor := retained != nil && retained.Position == after && !s.hasForgottenSuccessor(retained)
 	if first := s.getFirstCompleteGeneration(); wire.GetGeneration(after) < first {
 		// The caller has reported the loss before that generation, if it concerns the topic.
 		after = wire.Position{Epoch: wire.MakeEpoch(first, 0)}
@@ -194,7 +196,7 @@ func (p *successorPage) addArchivedSuccessors(name []byte, after, head wire.Posi
 	if s.ExplainTopicGap(name, after) == wire.GapExpired {
 		p.addMessage(wire.MakeSuccessorGap(name, head, wire.GapExpired))
 	} else {
-		p.addMessage(wire.MakeSuccessorRange(name, head, isRetained))
+		p.addMessage(wire.MakeSuccessorRange(name, head, hasNoForgottenSuccessor))
 	}
 }
 

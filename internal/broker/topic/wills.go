@@ -58,9 +58,12 @@ func (s *Shard) SelectWillSubjects(subjects []string, maxCount int) []string {
 
 // cancelWills ends the wills of the sorted subjects without publishing them, even those that are due.
 func (s *Shard) cancelWills(subjects []string) {
-	// The order gives the records their versions, and that of the queue is local to a replica.
-	compareKeys := func(a, b *keyedRecord) int { return cmp.Compare(a.key, b.key) }
-	for _, record := range slices.SortedFunc(maps.Keys(maps.Collect(s.listWills(subjects))), compareKeys) {
+	// Ending a will reorders the queue that listWills reads.
+	var wills []*keyedRecord
+	for record := range s.listWills(subjects) {
+		wills = append(wills, record)
+	}
+	for _, record := range wills {
 		s.endWill(record)
 	}
 	s.updateDeadline()

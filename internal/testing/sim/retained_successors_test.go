@@ -8,7 +8,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -75,39 +74,57 @@ func TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization(t *testing.T) {
 		c.isPaused = true // The client never pauses.
 		c.subscribeAcrossRestarts()
 		s.runFor(5 * time.Second)
-		knownbug.Expect(t, "SAV7-3", len(c.sequences["state/1"]) != 3, "received the sequences %v", c.sequences)
+		if len(c.sequences["state/1"]) != 3 || len(c.sequences[""]) > 0 {
+			s.abortf("received the sequences %v, expected three messages and no notice", c.sequences)
+		}
 	})
 }
 
 func TestExpiredSuccessorIsReportedBeforeArchivedOnes(t *testing.T) {
-	for _, shutdownCount := range []int{0, 1} {
-		t.Run(fmt.Sprint(shutdownCount, " earlier shutdowns"), func(t *testing.T) {
-			testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
-				publisher := s.addStateClient(0)
-				publisher.publishState("state/1", wire.PublishRetain, 1)
-				publisher.publishSuccessors("state/1", 1, 1)
-				// These displace the idle topic's record.
-				for index := range 400 {
-					publisher.publishState(fmt.Sprint("other/", index), 0, 1)
-					s.runFor(2 * time.Millisecond)
-				}
-				for range shutdownCount {
-					s.shutDown()
-					s.startAndWait()
-				}
-				s.runFor(3*s.config.Retention + 2*time.Minute)
-				s.addStateClient(0).publishSuccessors("state/1", 1, 1)
-				s.shutDown()
-				s.startAndWait()
-				c := s.addStateClient(0)
-				c.isPaused = true // The client never pauses.
-				c.subscribeAcrossRestarts()
-				s.runFor(5 * time.Second)
-				if len(c.sequences[""])+len(c.sequences["state/1"]) != 3 {
-					s.abortf("received the sequences %v, expected two messages and a notice", c.sequences)
-				}
+	for _, isUpgrading := range []bool{false, true} {
+		configure := func(config *Config) {
+			configureSaves(broker.SaveState)(config)
+			config.IsUpgrading = isUpgrading
+		}
+		for _, counts := range [][2]int{{0, 1}, {1, 1}, {0, 2}, {1, 2}} {
+			t.Run(fmt.Sprint("shutdowns=", counts, ",isUpgrading=", isUpgrading), func(t *testing.T) {
+				testScenario(t, configure, func(s *Simulation) { s.checkExpiredSuccessor(counts[0], counts[1]) })
 			})
-		})
+		}
+	}
+}
+
+// checkExpiredSuccessor takes the numbers of shutdowns before and after a successor's expiry. A further successor
+// precedes each later one.
+func (s *Simulation) checkExpiredSuccessor(earlierCount, laterCount int) {
+	publisher := s.addStateClient(0)
+	publisher.publishState("state/1", wire.PublishRetain, 1)
+	publisher.publishSuccessors("state/1", 1, 1)
+	// These displace the idle topic's record.
+	for index := range 400 {
+		publisher.publishState(fmt.Sprint("other/", index), 0, 1)
+		s.runFor(2 * time.Millisecond)
+	}
+	for range earlierCount {
+		s.shutDown()
+		s.startAndWait()
+	}
+	s.runFor(3*s.config.Retention + 2*time.Minute)
+	for range laterCount {
+		s.addStateClient(0).publishSuccessors("state/1", 1, 1)
+		s.shutDown()
+		s.startAndWait()
+	}
+	if s.config.IsUpgrading {
+		s.scheduleFinalization(0)
+		s.waitUntilUpgraded()
+	}
+	c := s.addStateClient(0)
+	c.isPaused = true // The client never pauses.
+	c.subscribeAcrossRestarts()
+	s.runFor(5 * time.Second)
+	if len(c.sequences[""]) != 1 || len(c.sequences["state/1"]) != 1+laterCount {
+		s.abortf("received the sequences %v, expected %d messages and a notice", c.sequences, 1+laterCount)
 	}
 }
 
