@@ -532,7 +532,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md) | fixed | Handshakes kept a large fleet from recovering from a zone's loss | `TestCatalogRequestPassesABurstOfLinkHandshakes` |
 | [SAV7-1](bugs/bug-SAV7-1-shutdown-fails-beside-a-silent-host.md) | fixed | A successful shutdown reported `EOF` if a host fell silent during it | `TestNodeOfTheCommandOutlastsASlowExitCall` |
 | [SAV7-2](bugs/bug-SAV7-2-restarted-broker-ages-during-a-shutdown.md) | fixed | A broker that restarted during an unfinished shutdown let its shards age | `TestNothingAgesWhileAShutdownIsReported` |
-| [SAV7-3](bugs/bug-SAV7-3-successors-after-two-shutdowns-of-version-6.md) | open | After two shutdowns before `finalize`, `WithRetained` skips stored successors | `TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization` |
+| [SAV7-3](bugs/bug-SAV7-3-successors-after-two-shutdowns-of-version-6.md) | fixed | After two shutdowns before `finalize`, `WithRetained` skips stored successors | `TestSuccessorsAreReadAfterTwoShutdownsBeforeTheFinalization`, `TestExpiredSuccessorIsReportedBeforeArchivedOnes` |
 | [SAV7-3b](bugs/bug-SAV7-3b-notice-pauses-a-small-buffer.md) | fixed | A notice paused a small receive buffer without end | `TestNoticeDoesNotPauseASmallReceiveBuffer` |
 | [SAV7-4](bugs/bug-SAV7-4-leader-without-a-gateway-link-stays-frozen.md) | fixed | After a shutdown, a broker without a link to any gateway led with frozen time | `TestTimeRunsAfterAStartOnALeaderWithoutAGatewayLink` |
 | [SAV7-5](bugs/bug-SAV7-5-false-notice-before-an-archive-is-copied.md) | fixed | A new consumer gets `no_checkpoint` from a replica that has yet to copy an archive | `TestNewConsumerGetsNoNoticeFromAReplicaThatHasYetToCopyItsArchive` |

@@ -8,4 +8,5 @@ The seeded comparison of runs with and without shutdowns found it, in 7 of 80 se
 
 **Cause.** The receipt of a notice is a digest of one generation's removals. The next generation has other offsets, so its scan reports its own removals again.
 
-**Not attempted.** A receipt would have to cover several generations, and cursors, checkpoints and sessions store it.
+**Left to try.** A receipt would have to cover several generations, and cursors, checkpoints and sessions store it in 8 bytes. It could be the sum of the generations' digests, which only a broker that has all of them can check.
+A mistake there would omit a notice, whereas this bug only adds one.
