@@ -130,6 +130,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | open | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
 | [DSN-L4](bugs/bug-DSN-L4-stalls-move-every-trunk.md) | fixed | Each stall of a node moves its trunks there and back | `TestStallsOfNoisyNodesCauseFewDials` |
+| [DSN-P1](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) | open | Three busy hosts recover late after one was starved | `TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestFullClusterStartsFromSlowDisksOrIsRefused`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |

@@ -15,7 +15,9 @@ The zone's return then copied all of its replicas at once. On a fleet, the two f
 | The return | The same steps, but they never stop, since they relieve the survivors. A shard that only moves waits for the earlier copies | The same |
 | The backfill | Its least window is 4 KiB instead of 32, its floor a 16th of the live bytes instead of half, and its first round trip is the links' distance | `broker/backfill_window.go` |
 
-The pacing applies after a loss of several machines with over an eighth of the brokers. So one host's repair is as fast as before.
+The pacing applies after a loss of several machines with over an eighth of the brokers. One host's replicas stay in its zone, so with three hosts per zone they add half to two brokers' work too.
+That repair is paced only if it adds over an eighth to a broker, and would raise its event loop's busy time above 90%. Otherwise it is as fast as before.
+A member that leaves a shard before its own backfill has ended is deleted once most of the target is complete. It used to wait for the whole target, which kept the overload for as long as the overload slowed the copies.
 
 ## What each part gains
 
@@ -32,6 +34,18 @@ The simulator ran 9 brokers in three zones with 72 shards and 2,000 publishes/s,
 
 The first row failed 20,000 to 73,000 publishes per run, and the last none.
 
+On real processes, with nine brokers on capped links, a zone's loss and return had paused for 9.6 to 24.7 s. With these changes alone it paused for 0.15, 2.05 and 6.7 s, and failed no publish. With the fix of DSN-4 as well, it paused for 0.22, 0.27 and 0.59 s.
+
+## The property
+
+`TestGoodputReturnsAfterAFaultAtAHighLoad` combines four layouts, seven faults, and 70, 80 or 90% of the busiest broker's CPU time. Nothing may be lost, and from 10 s after the fault's end, 90% of the load must be acknowledged. `-load-seeds` sets the number of seeds.
+
+| Build | Seeds that failed |
+|---|---|
+| Before the pacing | 18 of 168, of which 14 with a zone's fault |
+| With a zone's repair and return paced | 4 of 168: one host of nine at 90% twice, and a starved host of three twice |
+| With one host's repair paced when its receivers are busy, and incomplete members deleted early | 2 of 252, both [a starved host of three](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) |
+
 ## Wrong guesses
 
 - **Pacing the catalog's steps would suffice.** An earlier trial said so, with cheaper bytes. But one request of 32 KiB in flight took a third or more of a simulated broker, whatever else waited. So a single copy overloaded its receiver.
@@ -39,7 +53,7 @@ The first row failed 20,000 to 73,000 publishes per run, and the last none.
 - **The wait could end when the zone is no longer lost.** Its hosts return one by one, so the first would get the replicas of all others.
 - **The wait could start at a quarter of the brokers.** That is one host of four.
 
-The event loop's busy time was not tried as a signal. A real loop makes smaller batches when it has time, so it is busy long before it is full, and a capped network does not show in it.
+The event loop's busy time only selects the pace, and never stops a repair. A real loop makes smaller batches when it has time, so it is busy long before it is full, and a capped network does not show in it.
 
 ## Cost
 

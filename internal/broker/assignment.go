@@ -180,6 +180,7 @@ func (b *Broker) beginReport() assignment.Report {
 	report.SavedShards = b.listSavedShards()
 	report.UnlinkedBrokers = b.links.ListUnlinkedBrokers()
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
+	report.BusyPercent = b.busy.measurePercent(b.clock)
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	report.Archives, report.ListsArchives = b.buildArchiveReports(), true
 	return report

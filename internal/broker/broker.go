@@ -109,6 +109,7 @@ type Broker struct {
 	erasure       erasure
 	backlog       backlogAccount
 	backfill      backfill
+	busy          busyMeter
 	copies        archiveCopies
 	inheritances  inheritances
 	saver         saver

@@ -13,6 +13,6 @@ That adds half to each survivor's work, besides the copies. The placement checks
 
 The backfill made it worse: it could always add half of the live bytes, kept 32 KiB in flight, and took the queue behind the snapshots for the network's round trip.
 
-**The test** paused for 3.5 to 5.5 s in 6 of 6 seeds.
+**The test** paused for 3.5 to 5.5 s in 6 of 6 seeds. `TestZoneOfBrokersIsLostAndReturnsWithoutAPause` adds the return, and paused for 15 and 29 s.
 
 **Fix and cost:** [repair-pacing.md](../repair-pacing.md). A lost zone is awaited for 30 s. Its repair and its return then go in small steps that wait for spare capacity, and the backfill yields further.

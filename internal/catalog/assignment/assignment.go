@@ -130,6 +130,8 @@ type Report struct {
 	IsNetworkCongested bool `json:"network_congested,omitempty"`
 	// HasFastLinks is set while no queue explains the end of a session.
 	HasFastLinks bool `json:"fast_links,omitempty"`
+	// BusyPercent is the share of about the last second in which the event loop worked. Earlier releases leave it 0.
+	BusyPercent int `json:"busy_percent,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.

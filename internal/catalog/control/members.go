@@ -163,6 +163,11 @@ func (v *View) countSettledMembers(id wire.ShardID) int {
 	})
 }
 
+func (v *View) isBackfilling(id wire.ShardID, member wire.Member) bool {
+	replica := v.findLiveReplica(id, member)
+	return replica != nil && replica.MissingBytes > 0
+}
+
 // listNeededMembers returns the members that must stay on record.
 func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 	shard := &v.state.Shards[id]
@@ -181,6 +186,9 @@ func (v *View) listNeededMembers(id wire.ShardID) []wire.Member {
 			return isConverged(shard, leader) || !slices.Contains(leader.Voters, member.ID) && !slices.Contains(leader.OldVoters, member.ID)
 		case broker.Down || broker.Info.ID != member.Node:
 			// It may yet return, so it stays until the messages would survive f crashes without it.
+			return isConverged(shard, leader) && isMajority(fullCount, len(shard.Target))
+		case v.isBackfilling(id, member):
+			// It is no complete copy, and its own backfill would compete with its successor's.
 			return isConverged(shard, leader) && isMajority(fullCount, len(shard.Target))
 		default:
 			return isConverged(shard, leader) && fullCount == len(shard.Target)

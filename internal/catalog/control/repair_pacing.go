@@ -15,11 +15,13 @@ import (
 //     survivor's. It waits for as long as the capacity is lacking, unless only a few machines lack it.
 //   - A member within that share refills a new or restarted broker. That relieves the survivors, so it is only slowed.
 //
-// The repair of one machine is never paced, and neither is the re-creation of a shard.
+// A smaller repair is paced only if its receivers may lack the CPU time. The re-creation of a shard never is.
 
 const (
 	// A loss is large if its brokers are on several machines, and more than 1/largeLossDivisor of all.
 	largeLossDivisor = 8
+	// maxBusyPercent only selects the pace. A loop makes smaller batches when it has time, so a busy one may have room.
+	maxBusyPercent = 90
 	// One step gives a broker up to 1/stepDivisor of its share, rounded up.
 	stepDivisor = 24
 	// stepInterval lets the reports show the effect of a step. Only a refill whose copies are complete goes faster.
@@ -34,7 +36,7 @@ const (
 	noisyStepInterval   = 10 * time.Second
 )
 
-// repairPacer is active from a large loss until its repair, or the refill after it, has no shard left to start.
+// repairPacer is active from a loss that needs it until its repair, or the refill after it, has no shard left to start.
 type repairPacer struct {
 	isActive bool
 	// startUptime is the uptime at which isActive was set.
@@ -90,20 +92,41 @@ func (c *Controller) hasLargeLoss(view *View) bool {
 	return largeLossDivisor*affectedCount > len(state.Brokers) && state.countSelectedMachines(isAffected) > 1
 }
 
+// overloadsReceiver reports whether the pending repairs would raise a broker's work by more than 1/largeLossDivisor,
+// and above maxBusyPercent. One machine's replicas stay in its zone, which may be small. replicaCounts is by broker.
+func (c *Controller) overloadsReceiver(view *View, replicaCounts []int) bool {
+	addedCounts := make([]int, len(replicaCounts))
+	isDown := func(member wire.Member) bool { return view.getBrokerOf(member).Down }
+	for _, id := range c.pendingShards {
+		for _, s := range c.groups[id] {
+			_, exists := view.findMember(id, s)
+			addedCounts[s.broker] += countIf(!exists && slices.ContainsFunc(view.state.Shards[id].Target, isDown))
+		}
+	}
+	for index, broker := range view.state.Brokers {
+		count, addedCount := replicaCounts[index], addedCounts[index]
+		busyPercent := view.nodes[broker.Info.ID].report.BusyPercent
+		if count > 0 && largeLossDivisor*addedCount > count && busyPercent*(count+addedCount) > maxBusyPercent*count {
+			return true
+		}
+	}
+	return false
+}
+
 // separatePacedShards moves the shards that get a new member from pendingShards to the pacer, if that is active.
 func (c *Controller) separatePacedShards(view *View) {
 	state, pacer, hasLargeLoss := view.state, &c.pacer, c.hasLargeLoss(view)
-	if hasLargeLoss && !pacer.isActive {
-		*pacer = repairPacer{isActive: true, startUptime: c.uptime}
-	}
-	if !pacer.isActive {
-		return
-	}
 	replicaCounts := make([]int, len(state.Brokers))
 	for id := range state.iterateShardIDs() {
 		for _, member := range state.Shards[id].Target {
 			replicaCounts[view.nodes[member.Node].brokerIndex]++
 		}
+	}
+	if !pacer.isActive {
+		if !hasLargeLoss && !c.overloadsReceiver(view, replicaCounts) {
+			return
+		}
+		*pacer = repairPacer{isActive: true, startUptime: c.uptime}
 	}
 	pacer.shards = nil
 	c.pendingShards = slices.DeleteFunc(c.pendingShards, func(id wire.ShardID) bool {

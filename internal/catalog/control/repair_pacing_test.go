@@ -9,6 +9,7 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // zonedCluster has four brokers in each of three zones.
@@ -16,7 +17,8 @@ type zonedCluster struct {
 	*testCluster
 	firstZone, survivors []*testBroker
 	// queueing are the brokers that report queues.
-	queueing []*testBroker
+	queueing    []*testBroker
+	busyPercent int
 }
 
 func newZonedCluster(t *testing.T) *zonedCluster {
@@ -27,7 +29,7 @@ func newZonedCluster(t *testing.T) *zonedCluster {
 	}
 	c.firstZone, c.survivors = c.brokers[:zoneSize], c.brokers[zoneSize:]
 	c.editReport = func(broker *testBroker, report *assignment.Report) {
-		report.HasFastLinks = !slices.Contains(c.queueing, broker)
+		report.HasFastLinks, report.BusyPercent = !slices.Contains(c.queueing, broker), c.busyPercent
 	}
 	c.settle()
 	return c
@@ -99,10 +101,41 @@ func TestReturnedZoneIsRefilledInStepsWhateverTheQueues(t *testing.T) {
 	}
 }
 
-func TestRepairOfOneMachineIsNotPaced(t *testing.T) {
+// The replicas stay in their zone, whose three other brokers each get a third more.
+func TestRepairOfOneMachineIsPacedOnlyIfItsReceiversLackTheCPUTime(t *testing.T) {
+	for busyPercent, expected := range map[int]bool{60: false, 80: true} {
+		c := newZonedCluster(t)
+		c.busyPercent = busyPercent
+		c.kill(c.brokers[0])
+		c.run(DefaultRepairDelay + time.Second)
+		checkEqual(t, fmt.Sprintf("a wait at %d%%", busyPercent), c.countUnderReplicated() > 0, expected)
+		c.run(10 * time.Second)
+		checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
+	}
+}
+
+func TestReturnOfABrokerEndsTheIncompleteCopiesOfItsReplicas(t *testing.T) {
 	c := newZonedCluster(t)
-	c.queueing = c.brokers
+	held := map[wire.MemberID]bool{}
+	for id := range c.admitted {
+		held[id] = true
+	}
+	c.editReport = func(_ *testBroker, report *assignment.Report) {
+		for index := range report.Replicas {
+			if replica := &report.Replicas[index]; !held[replica.Member] {
+				replica.MissingBytes = 1 << 20
+			}
+		}
+	}
 	c.kill(c.brokers[0])
-	c.run(DefaultRepairDelay + time.Second)
-	checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
+	c.run(2 * DefaultRepairDelay)
+	c.start(c.brokers[0])
+	c.run(10 * time.Second)
+	for id, shard := range c.state.Shards {
+		for _, member := range shard.Members {
+			if !held[member.ID] && !slices.Contains(shard.Target, member) {
+				t.Fatalf("shard %d keeps the incomplete member %v beside its target %v", id, member, shard.Target)
+			}
+		}
+	}
 }

@@ -1,0 +1,212 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
+	"github.com/hivelane/hivelane/internal/wire"
+)
+
+var loadSeedCount = flag.Uint64("load-seeds", 28, "number of seeds of TestGoodputReturnsAfterAFaultAtAHighLoad")
+
+const (
+	faultLoadRate       = 1000
+	minRecoveredGoodput = faultLoadRate * 9 / 10
+	recoveryTime        = 10 * time.Second
+)
+
+var faultLoadProfile = loadProfile{clientCount: 9, topicsPerClient: 40, payloadBytes: 200, canMove: true}
+
+// loadLayout has three zones. Its hosts with brokers come first.
+type loadLayout struct {
+	name                                                string
+	hostCount, brokerCount, combinedCount, gatewayCount int
+	trunkCount                                          int
+}
+
+var threeHosts = loadLayout{name: "three hosts", hostCount: 3, brokerCount: 3, combinedCount: 3}
+
+var loadLayouts = []loadLayout{
+	{name: "separate tiers", hostCount: 12, brokerCount: 9, gatewayCount: 3},
+	{name: "six hosts with trunks", hostCount: 6, brokerCount: 12, combinedCount: 12, trunkCount: 1},
+	{name: "six hosts", hostCount: 6, brokerCount: 6, combinedCount: 6},
+	threeHosts,
+}
+
+func (l loadLayout) configure(config *Config) {
+	config.HostCount, config.ZoneCount, config.TrunkCount = l.hostCount, 3, l.trunkCount
+	config.BrokerCount, config.CombinedCount, config.GatewayCount = l.brokerCount, l.combinedCount, l.gatewayCount
+	config.ShardCount = 6 * l.brokerCount
+	// A zone's repair starts within the longer faults.
+	config.Controller.MassFailureDelay = 10 * time.Second
+}
+
+// loadFault strikes the nodes of one host or of one zone, and returns the function that ends it.
+type loadFault struct {
+	name        string
+	isZoneWide  bool
+	maxDuration time.Duration
+	start       func(s *Simulation, nodes []*node, kibibyteCost time.Duration) (end func())
+}
+
+func crashNodes(isSilent bool) func(*Simulation, []*node, time.Duration) func() {
+	return func(_ *Simulation, nodes []*node, _ time.Duration) func() {
+		return applyToNodes(nodes, func(n *node) { n.crash(isSilent) }, (*node).start)
+	}
+}
+
+func applyToNodes(nodes []*node, start, end func(*node)) func() {
+	for _, n := range nodes {
+		start(n)
+	}
+	return func() {
+		for _, n := range nodes {
+			end(n)
+		}
+	}
+}
+
+func pauseNodes(_ *Simulation, nodes []*node, _ time.Duration) func() {
+	return applyToNodes(nodes, func(n *node) { n.process.Pause() }, func(n *node) { n.process.Resume() })
+}
+
+func starveNodes(s *Simulation, nodes []*node, kibibyteCost time.Duration) func() {
+	s.setCPUBudgets(3*kibibyteCost, nodes...)
+	return func() { s.setCPUBudgets(kibibyteCost, nodes...) }
+}
+
+var starvedHost = loadFault{"starved host", false, 10 * time.Second, starveNodes}
+
+// The number of faults is coprime with that of the layouts, so consecutive seeds cover all pairs.
+var loadFaults = []loadFault{
+	{"crash of a zone", true, 20 * time.Second, crashNodes(false)},
+	{"crash of a host", false, 10 * time.Second, crashNodes(false)},
+	{"pause of a host", false, 6 * time.Second, pauseNodes},
+	{"silent crash of a zone", true, 20 * time.Second, crashNodes(true)},
+	starvedHost,
+	{"silent crash of a host", false, 10 * time.Second, crashNodes(true)},
+	{"pause of a zone", true, 6 * time.Second, pauseNodes},
+}
+
+// limitCPUs sets and returns the cost at which the busiest broker works for loadPercent of its time.
+func (g *loadGenerator) limitCPUs(loadPercent int) (kibibyteCost time.Duration) {
+	const trialCost, trialDuration = 500 * time.Microsecond, 2 * time.Second
+	s := g.sim
+	kibibyteCost = trialCost
+	// Batches grow with the load, so the second trial corrects the first.
+	for range 2 {
+		s.setCPUBudgets(kibibyteCost, s.selectNodes(wire.RoleBroker)...)
+		var busyTimes []time.Duration
+		for _, n := range s.nodes {
+			busyTimes = append(busyTimes, -n.process.Clock.BusyTime)
+		}
+		s.runFor(trialDuration)
+		for index, n := range s.nodes {
+			busyTimes[index] += n.process.Clock.BusyTime
+		}
+		kibibyteCost = kibibyteCost * (trialDuration / 100 * time.Duration(loadPercent)) / slices.Max(busyTimes)
+	}
+	s.setCPUBudgets(kibibyteCost, s.selectNodes(wire.RoleBroker)...)
+	return kibibyteCost
+}
+
+// selectVictims returns the nodes of a random broker's host or zone.
+func (s *Simulation) selectVictims(isZoneWide bool) []*node {
+	victim := chooseOne(s.random, s.selectNodes(wire.RoleBroker)...).info
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return n.info.Machine != victim.Machine && (!isZoneWide || n.info.Zone != victim.Zone)
+	})
+}
+
+// loadCase is one fault in one layout, whose busiest broker works for loadPercent of its time before it.
+type loadCase struct {
+	seed        uint64
+	layout      loadLayout
+	fault       loadFault
+	loadPercent int
+}
+
+// measureGoodput returns the acknowledgments per second from recoveryTime after the fault's end. The remaining hosts
+// may lack the capacity during the fault. Nothing is lost even then, which runLoad checks.
+func (c loadCase) measureGoodput(t *testing.T) (goodput int) {
+	const measuredSeconds = 5
+	configure := func(config *Config) {
+		config.Seed = c.seed
+		c.layout.configure(config)
+	}
+	runLoad(t, configure, faultLoadProfile, func(g *loadGenerator) {
+		s := g.sim
+		g.publishesPerSecond = faultLoadRate
+		kibibyteCost := g.limitCPUs(c.loadPercent)
+		s.runFor(2 * time.Second)
+		endFault := c.fault.start(s, s.selectVictims(c.fault.isZoneWide), kibibyteCost)
+		duration := time.Second + s.world.DrawDuration(c.fault.maxDuration-time.Second)
+		during := g.measureFor(duration)
+		endFault()
+		recovery, after := g.measureFor(recoveryTime), g.measureFor(measuredSeconds*time.Second)
+		t.Logf("during %s: %v\nrecovery: %v\nafter: %v", duration, during, recovery, after)
+		goodput = len(after.latencies) / measuredSeconds
+		s.setHostBudgets(simnet.Budget{})
+	})
+	return goodput
+}
+
+func TestGoodputReturnsAfterAFaultAtAHighLoad(t *testing.T) {
+	t.Parallel()
+	for seed := *firstScenarioSeed; seed < *firstScenarioSeed+*loadSeedCount; seed++ {
+		c := loadCase{
+			seed: seed, layout: loadLayouts[seed%uint64(len(loadLayouts))], fault: loadFaults[seed%uint64(len(loadFaults))],
+			loadPercent: 70 + 10*int(seed%3),
+		}
+		if c.layout == threeHosts && c.fault.name == starvedHost.name {
+			continue // TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved has this case.
+		}
+		t.Run(fmt.Sprintf("%d %s %s %d%%", seed, c.layout.name, c.fault.name, c.loadPercent), func(t *testing.T) {
+			t.Parallel()
+			if goodput := c.measureGoodput(t); goodput < minRecoveredGoodput {
+				t.Errorf("seed %d: the goodput is %d/s from %s after the fault, expected at least %d/s",
+					seed, goodput, recoveryTime, minRecoveredGoodput)
+			}
+		})
+	}
+}
+
+func TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 40
+	goodput := faultLoadRate
+	for seed := uint64(1); seed <= maxSeed && goodput >= minRecoveredGoodput; seed++ {
+		goodput = loadCase{seed: seed, layout: threeHosts, fault: starvedHost, loadPercent: 90}.measureGoodput(t)
+	}
+	knownbug.Expect(t, "DSN-P1", goodput < minRecoveredGoodput, "a goodput of %d/s of %d/s", goodput, faultLoadRate)
+}
+
+// The brokers store 20 s of messages, which the repair and the return copy.
+func TestZoneOfBrokersIsLostAndReturnsWithoutAPause(t *testing.T) {
+	t.Parallel()
+	for _, downDuration := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		t.Run(downDuration.String(), func(t *testing.T) {
+			testLoad(t, loadLayouts[0].configure, faultLoadProfile, func(g *loadGenerator) {
+				s := g.sim
+				g.publishesPerSecond = faultLoadRate
+				g.limitCPUs(70)
+				s.runFor(16 * time.Second)
+				victims := slices.DeleteFunc(s.selectVictims(true), func(n *node) bool { return !n.isBroker() })
+				s.world.Schedule(downDuration, crashNodes(false)(s, victims, 0))
+				sample := g.measureUntilDrained(downDuration + 30*time.Second)
+				longest := slices.Max(sample.deliveryLatencies)
+				t.Logf("%v, longest delivery %s", sample, longest)
+				if longest > failover.MaxPause || sample.refusedCount+sample.unknownCount > 0 {
+					s.abortf("expected no failure, and no delivery after more than %s", failover.MaxPause)
+				}
+				s.waitUntilRepaired()
+			})
+		})
+	}
+}
