@@ -89,7 +89,8 @@ Each entry records one decision: the problem, the options with their measurement
 | [mqtt-session-present](mqtt-session-present.md) | When a session is present, and how an incomplete one ends | |
 | [mqtt-session-capacity](mqtt-session-capacity.md) | A session reserves the space of its deliveries | |
 | [mqtt-holds](mqtt-holds.md) | A gateway holds its sessions and wills instead of renewing them; batched saves; wills in a storm | mqtt-presence: the timeout of a hold |
-| [mqtt-presence](mqtt-presence.md) | Who decides a will: takeovers, pauses, leader changes and power cuts | |
+| [mqtt-presence](mqtt-presence.md) | Who decides a will: takeovers, pauses, leader changes and power cuts | exit-proof: a killed gateway's wills |
+| [exit-proof](exit-proof.md) | A reconnect after a gateway's death takes three log entries instead of twelve | |
 | [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
 | [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |
 | [credentials](credentials.md) | Token keys that are unavailable, and `sub --exec` | |

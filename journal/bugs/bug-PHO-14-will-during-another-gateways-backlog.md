@@ -16,3 +16,6 @@ No gateway has read that phone's CONNECT when the delay ends, or its takeover ha
 | The gateway accepts a CONNECT, and the phone times out before it has read the CONNACK. That cancels the postponed will, and the new connection's will has the plain delay | The same run |
 
 A fix needs a signal of the whole cluster that the wills' shards act on, which is a new command. The age of CONNECTs would be a broader signal than the queue, but any slow client could raise it.
+
+That signal was considered again with the [exit proof](../exit-proof.md), and not built. On a fleet, some starved gateway nearly always has a backlog, so the wills of phones that are really absent would always be late.
+A shard also lacks the session's expiry, by which a will is due. Postponing only the wills of an exited gateway would cover the first case, but a scheduled will does not name its gateway, and each planned restart is an exit too.

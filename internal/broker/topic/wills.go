@@ -103,16 +103,17 @@ func (s *recordSet) unindexWill(record *keyedRecord) {
 // reference to it, if its own shard has had an outage. It must still precede the messages of the client's next session.
 func (s *Shard) publishWillsOfEndedSessions(written *keyedRecord) {
 	_, fence := written.splitWill()
-	if fence.Session == 0 {
-		return
+	var ended []*keyedRecord
+	for _, will := range s.records.willsBySession[fence.Session] {
+		if _, earlier := will.splitWill(); earlier.Producer != fence.Producer {
+			ended = append(ended, will)
+		}
 	}
-	wills := slices.SortedFunc(slices.Values(s.records.willsBySession[fence.Session]), func(a, b *keyedRecord) int {
+	slices.SortFunc(ended, func(a, b *keyedRecord) int {
 		return cmp.Or(cmp.Compare(a.writtenAt, b.writtenAt), cmp.Compare(a.key, b.key))
 	})
-	for _, will := range wills {
-		if _, earlier := will.splitWill(); earlier.Producer != fence.Producer {
-			s.publishWill(will)
-		}
+	for _, will := range ended {
+		s.publishWill(will)
 	}
 }
 

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/mqtt/packet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -32,8 +31,8 @@ import (
 const (
 	// maxEarlierWillCount limits the references to delayed wills, to which each gateway that dies in a handshake adds one.
 	maxEarlierWillCount = 4
-	// verdictTimeout counts from the CONNACK.
-	verdictTimeout = 5 * time.Second
+	// verdictTimeout counts from the CONNACK, and outlasts each pause that a will's hold does.
+	verdictTimeout = wire.HolderTimeout
 	// undecidedWillFlag is isUndecided in the encoded shard of a willReference. It needs wire.Version7.
 	undecidedWillFlag = 1 << 15
 )

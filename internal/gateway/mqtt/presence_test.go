@@ -15,7 +15,7 @@ import (
 )
 
 // verdictTimeout is the time after a takeover in which the previous gateway can still cancel its will.
-const verdictTimeout = 5 * time.Second
+const verdictTimeout = 10 * time.Second
 
 // resumeDuringPause sends a DISCONNECT to a gateway that pauses for 3 s, and connects to the other one.
 func (c *cluster) resumeDuringPause(options ...connectOption) *client {
@@ -37,6 +37,16 @@ func TestTakeoverLeavesAWillToItsPausedGateway(t *testing.T) {
 			dispatch.expectPayloads("online")
 		})
 	}
+}
+
+func TestSilentClientLeavesAWillToItsGatewayThroughALongPause(t *testing.T) {
+	c := newCluster(t, 1, gateway.Config{})
+	dispatch := c.subscribeToWills()
+	c.resumeDuringPause(withSession(600))
+	c.gateways[0].Pause()
+	c.world.Schedule(9*time.Second, c.gateways[0].Resume)
+	c.run(time.Minute)
+	dispatch.expectPayloads()
 }
 
 func TestResetLinksLeaveAWillToItsPausedGateway(t *testing.T) {
@@ -94,7 +104,7 @@ func TestWillOfADeadGatewayPrecedesTheNextPublish(t *testing.T) {
 				c.run(time.Second)
 				crash(c.gateways[0])
 				test.act(c, c.connect(2, "driver"))
-				c.run(6 * time.Second)
+				c.run(verdictTimeout + time.Second)
 				checkEqual(t, "payloads", fmt.Sprint(*payloads), fmt.Sprint(test.expected))
 			})
 		}
