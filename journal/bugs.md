@@ -407,7 +407,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PAU-6](bugs/bug-PAU-6-distant-cluster-without-margin.md) | fixed | Elections and transfers timed out on a network that was always distant | `TestHostRestartsOnANetworkThatWasAlwaysDistant` |
 | [PAU-7](bugs/bug-PAU-7-few-phones-wait-on-an-outlier.md) | fixed | A few phones waited for seconds on a gateway with a delayed output | `TestPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
 | [PAU-7b](bugs/bug-PAU-7b-many-phones-wait-on-an-outlier.md) | fixed | Many phones wait on a gateway with a delayed output | `TestManyPhonesLeaveAGatewayWhoseOutputToItsPeersIsDelayed` |
-| [PAU-8](bugs/bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | open | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
+| [PAU-8](bugs/bug-PAU-8-mqtt-resumes-on-a-degraded-gateway.md) | fixed | An MQTT session resumes slowly on a degraded gateway | `TestSessionResumesOnADegradedGateway` |
 | [PAU-9](bugs/bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
 | [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | fixed | Subscribers below a capped relay without a broker pause for over 2 s | `TestPauseBelowACappedRelayThatIsOnlyAGateway` |
 | [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | fixed | Acknowledgments take over 2 s after a cut from a commit point to a gateway | `TestAcknowledgmentsAfterACutFromTheCommitPoint` |

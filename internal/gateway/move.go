@@ -54,7 +54,7 @@ type mover struct {
 	isClusterRunning bool
 	// detail tells a client that is disconnected why.
 	detail string
-	// searches has the producers that were rejected. It is nil while the gateway is healthy.
+	// searches has the producers and MQTT sessions that were rejected. It is nil while the gateway is healthy.
 	searches map[uint64]search
 	// remaining have not been asked to move. The next one is due at nextAt.
 	remaining         []*Client
@@ -246,6 +246,16 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 		return false
 	}
 	return true
+}
+
+// ShouldRefuseResume reports whether a degraded gateway refuses the MQTT session with the hash session, so that its
+// client tries another gateway. It does so once, since that client waits for its reconnect delay and may have no other.
+func (g *Gateway) ShouldRefuseResume(session uint64) bool {
+	if g.Health.GetStatus().State != health.Degraded || g.shouldKeepPhones() {
+		return false
+	}
+	_, wasRefused := g.mover.searches[session]
+	return !wasRefused && g.shouldRejectConnection(session, false)
 }
 
 // shouldRejectConnection reports whether a connecting producer should try the other gateways first.

@@ -159,6 +159,11 @@ func (h *handshake) begin() {
 		h.abort("claim the session", refusal.Status)
 		return
 	}
+	// A client without a session, such as a command that publishes once, may not try again.
+	if !h.client.hasCleanStart && !h.isIDAssigned && s.gateway.ShouldRefuseResume(xxhash.Sum64(h.session.key)) {
+		h.abort("resume the session on a degraded gateway", wire.StatusBusy)
+		return
+	}
 	if refusal := h.checkReconnectLoop(); refusal != nil {
 		h.client.disconnect(refusal)
 		h.abort("admit the connection", wire.StatusForbidden)
