@@ -126,9 +126,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | fixed | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
-| [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | open | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
+| [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | fixed | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
-| [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | open | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
+| [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | fixed | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
 | [DSN-L4](bugs/bug-DSN-L4-stalls-move-every-trunk.md) | fixed | Each stall of a node moves its trunks there and back | `TestStallsOfNoisyNodesCauseFewDials` |
 | [DSN-P1](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) | open | Three busy hosts recover late after one was starved | `TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
@@ -323,7 +323,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | fixed | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
 | [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | fixed | Stalled readers got other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
-| [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors` |
+| [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |
@@ -411,7 +411,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PAU-9](bugs/bug-PAU-9-filter-passes-on-a-distant-network.md) | fixed | A filter resumed slowly on a distant network | `TestFilterResumesAfterAKillOnADistantNetwork` |
 | [PAU-10](bugs/bug-PAU-10-capped-relay-without-a-broker.md) | fixed | Subscribers below a capped relay without a broker pause for over 2 s | `TestPauseBelowACappedRelayThatIsOnlyAGateway` |
 | [PAU-11](bugs/bug-PAU-11-retry-before-the-commit-points-timeout.md) | fixed | Acknowledgments take over 2 s after a cut from a commit point to a gateway | `TestAcknowledgmentsAfterACutFromTheCommitPoint` |
-| [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | open | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
+| [PAU-12](bugs/bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) | fixed | Two slow hosts on a noisy network pause for over 2 s | `TestTwoSlowHostsOnANoisyNetworkAtASlowSeed` |
 | [PAU-13](bugs/bug-PAU-13-clients-wait-on-an-isolated-gateway.md) | fixed | MQTT and HTTP clients waited on an isolated gateway for up to 3 s | `TestPublisherLeavesAnIsolatedGatewayWithinThePauseLimit`, `TestIsolatedGatewayClosesANewConnectionAtOnce`, `TestIsolatedGatewayRefusesRequestsWithoutWaiting` |
 | [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | fixed | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
 | [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | fixed | A member's leave was lost with its silent gateway (also RCK-5, RCK-6, U1 and U3) | `TestMemberLeavesWhileItsGatewayIsSilent` |

@@ -1,15 +1,20 @@
 # DSN-4: a survivor that every majority needs is treated as a slow host
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` in `internal/testing/sim`
-- **Known issue:** After the loss of a zone at 70% load, a survivor that is briefly slow is quarantined although its shards need it. Deliveries paused for 16 and 42 s in 2 of 4 runs, even without a repair.
 
-Found by an independent model reviewer of the design, on real processes with capped CPUs. It is [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md)'s fault with the repair turned off.
+Found by an independent model reviewer of the design, on real processes with capped inputs. After the loss of a zone at 70% load, deliveries paused for 16 and 42 s in 2 of 4 runs, even without a repair.
+A survivor was quarantined 1.5 s after the kill. Its sessions then timed out or were closed for their backlog, 29 shards lost their majority, and the quarantine moved over five survivors.
 
-**Cause,** from one run's logs. A survivor was quarantined 1.5 s after the kill. Its sessions then timed out or were closed for their backlog (`peer/link/quarantine.go`), 29 shards lost their majority, and the quarantine moved over five survivors.
+**Cause.** Each reaction to a slow broker assumed that another could take its work. Here none could, so each only added to its load:
 
-**The test** halves one survivor's speed for 2 s, since simulated hosts have no noise of their own. It pauses for 2.8 to 5.8 s in 6 of 6 seeds. It shows the pause, and not the quarantine's move from host to host.
+- The gateways repeated all pending proposals of its shards at each change of the quarantine, of a commit point and of a proxy. That was the largest part in the simulator.
+- A backlog of 2 s, or a silence of 300 ms, ended its sessions. The next ones carried the same entries after an election.
+- Its leaders answered "busy" after 1 s, and the producers were still backing off when its queue had drained.
 
-**Trial.** Without the close for a backlog, 1 of 4 real runs still collapsed, which decides nothing. The next one is to neither quarantine nor close a broker that most of its shards need for a majority.
+**Fix.** A shard that needs a slow replica repeats nothing, unless its term changes or a session ends. No backlog ends a session that most of its groups need, and only a silence of 5 s does.
+A leader that waits for a quarantined follower answers "busy" after 2 s. The quarantine itself stays, since it moves feeds and acknowledgments off the host. [held-back-followers.md](../held-back-followers.md#a-survivor-that-quorums-need) has each step's figures.
 
-With the quarantine turned off, the test still found a pause of 2.7 s. With a slowdown of 1.6 s, 4 of 8 seeds exceeded 2 s with the quarantine and 1 of 8 without. So the quarantine is only a part of the cause.
+**The test** halves one survivor's speed for 2 s. Its longest delivery was 2.8 to 7.1 s, and is 0.9 to 1.5 s in 20 seeds.
+
+**Cost.** If such a broker then hangs, its shards hold their publishes for up to 5 s before they refuse them. If only one gateway's link to it is slow, that gateway's pending publishes wait for their timeout of 1 s.

@@ -24,7 +24,7 @@ func (g *Group) planChains() {
 	for _, f := range l.followers {
 		switch {
 		case f.state != followerStreaming:
-		case latest.isVoter(f.ID) && f.matchIndex >= f.sentIndex && f.bypassedUntil <= g.set.clock.Now && !f.isLeaving && !f.link.IsQuarantined():
+		case g.isChainCandidate(f):
 			candidates = append(candidates, f)
 		default:
 			others = append(others, f)
@@ -69,6 +69,12 @@ func (g *Group) planChains() {
 	}
 	g.requestTick()
 	g.machine.HandleGroupChange()
+}
+
+// isChainCandidate reports whether commits may wait for a streaming follower.
+func (g *Group) isChainCandidate(f *follower) bool {
+	isCurrentVoter := g.configurations.getLatest().isVoter(f.ID) && f.matchIndex >= f.sentIndex
+	return isCurrentVoter && f.bypassedUntil <= g.set.clock.Now && !f.isLeaving && !f.link.IsQuarantined()
 }
 
 func (l *leadership) getMaxTailLength() (maxLength int) {

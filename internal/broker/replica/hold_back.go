@@ -43,17 +43,20 @@ func (s *Set) NeedsBroker(node wire.NodeID) bool {
 		if g == nil || !g.HasState() {
 			continue
 		}
-		latest := g.configurations.getLatest()
-		for _, voter := range latest.listVoters() {
+		for _, voter := range g.configurations.getLatest().listVoters() {
 			if voter.Node != node {
 				continue
 			}
-			sharedCount++
-			isVoter := func(id wire.MemberID) bool { return id == voter.ID }
-			if !latest.isQuorum(slices.DeleteFunc(g.listReachableVoters(), isVoter)) {
+			if sharedCount++; !g.hasQuorumWithout(voter.ID) {
 				neededCount++
 			}
 		}
 	}
 	return 2*neededCount > sharedCount
+}
+
+// hasQuorumWithout reports whether the other voters that this member reaches are a quorum.
+func (g *Group) hasQuorumWithout(member wire.MemberID) bool {
+	others := slices.DeleteFunc(g.listReachableVoters(), func(id wire.MemberID) bool { return id == member })
+	return g.configurations.getLatest().isQuorum(others)
 }

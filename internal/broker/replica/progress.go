@@ -324,7 +324,14 @@ func (g *Group) hasStalled() bool {
 		// A follower with a shorter log rejects the no-op, is probed, and then catches up.
 		roundTripCount = 3
 	}
-	return g.leadership.stallCount >= maxStallCount+roundTripCount*g.set.countMarginTicks()
+	excessCount := g.leadership.stallCount - maxStallCount - roundTripCount*g.set.countMarginTicks()
+	// The margin leaves out a quarantined broker's round trip, and a backoff would idle it once its backlog has drained.
+	return excessCount >= maxStallCount || excessCount >= 0 && !g.awaitsQuarantinedFollower()
+}
+
+func (g *Group) awaitsQuarantinedFollower() bool {
+	isQuarantined := func(f *follower) bool { return f.isCaughtUp() && f.link.IsQuarantined() }
+	return g.leadership.commitChainCount == 0 && slices.ContainsFunc(g.leadership.followers, isQuarantined)
 }
 
 // requestTick aligns the groups' timers, so that they share a wake-up and their frames a packet.
@@ -401,7 +408,7 @@ func (g *Group) checkFollower(f *follower) bool {
 			g.sendProbe(f)
 		}
 		return false
-	case f.link.HasBacklog() && f.matchIndex < g.leadership.sentIndex && g.isDispensable(f):
+	case f.matchIndex < g.leadership.sentIndex && f.link.HasBacklog() && !g.isChainCandidate(f) && g.isDispensable(f):
 		g.holdBack(f)
 	case f.matchIndex >= f.awaitedIndex:
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0

@@ -23,8 +23,8 @@ type Link interface {
 	// HasCatchUpCredit is false while too many of the bytes of RecordCatchUp are in flight.
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)
-	// HasBacklog and CountSpareBytes limit the frames to a quarantined broker that nothing waits for. The latter is
-	// math.MaxInt for any other, and RecordCatchUp lowers it.
+	// HasBacklog and CountSpareBytes limit the frames that nothing waits for. RecordCatchUp lowers the latter, which
+	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
 	// IsSuspected reports whether the broker has just been far slower than the others.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -170,6 +169,5 @@ func (g *Group) prefersHealthyCandidate(request *ballot) bool {
 	}
 	// If every quorum includes the candidate, as after a crash in a group of three, its log or its own campaign can
 	// block every other member. Its leadership also costs nothing then, since each commit waits for it anyway.
-	others := slices.DeleteFunc(g.listReachableVoters(), func(id wire.MemberID) bool { return id == request.candidate.ID })
-	return g.configurations.getLatest().isQuorum(others)
+	return g.hasQuorumWithout(request.candidate.ID)
 }

@@ -176,3 +176,15 @@ func (m *Manager) measureOwnRoundTrips() {
 		c.ownMedian = findMajorityValue(c.samples)
 	}
 }
+
+// areMostHostsFull reports whether most hosts with brokers have a full event loop. A broker counts itself too.
+func (m *Manager) areMostHostsFull() bool {
+	hostCount, fullCount := m.countVotes(func(h *host) bool { return h.opinion.isLoopFull })
+	if m.config.Self.Roles.Has(wire.RoleBroker) {
+		hostCount++
+		if m.isLoopFull() {
+			fullCount++
+		}
+	}
+	return 2*fullCount > hostCount
+}

@@ -145,7 +145,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 // hostOpinion is the sum of the reports of one host's brokers at a tick.
 type hostOpinion struct {
 	isLimitExceeded, isReportingSlow, isReportingOutlier bool
-	areOtherGatewaysFull                                 bool
+	isLoopFull, areOtherGatewaysFull                     bool
 	pausedTime, preemptedTime                            time.Duration
 }
 
@@ -217,6 +217,7 @@ func (m *Manager) collectReport(peer *Peer) {
 	opinion.isLimitExceeded = opinion.isLimitExceeded || peer.exceedsPeersLimit()
 	opinion.isReportingOutlier = opinion.isReportingOutlier || state.report.IsReceiverOutlier
 	opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
+	opinion.isLoopFull = opinion.isLoopFull || state.report.IsLoopFull
 	opinion.areOtherGatewaysFull = opinion.areOtherGatewaysFull || state.report.AreOtherGatewaysFull
 	opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 	opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))

@@ -29,8 +29,8 @@ type Session interface {
 	// HasCatchUpCredit limits the bytes of RecordCatchUp that are in flight in a congested network (window.go).
 	HasCatchUpCredit() bool
 	RecordCatchUp(byteCount int)
-	// HasBacklog and CountSpareBytes limit the frames to a quarantined broker that nothing waits for. The latter is
-	// math.MaxInt for any other, and RecordCatchUp lowers it.
+	// HasBacklog and CountSpareBytes limit the frames that nothing waits for. RecordCatchUp lowers the latter, which
+	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
 

@@ -214,6 +214,7 @@ func (m *Manager) compareHosts() {
 		table.slowRoundTrip += congestionAllowance
 	}
 	m.addOwnOpinions()
+	areMostFull := m.areMostHostsFull()
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
 		if m.IsCongested() {
@@ -224,10 +225,16 @@ func (m *Manager) compareHosts() {
 		if !m.wasMeasured(h) || h.isIdle || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
+		if areMostFull && h.opinion.isLoopFull && !h.isStarved && !m.IsCongested() {
+			// Its own work delays it, and would delay any host that took it over, such as one that has just returned.
+			roundTrip = max(roundTrip-congestionAllowance, 0)
+		}
 		hasQueue := m.isNetworkFast() && roundTrip-h.distance >= minStandingQueue+slowFactor*table.baseline
 		h.updateQueuedTime(hasQueue, tickInterval)
 		hasStandingQueue := hasQueue && h.queuedTime >= standingQueueDuration
-		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue, tickInterval)
+		// Admission can limit the cluster to the pace of a starved host, whose round trip then stays short.
+		limitsCluster := h.isStarved && roundTrip > failover.SlowRoundTrip/2 && !areMostFull && !m.IsCongested()
+		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue || limitsCluster, tickInterval)
 		h.agreement = agreement{}
 		table.hasSlowHost = table.hasSlowHost || h.isQuarantined || now < h.suspectedUntil
 		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip

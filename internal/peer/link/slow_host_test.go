@@ -179,3 +179,67 @@ func TestOnlyALastingShortQueueMakesAHostSlow(t *testing.T) {
 	f.run(2 * standingQueueDuration)
 	expectQuarantined(t, nodes, "c", "c", "")
 }
+
+func TestQuarterOfTheHostsStayInTheQuarantine(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f", "g", "h")
+	for _, n := range nodes[1:4] {
+		n.Output = slowOutput
+		f.run(2 * time.Second)
+		n.Output = simnet.Bottleneck{}
+		f.run(2 * time.Second)
+	}
+	for id, expected := range map[wire.NodeID]bool{2: false, 3: true, 4: true} {
+		if actual := nodes[0].manager.GetPeer(id).IsQuarantined(); actual != expected {
+			t.Errorf("node %d has IsQuarantined() = %t, expected %t", id, actual, expected)
+		}
+	}
+}
+
+func TestBacklogEndsNoSessionThatQuorumsNeed(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	for _, n := range nodes {
+		n.manager.SetNeededPredicate(func(wire.NodeID) bool { return true })
+	}
+	session := nodes[0].manager.GetPeer(3)
+	nodes[2].Output = slowOutput
+	f.run(time.Second)
+	if f.buildBacklog(&nodes[2].Output); session.IsClosed() {
+		t.Error("IsClosed() = true, expected false")
+	}
+}
+
+func TestPausesOfAQuarantinedHostEndNoSessionUntilItHangs(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	pauseRepeatedly := func(duration time.Duration) {
+		for range 8 {
+			nodes[2].Pause()
+			f.run(duration)
+			nodes[2].Resume()
+			f.run(150 * time.Millisecond)
+		}
+	}
+	pauseRepeatedly(600 * time.Millisecond)
+	timeoutCount := countTimeouts(nodes)
+	if pauseRepeatedly(1500 * time.Millisecond); countTimeouts(nodes) > timeoutCount {
+		t.Errorf("%d further links timed out, expected none", countTimeouts(nodes)-timeoutCount)
+	}
+	nodes[2].Pause()
+	if f.run(maxQuarantinedSilence + time.Second); nodes[0].manager.GetPeer(3) != nil {
+		t.Error("the session with the hung host exists, expected its end")
+	}
+}
+
+func TestLastingDelayIsNoBacklog(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	nodes[2].Output = slowOutput
+	for _, expected := range []bool{true, false} {
+		f.run(pathPeriod)
+		if session := nodes[0].manager.GetPeer(3); session.HasBacklog() != expected {
+			t.Errorf("HasBacklog() = %t at %s, expected %t", !expected, f.Now(), expected)
+		}
+	}
+}

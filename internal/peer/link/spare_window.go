@@ -7,9 +7,10 @@ import (
 	"github.com/hivelane/hivelane/internal/base/failover"
 )
 
-// A quarantined host has one queue for the frames that a commit waits for, and for those that only keep a replica
-// current. The second kind may use only the capacity that the first leaves. So it stops while the session has a
-// backlog, and then resumes within a window that grows as in TCP's slow start (journal/held-back-followers.md).
+// A host has one queue for the frames that a commit waits for, and for those that only keep a replica
+// current. While it is quarantined, or either end's event loop is full, the second kind may use only the capacity that
+// the first leaves. So it stops while the session has a backlog, and then resumes within a window that grows as in
+// TCP's slow start (journal/held-back-followers.md).
 //
 // A silence is no backlog. A host that is often paused can still keep up, and its replicas may be needed at any time.
 
@@ -20,13 +21,15 @@ const (
 	spareGrowthDivisor = 2
 	// It is at least what the session has recently delivered in failover.SlowRoundTrip.
 	spareFloorDivisor = int64(windowDuration / failover.SlowRoundTrip)
+	// maxSpareQueue applies if the other hosts queue too, so that no round trip is slow beside theirs.
+	maxSpareQueue = 2 * failover.SlowRoundTrip
 	// A backlog outlasts its last slow round trip by backlogMemory, in which the groups that need the host recover.
 	backlogMemory = failover.SuspicionDuration
 	// A round trip that has stayed slow for pathPeriod without such frames is not caused by them.
 	pathPeriod = failover.MaxPause
 )
 
-// spareWindow is the zero value outside of a quarantine.
+// spareWindow is the zero value while the session has no such limit.
 type spareWindow struct {
 	limitBytes   int64
 	backlogUntil time.Duration
@@ -39,13 +42,15 @@ type spareWindow struct {
 // updateSpareWindow runs once per tick, and takes the bytes of RecordCatchUp that have arrived since the last one.
 func (p *Peer) updateSpareWindow(deliveredBytes int64) {
 	w, now := &p.window.spare, p.clock.Now
-	if !p.liveness.host.isQuarantined {
+	lacksCapacity := p.liveness.host.isQuarantined || p.liveness.report.IsLoopFull || p.manager.isLoopFull()
+	// A congested network never has spare capacity, so a catch-up gets a fixed share there (HasCatchUpCredit).
+	if !lacksCapacity || p.manager.congestion.evidence > 0 {
 		*w = spareWindow{}
 		return
 	}
 	roundTrip := p.estimateRoundTripBeforeSilence()
 	w.pathRoundTrip, w.periodRoundTrip = min(w.pathRoundTrip, roundTrip), min(w.periodRoundTrip, roundTrip)
-	isSlow := roundTrip > w.pathRoundTrip+p.manager.hostTable.slowRoundTrip
+	isSlow := roundTrip > max(w.pathRoundTrip, p.GetDistance())+min(p.manager.hostTable.slowRoundTrip, maxSpareQueue)
 	switch {
 	case p.HasBacklog():
 		if now-w.periodStartedAt >= pathPeriod {

@@ -38,6 +38,9 @@ type loadGenerator struct {
 	// undeliveredCount is the number of acknowledged publishes minus the number of deliveries.
 	undeliveredCount int
 	sample           loadSample
+	// longestDeliveries is indexed by the cursor of a subscription, for which subscribedTopics has the topic.
+	longestDeliveries map[*wire.Position]time.Duration
+	subscribedTopics  map[*wire.Position][]byte
 }
 
 const lightPublishesPerSecond = 2
@@ -74,6 +77,7 @@ func (s loadSample) String() string {
 // startLoad connects and subscribes the clients of profile. The rate is 0 at first.
 func (s *Simulation) startLoad(profile loadProfile) *loadGenerator {
 	g := &loadGenerator{sim: s, payload: make([]byte, profile.payloadBytes)}
+	g.longestDeliveries, g.subscribedTopics = make(map[*wire.Position]time.Duration), make(map[*wire.Position][]byte)
 	for index := range profile.clientCount + len(s.selectNodes(wire.RoleIngress)) {
 		g.clients = append(g.clients, g.newClient(index, profile))
 	}
@@ -143,7 +147,9 @@ func (g *loadGenerator) stopAndDrain() {
 func (c *loadClient) subscribeToTopics(topics [][]byte) {
 	c.process.Call(func() {
 		for _, topic := range topics {
-			if _, err := c.core.Subscribe(string(topic), wire.StartNext, wire.Position{}, new(wire.Position)); err != nil {
+			cursor := new(wire.Position)
+			c.generator.subscribedTopics[cursor] = topic
+			if _, err := c.core.Subscribe(string(topic), wire.StartNext, wire.Position{}, cursor); err != nil {
 				c.sim.failf("subscribe to topic %q: %v", topic, err)
 			}
 		}
@@ -172,7 +178,7 @@ func (c *loadClient) handleEvent(event clientcore.Event) {
 		c.recordOutcome(c.sim.world.Now()-context, event.Err)
 	case *wire.Position:
 		if event.Kind != clientcore.EventSubscribed {
-			c.recordDelivery(*context, &event)
+			c.recordDelivery(context, &event)
 		}
 		*context = event.Position
 	}
@@ -196,7 +202,7 @@ func (c *loadClient) recordOutcome(latency time.Duration, err error) {
 	}
 }
 
-func (c *loadClient) recordDelivery(cursor wire.Position, event *clientcore.Event) {
+func (c *loadClient) recordDelivery(cursor *wire.Position, event *clientcore.Event) {
 	var content wire.Content
 	if event.Kind != clientcore.EventMessage || event.Position.Sequence != cursor.Sequence+1 || content.Decode(event.Content) != nil {
 		c.sim.abortf("event of kind %d at %s with error %v, expected the message after %s", event.Kind, event.Position, event.Err, cursor)
@@ -205,6 +211,7 @@ func (c *loadClient) recordDelivery(cursor wire.Position, event *clientcore.Even
 	g.undeliveredCount--
 	publishedAt := time.Duration(binary.LittleEndian.Uint64(content.Payload))
 	g.sample.deliveryLatencies = append(g.sample.deliveryLatencies, c.sim.world.Now()-publishedAt)
+	g.longestDeliveries[cursor] = max(g.longestDeliveries[cursor], c.sim.world.Now()-publishedAt)
 }
 
 // reactionCounts are the totals of what the cluster and the clients do about a fault or about overload.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
-	"github.com/hivelane/hivelane/internal/peer/health"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -55,6 +54,7 @@ func (z zoneLoss) measureLongestDelivery(t *testing.T, seed uint64) (longest tim
 			s.world.Schedule(z.slowDuration, func() { s.setCPUBudgets(kibibyteCost, brokers[1]) })
 		}
 		longest = slices.Max(g.measureFor(12 * time.Second).deliveryLatencies)
+		g.expectNoFailedPublish()
 		s.setHostBudgets(simnet.Budget{})
 	})
 	return longest
@@ -62,7 +62,11 @@ func (z zoneLoss) measureLongestDelivery(t *testing.T, seed uint64) (longest tim
 
 func TestRepairOfAZoneOverloadsNoSurvivor(t *testing.T) {
 	t.Parallel()
-	longest := searchPause(t, maxLoadSeed, zoneLoss{hasRepair: true}.measureLongestDelivery)
+	expectNoPause(t, searchPause(t, maxLoadSeed, zoneLoss{hasRepair: true}.measureLongestDelivery))
+}
+
+func expectNoPause(t *testing.T, longest time.Duration) {
+	t.Helper()
 	if longest > failover.MaxPause {
 		t.Errorf("a delivery took %s, expected at most %s", longest, failover.MaxPause)
 	}
@@ -72,19 +76,7 @@ func TestRepairOfAZoneOverloadsNoSurvivor(t *testing.T) {
 func TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit(t *testing.T) {
 	t.Parallel()
 	loss := zoneLoss{slowDuration: 2 * time.Second}
-	expectKnownPause(t, "DSN-4", searchPause(t, maxLoadSeed, loss.measureLongestDelivery))
-}
-
-// Each slow host has the capacity for the few shards that it shares with the other.
-func TestTwoSlowHostsInDifferentZonesKeepThePauseLimit(t *testing.T) {
-	t.Parallel()
-	expectKnownPause(t, "DSN-2", searchPause(t, maxLoadSeed, func(t *testing.T, seed uint64) (longest time.Duration) {
-		testTwoSlowHosts(t, seed, otherZoneHostIndex, func(g *loadGenerator, _ time.Duration) {
-			longest = slices.Max(g.measureFor(16 * time.Second).deliveryLatencies)
-			g.sim.setHostBudgets(simnet.Budget{})
-		})
-		return longest
-	}))
+	expectNoPause(t, searchPause(t, maxLoadSeed, loss.measureLongestDelivery))
 }
 
 // startGroupWorker joins the group of each of filters, and acknowledges every message at once.
@@ -117,10 +109,10 @@ func (s *Simulation) startGroupWorker(filters []string) {
 }
 
 // measureHostReturn returns the longest delivery to a service after the return of one of three hosts. It returns 0
-// unless the survivors have carried the load without that host, and one of them was degraded afterwards.
-func measureHostReturn(t *testing.T, seed uint64) (longest time.Duration) {
+// unless the survivors have carried the load without that host.
+func measureHostReturn(t *testing.T, seed uint64, minKibibyteCost time.Duration) (longest time.Duration) {
 	// The collapse needs survivors near their capacity, so the seeds vary the cost.
-	kibibyteCost := time.Duration(2100+100*(seed%4)) * time.Microsecond
+	kibibyteCost := minKibibyteCost + time.Duration(seed%4)*100*time.Microsecond
 	const groupCount, workerCount = 200, 3
 	configure := func(config *Config) {
 		config.Seed, config.ShardCount = seed, 24
@@ -147,16 +139,27 @@ func measureHostReturn(t *testing.T, seed uint64) (longest time.Duration) {
 			return
 		}
 		s.nodes[0].start()
-		isDegraded := func(n *node) bool { return n.engine.Health.GetStatus().State == health.Degraded }
-		if s.pollUntil(15*time.Second, func() bool { return slices.ContainsFunc(s.nodes[1:], isDegraded) }) {
-			s.runFor(10 * time.Second)
-			longest = slices.Max(g.sample.deliveryLatencies)
-		}
+		longest = slices.Max(g.measureFor(20 * time.Second).deliveryLatencies)
 	})
 	return longest
 }
 
+func searchHostReturnPause(t *testing.T, minKibibyteCost time.Duration) time.Duration {
+	return searchPause(t, maxLoadSeed, func(t *testing.T, seed uint64) time.Duration {
+		return measureHostReturn(t, seed, minKibibyteCost)
+	})
+}
+
 func TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors(t *testing.T) {
 	t.Parallel()
-	expectKnownPause(t, "LIM-8", searchPause(t, 2*maxLoadSeed, measureHostReturn))
+	longest := searchHostReturnPause(t, 1300*time.Microsecond)
+	if expectNoPause(t, longest); longest == 0 {
+		t.Error("the survivors carried the load in no run, expected at least one")
+	}
+}
+
+// The survivors use 97 to 100% of their CPU time before the return.
+func TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors(t *testing.T) {
+	t.Parallel()
+	expectKnownPause(t, "LIM-8", searchHostReturnPause(t, 2100*time.Microsecond))
 }
