@@ -26,8 +26,8 @@ type bulkWork struct {
 
 func (e *Egress) scheduleSubscriber(subscriber *Subscriber) {
 	p := selectPriority(subscriber.urgentCount > 0)
-	if !subscriber.isScheduled[p] && !subscriber.isBlocked && subscriber.findNextRunnable() != nil {
-		subscriber.isScheduled[p] = true
+	if subscriber.scheduledMask&(1<<p) == 0 && !subscriber.isBlocked && subscriber.findNextRunnable() != nil {
+		subscriber.scheduledMask |= 1 << p
 		e.bulk.subscribers.pushElement(subscriber, p)
 		e.network.Schedule(&e.bulk.catchUpJob)
 	}
@@ -106,7 +106,7 @@ func (e *Egress) runCatchUpStep() (hasMoreWork bool) {
 	}
 	if b.subscribers.countElements() > 0 {
 		subscriber, p := b.subscribers.popElement()
-		subscriber.isScheduled[p] = false
+		subscriber.scheduledMask &^= 1 << p
 		e.runSubscriber(subscriber)
 	}
 	return b.subscribers.countElements()+b.finishedFetches.Len() > 0

@@ -52,10 +52,8 @@ type Subscriber struct {
 	// isBlocked is set from a refused message to ResumeSubscriber, and after removal.
 	isBlocked bool
 	isRemoved bool
-	// isScheduled is set while the Subscriber is in bulkWork.subscribers with that priority.
-	isScheduled [priorityCount]bool
-	// urgentCount is the number of its subscriptions with lagState.isUrgent.
-	urgentCount int32
+	// scheduledMask has a bit for each priority with which the Subscriber is in bulkWork.subscribers.
+	scheduledMask uint8
 	// fetchingBytes is the sum of its subscriptions' lagState.costBytes.
 	fetchingBytes int32
 	// resumedAt is the time of the last ResumeSubscriber.
@@ -67,6 +65,8 @@ type Subscriber struct {
 	// egress and slot are valid while there are subscriptions.
 	egress *Egress
 	slot   slot[*Subscriber]
+	// urgentCount is the number of its subscriptions with lagState.isUrgent.
+	urgentCount int32
 }
 
 // CountSubscriptions returns the number of subscriptions, confirmed or not.
