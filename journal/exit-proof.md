@@ -20,7 +20,9 @@ It takes a firewall or a proxy that both ends a running gateway's link and refus
 
 **One entry for both wills.** After `finalize`, the creation of a will can name an earlier will of the same shard, which the same entry cancels or publishes (`wire.ReplacedWill`).
 [Presence](mqtt-presence.md#options) had rejected that, because a handshake that then fails would leave no will. So the gateway admits the connection before that write, and its will then stands even without a CONNACK. That was already so once the separate cancellation had begun.
-This also saves every ordinary reconnect within a will's delay one round trip.
+So a client that gives up during that write, after its earlier will was published, gets a second one.
+The shared entry also saves an ordinary reconnect within a will's delay one round trip.
+My first version replaced the last of several earlier wills, so a second interrupted handshake left two (`TestSecondInterruptedResumeLeavesOneWill`). Several are now cancelled separately, as before.
 
 | Entries per reconnect, which wait for each other | Will with a delay | Without one |
 |---|---|---|

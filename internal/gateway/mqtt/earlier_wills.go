@@ -131,13 +131,15 @@ func (h *handshake) canReplaceWill(earlier willReference) bool {
 }
 
 // selectReplacedWill returns the earlier will that ends with the creation of this connection's, or the zero value. An
-// undecided one is due. A will without a delay replaces no delayed one, since a failed handshake would publish it.
+// undecided one is due. A delayed one must be the only one, and this will must have a delay too: a handshake that then
+// fails leaves exactly one of the two, whether or not the creation has taken effect.
 func (h *handshake) selectReplacedWill() willReference {
-	for _, earlier := range slices.Backward(h.will.listEarlierWills()) {
-		isCancelled := !earlier.isUndecided && h.will.getDelay() > 0
-		if (earlier.token == h.dueWillToken || isCancelled) && h.canReplaceWill(earlier) {
-			return earlier
-		}
+	undecided, delayed := splitWills(h.will.listEarlierWills())
+	if last := len(undecided) - 1; last >= 0 && undecided[last].token == h.dueWillToken {
+		return undecided[last]
+	}
+	if len(delayed) == 1 && h.will.getDelay() > 0 && h.canReplaceWill(delayed[0]) {
+		return delayed[0]
 	}
 	return willReference{}
 }

@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -92,5 +93,30 @@ func TestDisconnectWhileTheWillsShardIsUnreachable(t *testing.T) {
 				dispatch.expectPayloads()
 			}
 		})
+	}
+}
+
+// The session then refers to two earlier wills, of which only the first exists.
+func TestSecondInterruptedResumeLeavesOneWill(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 8*time.Millisecond; delay += 200 * time.Microsecond {
+		c := newClusterWithBrokers(t, 1, gateway.Config{}, 6)
+		clientID, topic := findClientID(0, ""), findTopic("status/", 3)
+		request := makeConnect(clientID, withSession(60), withWill(topic, 10))
+		dispatch := c.connect(1, "dispatch")
+		dispatch.subscribe(topic)
+		c.connect(0, clientID, withSession(60), withWill(topic, 10)).closeSocket()
+		for _, broker := range c.brokers[3:] {
+			c.world.Block(c.gateways[0].Address, broker.Address)
+		}
+		c.dial(0).send(request)
+		c.run(50 * time.Millisecond)
+		c.gateways[0].Kill()
+		driver := c.dial(1)
+		driver.send(request)
+		c.run(5*time.Millisecond + delay)
+		driver.process.Kill()
+		c.run(time.Minute)
+		checkEqual(t, fmt.Sprint("wills after an interruption at ", delay), len(dispatch.received), 1)
 	}
 }

@@ -287,11 +287,12 @@ func (h *handshake) storeWill() {
 // activate reports whether the connection is open, and the gateway has admitted it.
 func (h *handshake) activate() bool {
 	// MQTT allows one and a half times the keepalive.
-	return !h.client.IsClosed() && (h.client.IsActive() || h.client.Activate(h.client.getKeepAlive()*3/2, 0))
+	return !h.client.IsClosed() && h.client.Activate(h.client.getKeepAlive()*3/2, 0)
 }
 
+// finish cancels the earlier wills also if the connection has closed since storeWill activated it, as its will stands.
 func (h *handshake) finish() {
-	if !h.activate() {
+	if !h.client.IsActive() && !h.activate() {
 		h.abort("accept the connection", wire.StatusRetry)
 		return
 	}
