@@ -12,9 +12,10 @@ const (
 	// and below the 2 minutes after which the runtime would start a collection by itself.
 	collectionPeriod  = 116 * time.Second
 	heapCheckInterval = 2 * time.Second
-	// A burst, such as that of many connects, has ended once the allocation rate is below 1/burstRateDivisor of its
-	// mean since the last collection. If its garbage fills 1/burstHeadroomDivisor of the headroom, a collection
-	// follows at once. Each node would otherwise use up the rest at a time of its own.
+	// A burst, such as that of many connects, has a mean allocation rate at which the headroom would not last for
+	// collectionPeriod. It has ended once the rate is below 1/burstRateDivisor of that mean. If its garbage fills
+	// 1/burstHeadroomDivisor of the headroom, a collection follows at once. Each node would otherwise use up the rest
+	// at a time of its own.
 	burstRateDivisor     = 3
 	burstHeadroomDivisor = 4
 )
@@ -22,6 +23,8 @@ const (
 // heapSample has the runtime's metrics at one check.
 type heapSample struct {
 	cycleCount, percent uint64
+	// markTime is the total of the finished collections.
+	markTime time.Duration
 	// usedBytes includes garbage. liveBytes is the result of the last collection, and the next is due at goalBytes.
 	usedBytes, liveBytes, goalBytes int64
 	// allocatedBytes is the total since the process started.
@@ -32,12 +35,14 @@ func readHeapSample() heapSample {
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/gogc:percent"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/cpu/classes/gc/total:cpu-seconds"},
 	}
 	metrics.Read(samples)
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	return heapSample{
 		cycleCount: samples[0].Value.Uint64(), percent: samples[1].Value.Uint64(),
 		usedBytes: getBytes(2), liveBytes: getBytes(3), goalBytes: getBytes(4), allocatedBytes: getBytes(5),
+		markTime: time.Duration(samples[6].Value.Float64() * float64(time.Second)),
 	}
 }
 
@@ -45,6 +50,7 @@ func readHeapSample() heapSample {
 type collectionSchedule struct {
 	readSample func() heapSample
 	collect    func()
+	setPercent func(percent int) (previous int)
 
 	previous heapSample
 	// checkCount and allocatedBytes count from the last check before the latest collection.
@@ -57,7 +63,9 @@ func (s *collectionSchedule) scheduleCheck() {
 	periodEnd := now.Truncate(collectionPeriod).Add(collectionPeriod)
 	checkAt := now.Truncate(heapCheckInterval).Add(heapCheckInterval)
 	time.AfterFunc(checkAt.Sub(now), func() {
-		if s.checkBurstEnd(s.readSample()) || checkAt.Equal(periodEnd) {
+		current := s.readSample()
+		s.updateHeadroom(current)
+		if s.checkBurstEnd(current) || checkAt.Equal(periodEnd) {
 			s.collect()
 		}
 		s.scheduleCheck()
@@ -75,7 +83,8 @@ func (s *collectionSchedule) checkBurstEnd(current heapSample) bool {
 	s.checkCount, s.allocatedBytes = s.checkCount+1, s.allocatedBytes+recentBytes
 	// Both are upper bounds. usedBytes includes the previous cycle's garbage until that is swept.
 	garbageBytes := min(current.usedBytes-current.liveBytes, s.allocatedBytes)
-	return current.percent > defaultCollectorPercent &&
-		garbageBytes > (current.goalBytes-current.liveBytes)/burstHeadroomDivisor &&
-		garbageBytes > burstRateDivisor*recentBytes*s.checkCount
+	headroomBytes, meanBytes := current.goalBytes-current.liveBytes, garbageBytes/s.checkCount
+	wasBurst := meanBytes*int64(collectionPeriod/heapCheckInterval) > headroomBytes
+	return current.percent > defaultCollectorPercent && wasBurst && recentBytes < meanBytes/burstRateDivisor &&
+		garbageBytes > headroomBytes/burstHeadroomDivisor
 }

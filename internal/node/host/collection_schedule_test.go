@@ -47,6 +47,7 @@ func TestOnlyTheEndOfABurstStartsACollection(t *testing.T) {
 		expectedIndexes []int
 	}{
 		{"steady", 500, slices.Repeat([]int64{10, 10, 25, 8}, 20), nil},
+		{"an outage", 500, append(slices.Repeat([]int64{12}, 40), 0, 0), nil},
 		{"a burst", 500, []int64{200, 200, 200, 12, 12, 12, 12}, []int{3}},
 		{"a burst that continues", 500, []int64{200, 200, 150, 200, 100}, nil},
 		{"a small burst", 500, []int64{100, 100, 12, 12, 12}, nil},

@@ -4,7 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
 )
 
@@ -27,41 +26,22 @@ const (
 // ones, unless GOGC is set. With several processors, the collector does not take the event loop's.
 func ScaleHeapHeadroom() {
 	if os.Getenv("GOGC") == "" && runtime.GOMAXPROCS(0) == 1 {
-		scheduleHeadroomUpdate(readCollectorTotals())
-		(&collectionSchedule{readSample: readHeapSample, collect: runtime.GC}).scheduleCheck()
+		schedule := &collectionSchedule{
+			readSample: readHeapSample, collect: runtime.GC, setPercent: debug.SetGCPercent, previous: readHeapSample(),
+		}
+		schedule.scheduleCheck()
 	}
 }
 
-// collectorTotals are the runtime's metrics after a collection.
-type collectorTotals struct {
-	markTime                       time.Duration
-	cycleCount, liveBytes, percent uint64
-}
-
-func readCollectorTotals() collectorTotals {
-	samples := []metrics.Sample{
-		{Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/cycles/total:gc-cycles"},
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gogc:percent"},
+// updateHeadroom is polled. A runtime.AddCleanup would be prompter, but the runtime strands a cleanup on a processor
+// that GOMAXPROCS removes, as it does after each write of a file.
+func (s *collectionSchedule) updateHeadroom(current heapSample) {
+	if cycleCount := current.cycleCount - s.previous.cycleCount; cycleCount > 0 {
+		markTime := (current.markTime - s.previous.markTime) / time.Duration(cycleCount)
+		if percent := computeCollectorPercent(markTime, uint64(current.liveBytes)); percent != current.percent {
+			s.setPercent(int(percent))
+		}
 	}
-	metrics.Read(samples)
-	return collectorTotals{
-		markTime:   time.Duration(samples[0].Value.Float64() * float64(time.Second)),
-		cycleCount: samples[1].Value.Uint64(), liveBytes: samples[2].Value.Uint64(), percent: samples[3].Value.Uint64(),
-	}
-}
-
-func scheduleHeadroomUpdate(previous collectorTotals) {
-	// The next collection frees this object. Its pointer keeps it from sharing a block with a live one.
-	runtime.AddCleanup(new(*byte), updateHeadroom, previous)
-}
-
-func updateHeadroom(previous collectorTotals) {
-	current := readCollectorTotals()
-	markTime := (current.markTime - previous.markTime) / time.Duration(max(current.cycleCount-previous.cycleCount, 1))
-	if percent := computeCollectorPercent(markTime, current.liveBytes); percent != current.percent {
-		debug.SetGCPercent(int(percent))
-	}
-	scheduleHeadroomUpdate(current)
 }
 
 func computeCollectorPercent(markTime time.Duration, liveBytes uint64) uint64 {

@@ -49,8 +49,8 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 	debug.SetGCPercent(defaultCollectorPercent)
 	ScaleHeapHeadroom()
 	var list *linkedNode
-	for readCollectorTotals().percent == defaultCollectorPercent {
-		if readCollectorTotals().liveBytes > 1<<30 {
+	for readHeapSample().percent == defaultCollectorPercent {
+		if readHeapSample().liveBytes > 1<<30 {
 			t.Fatal("a list of 1 GiB has added no headroom")
 		}
 		for range 1 << 20 {
@@ -59,9 +59,9 @@ func TestHeadroomFollowsTheHeap(t *testing.T) {
 		runtime.GC()
 	}
 	runtime.KeepAlive(list)
-	for deadline := time.Now().Add(time.Minute); readCollectorTotals().percent != defaultCollectorPercent; runtime.GC() {
+	for deadline := time.Now().Add(time.Minute); readHeapSample().percent != defaultCollectorPercent; runtime.GC() {
 		if time.Now().After(deadline) {
-			t.Fatalf("percent = %d with an empty heap, expected %d", readCollectorTotals().percent, defaultCollectorPercent)
+			t.Fatalf("percent = %d with an empty heap, expected %d", readHeapSample().percent, defaultCollectorPercent)
 		}
 	}
 }
