@@ -616,6 +616,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-4b](bugs/bug-UNL-4b-expired-group-is-forgotten.md) | fixed | An expired `$share` group is forgotten after 1,024 later removals | `TestExpiredSharedGroupGetsItsBacklogAfterManyRemovals`, `TestForgottenEvictionsSurviveASnapshot` |
 | [UNL-5](bugs/bug-UNL-5-redelivered-dead-letters-expire.md) | fixed | A redelivered dead letter is gone if no worker runs for a window | `TestDeadLetterStaysUntilItsRedeliveryIsAcknowledged`, `TestLateAcknowledgmentOfARedeliveryRemovesItsDeadLetter`, `TestRedeliveryFreesTheQuotaOfDeadLetters`, `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [UNL-5b](bugs/bug-UNL-5b-messages-expire-at-the-dead-letter-limit.md) | fixed | At the limit of dead letters, the messages behind a failing one expire | `TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters`, `TestMessageBehindADeadLetterOutlastsARefusedNotification`, `TestFailingMessageWithoutASuccessorWaitsForRoomUntilItExpires` |
+| [UNL-5c](bugs/bug-UNL-5c-refused-dead-letter-has-no-backoff.md) | fixed | A message whose dead letter was refused was repeated ten times per second | `TestRefusedDeadLetterIsRepeatedAtTheLongestBackoff` |
 | [UNL-9](bugs/bug-UNL-9-disconnect-drops-publish-and-will.md) | fixed | A DISCONNECT dropped both the last publish and the will | `TestQoS0PublishBeforeADisconnectOutlastsAnOutage`, `TestWillReplacesALastPublishThatItsTopicRefuses`, `TestUnacknowledgedPublishIsDroppedAfterTheRetries` |
 | [UNL-10](bugs/bug-UNL-10-hot-topic-expires-in-catch-up.md) | fixed | A hot topic expired during a group's catch-up | `TestCatchUpServesTheOldestMessagesFirst` |
 | [UNL-12](bugs/bug-UNL-12-saved-messages-are-never-repaired.md) | fixed | The messages from before a shutdown were never repaired | `TestSavedMessagesSurviveTheLossOfEachDiskInTurn`, `TestSavedMessagesMoveToNewHostsAndOutlastTheirShutdown`, `TestEventsDuringTheCopyOfAnArchive`, `TestArchivesWithDifferentDamageCompleteEachOther`, `TestSeedsWithFaultsAfterShutdowns` |

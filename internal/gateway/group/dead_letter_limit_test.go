@@ -96,3 +96,13 @@ func TestMessageBehindADeadLetterOutlastsARefusedNotification(t *testing.T) {
 	h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
 	h.checkEqual("deliveries of the successor", handledCount, 1)
 }
+
+func TestRefusedDeadLetterIsRepeatedAtTheLongestBackoff(t *testing.T) {
+	const duration, maxBackoff = 10 * time.Second, 2 * time.Second
+	w, _ := failAtTheLimitOfDeadLetters(t)
+	w.runWithSuccesses(duration)
+	w.runFor(duration)
+	if count, maxCount := len(w.received), limitTopicCount*int(duration/maxBackoff); count == 0 || count > maxCount {
+		t.Errorf("%d attempts in %s, expected 1 to %d", count, duration, maxCount)
+	}
+}
