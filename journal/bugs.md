@@ -130,7 +130,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | fixed | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
 | [DSN-L4](bugs/bug-DSN-L4-stalls-move-every-trunk.md) | fixed | Each stall of a node moves its trunks there and back | `TestStallsOfNoisyNodesCauseFewDials` |
-| [DSN-P1](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) | open | Three busy hosts recover late after one was starved | `TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved` |
+| [DSN-P1](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) | fixed | Three busy hosts recover late after one was starved | `TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved` |
 | [DUR-1](bugs/bug-DUR-1-recorded-purge-removes-later-messages.md) | fixed | A recorded purge removed messages that were published after it | `TestRecordedPurgeSparesLaterMessagesAtEachLoad`, `TestArchivesOfThePreviousReleaseOpenWholeDespiteTheirPurges` |
 | [DUR-2](bugs/bug-DUR-2-load-drops-saved-messages.md) | fixed | The load after a shutdown drops messages at 92% of the memory | `TestStoppedArchiveIsLoadedAndReadAboveTheMemoryLimit`, `TestFullClusterStartsFromSlowDisksOrIsRefused`, `TestMessagesThatDoNotFitAfterAPowerCutAreReported`, `TestStartIsRefusedIfTheLastShutdownDoesNotFit` |
 | [DUR-3](bugs/bug-DUR-3-start-doubles-the-topics-memory.md) | fixed | A start after a shutdown doubles the memory of the topics | `TestIdleTopicsNeedNoSecondRecordAfterARestart`, `TestInheritedHeadsAnswerAsTheRecordsOfVersion6`, `TestOfflineConsumersHaveMissedNothingAfterThreeWindowsAndTwoShutdowns` |
@@ -529,7 +529,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [RTY-3b](bugs/bug-RTY-3b-unreported-success-of-an-expired-message.md) | open | An unreported success of an expired message gives a needless notice | `TestUnreportedSuccessOfAnExpiredMessageGivesNoNotice`, `TestUnsavedPubackOfARemovedMessageGivesNoNotice` |
 | [RTY-3c](bugs/bug-RTY-3c-second-failure-drops-reported-successes.md) | fixed | A second gateway failure dropped a worker's reported successes | `TestConfirmedLateAcknowledgmentSurvivesASecondGatewayFailure`, `TestTopicEndsWithItsNewestMessageAfterTwoIncompleteReports`, `TestCompleteReportsGiveNoRepetitionAndNoNoticeUnderRepeatedGatewayFailures`, `TestTopicsEndWithTheirNewestMessagesUnderIncompleteReports` |
 | [RTY-3d](bugs/bug-RTY-3d-late-call-of-a-removed-worker.md) | fixed | A removed worker's late call ended a topic with an older message | `TestLateCallOfARemovedWorkerPassesNoMessageAfterARepeatedOne`, `TestUnkeyedReportPassesNoMessageAfterARepeatedOne` |
-| [SAT-1](bugs/bug-SAT-1-shared-cpus-stay-saturated.md) | open | A thousand nodes with clients on shared CPUs do not recover from one kill | `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` |
+| [SAT-1](bugs/bug-SAT-1-shared-cpus-stay-saturated.md) | open | Nodes on shared CPUs stay saturated after a fault | `TestBrokersSlowerThanTheLongestHandshakeTimeoutCatchUp` |
 | [SAT-2](bugs/bug-SAT-2-link-handshakes-have-no-admission.md) | fixed | Handshakes kept a large fleet from recovering from a zone's loss | `TestCatalogRequestPassesABurstOfLinkHandshakes` |
 | [SAV7-1](bugs/bug-SAV7-1-shutdown-fails-beside-a-silent-host.md) | fixed | A successful shutdown reported `EOF` if a host fell silent during it | `TestNodeOfTheCommandOutlastsASlowExitCall` |
 | [SAV7-2](bugs/bug-SAV7-2-restarted-broker-ages-during-a-shutdown.md) | fixed | A broker that restarted during an unfinished shutdown let its shards age | `TestNothingAgesWhileAShutdownIsReported` |

@@ -9,8 +9,10 @@ The same scenario paused for 7 to 11 s before [the rule for outliers](../where-t
 **Cause,** traced in seeds 2 and 7. The gateways' admission limited the whole cluster to the first slow host's pace. That kept its round trip at 100 to 200 ms, around the limit of 180 ms, so its quarantine took up to 2.3 s.
 The host had reported its own starvation after 0.3 s.
 
-**Fix.** A host that reports far more pauses than this node has is slow from a round trip of 50 ms, unless the cluster is congested or most hosts are full. Seeds 1 to 20 then took 1.0 to 1.3 s. The test runs the four above.
+**Fix.** While clients wait for admission, a host that reports far more pauses than this node has is slow from a round trip of 50 ms, unless the cluster is congested or most hosts are full. Seeds 1 to 20 then took 1.0 to 1.3 s. The test runs the four above.
+
+**Failed attempt.** Without the condition on admission, three of 18 hosts that stall for half of the time were quarantined although they limited nothing. The moves raised the longest delivery from 0.7 s to 2.0 s.
 
 **On a fleet,** [two starved hosts](../where-the-time-goes.md#why-the-releases-run-paused) in different zones delayed messages by 18 s. That is probably [DSN-2](bug-DSN-2-two-slow-hosts-in-different-zones.md). Only a fleet can confirm it.
 
-**Cost.** A host that is paused for half of a second in short pauses now loses its leaderships, although its round trip was acceptable.
+**Cost.** A host that is paused for half of a second in short pauses loses its leaderships whenever clients wait, even for another reason.

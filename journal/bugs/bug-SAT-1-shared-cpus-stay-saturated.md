@@ -11,6 +11,11 @@ Gateways without clients no longer contribute ([idle-sessions.md](../idle-sessio
 
 **The test** models only the part in the links: brokers that need 10 s to start a session with every gateway never keep one, because a dialer waits for 5 s at most. It has no routes and no catalog.
 
+**Fewer timeouts.** A node that has reported its starvation now keeps its sessions through silences of 5 s: a gateway always, and a broker while it is quarantined ([held-back-followers.md](../held-back-followers.md)).
+A node also ignores a peer's report of a silence in which it was paused itself. For a simulated broker that ran for 300 ms in 800, 10 sessions timed out instead of 119, all before its quarantine.
+The first silence of a node that looked healthy still ends its sessions, since a failover and the detection of isolation rest on that. `TestGoodputReturnsAfterAFaultAtAHighLoad` checks the recovery within 10 s.
+Neither changes this test, whose brokers are silent for 10 s in one iteration. The run with 940 gateways was not repeated.
+
 **Next.** Starved brokers sent each gateway 160 routes per second after the kill, and others 17. Find out what changes those routes.
 
 **On a fleet.** [The run at full size](../where-the-time-goes.md#real-phones-at-full-size) stayed saturated too. That is [SAT-2](bug-SAT-2-link-handshakes-have-no-admission.md).

@@ -25,6 +25,8 @@ type testLink struct {
 	isStalled bool
 	// isSlow and hasBacklog are the sender's opinion of the receiver.
 	isSlow, hasBacklog bool
+	// wasSlow is a quarantine without a suspicion.
+	wasSlow bool
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -35,7 +37,7 @@ func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
 func (l *testLink) HasBacklog() bool                       { return l.hasBacklog }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
-func (l *testLink) IsQuarantined() bool                    { return l.isSlow }
+func (l *testLink) IsQuarantined() bool                    { return l.isSlow || l.wasSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
 
 func (l *testLink) CountSpareBytes() int {

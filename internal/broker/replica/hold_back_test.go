@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,4 +113,22 @@ func TestBrokerIsNeededOnceAnotherMemberIsUnreachable(t *testing.T) {
 		}
 		c.crash(2)
 	}
+}
+
+func TestHeldBackFollowerGetsASnapshotAboveThePartOfTheMemoryLimit(t *testing.T) {
+	const limitBytes = 64 << 10
+	c := newTestCluster(t, 1, 3)
+	leader := c.getNode(1)
+	leader.set.SetMemoryLimit(logMemoryDivisor * limitBytes)
+	c.startBacklog(3, "a")
+	for range 100 {
+		c.propose(1, strings.Repeat("b", limitBytes/8))
+		c.run(tickInterval)
+		if leader.group.TrimLog(); leader.set.totalLogBytes > 2*limitBytes {
+			t.Fatalf("totalLogBytes = %d, expected at most %d", leader.set.totalLogBytes, 2*limitBytes)
+		}
+	}
+	c.links[[2]int{1, 3}].hasBacklog = false
+	c.run(time.Second)
+	c.expectApplied(strings.Join(leader.applied, " "), 3)
 }

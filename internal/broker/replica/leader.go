@@ -17,9 +17,11 @@ const (
 	maxLinkBacklogBytes = 4 << 20
 	maxUncommittedBytes = 32 << 20
 	// maxLogBytes bounds the committed entries kept for a lagging follower, which otherwise gets a
-	// snapshot. Above maxTotalLogBytes in all of a broker's logs, none are kept for a bypassed one.
+	// snapshot. Above Set.logLimitBytes in all of a broker's logs, none are kept for one that is not streaming.
 	maxLogBytes      = 16 << 20
 	maxTotalLogBytes = 256 << 20
+	// A follower can be held back for minutes, and its entries must not cause refusals for lack of memory.
+	logMemoryDivisor = 8
 	// urgencyDuration is how long a follower's ProgressAwaitsCommit makes every member report at once.
 	urgencyDuration = 200 * time.Millisecond
 )
@@ -278,7 +280,8 @@ func (g *Group) compactLog() {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.
 			heldIndex := max(f.matchIndex, f.snapshotIndex)
-			isGivenUp := g.set.totalLogBytes > maxTotalLogBytes && f.state != followerStreaming && f.snapshotIndex <= f.matchIndex
+			isBehind := f.state != followerStreaming && f.snapshotIndex <= f.matchIndex
+			isGivenUp := isBehind && g.set.totalLogBytes > g.set.logLimitBytes
 			if f.isResponsive() && !isGivenUp && (heldIndex > 0 || g.configurations.getLatest().isVoter(f.ID)) {
 				index = min(index, heldIndex)
 			}

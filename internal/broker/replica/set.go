@@ -86,7 +86,7 @@ type Set struct {
 	frozenTime, skippedTime time.Duration
 	isTimeFrozen            bool
 	// totalLogBytes sums the groups' log sizes as of their last TrimLog.
-	totalLogBytes int
+	totalLogBytes, logLimitBytes int
 
 	// Scratch space, so that the message path does not allocate.
 	receivedAppend wire.Append
@@ -100,7 +100,7 @@ type Set struct {
 // NewSet returns a Set without groups.
 func NewSet(shardCount int, clock *stream.Clock, random *rand.Rand, logger *slog.Logger) *Set {
 	s := &Set{
-		clock: clock, random: random, logger: logger,
+		clock: clock, random: random, logger: logger, logLimitBytes: maxTotalLogBytes,
 		links: make(map[wire.NodeID]*session), warmUntil: make(map[wire.NodeID]time.Duration),
 		groups: make([]*Group, shardCount), deadlines: make([]time.Duration, shardCount), earliestDeadline: stream.Never,
 	}
@@ -115,6 +115,11 @@ func (s *Set) GetStatistics() Statistics { return s.statistics }
 
 // SetRoundTripMargin extends the timeouts by margin for each round trip that they cover.
 func (s *Set) SetRoundTripMargin(margin time.Duration) { s.roundTripMargin = margin }
+
+// SetMemoryLimit takes that of the broker, of which the logs keep a part for followers that are behind.
+func (s *Set) SetMemoryLimit(limitBytes int64) {
+	s.logLimitBytes = int(min(limitBytes/logMemoryDivisor, maxTotalLogBytes))
+}
 
 // AddGroup creates self's replica: a founder if record lists it as one, and otherwise an empty learner.
 func (s *Set) AddGroup(shard wire.ShardID, self wire.Member, record *assignment.Shard, machine StateMachine) *Group {

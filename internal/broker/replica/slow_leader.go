@@ -38,6 +38,8 @@ type leaderGrace struct {
 	// briefLeaderCount counts those that committed among the consecutive earlier leaders that ended before briefUntil.
 	briefLeaderCount int
 	briefUntil       time.Duration
+	// acceptsQuarantinedAt is 0 until a quarantined member has challenged this leader.
+	acceptsQuarantinedAt time.Duration
 }
 
 // startLeaderGrace must be called when this member learns of a leader.
@@ -147,7 +149,7 @@ func (g *Group) supportsReplacement(request *ballot) bool {
 	if request.term != g.term || candidate == nil || g.isLeaderInGrace() {
 		return false
 	}
-	if !leader.IsSuspected() || candidate.IsQuarantined() {
+	if !leader.IsSuspected() || (candidate.IsQuarantined() && !g.acceptsQuarantinedChallenger(candidate)) {
 		return false
 	}
 	// A voter whose own backlog has just drained suspects every member. That must not keep a leader that it has
@@ -158,6 +160,19 @@ func (g *Group) supportsReplacement(request *ballot) bool {
 	// A candidate that is no challenger has lost the leader altogether, and a suspicion confirms that. The exception is a
 	// leader that has committed nothing yet, which is still sending its log to every follower at once.
 	return leader.IsQuarantined() || request.VoteRequest != challenge && g.hasLeaderCommitted()
+}
+
+// acceptsQuarantinedChallenger first leaves this member the time for its own challenges. If those fail, its host may
+// be quarantined too, and a host that looks fast again is better than a leader that is slow now.
+func (g *Group) acceptsQuarantinedChallenger(candidate *session) bool {
+	grace, now := &g.election.grace, g.set.clock.Now
+	if candidate.IsSuspected() || !g.hasQuarantinedLeader() {
+		return false
+	}
+	if grace.acceptsQuarantinedAt == 0 {
+		grace.acceptsQuarantinedAt = now + 2*failover.ChallengeInterval
+	}
+	return now >= grace.acceptsQuarantinedAt
 }
 
 // prefersHealthyCandidate keeps a quarantined member, often the leader that was just replaced, from winning at once.

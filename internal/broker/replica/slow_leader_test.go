@@ -175,3 +175,12 @@ func TestLeaderIsKeptForALogTransferAfterItsPredecessorsCommittedNothing(t *test
 
 // The simulator covers overdue links.
 func (l *testLink) IsOverdue() bool { return false }
+
+func TestSlowLeaderIsReplacedIfAllMembersAreQuarantined(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.links[[2]int{2, 3}].wasSlow, c.links[[2]int{3, 2}].wasSlow = true, true
+	c.setSlow(true, 1, 2, 3)
+	if c.run(failover.MaxPause / 2); c.findLeader() <= 1 {
+		t.Errorf("leader = member %d, expected member 2 or 3", c.findLeader())
+	}
+}

@@ -56,8 +56,8 @@ const (
 	// largeClusterBrokerCount is the number of brokers above which heartbeats are less frequent.
 	largeClusterBrokerCount = 16
 	handshakeTimeout        = 3 * time.Second
-	// maxQuarantinedSilence leaves time for an echo within wire.MaxLinkAge.
-	maxQuarantinedSilence = wire.MaxLinkAge / 2
+	// maxStarvedSilence leaves time for an echo within wire.MaxLinkAge.
+	maxStarvedSilence = wire.MaxLinkAge / 2
 	// maxQueuedBytes ends a session whose peer is alive but does not keep up. Tiers throttle far below it.
 	maxQueuedBytes = 512 << 20
 	// jitterMemory is the time constant with which an observed delay stops extending the timeout.
@@ -88,6 +88,8 @@ type liveness struct {
 	host *host
 	// report is from the peer's latest heartbeat.
 	report wire.HealthReport
+	// starvedUntil is minQuarantineDuration after the latest report of more pauses than minStarvedTime.
+	starvedUntil time.Duration
 	// wasReportedAsOutlier is from this node's latest heartbeat.
 	wasReportedAsOutlier bool
 	// isAnnouncementDue makes the next tick send a heartbeat, for the version of the directory.
@@ -203,7 +205,7 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 	if silence < max(commonSilence, congestedSilence) {
 		return true
 	}
-	if silence < maxQuarantinedSilence && p.isTimeoutUseless() {
+	if silence < maxStarvedSilence && p.isTimeoutUseless() {
 		return true
 	}
 	h := p.liveness.host

@@ -108,6 +108,11 @@ func (m *Manager) addGoodput(report *wire.HealthReport) {
 	totals.goodput, totals.isThrottled = totals.goodput+float64(report.Goodput), totals.isThrottled || report.IsThrottled
 }
 
+// isAnyGatewayThrottled reports whether clients of this node or of a peer have just waited for admission.
+func (m *Manager) isAnyGatewayThrottled() bool {
+	return m.clock.Now < m.overload.throttledUntil || m.tick.totals.isThrottled
+}
+
 func (m *Manager) measureGoodput() {
 	o, now := &m.overload, m.clock.Now
 	elapsed := max(now-o.measuredAt, time.Millisecond)
@@ -121,7 +126,7 @@ func (m *Manager) measureGoodput() {
 	if !m.config.Self.Roles.Has(wire.RoleBroker) {
 		return
 	}
-	goodput, isThrottled := o.ownGoodput+m.tick.totals.goodput, now < o.throttledUntil || m.tick.totals.isThrottled
+	goodput, isThrottled := o.ownGoodput+m.tick.totals.goodput, m.isAnyGatewayThrottled()
 	o.classifyGoodput(now, elapsed, goodput, isThrottled)
 	// After a step of the demand, the slowest host could be quarantined or degraded before the first client waits.
 	isSuspected := func(h *host) bool { return now < h.suspectedUntil }

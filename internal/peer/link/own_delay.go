@@ -96,6 +96,9 @@ func convertFromMillis(millis uint16) time.Duration { return time.Duration(milli
 
 func (m *Manager) storeHealthReport(peer *Peer, report wire.HealthReport) {
 	peer.liveness.report = report
+	if convertFromMillis(report.PausedMillis) > minStarvedTime {
+		peer.liveness.starvedUntil = m.clock.Now + minQuarantineDuration
+	}
 	if h := peer.liveness.host; h != nil {
 		h.reportedSlowRoundTrip = convertFromMillis(report.SlowRoundTripMillis)
 		h.isReportingOverload = report.IsClusterOverloaded

@@ -21,7 +21,7 @@ import (
 //	             reader   Feeds leave them, as they leave a slow relay.
 //	             link     Their catch-up has a window (spare_window.go), and their round trip is not in the baseline.
 //	                      A long backlog ends a session, unless quorums need the broker. If they do, or if the
-//	                      host reports pauses, only a silence of maxQuarantinedSilence ends it.
+//	                      host reports pauses, only a silence of maxStarvedSilence ends it.
 //	             node     The status names the host that was slow last.
 //	recovering   replica  They get no leadership back, even if they have left the quarantine early.
 //
@@ -194,11 +194,15 @@ func (p *Peer) hasQuarantineBacklog() bool {
 	return m.IsOutlier() && p.estimateRoundTripBeforeSilence() > computeBacklogLimit(now-m.assessment.outlierSince)+margin
 }
 
-// isTimeoutUseless reports whether the peer's work has left its host already, as far as it can, and a new session
-// would only add to the load that makes it silent. A node that hears no fast host may be cut off instead, which it
-// finds out only by the end of its sessions.
+// isTimeoutUseless reports whether no work would leave the peer if its session ended, and a new session would only
+// add to the load that makes it silent. A node that hears no fast host may be cut off instead, which it finds out only
+// by the end of its sessions.
 func (p *Peer) isTimeoutUseless() bool {
 	m, h := p.manager, p.liveness.host
+	if m.config.Self.Roles.Has(wire.RoleBroker) && !p.Info.Roles.Has(wire.RoleBroker) && !p.isLocal {
+		// No shard waits for a gateway. A starved one would lose all of its links at once, and send its clients away.
+		return m.clock.Now < p.liveness.starvedUntil
+	}
 	if h == nil || !h.isQuarantined {
 		return false
 	}

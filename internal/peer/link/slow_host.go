@@ -215,6 +215,7 @@ func (m *Manager) compareHosts() {
 	}
 	m.addOwnOpinions()
 	areMostFull := m.areMostHostsFull()
+	mayOneHostLimit := m.isAnyGatewayThrottled() && !areMostFull && !m.IsCongested()
 	for _, h := range table.hosts {
 		roundTrip := h.roundTrip
 		if m.IsCongested() {
@@ -233,7 +234,7 @@ func (m *Manager) compareHosts() {
 		h.updateQueuedTime(hasQueue, tickInterval)
 		hasStandingQueue := hasQueue && h.queuedTime >= standingQueueDuration
 		// Admission can limit the cluster to the pace of a starved host, whose round trip then stays short.
-		limitsCluster := h.isStarved && roundTrip > failover.SlowRoundTrip/2 && !areMostFull && !m.IsCongested()
+		limitsCluster := mayOneHostLimit && h.isStarved && roundTrip > failover.SlowRoundTrip/2
 		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue || limitsCluster, tickInterval)
 		h.agreement = agreement{}
 		table.hasSlowHost = table.hasSlowHost || h.isQuarantined || now < h.suspectedUntil

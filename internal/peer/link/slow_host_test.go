@@ -227,7 +227,7 @@ func TestPausesOfAQuarantinedHostEndNoSessionUntilItHangs(t *testing.T) {
 		t.Errorf("%d further links timed out, expected none", countTimeouts(nodes)-timeoutCount)
 	}
 	nodes[2].Pause()
-	if f.run(maxQuarantinedSilence + time.Second); nodes[0].manager.GetPeer(3) != nil {
+	if f.run(maxStarvedSilence + time.Second); nodes[0].manager.GetPeer(3) != nil {
 		t.Error("the session with the hung host exists, expected its end")
 	}
 }

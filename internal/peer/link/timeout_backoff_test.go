@@ -152,3 +152,20 @@ func TestReconnectAfterOneLongFaultHasNoBackoff(t *testing.T) {
 		f.waitUntilLinked(t, maxDialBackoff+2*longTickInterval)
 	})
 }
+
+func TestPausesOfAStarvedGatewayEndNoSessionUntilItHangs(t *testing.T) {
+	f := startFleet(t, 1)
+	gateway := f.gateways[0]
+	gateway.events = nil
+	for _, duration := range []time.Duration{500, 500, 2000, 2000} {
+		gateway.Pause()
+		f.run(duration * time.Millisecond)
+		gateway.Resume()
+		f.run(200 * time.Millisecond)
+	}
+	gateway.expectEvents(t)
+	gateway.Pause()
+	if f.run(maxStarvedSilence + time.Second); countTimeouts(f.brokers) != fleetBrokerCount {
+		t.Errorf("%d links to the hung gateway timed out, expected %d", countTimeouts(f.brokers), fleetBrokerCount)
+	}
+}

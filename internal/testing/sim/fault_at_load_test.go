@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -164,9 +163,6 @@ func TestGoodputReturnsAfterAFaultAtAHighLoad(t *testing.T) {
 			seed: seed, layout: loadLayouts[seed%uint64(len(loadLayouts))], fault: loadFaults[seed%uint64(len(loadFaults))],
 			loadPercent: 70 + 10*int(seed%3),
 		}
-		if c.layout == threeHosts && c.fault.name == starvedHost.name {
-			continue // TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved has this case.
-		}
 		t.Run(fmt.Sprintf("%d %s %s %d%%", seed, c.layout.name, c.fault.name, c.loadPercent), func(t *testing.T) {
 			t.Parallel()
 			if goodput := c.measureGoodput(t); goodput < minRecoveredGoodput {
@@ -180,11 +176,12 @@ func TestGoodputReturnsAfterAFaultAtAHighLoad(t *testing.T) {
 func TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved(t *testing.T) {
 	t.Parallel()
 	const maxSeed = 40
-	goodput := faultLoadRate
-	for seed := uint64(1); seed <= maxSeed && goodput >= minRecoveredGoodput; seed++ {
-		goodput = loadCase{seed: seed, layout: threeHosts, fault: starvedHost, loadPercent: 90}.measureGoodput(t)
+	for seed := uint64(1); seed <= maxSeed; seed++ {
+		c := loadCase{seed: seed, layout: threeHosts, fault: starvedHost, loadPercent: 90}
+		if goodput := c.measureGoodput(t); goodput < minRecoveredGoodput {
+			t.Errorf("seed %d: the goodput is %d/s, expected at least %d/s", seed, goodput, minRecoveredGoodput)
+		}
 	}
-	knownbug.Expect(t, "DSN-P1", goodput < minRecoveredGoodput, "a goodput of %d/s of %d/s", goodput, faultLoadRate)
 }
 
 // The brokers store 20 s of messages, which the repair and the return copy.
