@@ -11,8 +11,9 @@ The zone's return then copied all of its replicas at once. On a fleet, the two f
 |---|---|---|
 | The wait | A broker that fell silent with most of its zone becomes `down` after 30 s, also if other hosts of the zone have returned meanwhile | `catalog/control/liveness.go` |
 | Work that stays | A broker gets replicas above its usual share in steps of a 24th of that share. A step needs its earlier copies complete, and 3 s without queues on the shard's brokers | `repair_pacing.go` |
-| Noise | If at most a quarter of the machines, or one, report queues, their shards get a step every 10 s anyway | The same |
-| The return | The same steps, but they never stop, since they relieve the survivors. A shard that only moves waits for the earlier copies | The same |
+| Slack | After a large loss, a broker also lacks capacity if its loop is over 90% busy, or if live replication is over 70% of all that it received during its last backfill | `queue_history.go`, `broker/load_meter.go` |
+| Noise | If at most a quarter of the machines, or one, lack capacity, their shards get a step every 10 s anyway. A delay that the network had before the repair is no queue until it has grown by half | `queue_history.go` |
+| The return | The same steps, but they never stop, since they relieve the survivors. A shard that only moves waits for the earlier copies | `repair_pacing.go` |
 | The backfill | Its least window is 4 KiB instead of 32, its floor a 16th of the live bytes instead of half, and its first round trip is the links' distance | `broker/backfill_window.go` |
 
 The pacing applies after a loss of several machines with over an eighth of the brokers. One host's replicas stay in its zone, so with three hosts per zone they add half to two brokers' work too.
@@ -36,6 +37,17 @@ The first row failed 20,000 to 73,000 publishes per run, and the last none.
 
 On real processes, with nine brokers on capped links, a zone's loss and return had paused for 9.6 to 24.7 s. With these changes alone it paused for 0.15, 2.05 and 6.7 s, and failed no publish. With the fix of DSN-4 as well, it paused for 0.22, 0.27 and 0.59 s.
 
+A longer outage lets the repair reach the capacity. These runs had the zone down for 150 s, and count those with a delivery above 2 s.
+
+| The repair stops at | CPUs 75% busy without it: while down; after the return | Links 70% full: the same |
+|---|---|---|
+| A queue | 1 of 4; 4 of 4 | 7 of 8; 8 of 8 |
+| Also 90% of the loop's time, or 80% of the measured throughput | 0 of 4; 0 of 4 | 4 of 8; 8 of 8 |
+| The same with 70% (chosen) | Not run again | 0 of 8; 2 of 8 ([DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md)) |
+
+A noisy fleet had 18 brokers at 70% load, 20 ms of jitter, and three brokers paused for half of the time. A zone with its gateways was down for 15 s. Four seeds failed 25,000 to 41,000 publishes and paused for 19 to 26 s before, and none and 1.2 to 1.9 s with the pacing.
+With 50 ms of jitter, every broker always reported a queue, and no repair started. With the rule for a delay from before the repair, three quarters of the shards or more were repaired in two minutes.
+
 ## The property
 
 `TestGoodputReturnsAfterAFaultAtAHighLoad` combines four layouts, seven faults, and 70, 80 or 90% of the busiest broker's CPU time. Nothing may be lost, and from 10 s after the fault's end, 90% of the load must be acknowledged. `-load-seeds` sets the number of seeds.
@@ -51,13 +63,13 @@ On real processes, with nine brokers on capped links, a zone's loss and return h
 - **Pacing the catalog's steps would suffice.** An earlier trial said so, with cheaper bytes. But one request of 32 KiB in flight took a third or more of a simulated broker, whatever else waited. So a single copy overloaded its receiver.
 - **The backfill could pause while the node's links queue.** Five variants gained nothing. A saturated node counts its long iterations as pauses and subtracts them, so it measures round trips of 0.
 - **The wait could end when the zone is no longer lost.** Its hosts return one by one, so the first would get the replicas of all others.
+- **A queue would stop the repair in time.** It shows only at the capacity, where the next disturbance is an overload. The idle delay of a capped link was the same at 75% and at 90%.
 - **The wait could start at a quarter of the brokers.** That is one host of four.
-
-The event loop's busy time only selects the pace, and never stops a repair. A real loop makes smaller batches when it has time, so it is busy long before it is full, and a capped network does not show in it.
 
 ## Cost
 
 - A lost zone's shards stay at two replicas for 26 s longer, and without spare capacity until the zone returns. `status` says so.
 - A restarted zone needs up to 24 steps. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
 - A backfill whose window noise keeps closed copies a 16th of the live rate instead of half. It ends with the retention window at the latest.
-- A queue shows only near the capacity, so a long repair leaves the survivors little slack.
+- A real loop makes smaller batches when it has time, so it can be 90% busy with room left. A zone's repair then waits needlessly. How often was not measured.
+- The measured throughput is forgotten after 10 minutes, so that a passing fault stops no repair for good. A repair on full links then takes one more step.

@@ -180,7 +180,9 @@ func (b *Broker) beginReport() assignment.Report {
 	report.SavedShards = b.listSavedShards()
 	report.UnlinkedBrokers = b.links.ListUnlinkedBrokers()
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
-	report.BusyPercent = b.busy.measurePercent(b.clock)
+	b.load.measure(b.clock, b.statistics.BackfilledBytes, b.backfill.isRunning())
+	report.BusyPercent, report.ThroughputPercent = b.load.busyPercent, b.load.throughputPercent
+	report.QueueingMargin = b.links.GetQueueingMargin()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	report.Archives, report.ListsArchives = b.buildArchiveReports(), true
 	return report

@@ -57,6 +57,8 @@ type backfillTask struct {
 	lacking, deferred []wire.NodeID
 }
 
+func (f *backfill) isRunning() bool { return len(f.shards)+len(f.tasks) > 0 }
+
 func (t *backfillTask) isIdle() bool { return t.source == nil || t.source.IsClosed() }
 
 // findMissingRange returns the newest range that the task has yet to copy. Its Length is 0 if there is none.
@@ -84,7 +86,7 @@ func (s *shard) findMissingRange(endOffset uint64) (offset uint64, length int64)
 }
 
 func (b *Broker) requestBackfill(s *shard) {
-	if f := &b.backfill; len(f.shards)+len(f.tasks) == 0 {
+	if f := &b.backfill; !f.isRunning() {
 		f.window = newBackfillWindow()
 	}
 	b.backfill.addShard(s)
@@ -160,7 +162,7 @@ func (b *Broker) continueBackfill() time.Duration {
 			b.storeReply(task, task.heldReply)
 		}
 	}
-	for len(f.shards)+len(f.tasks) > 0 {
+	for f.isRunning() {
 		if now < f.nextRequestAt {
 			return f.nextRequestAt
 		}

@@ -109,7 +109,7 @@ type Broker struct {
 	erasure       erasure
 	backlog       backlogAccount
 	backfill      backfill
-	busy          busyMeter
+	load          loadMeter
 	copies        archiveCopies
 	inheritances  inheritances
 	saver         saver

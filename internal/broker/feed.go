@@ -18,6 +18,7 @@ func (s *shard) HandleMessage(message *topic.Message) {
 	b := s.broker
 	b.statistics.MessageCount++
 	b.backfill.window.liveBytes += int64(message.EndOffset - message.Offset)
+	b.load.liveBytes += message.EndOffset - message.Offset
 	if s.filterFeedCount > 0 {
 		s.sendToFilters(message)
 	}

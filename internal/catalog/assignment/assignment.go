@@ -4,6 +4,7 @@ package assignment
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -130,8 +131,13 @@ type Report struct {
 	IsNetworkCongested bool `json:"network_congested,omitempty"`
 	// HasFastLinks is set while no queue explains the end of a session.
 	HasFastLinks bool `json:"fast_links,omitempty"`
-	// BusyPercent is the share of about the last second in which the event loop worked. Earlier releases leave it 0.
-	BusyPercent int `json:"busy_percent,omitempty"`
+	// BusyPercent is the share of about the last second in which the event loop worked, and QueueingMargin the time that
+	// queues can add to a round trip. Earlier releases leave both 0.
+	BusyPercent    int           `json:"busy_percent,omitempty"`
+	QueueingMargin time.Duration `json:"queueing_margin,omitempty"`
+	// ThroughputPercent is the rate of live replication, relative to all that the broker could receive during a recent
+	// backfill. It is 0 without one.
+	ThroughputPercent int `json:"throughput_percent,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.

@@ -113,6 +113,7 @@ type observation struct {
 	report    assignment.Report
 	// slowLinksUptime is the uptime of the last report without HasFastLinks.
 	slowLinksUptime time.Duration
+	queues          queueHistory
 	// stepUptime is the uptime at which the broker last got paced members.
 	stepUptime time.Duration
 	// voterDigest identifies the catalog configuration in the broker's own Raft log.
@@ -176,6 +177,7 @@ func (c *Controller) HandleReport(now time.Duration, report assignment.Report) b
 	if !report.HasFastLinks {
 		o.slowLinksUptime = c.uptime
 	}
+	o.queues.addReport(c.uptime, &report, c.pacer.isActive)
 	o.report = report
 	return c.hasNewEvidence
 }

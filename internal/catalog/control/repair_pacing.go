@@ -20,8 +20,6 @@ import (
 const (
 	// A loss is large if its brokers are on several machines, and more than 1/largeLossDivisor of all.
 	largeLossDivisor = 8
-	// maxBusyPercent only selects the pace. A loop makes smaller batches when it has time, so a busy one may have room.
-	maxBusyPercent = 90
 	// One step gives a broker up to 1/stepDivisor of its share, rounded up.
 	stepDivisor = 24
 	// stepInterval lets the reports show the effect of a step. Only a refill whose copies are complete goes faster.
@@ -39,6 +37,8 @@ const (
 // repairPacer is active from a loss that needs it until its repair, or the refill after it, has no shard left to start.
 type repairPacer struct {
 	isActive bool
+	// hasLargeLoss is as of the last placement.
+	hasLargeLoss bool
 	// startUptime is the uptime at which isActive was set.
 	startUptime time.Duration
 	// shards get their targets from Controller.groups. They are next examined at nextCheckUptime.
@@ -128,7 +128,7 @@ func (c *Controller) separatePacedShards(view *View) {
 		}
 		*pacer = repairPacer{isActive: true, startUptime: c.uptime}
 	}
-	pacer.shards = nil
+	pacer.shards, pacer.hasLargeLoss = nil, hasLargeLoss
 	c.pendingShards = slices.DeleteFunc(c.pendingShards, func(id wire.ShardID) bool {
 		isFailed := func(member wire.Member) bool { return !view.IsLive(member.Node) || view.getBrokerOf(member).Down }
 		shard := pacedShard{id: id, lacksReplica: slices.ContainsFunc(state.Shards[id].Target, isFailed)}
@@ -153,7 +153,7 @@ func (c *Controller) separatePacedShards(view *View) {
 
 // brokerCapacities is the evidence of spare capacity, by index of State.Brokers.
 type brokerCapacities struct {
-	// isQueueing is set by a report without HasFastLinks, for minFastLinksDuration.
+	// isQueueing is set by a report that shows a lack of capacity, for minFastLinksDuration.
 	isQueueing []bool
 	// isCopying is set while a member is incomplete. A copy takes the capacity that is left, so it lasts long if there is
 	// little.
@@ -167,12 +167,18 @@ func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 	isQueueing, isCopying := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
 	for index, broker := range state.Brokers {
 		if o := c.observations[broker.Info.ID]; o != nil && !broker.Down {
-			isQueueing[index] = c.uptime-o.slowLinksUptime < minFastLinksDuration
+			// A busy loop may still have room, since it makes smaller batches when it has time. So only a queue stops the
+			// repair of one machine.
+			isFull := c.pacer.hasLargeLoss && c.uptime-o.queues.fullUptime < minFastLinksDuration
+			isQueueing[index] = isFull || c.uptime-o.queues.queueUptime < minFastLinksDuration
 		}
 	}
 	for id := range state.iterateShardIDs() {
 		for _, member := range state.Shards[id].Target {
-			if node := view.nodes[member.Node]; node.isLive && !view.hasAllMessages(id, member) && view.findLeader(id) != nil {
+			node := view.nodes[member.Node]
+			// A member of a shard without a majority may never get its state.
+			awaitsState := node.isLive && !view.hasAllMessages(id, member) && view.findLeader(id) != nil
+			if awaitsState || view.isBackfilling(id, member) {
 				isCopying[node.brokerIndex] = true
 			}
 		}
@@ -193,7 +199,10 @@ func (c *Controller) canReceive(view *View, capacities *brokerCapacities, shard 
 		return false
 	}
 	if !shard.isAboveShare {
-		isSlow := func(s slot) bool { return !s.isVacant && !view.nodes[brokers[s.broker].Info.ID].report.HasFastLinks }
+		isSlow := func(s slot) bool {
+			other := c.observations[brokers[s.broker].Info.ID]
+			return !s.isVacant && other != nil && other.queues.isQueueing()
+		}
 		switch elapsed := c.uptime - o.stepUptime; {
 		case slices.ContainsFunc(c.groups[shard.id], isSlow):
 			return elapsed >= maxRefillInterval
@@ -244,7 +253,7 @@ func (v *View) describePacedRepair(status *Status) {
 	}
 	advice := "they start as the earlier copies end"
 	if len(v.queueingNames) > 0 {
-		advice = problem.FormatNames(v.queueingNames) + " report queues, so restore or add brokers, or lower the load"
+		advice = problem.FormatNames(v.queueingNames) + " have none, so restore or add brokers, or lower the load"
 	}
 	status.Add(problem.New(problem.ShardsUnderReplicated, "the new replicas of %d shards wait for spare capacity; %s",
 		v.pacedShardCount, advice).WithMagnitude("paced", v.pacedShardCount))

@@ -17,8 +17,9 @@ type zonedCluster struct {
 	*testCluster
 	firstZone, survivors []*testBroker
 	// queueing are the brokers that report queues.
-	queueing    []*testBroker
-	busyPercent int
+	queueing                       []*testBroker
+	busyPercent, throughputPercent int
+	margin                         time.Duration
 }
 
 func newZonedCluster(t *testing.T) *zonedCluster {
@@ -30,6 +31,7 @@ func newZonedCluster(t *testing.T) *zonedCluster {
 	c.firstZone, c.survivors = c.brokers[:zoneSize], c.brokers[zoneSize:]
 	c.editReport = func(broker *testBroker, report *assignment.Report) {
 		report.HasFastLinks, report.BusyPercent = !slices.Contains(c.queueing, broker), c.busyPercent
+		report.QueueingMargin, report.ThroughputPercent = c.margin, c.throughputPercent
 	}
 	c.settle()
 	return c
@@ -75,12 +77,41 @@ func TestRepairOfAZoneWaitsForSpareCapacity(t *testing.T) {
 	checkEqual(t, "status reports the wait", c.reportsWait(), false)
 }
 
+func TestRepairOfAZoneLeavesSlack(t *testing.T) {
+	for _, load := range []struct{ busyPercent, throughputPercent int }{{95, 0}, {10, 80}} {
+		c := newZonedCluster(t)
+		c.busyPercent, c.throughputPercent = load.busyPercent, load.throughputPercent
+		c.kill(c.firstZone...)
+		c.run(time.Minute)
+		checkEqual(t, fmt.Sprintf("under-replicated shards at %+v", load), c.countUnderReplicated(), testShardCount)
+		c.busyPercent, c.throughputPercent = 80, 60
+		c.settle()
+	}
+}
+
 func TestNoisyMachinesDoNotStopTheRepairOfAZone(t *testing.T) {
 	c := newZonedCluster(t)
 	c.queueing = []*testBroker{c.survivors[0], c.survivors[len(c.survivors)-1]}
 	c.kill(c.firstZone...)
 	c.run(3 * time.Minute)
 	checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
+}
+
+func TestRepairOnANoisyNetworkWaitsOnlyForQueuesThatHaveGrown(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing, c.margin = c.brokers, 120*time.Millisecond
+	c.kill(c.firstZone...)
+	c.run(NewDefaultOptions().MassFailureDelay + 2*stepInterval)
+	c.margin *= 2
+	c.run(stepInterval)
+	waitingCount := c.countUnderReplicated()
+	if waitingCount == 0 || waitingCount == testShardCount {
+		t.Fatalf("%d shards wait after two steps, expected some of the %d", waitingCount, testShardCount)
+	}
+	c.run(5 * time.Minute)
+	checkEqual(t, "under-replicated shards with longer queues", c.countUnderReplicated(), waitingCount)
+	c.margin /= 2
+	c.settle()
 }
 
 func TestReturnedZoneIsRefilledInStepsWhateverTheQueues(t *testing.T) {

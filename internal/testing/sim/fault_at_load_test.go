@@ -184,26 +184,59 @@ func TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved(t *testing.T) {
 	}
 }
 
-// The brokers store 20 s of messages, which the repair and the return copy.
+// measureZoneOutage kills the brokers of a zone for downDuration. They have stored 20 s of messages by then, which the
+// repair and the return copy. limitCapacity sets the load and the hosts' budgets.
+func measureZoneOutage(
+	t *testing.T, seed uint64, downDuration time.Duration, limitCapacity func(g *loadGenerator),
+) (longestDelivery time.Duration, failedCount int) {
+	configure := func(config *Config) {
+		config.Seed = seed
+		loadLayouts[0].configure(config)
+	}
+	runLoad(t, configure, faultLoadProfile, func(g *loadGenerator) {
+		s, faultAt := g.sim, g.sim.world.Now()+20*time.Second
+		limitCapacity(g)
+		s.runFor(faultAt - s.world.Now())
+		victims := slices.DeleteFunc(s.selectVictims(true), func(n *node) bool { return !n.isBroker() })
+		s.world.Schedule(downDuration, crashNodes(false)(s, victims, 0))
+		sample := g.measureFor(downDuration + 40*time.Second)
+		longestDelivery, failedCount = slices.Max(sample.deliveryLatencies), sample.refusedCount+sample.unknownCount
+		s.setHostBudgets(simnet.Budget{})
+		g.stopAndDrain()
+		s.waitUntilRepaired()
+	})
+	return longestDelivery, failedCount
+}
+
+// In the longest outage, a complete repair would exceed the capacity.
 func TestZoneOfBrokersIsLostAndReturnsWithoutAPause(t *testing.T) {
 	t.Parallel()
-	for _, downDuration := range []time.Duration{5 * time.Second, 25 * time.Second} {
+	for downDuration, loadPercent := range map[time.Duration]int{5 * time.Second: 70, 100 * time.Second: 80} {
 		t.Run(downDuration.String(), func(t *testing.T) {
-			testLoad(t, loadLayouts[0].configure, faultLoadProfile, func(g *loadGenerator) {
-				s := g.sim
+			t.Parallel()
+			longest, failedCount := measureZoneOutage(t, *firstScenarioSeed, downDuration, func(g *loadGenerator) {
 				g.publishesPerSecond = faultLoadRate
-				g.limitCPUs(70)
-				s.runFor(16 * time.Second)
-				victims := slices.DeleteFunc(s.selectVictims(true), func(n *node) bool { return !n.isBroker() })
-				s.world.Schedule(downDuration, crashNodes(false)(s, victims, 0))
-				sample := g.measureUntilDrained(downDuration + 30*time.Second)
-				longest := slices.Max(sample.deliveryLatencies)
-				t.Logf("%v, longest delivery %s", sample, longest)
-				if longest > failover.MaxPause || sample.refusedCount+sample.unknownCount > 0 {
-					s.abortf("expected no failure, and no delivery after more than %s", failover.MaxPause)
-				}
-				s.waitUntilRepaired()
+				g.limitCPUs(loadPercent)
 			})
+			if longest > failover.MaxPause || failedCount > 0 {
+				t.Errorf("%d publishes failed and a delivery took %s, expected none and at most %s",
+					failedCount, longest, failover.MaxPause)
+			}
 		})
 	}
+}
+
+func TestPartlyRepairedZoneReturnsOnCappedLinks(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 12
+	expectKnownPause(t, "DSN-1b", searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
+		longest, _ := measureZoneOutage(t, seed, time.Minute, func(g *loadGenerator) {
+			g.publishesPerSecond = faultLoadRate
+			for _, n := range g.sim.selectNodes(wire.RoleBroker) {
+				g.sim.world.SetBudget(n.info.Machine, simnet.Budget{BytesPerSecond: 165_000})
+			}
+		})
+		t.Log(seed, longest)
+		return longest
+	}))
 }
