@@ -573,6 +573,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) | fixed | Under clock skew, a repeated QoS 1 delivery lacked the DUP flag | `TestRepetitionHasTheDUPFlagWithAPublishersClockAhead` |
 | [SIM-EXP](bugs/bug-SIM-EXP-repeated-qos2-publish-expires-early.md) | fixed | A repeated QoS 2 publish expired a second early | `TestRepeatedQoS2PublishKeepsItsExpiry` |
+| [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | open | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |

@@ -144,3 +144,20 @@ func TestChangeOfTheDeliveryModeKeepsATopicInOrder(t *testing.T) {
 	rider.acknowledgeAll(unacknowledged)
 	rider.expectPayloads("1", "3")
 }
+
+func TestRepeatedSubscribeSendsExpiredStateOnce(t *testing.T) {
+	c := newClusterWithLocationRule(t)
+	rider, driver := c.connect(0, "rider", withSession(7200)), c.connect(1, "driver")
+	rider.subscribe("trip/+/location")
+	rider.closeSocket()
+	driver.retainAtQoS1("trip/1/location", "new")
+	c.run(2 * testRetention)
+	rider = c.dial(0)
+	rider.send(makeConnect("rider", withSession(7200)))
+	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+/location", QoS: 1}}})
+	expect[*packets.Connack](rider)
+	expect[*packets.Suback](rider)
+	received := rider.describeMessages()
+	checkEqual(t, "the state has arrived", strings.HasPrefix(received, "trip/1/location=new"), true)
+	knownbug.Expect(t, "SIM-LAT", received != "trip/1/location=new", "received %q", received)
+}
