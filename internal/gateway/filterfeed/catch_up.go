@@ -47,7 +47,11 @@ func (s *Subscription) needsScan(index int) bool {
 
 // catchUp leads to a scan of a shard whose cursor is behind the feed, unless it has one.
 func (s *Subscription) catchUp(index int) {
-	if s.isConfirmed && s.needsScan(index) {
+	if !s.isConfirmed {
+		return
+	}
+	s.feed.updateSuspension(index)
+	if s.needsScan(index) {
 		s.checkAllShards()
 	}
 }

@@ -10,6 +10,13 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// A step of reconcileJob is measured in the shards that it requests, since their work on the brokers and their answers
+// take most of the time. A saturated loop has one step per iteration, and a group's member moves few shards.
+const (
+	maxReconcileStepCost = 4096
+	minReconcileCost     = 128
+)
+
 type feedKey struct {
 	filter    string
 	partition wire.Partition
@@ -27,6 +34,8 @@ type feedShard struct {
 	// source is the broker that was asked for the shard, or noSource.
 	source sourceID
 	isOpen bool
+	// isSuspended is the result of feed.shouldSuspend at the last reconcile.
+	isSuspended bool
 }
 
 func (s *feedShard) getHead() wire.ShardCursor {
@@ -56,8 +65,10 @@ type feed struct {
 	// subscriptions keeps closed ones until reconcile, so that a sink may close one during a delivery.
 	subscriptions    []*Subscription
 	liveMessageCount uint64
-	liveBytes        uint64
-	sweeper          sweeper
+	// scannedBytes is the sum of the subscriptions' results.
+	liveBytes, scannedBytes uint64
+	suspension              suspensionState
+	sweeper                 sweeper
 	// retryAt is the time of the latest timer that reopens closed shards.
 	retryAt   time.Duration
 	isChanged bool
@@ -111,21 +122,22 @@ func (f *feed) markChanged() {
 }
 
 func (feeds *Feeds) runReconcileStep() (hasMoreWork bool) {
-	if feeds.changedFeeds.Len() > 0 {
-		feeds.changedFeeds.Pop().reconcile()
+	for cost := 0; cost < maxReconcileStepCost && feeds.changedFeeds.Len() > 0; {
+		cost += max(feeds.changedFeeds.Pop().reconcile(), minReconcileCost)
 	}
 	return feeds.changedFeeds.Len() > 0
 }
 
 // reconcile gives each shard a suitable source, or none if no subscription is left, with one frame
-// per broker.
-func (f *feed) reconcile() {
+// per broker. It returns the number of shards whose source has changed.
+func (f *feed) reconcile() (changedCount int) {
 	f.isChanged = false
 	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *Subscription) bool { return s.isClosed })
 	t := f.tier
 	for index := range f.shards {
 		shard, span := &f.shards[index], wire.Span{Shard: f.partition.GetShard(index)}
 		expected, keptSources := noSource, []sourceID(nil)
+		shard.isSuspended = f.shouldSuspend(index)
 		if state := &t.shards[span.Shard]; f.needsShard(index) {
 			expected, keptSources = state.source, state.keptSources
 		}
@@ -136,6 +148,7 @@ func (f *feed) reconcile() {
 			update.Removed = update.Removed.Add(span)
 		}
 		shard.source, shard.isOpen = expected, false
+		changedCount++
 		if update := t.sources.prepareUpdate(expected); update != nil {
 			update.Added = update.Added.Add(f.makeAddedSpan(index))
 		}
@@ -145,6 +158,7 @@ func (f *feed) reconcile() {
 		f.tier.removeFeed(f)
 	}
 	f.confirmSubscriptions()
+	return changedCount
 }
 
 func (f *feed) confirmSubscriptions() {

@@ -7,7 +7,7 @@
 // all that one case. Scans deliver the oldest messages first, and no shard waits for an unavailable one.
 //
 // Jobs of the driver open and move feeds, and deliver scans and the live messages of a feed with many subscriptions.
-// A step of those visits the shards of one feed or subscription, so no iteration costs filters times shards.
+// A step of those visits the shards of a few feeds or one subscription, so no iteration costs filters times shards.
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package filterfeed

@@ -29,10 +29,9 @@ func (s *Subscription) selectLeadingShards(age time.Duration) (hasLead bool) {
 	t, previous := s.feed.tier, s.order.lead
 	next := leadingShards{liveBytes: s.feed.liveBytes, acceptedBytes: s.window.acceptedBytes, isMeasured: true}
 	liveBytes, scannedBytes := int(next.liveBytes-previous.liveBytes), next.acceptedBytes-previous.acceptedBytes
-	isGainingSlowly := previous.isMeasured && scannedBytes < liveBytes+liveBytes/2
 	next.startIndex = previous.endIndex % len(s.cursors)
 	next.endIndex = next.startIndex
-	if isGainingSlowly && age < t.routes.GetCluster().Retention/2 {
+	if previous.isMeasured && isGainingSlowly(scannedBytes, liveBytes) && age < t.routes.GetCluster().Retention/2 {
 		next.endIndex = min(next.startIndex+max(len(s.cursors)/passesPerRotation, 1), len(s.cursors))
 		next.cutoff = t.clock.Now + max(age, minLeadDuration)
 	}

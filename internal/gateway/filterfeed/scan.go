@@ -333,7 +333,8 @@ func (feeds *Feeds) handleScanResult(peer link.Session, body []byte) error {
 		return err
 	}
 	feeds.reader.RecordRoundTrip(peer, sent.sentAt)
-	if sc := sent.scan; sc != nil && !sc.subscription.isClosed {
+	// The window keeps its size while the live messages do not show the feed's rate.
+	if sc := sent.scan; sc != nil && !sc.subscription.isClosed && sc.subscription.feed.suspension != suspensionActive {
 		s := sc.subscription
 		s.window.recordRoundTrip(feeds.clock.Now-sent.sentAt, int(s.feed.liveBytes-sc.liveBytes))
 	}
@@ -412,6 +413,7 @@ func (sc *scan) applyResult(result *wire.ScanResult) scanOutcome {
 		scannedBytes := int(min(result.Range.EndOffset-result.Range.StartOffset, maxScanCostBytes))
 		s.selectivity.recordScan(max(scannedBytes, sc.backlogBytes), len(result.Messages))
 		s.window.acceptedBytes += len(result.Messages)
+		s.feed.scannedBytes += uint64(len(result.Messages))
 		// A group needs no notice of a restart, since its members have no cursors.
 		needsNotice := result.Gap != wire.GapNone && (result.Gap != wire.GapRestart || s.groupID == "")
 		hasGap := needsNotice && result.Range.GetStart() != sc.requested

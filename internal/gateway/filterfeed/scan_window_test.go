@@ -83,7 +83,9 @@ func (b *queueingBroker) runFor(duration time.Duration, liveCount int) {
 	for range duration / time.Millisecond {
 		b.Call(func() {
 			for range liveCount {
-				b.feedPeer.Send(b.buildMessage(0, b.head))
+				if b.feedPeer != nil {
+					b.feedPeer.Send(b.buildMessage(0, b.head))
+				}
 				b.head += messageBytes
 			}
 			for ; len(b.answers) > 0 && b.dueTimes[0] <= b.Clock.Now; b.answers, b.dueTimes = b.answers[1:], b.dueTimes[1:] {

@@ -54,11 +54,12 @@ func (s *Subscription) GetHead(shard wire.ShardID) wire.ShardCursor {
 	return s.feed.shards[shard].getHead()
 }
 
-// needsShard reports whether a subscription of the feed reads the shard at index.
+// needsShard reports whether a subscription needs the feed of the shard at index.
 func (f *feed) needsShard(index int) bool {
+	isSuspended := f.shards[index].isSuspended
 	if len(f.subscriptions) == 0 || f.selectionID == 0 {
-		return len(f.subscriptions) > 0
+		return len(f.subscriptions) > 0 && !isSuspended
 	}
 	s := f.subscriptions[0]
-	return !s.cursors[index].isHeld || s.delayedReadCounts[wire.ShardID(index)] > 0
+	return (!s.cursors[index].isHeld && !isSuspended) || s.delayedReadCounts[wire.ShardID(index)] > 0
 }

@@ -400,11 +400,13 @@ func (s *Subscription) deliverProgress(progress wire.FilterProgress) bool {
 }
 
 func (s *Subscription) advanceCursor(span wire.Span) {
-	cursor := &s.cursors[s.feed.partition.GetShardIndex(span.Shard)]
+	index := s.feed.partition.GetShardIndex(span.Shard)
+	cursor := &s.cursors[index]
 	if span.GetEnd().Compare(cursor.get()) < 0 {
 		invariant.Panicf("filter %q: span %+v moves cursor %+v back", s.feed.filter, span, cursor.get())
 	}
 	cursor.set(span.GetEnd())
+	s.feed.updateSuspension(index)
 	if receipt, isCursor := span.GetGapReceipt(); isCursor {
 		cursor.hasReceipt = receipt != 0
 	}
@@ -415,9 +417,10 @@ func (s *Subscription) receiveMessage(message *wire.FilterMessage) {
 	if !s.isConfirmed {
 		return
 	}
-	index := s.feed.partition.GetShardIndex(message.Span.Shard)
+	f, index := s.feed, s.feed.partition.GetShardIndex(message.Span.Shard)
 	if (s.latest != nil && s.mayBeOutdated(index, message, false)) || !s.deliverMessage(index, message) {
 		s.catchUpTo(message.Span)
+		f.handleDiscardedMessage(index)
 	}
 }
 

@@ -238,3 +238,46 @@ func TestFilterCatchesUpWithAFeedOfHalfItsLink(t *testing.T) {
 	// The rest of the link could carry 1.9 s of the backlog.
 	knownbug.Expect(t, "CAT-1", growth > -500*time.Millisecond, "the backlog has grown by %s in 2 s", growth)
 }
+
+// catchUpAsTheOnlyReader resumes a reader 2 s behind a feed that takes 70% of its gateway's link.
+func (s *Simulation) catchUpAsTheOnlyReader(topicCount int) {
+	const stepInterval, messagesPerStep, payloadBytes = 10 * time.Millisecond, 11, 8000
+	const duration, maxLag = 12 * time.Second, 250 * time.Millisecond
+	topics, publishedCount := listTripTopics(s.config.ShardCount)[:topicCount], 0
+	reader := s.addBufferedReader(wire.StartNext, 1<<30)
+	s.runFor(time.Second)
+	gateway := s.selectNodes(wire.RoleEgress)[0]
+	defer s.startBottleneck(gateway, bottleneck{isInput: true, bytesPerSecond: 100 * megabit})()
+	publishFor := func(duration time.Duration) {
+		for range duration / stepInterval {
+			for range messagesPerStep {
+				s.clients[0].publish(topics[publishedCount%topicCount], payloadBytes, func(wire.Position, error) {})
+				publishedCount++
+			}
+			s.runFor(stepInterval)
+		}
+	}
+	reader.setPaused(true)
+	publishFor(2 * time.Second)
+	reader.setPaused(false)
+	publishFor(duration)
+	if lag := time.Duration(publishedCount-reader.receivedCount) * stepInterval / messagesPerStep; lag > maxLag {
+		s.abortf("the reader is %s behind after %s, expected at most %s", lag, duration, maxLag)
+	}
+	// A shard that stayed suspended would hold back its last messages.
+	if s.runFor(2 * maxLag); reader.receivedCount != publishedCount || len(reader.gapShards) > 0 {
+		s.abortf("the reader has %d messages and gaps in %v, expected %d and none",
+			reader.receivedCount, reader.gapShards, publishedCount)
+	}
+}
+
+func TestOnlyReaderCatchesUpWithAFeedOfMostOfItsLink(t *testing.T) {
+	t.Parallel()
+	for _, topicCount := range []int{1, 3, 64} {
+		t.Run(fmt.Sprint(topicCount, " topics"), func(t *testing.T) {
+			testScenarioSeeds(t, *firstScenarioSeed, *firstScenarioSeed, configureSaturatedLink, func(s *Simulation) {
+				s.catchUpAsTheOnlyReader(topicCount)
+			})
+		})
+	}
+}
