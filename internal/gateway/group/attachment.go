@@ -143,11 +143,17 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 	}
 	a.knownRevision, a.hasMoreGrants = update.Revision, update.HasMore
 	m.tier.appliedGrantCount += len(update.Grants)
+	unused := a.allocateFirstShards(update.Grants)
 	for index := range update.Grants {
 		grant := &update.Grants[index]
 		o, token := a.shards[grant.Shard], wire.MakeFencingToken(generation, grant.Token)
-		if o == nil || o.token != token {
-			o = a.addShard(grant, token)
+		switch {
+		case o == nil:
+			o, unused = &unused[0], unused[1:]
+			a.addShard(o, grant, token)
+		case o.token != token:
+			o = new(ownedShard)
+			a.addShard(o, grant, token)
 		}
 		if !o.isReleased {
 			o.applyGrant(grant)
@@ -161,6 +167,18 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 	if update.HasMore {
 		a.requestHeartbeat()
 	}
+}
+
+// allocateFirstShards makes one allocation for the shards that the attachment has never owned. Those are then adjacent,
+// which speeds up each pass over them. A later grant gets its own, so that no shard keeps more than one block alive.
+func (a *attachment) allocateFirstShards(grants []wire.ShardGrant) []ownedShard {
+	count := 0
+	for index := range grants {
+		if a.shards[grants[index].Shard] == nil {
+			count++
+		}
+	}
+	return make([]ownedShard, count)
 }
 
 // recordAssignmentChange takes the zero tenure for a lost shard.

@@ -45,8 +45,8 @@ type dispatcher struct {
 	spareQueues               queuePool
 	// spareStrands have ended, and save an allocation for each message of a topic that is not busy.
 	spareStrands []*strand
-	// topicStrandCount counts the strands of the owned shards.
-	topicStrandCount int
+	// topicStrandCount counts the strands of the owned shards, and failingStrandCount those with isCountedFailing.
+	topicStrandCount, failingStrandCount int
 	// isExclusive is set while an exclusive attempt is in flight.
 	isExclusive, isFeedBlocked, isResumeScheduled bool
 	// wasRetryLast means that the last turn was not in laneOrdinary.

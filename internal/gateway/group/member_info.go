@@ -47,13 +47,16 @@ func (m *Member) DescribeDeliveries() MemberInfo {
 			info.LagMillis = max(info.LagMillis, (m.tier.config.Clock.UnixMicro-unixMicro)/1000)
 		}
 	}
-	for s := range m.coordination.listStrands {
-		if s.queue != nil {
-			_, content := s.queue.getHeadData()
-			addAge(wire.ReadTimestamp(content))
-		}
-		if s.failure != nil {
-			addAge(s.failure.messageUnixMicro)
+	// A member that keeps up has neither, and a visit of its shards would cost a cache miss each.
+	if m.queuedBytes > 0 || m.failingStrandCount > 0 {
+		for s := range m.coordination.listStrands {
+			if s.queue != nil {
+				_, content := s.queue.getHeadData()
+				addAge(wire.ReadTimestamp(content))
+			}
+			if s.failure != nil {
+				addAge(s.failure.messageUnixMicro)
+			}
 		}
 	}
 	for index := range m.sent.Len() {

@@ -77,8 +77,9 @@ type ownedShard struct {
 	wasOffered, isReleaseDue, isReleased bool
 }
 
-func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *ownedShard {
-	o := &ownedShard{
+// addShard overwrites o, to which nothing may refer.
+func (a *attachment) addShard(o *ownedShard, grant *wire.ShardGrant, token wire.Position) {
+	*o = ownedShard{
 		attachment: a, id: grant.Shard, token: token, settledEnd: grant.Cursor, wasOffered: grant.IsBorrowed,
 		gapReceipt: grant.GapReceipt, isGapPending: grant.IsGapPending,
 		shardStream: shardStream{front: grant.Cursor},
@@ -99,7 +100,6 @@ func (a *attachment) addShard(grant *wire.ShardGrant, token wire.Position) *owne
 	if o.isGapPending {
 		o.addGap(wire.GapNoCheckpoint, o.front, o.gapReceipt)
 	}
-	return o
 }
 
 // applyGrant takes the first grant and each later one with the same token.
@@ -324,6 +324,7 @@ func (o *ownedShard) release(borrowerRank int) {
 		o.notice.revoke()
 	}
 	a.member.topicStrandCount -= len(o.strands)
+	a.member.failingStrandCount -= int(o.failingCount)
 	o.strands, o.notice, o.late, o.heldKeys = nil, nil, nil, nil
 	a.ownedCount--
 	a.recordAssignmentChange(o.id, wire.Position{})

@@ -150,7 +150,7 @@ func (s *strand) hasExpiringDelivery() bool {
 
 // giveUpExpiringRetries finds the messages that have become due while they waited for a turn, or in the worker.
 func (m *Member) giveUpExpiringRetries() {
-	if m.countTurns() == 0 && m.pendingCount == 0 {
+	if m.failingStrandCount == 0 || (m.countTurns() == 0 && m.pendingCount == 0) {
 		return
 	}
 	var expiring []*strand

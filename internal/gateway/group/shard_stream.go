@@ -128,8 +128,10 @@ func (o *ownedShard) handleQueueChange(s *strand) {
 	switch isFailing := s.failure != nil; {
 	case isFailing && !s.isCountedFailing:
 		o.failingCount++
+		s.member.failingStrandCount++
 	case !isFailing && s.isCountedFailing:
 		o.failingCount--
+		s.member.failingStrandCount--
 	}
 	s.isCountedFailing = s.failure != nil
 	if !o.isReading && !o.isStartScheduled && o.hasRoom() {
