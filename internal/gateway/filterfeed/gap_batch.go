@@ -84,7 +84,9 @@ func (s *Subscription) mayFindGap() bool {
 		return false
 	}
 	for index, cursor := range s.cursors {
-		if !cursor.isHeld && (cursor.state == cursorUnset || cursor.state == cursorScanning || !s.feed.shards[index].isOpen || s.needsScan(index)) {
+		shard := &s.feed.shards[index]
+		isAwaited := cursor.state == cursorUnset || cursor.state == cursorScanning || (!shard.isOpen && !shard.isSuspended)
+		if !cursor.isHeld && (isAwaited || s.needsScan(index)) {
 			return true
 		}
 	}
