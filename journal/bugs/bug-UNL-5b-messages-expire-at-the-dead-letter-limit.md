@@ -15,3 +15,4 @@ An earlier note here said that a fix must give up the topic's order or its publi
 **Cost.** That message gets its notice 45 s early with the defaults, so an operator has that much less time to make room. It keeps waiting if it has no successor, or if no other message succeeds, as in an outage.
 
 The first test is changed: its messages now have timestamps, as all do that pass ingress. Without one, a message has no known expiry.
+It also had other successes throughout, which the earlier test lacked. `TestMessageBehindAFailingOneOutlastsTheLimitInAQuietGroup` restores that case.

@@ -62,6 +62,14 @@ func TestMessageBehindAFailingOneOutlastsTheLimitOfDeadLetters(t *testing.T) {
 	w.checkEqual("messages", fmt.Sprint(messages), fmt.Sprint(slices.Repeat([]string{"behind#1"}, limitTopicCount)))
 }
 
+func TestMessageBehindAFailingOneOutlastsTheLimitInAQuietGroup(t *testing.T) {
+	w, handled := failAtTheLimitOfDeadLetters(t, "behind")
+	w.runWithSuccesses(3 * time.Second)
+	w.runFor(3 * limitRetention / 2)
+	messages := slices.DeleteFunc(*handled, func(delivery string) bool { return delivery == "expired[0]" })
+	w.checkEqual("messages", fmt.Sprint(messages), fmt.Sprint(slices.Repeat([]string{"behind#1"}, limitTopicCount)))
+}
+
 func TestFailingMessageWithoutASuccessorWaitsForRoomUntilItExpires(t *testing.T) {
 	w, handled := failAtTheLimitOfDeadLetters(t)
 	w.runWithSuccesses(limitRetention - 3*time.Second)

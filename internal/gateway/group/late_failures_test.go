@@ -47,8 +47,9 @@ func TestSecondHandoverKeepsTheRetryDelayOfALateFailure(t *testing.T) {
 				next := h.joinTopicWorker(2)
 				h.runFor(retryDelay - time.Second)
 				next.expectBatch("")
-				// A member that has moved keeps its shards for a moment.
-				h.runFor(3 * time.Second)
+				if h.runFor(2 * time.Second); reason == group.Moved {
+					h.runFor(time.Second) // A member that has moved keeps its shards for a moment.
+				}
 				next.expectBatch("failing#2")
 			})
 		}
