@@ -319,7 +319,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | open | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
-| [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | open | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages` |
+| [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | fixed | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages`, `TestNewMessagesAgeFromTheEndOfALoad` |
+| [LIM-3c](bugs/bug-LIM-3c-full-brokers-during-a-load.md) | open | New messages expire during a load if the brokers cannot keep them | `TestMessagesThatALoadKeepsGiveWayToPublishes` |
 | [LIM-4](bugs/bug-LIM-4-bulk-readers-starve-a-failover.md) | fixed | A subscriber that had left its feed could not return beside bulk readers | `TestServiceCatchesUpBesideBulkReaders`, `TestCachesShareTheirLimitWithoutDisplacingEachOther` |
 | [LIM-5](bugs/bug-LIM-5-start-ignores-the-memory-limits.md) | fixed | A start without one host fills the others | `TestStartWithoutABrokerFillsNoOtherOne` |
 | [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | fixed | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |

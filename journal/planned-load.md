@@ -42,7 +42,7 @@ An archive already waited for its age from the leader. The leader now answers on
 - **The clock starts with a holder's last file, not with the shard's.** The first version started each shard's clock as soon as that shard was loaded. A consumer that waited for the cluster to settle then missed 173 of 200 messages, which had been readable for 15 s. A shard that is loaded early is still served early.
 - **The leader asks the holders.** If the first holder to finish started the clock, one with empty or older files would start it for all. If none had an archive, nothing would.
 - **A load that makes progress has no timeout.** The design proposed one window, which would lose messages whenever the disks need longer. Only stalled or unreachable holders end the wait after a window. A stalled holder of a stopped archive goes on delaying its readers: when it did not, 1 of 80 seeds reported a loss while a slow read was still running.
-- **New messages age as usual.** Holding them too would let a busy topic with a short rule fill the brokers. The cost is that a reader that waits for the archive can miss new messages of a rule that is shorter than the load. It gets `expired` for those.
+- **New messages wait too, while there is room.** At first they aged as usual, since a busy topic with a short rule would fill the brokers. A reader that waited for the archive then [missed them](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md).
 - **Reads come in batches of 4 MiB.** With one file per read, the writes of a busy broker got nearly all of the disk, and a simulated load of about 100 s had not ended after 540 s.
 - **The catalog records the delay** in steps of 20 s. A quick start therefore adds no change to it.
 

@@ -32,7 +32,7 @@ func (b *Broker) setRetentionPolicy(policy wire.RetentionPolicy) {
 // findAgedOffset returns an offset before which all messages have age under rule. Those from before the rule count as published with it.
 func (s *shard) findAgedOffset(rule wire.RetentionRule, age time.Duration) uint64 {
 	publishedBy := s.broker.clock.Now - age
-	if publishedBy < s.broker.sweep.ruleKnownSince[rule] {
+	if publishedBy < max(s.broker.sweep.ruleKnownSince[rule], s.expiryPausedAt) {
 		return 0
 	}
 	return s.endHistory.findEnd(publishedBy)

@@ -116,6 +116,7 @@ func (s *shard) maintain() {
 	}
 	s.proposeUpgrade()
 	s.startArchives()
+	s.maintainExpiryDelay()
 	s.calibrateLogTime()
 	s.maintainFeeds()
 	s.updateTopicQuota()

@@ -3,6 +3,10 @@ package wire
 // CommandStartArchives ends the time for which a generation's archives do not age. It has no body, and needs Version7.
 const CommandStartArchives CommandKind = 97
 
+// CommandCancelExpiryDelay makes the messages that a generation has stored during the load of its archives age from
+// their append. It has no body, and needs Version7.
+const CommandCancelExpiryDelay CommandKind = 98
+
 // TypeArchiveLoad is a frame between brokers. It needs Version7.
 const TypeArchiveLoad Type = 191
 

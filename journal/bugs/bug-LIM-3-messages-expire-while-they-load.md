@@ -10,4 +10,4 @@ Found by an independent model tester. With 250 MB on disks of 7 MB/s and a rule 
 
 **Fix.** An archive from a file does not age until the shard's leader has started the archive clock, which it does once a holder has read all of its files. The inherited heads, the gap reasons, the routes and the catalog all follow that clock. `status` reports `loading`, and is not settled meanwhile. The [design](../planned-load.md) has the rules.
 
-**Cost.** The old messages stay for the load's duration longer, while new ones arrive. A nearly full cluster can therefore refuse publishes until they begin to expire. A reader that waits for the load can still [miss new messages](bug-LIM-3b-new-messages-expire-behind-the-load.md) whose rule is shorter than that wait. Before `finalize`, an archive ages as before.
+**Cost.** The old messages stay for the load's duration longer, while new ones arrive. A nearly full cluster can therefore refuse publishes until they begin to expire. [LIM-3b](bug-LIM-3b-new-messages-expire-behind-the-load.md) has the new messages. Before `finalize`, an archive ages as before.

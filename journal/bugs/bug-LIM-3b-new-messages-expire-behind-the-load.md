@@ -1,15 +1,19 @@
 # LIM-3b: new messages expire while a reader waits for the saved ones
 
-- **State:** open
-- **Test:** `TestReaderThatWaitsForTheLoadGetsTheNewMessages` in `internal/testing/sim`
-- **Known issue:** If the brokers need longer to read their files than a topic's retention, a reader that waits for saved messages misses the first ones that were published after the start, and gets an `expired` gap.
+- **State:** fixed
+- **Test:** `TestReaderThatWaitsForTheLoadGetsTheNewMessages` in `internal/testing/sim`, and `TestNewMessagesAgeFromTheEndOfALoad` in `internal/broker/topic`
+- **Change:** Peer protocol 7 adds the entry `CommandCancelExpiryDelay`, and one time to the snapshot section of the archive clock.
 
-What remains of [LIM-3](bug-LIM-3-messages-expire-while-they-load.md). A reader gets its messages in order, so the new ones wait behind the load, and age as usual meanwhile.
+What remained of [LIM-3](bug-LIM-3-messages-expire-while-they-load.md).
 
-Two fixes were considered, and neither was built.
+**Cause.** A reader gets its messages in order, so the new ones waited behind the load, and aged as usual meanwhile.
 
-- Keeping the new messages until the load ends would multiply the memory of a busy topic with a short rule: by 36 for a rule of 5 s and a load of 3 minutes. Its publishers would be refused instead.
-- Reading the shards with waiting readers first needs an index of the files, which mix all shards. It would not help a reader of a wide filter.
+**Fix.** A generation's own messages count as appended no earlier than the start of its archive clock, for the window and for rules. Their topics' records last as long.
 
-**Left to try,** for rules, which are the likely case. A rule could pause until one retention after the archives' start, and the leader could end that pause with `ExpireOverdueCommand` when memory is short.
-The window would still bound the memory. A load that outlasts the window itself would remain, and so would a full broker's case, since no reader's wait may refuse all publishers.
+That alone would multiply the memory of a busy topic with a short rule: by 36 for a rule of 5 s and a load of 3 minutes. So the delay ends for the shard once it could get a publish refused.
+The leader ends it when a member's broker announces pressure, and `Apply` does at a topic's quota. [LIM-3c](bug-LIM-3c-full-brokers-during-a-load.md) is that case.
+
+**Rejected.** `ExpireOverdueCommand` could have ended the delay without a new entry. It measures by the leader's own clock, so it would have counted outages toward the window.
+Reading the shards with waiting readers first needs an index of the files, and would not help a reader of a wide filter.
+
+**Cost.** A message that is published during a load outlives its rule by the rest of that load. After a loss beyond f whose holders all stall, that can be a window. An accepted publish executes nothing new.

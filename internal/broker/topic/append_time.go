@@ -28,5 +28,5 @@ func (s *Shard) FindAppendTime(offset uint64) (appendedBy time.Duration, endOffs
 // ComputeWindowAge returns an upper bound of the age at logTime of the stored message at offset. isKnown is false if
 // its topic name has a retention rule, which also counts the time without a leader.
 func (s *Shard) ComputeWindowAge(name []byte, offset uint64, logTime time.Duration) (age time.Duration, isKnown bool) {
-	return max(logTime, s.now) - s.store.FindEarliestTime(offset), s.findRetention(name) == s.config.Retention
+	return max(logTime, s.now) - s.findAgeStart(offset), s.findRetention(name) == s.config.Retention
 }

@@ -14,9 +14,10 @@ import (
 // between calls. policy replaces the shard's rules before any of them advances. If it is nil, only the window applies.
 func (s *Shard) AgeArchive(age time.Duration, policy *wire.RetentionPolicy) {
 	lastLogTime := s.now
+	s.expiryStartAt = min(s.expiryStartAt, lastLogTime)
 	s.now, s.archiveAge = s.now+age, age
 	if policy == nil {
-		s.store.Expire(s.now)
+		s.expireWindow()
 		s.expireStreamCharges()
 	} else {
 		if policy.Version > s.GetRetentionVersion() {
@@ -29,7 +30,7 @@ func (s *Shard) AgeArchive(age time.Duration, policy *wire.RetentionPolicy) {
 
 // ComputeArchivedAge returns an upper bound of the age of the stored message at offset, age after the last entry.
 func (s *Shard) ComputeArchivedAge(offset uint64, age time.Duration) time.Duration {
-	return s.now + age - s.store.FindEarliestTime(offset)
+	return s.now + age - s.findAgeStart(offset)
 }
 
 // PurgeArchive removes the stored and the retained messages of an archived shard that match pattern, and returns their size.

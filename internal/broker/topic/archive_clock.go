@@ -32,11 +32,15 @@ func (s *Shard) getLossAge() time.Duration {
 	return shiftExpiry(s.getTimeSinceLoss(), -s.getArchiveDelay())
 }
 
-// getRecordExpiry returns the expiry of a topic's record, which must outlast the messages in the archives.
+// getRecordExpiry returns the expiry of a topic's record, which must outlast its messages, also those in the archives.
 func (s *Shard) getRecordExpiry(slot int) time.Duration {
-	expiresAt := s.topics.get(slot).expiresAt
+	record := s.topics.get(slot)
+	expiresAt := record.expiresAt
 	if _, hasEarlierHead := s.restarts.topicHeads[slot]; hasEarlierHead {
 		return shiftExpiry(expiresAt, s.getArchiveDelay())
+	}
+	if record.chain.Sequence > 0 && s.expiryStartAt > 0 {
+		return max(expiresAt, min(s.expiryStartAt, s.now)+s.topicLifetime)
 	}
 	return expiresAt
 }
@@ -44,20 +48,23 @@ func (s *Shard) getRecordExpiry(slot int) time.Duration {
 // holdArchiveClock follows the last part of an inheritance.
 func (s *Shard) holdArchiveClock() {
 	if s.version >= wire.Version7 {
-		s.archivesStartAt = stream.Never
+		s.archivesStartAt, s.expiryStartAt = stream.Never, stream.Never
 	}
 }
 
 // applyStartArchives has no effect if an earlier leader's entry has started the clock.
 func (s *Shard) applyStartArchives() wire.Status {
-	s.archivesStartAt = min(s.archivesStartAt, s.now)
+	s.archivesStartAt, s.expiryStartAt = min(s.archivesStartAt, s.now), min(s.expiryStartAt, s.now)
+	s.updateDeadline()
 	return wire.StatusAcknowledged
 }
 
 var archiveClockSnapshotSection = snapshotSection{
-	appendHeader: func(s *Shard, buffer []byte) []byte { return appendTime(buffer, s.archivesStartAt) },
+	appendHeader: func(s *Shard, buffer []byte) []byte {
+		return appendTime(appendTime(buffer, s.archivesStartAt), s.expiryStartAt)
+	},
 	readHeader: func(s *Shard, r *wire.Reader) (uint64, error) {
-		s.archivesStartAt = readTime(r)
+		s.archivesStartAt, s.expiryStartAt = readTime(r), readTime(r)
 		return 0, nil
 	},
 	findEntry: func(*Shard, int) int { return -1 },

@@ -201,7 +201,7 @@ func (s *Shard) ComputeLag(query *BacklogQuery, unixMicro int64) (lag time.Durat
 			lag = max(lag, age)
 			if s.archiveAge > 0 {
 				// The time between two generations, such as the downtime of a shutdown, expires no message.
-				age = min(age, s.now+s.archiveAge-s.store.FindEarliestTime(oldest.offset))
+				age = min(age, s.now+s.archiveAge-s.findAgeStart(oldest.offset))
 			}
 			windowRatio = max(windowRatio, age.Seconds()/oldest.retention.Seconds())
 		}

@@ -59,7 +59,7 @@ func (s *Shard) expire() {
 }
 
 func (s *Shard) expireMessages() {
-	s.store.Expire(s.now)
+	s.expireWindow()
 	s.expireStreamCharges()
 	s.removals.deleteEndedRules(s.GetStartOffset())
 	s.advanceRules()
@@ -76,7 +76,8 @@ func (s *Shard) updateDeadline() {
 
 // computeReplicatedDeadline returns the earliest of the deadlines that are never stale.
 func (s *Shard) computeReplicatedDeadline() time.Duration {
-	return min(s.store.GetNextDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(), s.getRuleDeadline())
+	return min(s.getWindowDeadline(), s.topics.sweep.deadline, s.producers.sweep.deadline, s.getRecordDeadline(),
+		s.getRuleDeadline())
 }
 
 func (s *Shard) sweepTable(progress *sweep, used *bitset.Set, lifetime time.Duration,

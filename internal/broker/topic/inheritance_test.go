@@ -112,6 +112,7 @@ func TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations(t *testing.T)
 	}
 	_, position := source.send("counted", wire.PublishHeader{Counter: 4}, nil)
 	checkEqual(t, "generation of the next publish", wire.GetGeneration(position), testGeneration+2)
+	source.Apply(source.now, startArchivesCommand)
 	source.advance(time.Hour)
 	checkEqual(t, "CountChargedTableBytes()", source.CountChargedTableBytes(), 0)
 }

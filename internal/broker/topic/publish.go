@@ -181,6 +181,10 @@ func (s *Shard) hasQuota(record *topicRecord, publish *wire.PublishCommand) bool
 		removedOffset, _ := s.removals.findRemovedOffset(publish.Topic)
 		hasQuota = s.store.RecountQuota(chain, len(publish.Content), removedOffset)
 	}
+	if !hasQuota && s.HasDelayedExpiry(s.now) {
+		s.cancelExpiryDelay()
+		return s.hasQuota(record, publish)
+	}
 	if !hasQuota {
 		return s.findExemptRemoval(publish) != nil
 	}
@@ -192,7 +196,7 @@ func (s *Shard) appendMessage(slot int, record *topicRecord, publish *wire.Publi
 	offset := s.store.Append(&record.chain, slot, publish.Content)
 	s.history.add(offset^uint64(slot)<<40, uint64(s.now))
 	if offset == s.store.GetStartOffset() {
-		s.deadline = min(s.deadline, s.store.GetNextDeadline())
+		s.deadline = min(s.deadline, s.getWindowDeadline())
 		s.restartSampling()
 	}
 	if record.chain.IsHeadIndexed() {

@@ -168,7 +168,7 @@ func (s *Shard) restartSampling() {
 func (s *Shard) getRuleDeadline() time.Duration {
 	deadline := stream.Never
 	for _, rule := range s.removals.rules {
-		deadline = min(deadline, rule.schedule.getSampleDeadline(s.CountStreamBytes()), rule.schedule.getExpiryDeadline())
+		deadline = min(deadline, rule.schedule.getSampleDeadline(s.CountStreamBytes()), s.getRuleExpiryDeadline(rule))
 	}
 	return deadline
 }
@@ -180,8 +180,13 @@ func (s *Shard) advanceRules() {
 		if schedule.getSampleDeadline(s.CountStreamBytes()) <= s.now {
 			rule.addSample(schedule.nextSampleAt, s.GetEndOffset())
 			schedule.scheduleSample(s.now)
+			// The samples whose expiry is delayed all expire together, so a long load needs only the last of them.
+			overdueAt := s.now - schedule.retention
+			for s.IsExpiryPaused() && len(schedule.samples) > 1 && schedule.samples[1].takenAt <= overdueAt {
+				schedule.samples = schedule.samples[1:]
+			}
 		}
-		for schedule.getExpiryDeadline() <= s.now {
+		for s.getRuleExpiryDeadline(rule) <= s.now {
 			s.advanceRule(rule, schedule.samples[0].endOffset)
 		}
 	}

@@ -111,6 +111,8 @@ type Shard struct {
 	archiveAge time.Duration
 	// archivesStartAt is the log time from which the archive clock runs, or stream.Never (archive_clock.go).
 	archivesStartAt time.Duration
+	// expiryStartAt is the earliest log time from which a stored message ages (expiry_delay.go).
+	expiryStartAt time.Duration
 	// startUnixMicro is the wall clock at a log time of 0 by the last wire.CommandSetWallClock, or 0.
 	startUnixMicro int64
 	// startClusterTime is the same for the cluster time.
@@ -240,6 +242,8 @@ func (s *Shard) ApplyWithHint(
 		status = s.applyStop()
 	case wire.CommandStartArchives:
 		status = s.applyStartArchives()
+	case wire.CommandCancelExpiryDelay:
+		status = s.cancelExpiryDelay()
 	case wire.CommandSetVersion:
 		status = s.applyVersion(command)
 	case wire.CommandSetWallClock: // It has been applied above.

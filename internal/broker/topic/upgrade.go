@@ -16,6 +16,7 @@ func (s *Shard) GetVersion() int { return int(s.version) }
 var (
 	version7CommandKinds = []wire.CommandKind{
 		wire.CommandStartArchives,
+		wire.CommandCancelExpiryDelay,
 	}
 
 	version7RecordOperations = []wire.RecordOperation{

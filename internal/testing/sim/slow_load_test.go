@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -183,21 +184,62 @@ func TestSavesDoNotStarveTheLoad(t *testing.T) {
 	})
 }
 
+// readDuringSlowLoad resumes a reader at the start of a load that takes three times savedTopic's retention, publishes
+// one message, and calls duringLoad. It returns the reader after that message, and whether it has got a new one.
+func (s *Simulation) readDuringSlowLoad(retention time.Duration, duringLoad func()) (*subscription, bool) {
+	first, last := s.shutDownForSlowLoad(3 * retention)
+	s.startAndWait()
+	reader := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
+	published := s.publishSeveral(1, 100)
+	duringLoad()
+	s.waitForCursor(reader, published, 6*retention)
+	s.limitDiskRates(0)
+	savedCount := int(last.Sequence - first.Sequence)
+	if reader.messageCount < savedCount {
+		s.abortf("the reader had %d messages, expected the %d saved ones", reader.messageCount, savedCount)
+	}
+	return reader, reader.messageCount > savedCount
+}
+
 func TestReaderThatWaitsForTheLoadGetsTheNewMessages(t *testing.T) {
+	const retention = 10 * time.Second
+	for _, hasRule := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasRule=", hasRule), func(t *testing.T) {
+			configure := func(config *Config) {
+				if configureSaves(broker.SaveState)(config); !hasRule {
+					config.Retention = retention
+				}
+			}
+			testScenarioSeeds(t, 1, 2, configure, func(s *Simulation) {
+				if hasRule {
+					rule := wire.RetentionRule{Filter: savedTopic, Retention: retention}
+					change, _ := s.catalog.state.SetRetention(rule, 0)
+					s.catalog.commit(change)
+				}
+				if reader, hasNewMessage := s.readDuringSlowLoad(retention, func() {}); !hasNewMessage {
+					s.abortf("the reader had the gaps %v, expected the new message", reader.gapReasons)
+				}
+			})
+		})
+	}
+}
+
+func TestMessagesThatALoadKeepsGiveWayToPublishes(t *testing.T) {
+	const retention, payloadBytes = 10 * time.Second, 40_000
 	configure := func(config *Config) {
-		configureSaves(broker.SaveState)(config)
-		config.Retention = 10 * time.Second
+		configureSmallBrokers(broker.SaveState)(config)
+		config.Retention = retention
 	}
 	testScenarioSeeds(t, 1, 1, configure, func(s *Simulation) {
-		first, last := s.shutDownForSlowLoad(30 * time.Second)
-		s.startAndWait()
-		reader := s.clients[1].subscribe(subscribeRequest{topic: savedTopic, start: wire.StartAfter, after: first})
-		s.waitForCursor(reader, s.publishSeveral(1, 100), time.Minute)
-		savedCount := int(last.Sequence - first.Sequence)
-		if reader.messageCount < savedCount {
-			s.abortf("the reader had %d messages, expected the %d saved ones", reader.messageCount, savedCount)
-		}
-		knownbug.Expect(t, "LIM-3b", reader.messageCount == savedCount, "the reader had the gaps %v", reader.gapReasons)
-		s.limitDiskRates(0)
+		reader, _ := s.readDuringSlowLoad(retention, func() {
+			// One retention of these fits beside the saved messages, and two do not.
+			for range 200 {
+				s.publishSeveral(1, payloadBytes)
+				s.publishSeveral(1, payloadBytes/2)
+				s.runFor(retention / 80)
+			}
+		})
+		hasExpired := slices.Contains(reader.gapReasons, wire.GapExpired)
+		knownbug.Expect(t, "LIM-3c", hasExpired, "the gaps are %v", reader.gapReasons)
 	})
 }
