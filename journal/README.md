@@ -93,7 +93,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [mqtt-presence](mqtt-presence.md) | Who decides a will: takeovers, pauses, leader changes and power cuts | exit-proof: a killed gateway's wills |
 | [exit-proof](exit-proof.md) | A reconnect after a gateway's death takes three log entries instead of twelve | |
 | [http-publish](http-publish.md) | Publishing over HTTP, and idempotency keys | |
-| [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries | |
+| [handshakes](handshakes.md) | TLS and WebSocket handshakes that do not delay deliveries; their pace on a shared core; a token's signature; what a reconnect costs | |
 | [credentials](credentials.md) | Token keys that are unavailable, and `sub --exec` | |
 
 ## Speed

@@ -224,3 +224,89 @@ The one that I read had it 4 s after the kill, on a gateway that other processes
 With the workload's traffic, the benchmark's last phone was back after 8.4 and 8.0 s at fe42c625, on a VM that also ran three stress tests. Services paused for 0.36 and 0.34 s, beside a delay of 0.3 s in the generator.
 
 Not built: a close of the services' sockets by the supervisor, which learns of the death only after the last socket has ended.
+
+## Steps by time, not by iterations
+
+On the [last fleet](where-the-time-goes.md#a-million-real-phones-on-the-release), a loaded gateway node completed 130 handshakes per second. Three rules counted steps instead of time:
+
+- An iteration granted one step and started one token check, and the rest of a connect had a turn of 50 to 125 µs. On a shared core, an iteration takes milliseconds.
+- A node with two processors ran one step at a time, so each waited for the wake-ups of two threads. `--cores 2` on three CPUs gives every second node two.
+- While the collector marked, each step was followed by 4 ms, which allows 125 handshakes per second.
+
+Steps now get a quarter of a busy loop's time, in turns of up to 2 ms, and as many token checks start as steps. The scheduler's turn for the rest of a connect may last as long as the steps did. A collector that marks counts as other work.
+
+To reproduce it, all packets passed a delay line on a TUN device, with 5 to 15 ms each way. It shared the surviving gateway's CPUs with one busy process each, which left the gateway about 40% of a core in the first case.
+One of two gateways was killed beside the workload's traffic, and 3,350 phones moved. The builds alternated on a busy VM with one seed, and every run was correct. After also has the [key table](#a-tokens-signature).
+
+| The gateway has | The phones' longest pause, s: before | After | The services', ms: before | After |
+|---|---|---|---|---|
+| One CPU | 20.9, 14.3, 15.3 | 10.2, 10.1, 14.3 | 632, 265, 300 | 260, 240, 331 |
+| Two CPUs | 13.7, 9.7, 10.4 | 5.5, **16.8**, 7.8 | 600, 546, 381 | 381, **2,292**, 655 |
+| Two CPUs, and the delay line at a higher priority | 9.7, 9.9, 12.2, 9.9 | 8.4, 7.3, 5.2, 7.1 | 332, 309, 498, 381 | 482, 392, 369, 311 |
+
+The bold run was not traced. The old build had one like it, with 14.9 s and 1,655 ms, and the last row had none, so the delay line probably lacked CPU time.
+The pacing alone took the first row from 20.2 to 11.9 s, and a share of a third gave 12.8 s (one run each). So the quarter stayed. The three rules were not measured one by one.
+
+**Cost.** With a whole core and no other traffic, a separate process that published every 10 ms during the storm waited at most 33, 20 and 29 ms, instead of 19, 19 and 11. The benchmark's services paused for 226 to 259 ms instead of 147 to 217 there,
+and for 224 to 308 instead of 265 to 275 with traffic. Their pause follows the generator's own delay ([UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md)).
+
+**The generator is a second limit.** On workers, the phones of hot topics run at idle priority, and so do their handshakes. With nine hosts and two workers on two CPUs, they paused for 13 s with the old build and 16 s with the new one, and the new one's trips for 2.4 s.
+At normal priority, all phones paused for at most 7.0 and 5.6 s (one run each). Its share of the fleet's figure is unknown.
+
+| Option | Verdict |
+|---|---|
+| Steps as coroutines on the loop, without a hand-off | Not built. A step can wait 50 ms for the certificate's file, which would then stop the loop. Scheduling and stacks are only 14 µs of a connect |
+| A limit on concurrency times the round trip | My first guess, and wrong: the server has none. The generator has one, of 32 connects per process, but only during its setup |
+
+## A token's signature
+
+The aim was to skip the signature of an unchanged token in a resumed session. **A ticket cannot carry that proof.** `crypto/tls` writes its one ticket in the server's first flight, before the token arrives, and has no call for a later one.
+A resumed connection gets its next ticket before its token too, and on another gateway than the one that has seen the token.
+
+| Option | Who could make a token pass | Verdict |
+|---|---|---|
+| Hold the ticket's record back, and encrypt it again with the key of `KeyLogWriter` | The holder of the ticket key, unless a second secret signs the proof | Rejected: that is a record layer of our own, in which one mistake repeats a nonce |
+| The token's digest in the session's record | Any node, which is trusted anyway | Rejected: a client without a valid token could cause log entries. It serves only MQTT sessions |
+| Gateways tell each other what they have verified | Any node | Rejected: each gateway would hold every phone's digest |
+| **Verify every signature, with a table of the key's multiples** | Only the holder of the signing key, as before | Chosen |
+
+Most of an ECDSA verification multiplies the public key, which is the same for all tokens. `auth/es256.go` replaces that by 32 additions from a table of 765 KiB, once the key has verified 128 tokens.
+The curve's arithmetic is `filippo.io/nistec`, the exported copy of the standard library's. The dozen lines of ECDSA around it are ours, so the tests compare them with `crypto/ecdsa`, also at infinity, for an x above the order, and for each range check.
+
+In three alternating profiles of a storm, the signature took 108, 95 and 92 µs before, and 54, 41 and 51 after. That is half of a ticket's gain, but first connects and new tokens get it too, and expiry, bans and a key's removal need no second path.
+Tokens with RSA, Ed25519 or another curve gain nothing. OpenSSL clients with TLS 1.2 and 1.3 connected with and without resumption, and a resumed session with a forged token was refused.
+
+## What a reconnect costs now
+
+One of three gateways is killed, and 8,990 phones resume on two cores. A quiet 32-core VM, three runs with new seeds, and all were correct. The first two rows ran side by side, each on its own CPUs.
+
+| Build | A gateway's µs per reconnect | The phones' pause, s: idle | With traffic |
+|---|---|---|---|
+| 1fd932e1 | 756, 769, 708 | 3.8, 3.9, 3.6 | 5.8, 7.1, 6.5 |
+| With the two changes above | 729, 802, 712 | 3.4, 4.4, 3.0 | 5.0, 6.1, 6.1 |
+| a17e376f, which also has the [quick takeover](bugs/bug-PRF-1-reconnect-waits-for-a-dead-gateway.md) | 643, 619, 642 | 3.5, 3.6, 3.0 | 4.7, 5.4, 5.5 |
+
+The second row does not show the signature's 48 µs. Page faults alone varied between 17 and 161 µs from run to run on the shared VM, which may hide it. The targets of 450 µs, 2.2 s and 2.7 s are **missed**. One profile of the last row's code, on the shared VM, shows why:
+
+| Part | µs |
+|---|---|
+| X25519 and ML-KEM in `crypto/tls` | 196 |
+| The rest of `crypto/tls`, and its system calls | 75 + 33 |
+| Page faults and the collector, for 83 KB of garbage, of which 55 KB are in `crypto/tls` | 122 + 27 |
+| The token: its signature, and its JSON and claims | 42 + 27 |
+| The MQTT session | 67 |
+| Writes to the client and to peers | 46 |
+| Accepts, polls, the loop, goroutines and the rest | 96 |
+
+So `crypto/tls` takes about 400 µs with its share of the garbage, and 450 would leave 50 for everything else. The faults are those of a young process whose heap grows. With `GOGC=100` they took 72 µs and the collector 68, which is no gain.
+A parser of the claims in one pass might save 15 µs, and was not built: its exact handling of names protects the permissions.
+
+An independent model reviewer had prototyped these options, and measured them in three rounds. They were **not taken**.
+
+| Option | Gain | Reason |
+|---|---|---|
+| TLS 1.3 handshakes and records on the loop, in about 600 lines | 21% of the CPU time and 28% of the pause; 135 instead of 220 MB of live heap | A TLS implementation of our own is not worth its risk on a public port |
+| CIRCL's X25519 and ML-KEM | A further 15%: 91 instead of 204 µs | `crypto/tls` accepts no other implementation, so it needs the first row |
+| The token's digest in the ticket | A further 12% | It needs the first row, and the ticket key would authenticate clients |
+| A runtime whose collector yields after 150 µs | Mixed: a steady p99 of 21 against 140 ms, and of 17 against 3.6 | `go install` would lack the patch |
+| No `SO_LINGER` per delivery | 4% of a gateway's steady work | K33 would return |

@@ -8,4 +8,5 @@ An independent model reviewer found it among the limits that only the manual and
 
 **Cause.** A request is [admitted at its ClientHello](../catalog-overload.md), so that a refusal costs no cryptography. The dialer's certificate comes later.
 
-**Untried.** A slot could be free while the node waits for the dialer.
+**Untried.** A slot could be free while the node waits for the dialer. That also lifts the bound on handshakes whenever dialers are slow, which is when a large cluster needs it, so only a fleet could clear the change.
+A shorter `maxCallerDelay` would only raise the rate that an attacker needs.

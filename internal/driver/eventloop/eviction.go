@@ -14,7 +14,7 @@ const answerTimeout = 2 * time.Second
 var errEvicted = errors.New("closed for a new client, since the node is at its connection limit and has no token yet")
 
 // evictionQueues find the connection that gives way to a new one at the connection limit, so that connections without
-// a token exclude no client that has one (journal/handshakes.md).
+// a token exclude no client that has one.
 //
 // Invariants:
 //   - An authenticated connection is never evicted, nor is one that waits for the node: a storm keeps its backlog.
