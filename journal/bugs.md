@@ -457,9 +457,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
 | [PHO-14](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) | open | A will is published while its phone waits for a CONNACK | `TestHandshakeBacklogOfAnotherGatewayPostponesAWill` |
 | [PRF-1](bugs/bug-PRF-1-reconnect-waits-for-a-dead-gateway.md) | fixed | A reconnect after a gateway's death took 12 log entries | `TestReconnectAfterAGatewaysDeathTakesFewLogEntries` |
-| [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | None; its file names a benchmark |
+| [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | Deleted with its mechanism |
 | [PRF-3](bugs/bug-PRF-3-pacing-outlasts-a-short-overload.md) | fixed | The pacing of phones outlasts a short overload | `TestPacingEndsWithAShortOverload`, `TestOnlyALastingQueueStartsThePacing`, `TestPacingEndsOnceTheLoopHasSpareTime` |
-| [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | unmet | The measurement of the groups' backlogs takes bursts of CPU time | None; its file names a benchmark |
+| [PRF-4](bugs/bug-PRF-4-backlog-measurement-takes-bursts.md) | fixed | The measurement of the groups' backlogs takes bursts of CPU time | `TestBackgroundTaskYieldsToABacklogForALimitedTime`, `TestBacklogMeasurementSendsEachCursorToItsReplicas`, `TestDecodedProgressHasOnlyTheSelectedShards` |
 | [PRF-5](bugs/bug-PRF-5-acknowledgments-delay-a-fan-out.md) | fixed | Acknowledgments take turns with a fan-out | `TestAcknowledgmentsDelayNoFanOut`, `TestLargeFanOutEndsWithinItsLimitOnABusyLoop`, `TestAcknowledgmentDelayBesideAStandingFanOut` |
 | [QFX-1](bugs/bug-QFX-1-renewal-skips-its-own-certificate.md) | fixed | `credentials --renew` skipped a certificate that it had issued itself | `TestRenewalReplacesItsOwnCertificatesUnderTheOperatorsCAs` |
 | [QFX-2](bugs/bug-QFX-2-will-precedes-the-bans-sweep.md) | documented | A banned subject's will can precede its cancellation | `TestWillThatWasDueBeforeABanIsPublished` |

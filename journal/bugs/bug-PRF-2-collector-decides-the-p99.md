@@ -1,11 +1,14 @@
 # PRF-2: the garbage collector decides the p99
 
 - **State:** unmet. It is open, and has no test, because its figure depends on real CPUs.
-- **Test:** None. `bench/workloads/real-phones.toml` shows it, at a scale of 0.004 per server core.
-- **Known issue:** A node with all roles misses a p99 of 5 ms when it is 65 to 75% busy, because of a few slow seconds.
+- **Test:** None. `bench/workloads/real-phones.toml` shows it, at a scale of 0.0044 per server core.
+- **Known issue:** With many phones, a collection delays messages for half a second of every 2 minutes, which near the capacity can raise the p99 above 5 ms.
 
-Found by an independent model reviewer of the performance, with profiles and prototypes. Four runs had a p99 of 8 to 608 ms.
+Found by an independent model reviewer of the performance, with profiles and prototypes. Four runs at 0.004 per core had a p99 of 8 to 608 ms.
 
-**Cause.** A collection marks for 110 to 180 ms of CPU time, in slices of up to 18 ms. A broker's garbage is 43% from [PRF-4](bug-PRF-4-backlog-measurement-takes-bursts.md), 16% from TLS reads on links, and 13% from copies of session records.
+**Cause.** A collection marks for 120 to 210 ms of CPU time, in slices that grow with its age, and the runtime starts one at least every 2 minutes.
 
-**Trials.** All prototypes together gave 4 to 13 ms, and passed 5 ms once. They included shorter slices in a patched Go runtime, which `go install` would lack. The remaining option is to remove the garbage of the steady state.
+**Fixed parts.** Each node collected at a time of its own, and now all do so together. A node's headroom could stay at the default, because its update was lost with the second processor.
+Reports, sweeps, logs and [the backlogs' measurement](bug-PRF-4-backlog-measurement-takes-bursts.md) make less garbage. `collection_schedule_test.go` in `internal/node/host` and `report_test.go` in `internal/broker` test these.
+
+**What remains** is the one collection per period. Shorter slices need a patched Go runtime. [slow-seconds.md](../slow-seconds.md) has the measurements and the options.
