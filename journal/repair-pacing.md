@@ -64,6 +64,7 @@ With 50 ms of jitter, every broker always reported a queue, and no repair starte
 - **The backfill could pause while the node's links queue.** Five variants gained nothing. A saturated node counts its long iterations as pauses and subtracts them, so it measures round trips of 0.
 - **The wait could end when the zone is no longer lost.** Its hosts return one by one, so the first would get the replicas of all others.
 - **A queue would stop the repair in time.** It shows only at the capacity, where the next disturbance is an overload. The idle delay of a capped link was the same at 75% and at 90%.
+- **`HasFastLinks` alone shows a queue.** Among four brokers, one broken link clears it, which slowed the repair in `TestRepairContinuesWhileALinkToTheCatalogLeaderIsBroken` to over a minute. It now counts only with a measured delay or a busy loop.
 - **The wait could start at a quarter of the brokers.** That is one host of four.
 
 ## Cost

@@ -31,7 +31,6 @@ func TestBrokerWithSessionsToMostMachinesStaysUpLonger(t *testing.T) {
 			faulty, startedAt := c.brokers[0], c.now
 			faulty.isPaused = test.isSilent
 			c.editReport = func(reporter *testBroker, report *assignment.Report) {
-				report.HasFastLinks = false
 				second := int((c.now - startedAt) / time.Second)
 				unlinked := c.brokers[1:][:test.unlinkedCounts[second%len(test.unlinkedCounts)]]
 				for _, peer := range c.brokers {

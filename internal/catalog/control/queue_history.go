@@ -10,6 +10,8 @@ import (
 const (
 	// usualMarginMemory is the time constant of queueHistory.usualMargin.
 	usualMarginMemory = 10 * time.Second
+	// minQueueMargin is below the margin of links that are paced.
+	minQueueMargin = failover.SlowRoundTrip / 10
 	// A network is noisy from a usual margin of minNoisyMargin. Up to noisyMarginPercent of that is then no queue.
 	minNoisyMargin     = failover.SlowRoundTrip / 2
 	noisyMarginPercent = 150
@@ -35,7 +37,9 @@ func (h *queueHistory) addReport(uptime time.Duration, report *assignment.Report
 	}
 	h.reportUptime = uptime
 	isNoise := h.usualMargin >= minNoisyMargin && 100*report.QueueingMargin <= noisyMarginPercent*h.usualMargin
-	if !report.HasFastLinks && (!isNoise || report.IsNetworkCongested) {
+	// In a small cluster, one broken link clears HasFastLinks too.
+	isLoaded := (report.QueueingMargin >= minQueueMargin && !isNoise) || report.BusyPercent > maxBusyPercent
+	if report.IsNetworkCongested || (!report.HasFastLinks && isLoaded) {
 		h.queueUptime = uptime
 	}
 	// Noise slows a backfill too.

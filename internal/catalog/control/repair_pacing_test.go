@@ -24,7 +24,7 @@ type zonedCluster struct {
 
 func newZonedCluster(t *testing.T) *zonedCluster {
 	const brokerCount, zoneSize = 12, 4
-	c := &zonedCluster{testCluster: newEmptyCluster(t, brokerCount, 3)}
+	c := &zonedCluster{testCluster: newEmptyCluster(t, brokerCount, 3), margin: 2 * minQueueMargin}
 	for index := range brokerCount {
 		c.addBroker().Info.Zone = fmt.Sprint("zone-", index/zoneSize)
 	}
@@ -87,6 +87,14 @@ func TestRepairOfAZoneLeavesSlack(t *testing.T) {
 		c.busyPercent, c.throughputPercent = 80, 60
 		c.settle()
 	}
+}
+
+func TestBrokenLinksOfIdleBrokersDoNotDelayTheRepairOfAZone(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing, c.margin = c.brokers, time.Millisecond
+	c.kill(c.firstZone...)
+	c.run(NewDefaultOptions().MassFailureDelay + 15*time.Second)
+	checkEqual(t, "under-replicated shards", c.countUnderReplicated(), 0)
 }
 
 func TestNoisyMachinesDoNotStopTheRepairOfAZone(t *testing.T) {

@@ -120,7 +120,7 @@ func (w *World) advanceGroup(index int, shard *assignment.Shard) *group {
 func (w *World) BuildReport(node wire.NodeID) assignment.Report {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	report := assignment.Report{Node: node, ListsArchives: true, HasFastLinks: true}
+	report := assignment.Report{Node: node, ListsArchives: true}
 	table := w.tables[node]
 	if table == nil {
 		return report
