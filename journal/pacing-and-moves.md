@@ -30,7 +30,8 @@ A loop that is full of its own work has long iterations, which count as pauses, 
 | **The same, and a gateway that has just become full waits for those reports** | None moved in 12 seeds, against 33 to 56 without either |
 
 The wait is two heartbeat periods and two ticks: 0.2 to 1.2 s. A fixed 0.8 s added about 0.4 s to the pause beside a slow host with all roles, which reached 2.15 s at seed 1.
-Spreading a full gateway's services over 1 s, and keeping the rest once its loop has spare time, would avoid overloading a single other gateway. Together with that wait, the same test paused for 2.1 to 2.4 s in three of six seeds, so it is left out.
+Spreading a full gateway's services over 1 s, and keeping the rest once its loop has spare time, would avoid overloading a single other gateway. It shortened the pause after a host's return in two of 20 seeds, from 2.5 and 4.8 s to 1.2 and 1.6 s.
+But the slow host's tests then paused for 2.1 to 2.6 s in four of 20 runs, and otherwise in none, so it is left out. A gateway that is the only full one still moves all its services at once.
 
 The two flags need peer protocol 7, and add two bytes to a heartbeat while one is set. A gateway that lacks CPU time is full too, but not of its own work, so it is degraded as before.
 

@@ -12,3 +12,6 @@ From the project's earlier records. In the test, a gateway with 2,400 phones get
 Before those 3 s have passed, the delay cannot be told from the phones' own queue, and deliveries took 3.3 to 3.5 s in four seeds. After the pacing, the moves of [K48](bug-K48-service-falls-behind.md) caused 2.2 s.
 
 **Failed attempt.** Raising `minOverflowQueueing` from 300 to 600 ms left the 3.7 s, and made phones redial in `TestPhonesThatSaturateTheirGatewaysNetworkArePaced`.
+
+**Second attempt.** Limiting the interval to 1 s while the last five round trips are within 20 ms of each other took the onset from 3.5 s to between 2.5 and 2.6 s, in three seeds.
+That is still above the limit. It is left out, since a full interface queue may be as constant, and only the longer interval drains that. The simulator's network drops no packet, so it cannot decide this.
