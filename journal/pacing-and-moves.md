@@ -18,6 +18,15 @@ A phone learns of the interval's end only with its next result, so even an immed
 
 The network keeps the slow decay, since a gateway cannot measure its spare capacity. The usual demand stands still while a queue is too young to start the pacing. Otherwise it would absorb a surge in those 2 s.
 
+On real processes, `real-phones.toml` ran at scale 0.012 on three cores, and one node lost two thirds of its core for 1.3 s. The builds alternated, and the later one also has other changes.
+
+| The trips' p99 in the second that starts 0.7 s later | Before | Now |
+|---|---|---|
+| After the overload | 447, 717, 738 ms | 2, 4, 4 ms |
+| Without it | 2, 2, 6 ms | 3, 8, 24 ms |
+
+The machine's host withheld CPU time in four of the six rounds, above all in the new build's last two, which also ran beside another test. A lasting overload ran only in the simulator.
+
 ## Full gateways
 
 A loop that is full of its own work has long iterations, which count as pauses, and slow round trips. Beside idle brokers, or beside a host that has just returned, every such gateway was degraded and sent its services to the others ([LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md)).

@@ -112,3 +112,6 @@ The first guess was that the acknowledgments matter most. Their gain alone is wi
 The age confines that cost to the largest fan-outs. The trips' p99 of a whole run varied from 3.4 to 114 ms without any change, so these runs cannot show a cost there; it was 3.5, 5.1 and 10 ms with the chosen rule.
 
 Holding all acknowledgments would limit a client that waits for each to 33 publishes/s beside a standing fan-out. So only a client without a write in the last 10 ms waits, and no peer.
+
+With `backend.toml` at 90,000 publishes/s on two cores, an instrumented build never used either rule. At 300,000/s on six cores, a publish took 18.6 to 19.8 µs of CPU time, against 19.2 to 19.9 µs before, in three runs each and with other changes.
+Those runs cannot compare the latency: their p99 was 12 to 37 ms against 3.4 to 29 ms, but the host withheld CPU time, and only the new build ran beside another test.

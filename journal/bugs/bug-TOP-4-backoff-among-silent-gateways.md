@@ -9,7 +9,7 @@ Found by an independent model tester, on real processes. 200 clients listed 3 in
 For a phone, each wrong role also counted toward its backoff after rejections.
 
 **Fix.** A server's first welcome with the wrong role resets the backoff. Servers that are known to lack the role come last. With a short keepalive, the first eight dials that no server has accepted double nothing, since they cost no handshake.
-The test's pause was 3.7 to 4.9 s, and is 1.2 to 1.35 s in 20 seeds.
+The test's pause was 3.7 to 4.9 s, and is 1.2 to 1.35 s in 20 seeds. On real processes, with all 51 hosts on three shared cores, the longest waits of three runs were 1.3, 1.9 and 2.2 s. One of their 600 clients exceeded 2 s.
 
 **Not taken.** Dialing the servers that are known to have the role first would prefer the gateway that has just failed, or has asked the client to move.
 
