@@ -23,7 +23,8 @@ Two scenarios pull in opposite directions. In **pair**, two of 16 hosts become e
 | A backlog is any slow round trip, and outlasts it by 1 s | 2.1 to 3.2 s | |
 | A follower's readers count only after its backlog; a quarantined host may be silent for 5 s | 1.8 to 2.3 s | 2.8 to 5.6 s, with 143 timeouts |
 | A node ignores the report of a silence in which it was paused | | 7.4 to 10.3 s, with 10 timeouts |
-| **A silence is no backlog; the window is at least 100 ms of the link's traffic** | 2.0 to 3.0 s | 0.9 to 1.4 s, at 1.5 times the cost |
+| A silence is no backlog; the window is at least 100 ms of the link's traffic | 2.0 to 3.0 s | 0.9 to 1.4 s, at 1.5 times the cost |
+| **The second of memory only while another host is suspected; the steps of the next section** | 1.5 to 2.9 s in eight seeds | |
 
 With 5 of 36 hosts five times slower, the shards with a fast majority took 0.6 to 1.0 s, and the others 1.6 to 3.4 s. No publish failed.
 
@@ -54,7 +55,8 @@ One survivor of a zone's loss takes twice as long for 2 s.
 
 The last two were rejected, because a starved host of a fleet would keep its acknowledgments or its feeds, whose packets the simulator does not charge.
 
-If the survivor lacks the capacity for good, its shards go at its speed. A host at about 110% of its capacity for 15 s before the loss delayed them by 17 to 20 s within the next 12 s, as before. About 350 publishes failed per run, instead of 1,970.
+If the survivor lacks the capacity for good, its shards go at its speed. A host at about 110% of its capacity for 15 s before the loss delayed them by 15 to 18 s within the next 12 s, against 15 to 20 s before. About 95 publishes failed per run, instead of 1,970.
+A host at about 100% is busy for nine tenths of the time while it is held back. After the loss it delayed them by 13 s, since the gateways' timeouts then add retries. That loop remains.
 
 ## A host that returns
 

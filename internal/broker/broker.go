@@ -192,6 +192,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
 	links.SetNeededPredicate(b.groups.NeedsBroker)
+	b.groups.SetMemoryLimit(b.config.MemoryLimitBytes)
 	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
 	links.ObserveIdleHeartbeat(b.sendUnsentRoutes)
 	b.registerPrefetcher()

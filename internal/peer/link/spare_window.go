@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
@@ -23,8 +24,6 @@ const (
 	spareFloorDivisor = int64(windowDuration / failover.SlowRoundTrip)
 	// maxSpareQueue applies if the other hosts queue too, so that no round trip is slow beside theirs.
 	maxSpareQueue = 2 * failover.SlowRoundTrip
-	// A backlog outlasts its last slow round trip by backlogMemory, in which the groups that need the host recover.
-	backlogMemory = failover.SuspicionDuration
 	// A round trip that has stayed slow for pathPeriod without such frames is not caused by them.
 	pathPeriod = failover.MaxPause
 )
@@ -62,9 +61,19 @@ func (p *Peer) updateSpareWindow(deliveredBytes int64) {
 		w.limitBytes += deliveredBytes / spareGrowthDivisor
 	}
 	if isSlow {
-		w.backlogUntil = now + backlogMemory
+		w.backlogUntil = max(w.backlogUntil, now+p.getBacklogMemory())
 	}
 	w.limitBytes = max(w.limitBytes, minSpareWindowBytes+(p.window.limitBytes-windowPolicy.BaseSize)/spareFloorDivisor)
+}
+
+// getBacklogMemory returns the time by which a backlog outlasts a slow round trip. While another host is slow too,
+// the groups that need this one recover in that time. Otherwise an idle host would only fall further behind.
+func (p *Peer) getBacklogMemory() time.Duration {
+	isOtherSuspected := func(h *host) bool { return h != p.liveness.host && p.clock.Now < h.suspectedUntil }
+	if slices.ContainsFunc(p.manager.hostTable.hosts, isOtherSuspected) {
+		return failover.SuspicionDuration
+	}
+	return p.manager.tick.interval * 3 / 2
 }
 
 // HasBacklog implements Session.
