@@ -651,6 +651,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
 | [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | open | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
+| [UNL-43](bugs/bug-UNL-43-phones-wait-for-their-handshakes.md) | open | A dead gateway's phones pause for more than 2 s | `TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries` |
 | [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | None; its file names a benchmark |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersContinueOnABusyGatewayAfterAKill` |

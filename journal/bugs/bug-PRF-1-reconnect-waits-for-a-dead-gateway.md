@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `TestReconnectAfterAGatewaysDeathTakesFewLogEntries` in `internal/testing/sim`
 
-Found by an independent model reviewer of the performance, with profiles and prototypes. The pause is UNL-43 of the project's earlier records.
+Found by an independent model reviewer of the performance, with profiles and prototypes. The pause itself is [UNL-43](bug-UNL-43-phones-wait-for-their-handshakes.md), which remains.
 
 **Cause.** The new gateway sent the dead one two notices, and polled the record up to six times for a release that could not come (`gateway/mqtt/takeover.go`).
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttclient"
 	"github.com/hivelane/hivelane/internal/testing/sim/mqttmodel"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -21,7 +22,24 @@ func (s *Simulation) countCommittedEntries() (count uint64) {
 // A reconnect needs a read of the session, the claim and the new will. A third of these phones return before the proof
 // of the exit, and also send notices.
 func TestReconnectAfterAGatewaysDeathTakesFewLogEntries(t *testing.T) {
-	const phoneCount, maxEntryCount = 200, 5
+	measureReconnectEntries(t, false, func(entryCount float64) {
+		if entryCount > maxReconnectEntryCount {
+			t.Errorf("%.1f log entries per reconnect, expected at most %d", entryCount, maxReconnectEntryCount)
+		}
+	})
+}
+
+func TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries(t *testing.T) {
+	measureReconnectEntries(t, true, func(entryCount float64) {
+		knownbug.Expect(t, "UNL-43", entryCount > maxReconnectEntryCount, "%.1f log entries per reconnect", entryCount)
+	})
+}
+
+const maxReconnectEntryCount = 5
+
+// measureReconnectEntries crashes a gateway, with isSilent by a power cut, and calls check with the entries per phone.
+func measureReconnectEntries(t *testing.T, isSilent bool, check func(entryCount float64)) {
+	const phoneCount = 200
 	testLoad(t, func(config *Config) { config.ShardCount = 8 }, loadProfile{}, func(g *loadGenerator) {
 		s, killed, survivor := g.sim, g.sim.getGateway(0), g.sim.getGateway(1)
 		environment := &mqttclient.Environment{World: s.world, Random: s.random, Gateways: listAddresses(killed)}
@@ -45,11 +63,8 @@ func TestReconnectAfterAGatewaysDeathTakesFewLogEntries(t *testing.T) {
 		s.runFor(5 * time.Second)
 		initialCount := s.countCommittedEntries()
 		environment.Gateways = listAddresses(survivor)
-		killed.crash(false)
+		killed.crash(isSilent)
 		waitForPhones(survivor)
-		entryCount := float64(s.countCommittedEntries()-initialCount) / phoneCount
-		if entryCount > maxEntryCount {
-			t.Errorf("%.1f log entries per reconnect, expected at most %d", entryCount, maxEntryCount)
-		}
+		check(float64(s.countCommittedEntries()-initialCount) / phoneCount)
 	})
 }
