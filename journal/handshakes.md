@@ -268,13 +268,17 @@ A resumed connection gets its next ticket before its token too, and on another g
 | Hold the ticket's record back, and encrypt it again with the key of `KeyLogWriter` | The holder of the ticket key, unless a second secret signs the proof | Rejected: that is a record layer of our own, in which one mistake repeats a nonce |
 | The token's digest in the session's record | Any node, which is trusted anyway | Rejected: a client without a valid token could cause log entries. It serves only MQTT sessions |
 | Gateways tell each other what they have verified | Any node | Rejected: each gateway would hold every phone's digest |
-| **Verify every signature, with a table of the key's multiples** | Only the holder of the signing key, as before | Chosen |
+| Verify every signature, with a table of the key's multiples | Only the holder of the signing key, as before | Built in 3167804a, and removed again |
+| **Verify every signature with the library** | The same | Kept |
 
-Most of an ECDSA verification multiplies the public key, which is the same for all tokens. `auth/es256.go` replaces that by 32 additions from a table of 765 KiB, once the key has verified 128 tokens.
-The curve's arithmetic is `filippo.io/nistec`, the exported copy of the standard library's. The dozen lines of ECDSA around it are ours, so the tests compare them with `crypto/ecdsa`, also at infinity, for an x above the order, and for each range check.
+Most of an ECDSA verification multiplies the public key, which is the same for all tokens. That commit replaced it by 32 additions from a table of 765 KiB, once the key had verified 128 tokens.
+The curve's arithmetic was `filippo.io/nistec`, the exported copy of the standard library's. The dozen lines of ECDSA around it were ours, so the tests compared them with `crypto/ecdsa`, also at infinity, for an x above the order, and for each range check.
 
 In three alternating profiles of a storm, the signature took 108, 95 and 92 µs before, and 54, 41 and 51 after. That is half of a ticket's gain, but first connects and new tokens get it too, and expiry, bans and a key's removal need no second path.
 Tokens with RSA, Ed25519 or another curve gain nothing. OpenSSL clients with TLS 1.2 and 1.3 connected with and without resumption, and a resumed session with a forged token was refused.
+
+**Why it was removed.** A second reader found no mistake in it. But it was a second implementation of the check that authenticates every client, on a public port, for 7% of a reconnect that no whole run could show.
+The reason that rules out a TLS implementation of our own applies to it too. The tables below still include it, so today's signature takes about 50 µs more.
 
 ## What a reconnect costs now
 

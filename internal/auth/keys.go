@@ -2,7 +2,6 @@ package auth
 
 import (
 	"crypto"
-	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/golang-jwt/jwt/v5"
 )
 
 // ErrKeysUnavailable is wrapped by the error for a token that may be valid: its key is unknown, but the
@@ -24,22 +21,7 @@ type verificationKey struct {
 	id, algorithm string
 	public        publicKey
 	// isRemoved is shared with the identities that the key has verified.
-	isRemoved  *atomic.Bool
-	tableCache *keyTableCache
-}
-
-// verifySignature reports whether the key has signed signedText.
-func (k *verificationKey) verifySignature(method jwt.SigningMethod, signedText string, signature []byte) bool {
-	public, isECDSA := k.public.(*ecdsa.PublicKey)
-	isES256 := isECDSA && method == jwt.SigningMethodES256
-	if table := k.tableCache.table.Load(); table != nil && isES256 {
-		return table.verifySignature(signedText, signature)
-	}
-	isValid := method.Verify(signedText, signature, k.public) == nil
-	if isValid && isES256 {
-		k.tableCache.recordValidToken(public)
-	}
-	return isValid
+	isRemoved *atomic.Bool
 }
 
 // publicKey is implemented by the standard library's ECDSA, Ed25519 and RSA keys.
@@ -70,16 +52,15 @@ func findKey(list []verificationKey, key *verificationKey) int {
 	return slices.IndexFunc(list, func(other verificationKey) bool { return other.public.Equal(key.public) })
 }
 
-// replaceKeys sets isRemoved and tableCache in keys. A key that was listed before keeps them, whatever its ID.
+// replaceKeys sets isRemoved in keys. A key that was listed before keeps its flag, whatever its ID.
 func (h *keyHistory) replaceKeys(keys []verificationKey) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range keys {
 		if previousIndex := findKey(h.keys, &keys[index]); previousIndex >= 0 {
-			previous := &h.keys[previousIndex]
-			keys[index].isRemoved, keys[index].tableCache = previous.isRemoved, previous.tableCache
+			keys[index].isRemoved = h.keys[previousIndex].isRemoved
 		} else {
-			keys[index].isRemoved, keys[index].tableCache = new(atomic.Bool), new(keyTableCache)
+			keys[index].isRemoved = new(atomic.Bool)
 			h.keys = append(slices.Clip(h.keys), keys[index])
 		}
 	}

@@ -168,7 +168,7 @@ func verifySignature(token *jwt.Token, id string, keys []verificationKey) *verif
 	for index := range keys {
 		key := &keys[index]
 		isCandidate := (key.id == "" || id == "" || key.id == id) && (key.algorithm == "" || key.algorithm == token.Method.Alg())
-		if isCandidate && key.verifySignature(token.Method, signedText, token.Signature) {
+		if isCandidate && token.Method.Verify(signedText, token.Signature, key.public) == nil {
 			return key
 		}
 	}
