@@ -1,6 +1,6 @@
 package wire
 
-const lateFailureBytes = 24
+const lateFailureBytes = 28
 
 // LateFailure is the GroupResult of a call that has failed after the end of its join, for the first message of one of
 // its topics.
@@ -11,6 +11,8 @@ type LateFailure struct {
 	Attempt uint16
 	// CallSize and DelayMillis are as in GroupResult. DurationMillis is that of the call.
 	CallSize, DelayMillis, DurationMillis uint32
+	// SuccessorCount is the number of the topic's further messages in the call.
+	SuccessorCount uint32
 }
 
 // LateFailures is an encoded list.
@@ -19,7 +21,8 @@ type LateFailures []byte
 // Add appends failure.
 func (l LateFailures) Add(failure LateFailure) LateFailures {
 	l = AppendUint16(AppendUint64(AppendUint16(l, uint16(failure.Shard)), failure.Digest), failure.Attempt)
-	return AppendUint32(AppendUint32(AppendUint32(l, failure.CallSize), failure.DelayMillis), failure.DurationMillis)
+	l = AppendUint32(AppendUint32(AppendUint32(l, failure.CallSize), failure.DelayMillis), failure.DurationMillis)
+	return AppendUint32(l, failure.SuccessorCount)
 }
 
 // All is an iterator. It ignores an incomplete last element.
@@ -28,6 +31,7 @@ func (l LateFailures) All(yield func(LateFailure) bool) {
 	for range len(l) / lateFailureBytes {
 		if !yield(LateFailure{
 			ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint16(), r.ReadUint32(), r.ReadUint32(), r.ReadUint32(),
+			r.ReadUint32(),
 		}) {
 			return
 		}

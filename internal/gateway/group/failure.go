@@ -61,6 +61,9 @@ type failure struct {
 	crashCount, reportedCount uint16
 	// failedEnd follows the last message of the latest failure. Later retries have not shared all the failures.
 	failedEnd wire.ShardCursor
+	// unreadCount is the number of messages after failedEnd that were in that failure too, whose cursors are not known
+	// yet (late_failures.go).
+	unreadCount uint32
 	// messageUnixMicro is the message's timestamp, which gives the lag while the strand is not read.
 	messageUnixMicro int64
 	// The next attempt waits for delay after lastUnixMicro, which is cluster time.
@@ -286,7 +289,7 @@ func (f *failure) addSimilarFailure(failed *delivery, maxSharedCount uint16) uin
 	if failed.end.Compare(f.failedEnd) > 0 {
 		f.crashCount, f.reportedCount = 0, 0
 	}
-	f.failedEnd = failed.end
+	f.failedEnd, f.unreadCount = failed.end, 0
 	count := &f.reportedCount
 	if failed.report.isCrash {
 		count = &f.crashCount
@@ -329,6 +332,7 @@ func (s *strand) resetFailure(end wire.ShardCursor) {
 		return
 	}
 	next := failure{retryEnd: f.retryEnd, startUnixMicro: f.startUnixMicro, attemptDuration: f.attemptDuration}
+	next.unreadCount = f.unreadCount
 	if end.Compare(f.failedEnd) < 0 {
 		// The next message has shared all the failures.
 		next.count, next.crashCount, next.reportedCount = f.count, f.crashCount, f.reportedCount

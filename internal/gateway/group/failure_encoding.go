@@ -8,8 +8,9 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// unusedWorkerBytes follow an interrupted call. Only a lease record has had a value there.
-const unusedWorkerBytes = 16
+// failure.unreadCount and unusedWorkerBytes follow an interrupted call. With a count, the call's token can be zero, and
+// peer protocol 6 then ignores them all. In a lease record, the two together were the call's worker.
+const unusedWorkerBytes = 8
 
 // An encoded failure has a history, whose length is a multiple of 8, and then restrictionBytes. Peer protocol 6 omits
 // those, and ignores them since they are too short for a further field of the history.
@@ -70,9 +71,9 @@ func (f *failure) appendHistory(buffer []byte, isOffered bool) []byte {
 	buffer = wire.AppendUint16(wire.AppendUint16(buffer, f.crashCount), f.reportedCount)
 	buffer = wire.AppendBool(wire.AppendPosition(buffer, f.failedEnd.ConvertToPosition()), f.hasBorrowerFailed)
 	buffer = wire.AppendUint64(buffer, uint64(f.startUnixMicro))
-	if call := f.interrupted; !call.token.IsZero() {
+	if call := f.interrupted; !call.token.IsZero() || f.unreadCount > 0 {
 		buffer = wire.AppendPosition(wire.AppendPosition(buffer, call.token), call.end.ConvertToPosition())
-		buffer = wire.AppendUint64(buffer, call.digestSum)
+		buffer = wire.AppendUint64(wire.AppendUint64(buffer, call.digestSum), uint64(f.unreadCount))
 		buffer = append(buffer, make([]byte, unusedWorkerBytes)...)
 	}
 	return buffer
@@ -93,6 +94,9 @@ func (f *failure) readHistory(r *wire.Reader) (isOffered bool) {
 	f.startUnixMicro = int64(r.ReadUint64())
 	f.interrupted = interruptedCall{token: r.ReadPosition(), end: wire.ConvertToShardCursor(r.ReadPosition())}
 	f.interrupted.digestSum = r.ReadUint64()
+	if unreadCount := r.ReadUint64(); f.interrupted.token.IsZero() {
+		f.unreadCount = uint32(unreadCount)
+	}
 	r.ReadBytes(unusedWorkerBytes)
 	return isOffered
 }

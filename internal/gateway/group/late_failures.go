@@ -102,6 +102,16 @@ func (s *strand) applyLateFailure(failed lateFailure) {
 			strand: s, report: report, state: deliveryFailed, sentAt: now - duration,
 			end: head.end, startOffset: head.startOffset, unixMicro: s.readHeadTimestamp(),
 		})
+		s.failure.unreadCount = failed.SuccessorCount
 	}
 	s.continueIfIdle()
+}
+
+// extendLateFailure takes the cursor after the next message of a strand whose failure has an unreadCount. A worker
+// knows no cursors, so the other messages of its call join the failure when they are read for their retry.
+func (s *strand) extendLateFailure(end wire.ShardCursor) {
+	if f := s.failure; end.Compare(f.failedEnd) > 0 {
+		f.unreadCount--
+		s.extendFailure(end)
+	}
 }

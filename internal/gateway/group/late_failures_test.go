@@ -13,6 +13,7 @@ import (
 // time after the report.
 func (h *harness) reportLateFailure(retryDelay time.Duration, successors ...string) *topicWorker {
 	w := h.joinTopicWorker(1)
+	h.process.Call(func() { w.member.GrantCredit(1+len(successors), 4) })
 	h.publishWithTimestamp(findTopic(0), append([]string{"failing"}, successors...)...)
 	batch := w.takeBatch()
 	h.checkEqual("deliveries", len(batch), 1+len(successors))
@@ -24,7 +25,7 @@ func (h *harness) reportLateFailure(retryDelay time.Duration, successors ...stri
 	h.process.Call(func() {
 		w.member.HandleLateFailures(wire.LateFailures(nil).Add(wire.LateFailure{
 			Shard: message.Shard, Digest: wire.ComputeMessageDigest(message.Topic, message.Position),
-			Attempt: message.Attempt, CallSize: uint32(len(batch)),
+			Attempt: message.Attempt, CallSize: uint32(len(batch)), SuccessorCount: uint32(len(successors)),
 			DelayMillis: uint32(retryDelay.Milliseconds()), DurationMillis: 1000,
 		}))
 		w.member.EndCalls([]wire.GroupCall{call})
@@ -53,5 +54,29 @@ func TestSecondHandoverKeepsTheRetryDelayOfALateFailure(t *testing.T) {
 				next.expectBatch("failing#2")
 			})
 		}
+	}
+}
+
+func TestLateFailureOfABatchCountsForEachMessage(t *testing.T) {
+	const retryDelay = 10 * time.Second
+	for _, hasHandover := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasHandover=", hasHandover), func(t *testing.T) {
+			h := newHarness(t, 0, 0)
+			w := h.reportLateFailure(retryDelay, "second", "third")
+			h.publishWithTimestamp(findTopic(0), "later")
+			if h.runFor(time.Second); hasHandover {
+				w.closeMember(group.Left)
+				w = h.joinTopicWorker(2)
+			}
+			h.runFor(retryDelay)
+			var deliveries []string
+			for batch := w.takeBatch(); len(batch) > 0; batch = w.takeBatch() {
+				for _, message := range batch {
+					deliveries = append(deliveries, message.String())
+				}
+				w.finishBatch(wire.GroupAcknowledged, batch...)
+			}
+			h.checkEqual("deliveries", deliveries, "[failing#2 second#2 third#2 later#1]")
+		})
 	}
 }

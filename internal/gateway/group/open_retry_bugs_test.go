@@ -6,7 +6,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
-	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter(t *testing.T) {
@@ -24,22 +23,4 @@ func TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter(t *testing.T) {
 	if count == 0 {
 		w.expectBatch("expired[0]")
 	}
-}
-
-func TestLateFailureOfABatchCountsForEachMessage(t *testing.T) {
-	h := newHarness(t, 0, 0)
-	w := h.reportLateFailure(time.Second, "successor")
-	h.runFor(2 * time.Second)
-	var deliveries []string
-	for range 2 {
-		batch := w.takeBatch()
-		for _, message := range batch {
-			deliveries = append(deliveries, message.String())
-		}
-		w.finishBatch(wire.GroupAcknowledged, batch...)
-	}
-	if len(deliveries) != 2 || deliveries[0] != "failing#2" {
-		t.Fatalf("deliveries = %v, expected failing#2 and its successor", deliveries)
-	}
-	knownbug.Expect(t, "GRP7-1c", deliveries[1] == "successor#1", "the deliveries are %v", deliveries)
 }

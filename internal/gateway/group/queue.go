@@ -195,6 +195,9 @@ func (s *strand) addMessage(message *wire.FilterMessage, charged reserve) (isQue
 	m := s.member
 	added := entry{end: message.Span.GetEnd(), startOffset: message.Span.StartOffset, position: message.Position}
 	s.receivedEnd, s.retention = added.end, m.findRetention(message.Topic)
+	if s.failure != nil && s.failure.unreadCount > 0 {
+		s.extendLateFailure(added.end)
+	}
 	added.reserve, s.isExpiryKnown = charged, s.isExpiryKnown || s.isRetry(added.end)
 	if s.canBypassQueue(added.end) {
 		if outcome := s.sendMessage(&added, message.Topic, message.Content); outcome == Sent || outcome == Completed {

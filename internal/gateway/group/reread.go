@@ -164,7 +164,8 @@ func (r *reread) receivePage(page *filterfeed.TopicPage) {
 
 // hasReadRetry reports whether further messages would only be discarded by the next failure.
 func (s *strand) hasReadRetry() bool {
-	return s.failure != nil && s.receivedEnd.Compare(s.failure.retryEnd) >= 0 && s.receivedEnd.Compare(s.lastEnd) < 0
+	return s.failure != nil && s.failure.unreadCount == 0 &&
+		s.receivedEnd.Compare(s.failure.retryEnd) >= 0 && s.receivedEnd.Compare(s.lastEnd) < 0
 }
 
 // addTopicGap takes a strand without an unfinished message before the page. The notice is the shard's, at its front, so

@@ -43,12 +43,17 @@ type lateAcknowledgments struct {
 // maxLateFailureCount limits the failures of one frame.
 const maxLateFailureCount = 1024
 
-// addFailure names the first message of each topic, since the others wait behind that one.
+// addFailure names the first message of each topic, and counts the others, which wait behind that one.
 func (a *lateAcknowledgments) addFailure(batch *GroupBatch, duration, retryDelay time.Duration) {
-	namedKeys := make(map[wire.TopicKey]bool)
+	failureIndexes := make(map[wire.TopicKey]int)
 	for index, key := range batch.keys {
-		if message := &batch.Messages[index]; message.Gap == wire.GapNone && !namedKeys[key] {
-			namedKeys[key] = true
+		message := &batch.Messages[index]
+		switch failureIndex, isNamed := failureIndexes[key]; {
+		case message.Gap != wire.GapNone:
+		case isNamed:
+			a.failures[failureIndex].SuccessorCount++
+		default:
+			failureIndexes[key] = len(a.failures)
 			a.failures = append(a.failures, wire.LateFailure{
 				Shard: message.Shard, Digest: batch.describeSuccess(index).digest, Attempt: message.Attempt,
 				CallSize: uint32(len(batch.Messages)), DelayMillis: convertRetryDelay(retryDelay),

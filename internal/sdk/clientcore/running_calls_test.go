@@ -122,3 +122,12 @@ func TestCallWithAGapNoticeAnnouncesItsShards(t *testing.T) {
 	connection.HandleData(0, (&wire.SubscribeFailure{ID: member.id, Status: wire.StatusRetry}).Append(nil))
 	expectAnnouncement(t, connection, time.Second, time.Second, shards)
 }
+
+func TestLateFailureCountsTheFurtherMessagesOfEachTopic(t *testing.T) {
+	var late lateAcknowledgments
+	batch := GroupBatch{Messages: make([]wire.GroupMessage, 4), keys: []wire.TopicKey{1, 2, 1, 1}}
+	late.addFailure(&batch, time.Second, 0)
+	if f := late.failures; len(f) != 2 || f[0].SuccessorCount != 2 || f[1].SuccessorCount != 0 {
+		t.Errorf("failures = %+v, expected two, with 2 and 0 successors", f)
+	}
+}
