@@ -20,4 +20,4 @@ This needed an exact mark: version 6 set it for archived successors too. From ve
 
 `TestEveryReadIsEqualWithAndWithoutShutdowns` runs one seeded history twice, and skips its shutdowns in one run. It compares topic reads, histories, latest-only reads, filters, retained state, checkpoints, groups and MQTT sessions.
 
-It avoids reads near an expiry, since a shutdown takes log time. In the seeds with purges or a retention rule, it compares only whether a filter is told of a removal: 7 of 80 seeds differed in the reasons ([REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md)).
+It avoids reads near an expiry, since a shutdown takes log time. In the seeds with purges or a retention rule, it compares only whether a filter is told of a removal: a message that has expired before a purge can have either reason ([REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md)).

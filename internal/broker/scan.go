@@ -2,6 +2,7 @@ package broker
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -261,6 +262,26 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 	return result
 }
 
+// resumeRemovalCheck is topic.Shard.ResumeRemovalCheck, but also accepts a receipt for several generations.
+func (b *Broker) resumeRemovalCheck(state *topic.Shard, request *scanRequest) wire.RemovalCheck {
+	check := state.ResumeRemovalCheck(request.Filter, request.Check)
+	if !check.IsZero() || !request.Check.IsComplete() || len(b.archives[request.Shard]) == 0 {
+		return check
+	}
+	var states []*topic.Shard
+	for _, archived := range b.listLaterArchives(request.Shard, 0) {
+		states = append(states, &archived.state)
+	}
+	if s := b.shards[request.Shard]; s != nil && s.group.HasState() {
+		states = append(states, &s.state)
+	}
+	index := slices.Index(states, state)
+	if index >= 0 && topic.IsInJointReceipt(states, index, request.Filter, request.Check.GetReceipt()) {
+		return request.Check
+	}
+	return check
+}
+
 func (b *Broker) scanState(state *topic.Shard, cursor wire.ShardCursor, request *scanRequest) wire.ScanResult {
 	return b.scanWithLimiter(state, cursor, request, nil, nil)
 }
@@ -282,7 +303,7 @@ func (b *Broker) scanWithLimiter(
 	matches := scanMatches{
 		state: state, selector: selector, latest: latest, frames: b.filters.frames[:0], overdue: overdue,
 		span:  wire.Span{Shard: request.Shard, Generation: cursor.Generation},
-		check: state.ResumeRemovalCheck(request.Filter, request.Check),
+		check: b.resumeRemovalCheck(state, request),
 	}
 	if expiry == wire.GapNone {
 		matches.limiter = limiter

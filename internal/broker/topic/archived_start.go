@@ -39,12 +39,12 @@ func (s *Shard) ResolveStart(pattern []byte, findArchive func(wire.Generation) *
 	oldest := states[0]
 	var offset uint64
 	if result.Status == wire.StatusUnknown {
-		oldest = states[slices.IndexFunc(states, func(state *Shard) bool {
+		states = states[slices.IndexFunc(states, func(state *Shard) bool {
 			offset, _ = state.FindEarliestOffset(pattern)
 			return offset < state.GetEndOffset() || state == s
-		})]
-		receipt, _ := oldest.BuildGapReceipt(pattern, offset)
-		result.Value = wire.EncodeResolvedStart(receipt)
+		}):]
+		oldest = states[0]
+		result.Value = wire.EncodeResolvedStart(buildJointReceipt(states, pattern, offset))
 	}
 	result.Position = wire.ShardCursor{Generation: oldest.config.Generation, Offset: offset}.ConvertToPosition()
 }
@@ -60,4 +60,36 @@ func checkNoMatchIsRemovedIn(states []*Shard, pattern []byte) wire.Status {
 		}
 	}
 	return wire.StatusAcknowledged
+}
+
+// A reader with such a start needs no notice of what a later generation had removed by then. So its receipt is the sum
+// of the digests of consecutive generations. It holds for each of them while none has removed more, just as one
+// generation's receipt does. A broker that lacks one of them cannot check it, and repeats a notice.
+
+// buildJointReceipt is BuildGapReceipt from offset in the first of states to the end of the last.
+func buildJointReceipt(states []*Shard, pattern []byte, offset uint64) (receipt wire.GapReceipt) {
+	var sum uint64
+	for _, state := range states {
+		digest, reason := state.summarizeRules(pattern, offset)
+		if sum, offset = sum+digest, 0; reason != wire.GapNone {
+			receipt = wire.MakeGapReceipt(sum)
+		}
+	}
+	return receipt
+}
+
+// IsInJointReceipt reports whether receipt is a result of buildJointReceipt that covers the removals of states[index].
+// states has consecutive generations.
+func IsInJointReceipt(states []*Shard, index int, pattern []byte, receipt wire.GapReceipt) bool {
+	// sums[count] covers the first count states.
+	sums := []uint64{0}
+	for _, state := range states {
+		digest, _ := state.summarizeRules(pattern, 0)
+		sums = append(sums, sums[len(sums)-1]+digest)
+	}
+	return slices.ContainsFunc(sums[:index+1], func(start uint64) bool {
+		return slices.ContainsFunc(sums[index+1:], func(end uint64) bool {
+			return wire.MakeGapReceipt(end-start) == receipt
+		})
+	})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/sdk/producer"
 	cursors "github.com/hivelane/hivelane/internal/sdk/subscription"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -333,8 +332,6 @@ func TestNewCheckpointAfterAShutdownAndAPurge(t *testing.T) {
 		h.publish("state/a/1", 0)
 		h.purge("state/a/1")
 		h.finishReads(h.startFilterReads("state/#"))
-		received := h.findRead("the checkpoint new")
-		isRepeated := received == "map[state/c:[m1]] with the notices [no_checkpoint purged]"
-		knownbug.Expect(t, "REL-1b", isRepeated, "the checkpoint has received %s", received)
+		h.expectRead("the checkpoint new", "map[state/c:[m1]] with the notices [no_checkpoint]")
 	})
 }

@@ -48,10 +48,10 @@ func (t *transcript) addNotice(topic, reason string) {
 	}
 }
 
-// mergeRemovalNotices keeps only whether a filter was told of a removal. Such a notice covers one generation, so a
-// shutdown can add a second one, or change the reason (TestNewCheckpointAfterAShutdownAndAPurge).
+// mergeRemovalNotices keeps only whether a filter was told of a removal. A message that has expired before a purge of
+// its topic can have either reason.
 func (t *transcript) mergeRemovalNotices() {
-	for _, reason := range []wire.GapReason{wire.GapExpired, wire.GapPurged, wire.GapNoCheckpoint} {
+	for _, reason := range []wire.GapReason{wire.GapExpired, wire.GapPurged} {
 		if t.notices[reason.String()] {
 			delete(t.notices, reason.String())
 			t.notices["removal"] = true
