@@ -1,7 +1,7 @@
 # K10b: a lagging clock and an outage together moved the start of a wildcard
 
 - **State:** fixed
-- **Test:** `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` in `internal/gateway/mqtt`
+- **Test:** `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtItsSubscribeWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` in `internal/gateway/mqtt`
 - **Change:** A wildcard session that resumes before a silent shard has answered skips no message under any clock error or outage. It needs `finalize`. If every broker of the session's shard has restarted meanwhile, the silent shard starts at its oldest message, with a gap if earlier ones have expired.
 
 The rest of [K10](bug-K10-wildcard-start-by-wall-clock.md), found while fixing it. It was reproduced in the simulator, and not on real processes, which share one clock here.

@@ -1,10 +1,10 @@
 # PHO-13b: a provisional cursor without a broker's clock starts at the oldest message
 
 - **State:** documented, and no fault of the server: it needs a loss beyond f, and only delivers earlier messages.
-- **Test:** `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` in `internal/gateway/mqtt`
-- **Behavior:** If a shard was silent from a wildcard's SUBSCRIBE until its session's last save, and the next gateway reaches none of that save's brokers within 3 s, the session gets that shard's messages from before the SUBSCRIBE too. None is lost.
+- **Test:** `TestProvisionalCursorStartsAtTheOldestMessageWithoutACommonClock` in `internal/gateway/mqtt`
+- **Behavior:** If a shard was silent from a wildcard's SUBSCRIBE until its session's last save, and all nodes stop before it resumes, the session gets that shard's messages from before the SUBSCRIBE too. None is lost.
 
-The rest of [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md), found while fixing it and reproduced in the simulator. It takes a whole shard out of reach, and then a majority of another.
+The rest of [PHO-13](bug-PHO-13-provisional-cursor-before-the-links.md), found while fixing it and reproduced in the simulator. Since [UNL-25b](bug-UNL-25b-wildcard-gets-earlier-messages.md), it takes a whole shard out of reach, and then a stop of all nodes.
 
 ## No complete fix is possible
 

@@ -1,9 +1,13 @@
 # UNL-25b: a wildcard whose shard was silent at its SUBSCRIBE can get earlier messages
 
-- **State:** open
-- **Test:** `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` in `internal/gateway/mqtt`
-- **Known issue:** If a shard was silent from a wildcard's SUBSCRIBE until its MQTT session's last save, and the next gateway reaches none of that save's brokers, the session also gets that shard's messages from before the SUBSCRIBE.
+- **State:** fixed
+- **Test:** `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` in `internal/gateway/mqtt`
+- **Change:** A session record with a provisional cursor has one more clock reading, of node 0, which the previous release ignores.
 
-The half of UNL-25 that [COG-11](bug-COG-11-seek-after-a-shutdown.md) has left, by an independent model reviewer. It is the case of PHO-13b, which argues that [no complete fix is possible](bug-PHO-13b-provisional-cursor-without-a-clock.md#no-complete-fix-is-possible): without a clock that both gateways can read, only the earliest start skips nothing.
+The half of UNL-25 that [COG-11](bug-COG-11-seek-after-a-shutdown.md) had left, by an independent model reviewer.
 
-The test has one such clock left, since the other brokers are reachable. A record with every broker's clock would pass it.
+**Cause.** The record had only the clocks of its shard's brokers. A gateway that reached none of them, as after a restart of each, could not tell the cursor's age, and started at the oldest message.
+
+**Fix.** The record also has the cluster time, which outlasts any node. A gateway uses it if it has no recorded broker, and adds the uncertainty of its best link to the session's shard, since too low an age would skip messages.
+
+**Cost.** 16 B in such a record. [UNL-25c](bug-UNL-25c-provisional-cursor-after-a-stop.md) has what remains.

@@ -10,7 +10,7 @@ import (
 
 // A provisional cursor needs an upper bound of its age on any gateway. Wall clocks differ and step, and log time omits
 // outages. So the record also has the monotonic clocks of its shard's brokers, which the next gateway compares with
-// their heartbeats.
+// their heartbeats. If it has a link to none of them, it uses the cluster time, whose error it can only estimate.
 
 const (
 	// maxClockReadingCount covers the replicas of a shard at f = 2.
@@ -19,6 +19,8 @@ const (
 	clockReadingTimeout = 3 * time.Second
 	// clockDeadlineLifetime outlasts the reconnect delays of stock clients.
 	clockDeadlineLifetime = 5 * time.Minute
+	// clusterClockNode marks the reading of the cluster time. No node has that ID, so the previous release ignores it.
+	clusterClockNode wire.NodeID = 0
 )
 
 // clockReading is a bound of a broker's monotonic clock.
@@ -48,18 +50,42 @@ func (s *session) recordClocks(record *sessionRecord) {
 			record.clockReadings = append(record.clockReadings, clockReading{node, lower})
 		}
 	}
+	elapsed := s.client.server.clock.GetClusterTime().Elapsed
+	record.clockReadings = append(record.clockReadings, clockReading{clusterClockNode, elapsed})
 }
 
 // measureClockLag returns an upper bound of how far this connection's getCursorTime is behind that of the writer of
-// stored. It returns stream.Never if none of the record's brokers is linked, as after a restart of each.
+// stored. It returns stream.Never if it can read none of the record's clocks, as after a stop of all nodes.
 func (s *session) measureClockLag(stored *sessionRecord) time.Duration {
 	clockLag := stream.Never
 	for _, reading := range stored.clockReadings {
-		if _, upper, found := s.client.server.gateway.Links.GetClockBounds(reading.node); found {
-			clockLag = min(clockLag, time.UnixMicro(stored.writtenAtUnixMicro).Add(upper-reading.clock).Sub(s.getCursorTime()))
+		_, upper, found := s.client.server.gateway.Links.GetClockBounds(reading.node)
+		// The cluster time is the last reading.
+		if reading.node == clusterClockNode && clockLag == stream.Never {
+			upper, found = s.findClusterTimeBound(stored.clusterEpoch)
+		}
+		if found {
+			writerTime := time.UnixMicro(stored.writtenAtUnixMicro).Add(upper - reading.clock)
+			clockLag = min(clockLag, writerTime.Sub(s.getCursorTime()))
 		}
 	}
 	return clockLag
+}
+
+// findClusterTimeBound returns an upper bound of the time since epoch on a broker of the session's shard. This node's
+// copy is behind that broker's by at most a heartbeat's delay, which the bounds of the broker's clock enclose.
+func (s *session) findClusterTimeBound(epoch int64) (elapsed time.Duration, found bool) {
+	server := s.client.server
+	now, maxDelay := server.clock.GetClusterTime(), stream.Never
+	for _, node := range server.gateway.Routes.GetRoute(s.shard).Replicas {
+		if lower, upper, isLinked := server.gateway.Links.GetClockBounds(node); isLinked {
+			maxDelay = min(maxDelay, upper-lower)
+		}
+	}
+	if now.Epoch != epoch || maxDelay == stream.Never {
+		return 0, false
+	}
+	return now.Elapsed + maxDelay, true
 }
 
 // awaitsClockReading reports whether measureClockLag would overstate the lag for want of a link or a heartbeat that

@@ -7,6 +7,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hivelane/hivelane/internal/base/clustertime"
 	"github.com/hivelane/hivelane/internal/gateway"
 	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
@@ -69,13 +70,22 @@ func TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers(t *testing.T) {
 	}
 }
 
+func TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker(t *testing.T) {
+	checkEqual(t, "payloads", resumeProvisionalCursor(t, blockRecordedBrokers), "[during]")
+}
+
 // Without a clock that both gateways can read, only the earliest start is sure to skip nothing.
-func TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker(t *testing.T) {
-	payloads := resumeProvisionalCursor(t, blockRecordedBrokers)
+func TestProvisionalCursorStartsAtTheOldestMessageWithoutACommonClock(t *testing.T) {
+	payloads := resumeProvisionalCursor(t, func(c *cluster) {
+		blockRecordedBrokers(c)
+		// The gateway adopts an older epoch, so the record's is as foreign as after a stop of all nodes.
+		clock := &c.gateways[1].Clock
+		clock.Cluster.Merge(clock.Now, clustertime.Time{Epoch: 1, Elapsed: clock.GetClusterTime().Elapsed})
+	})
 	if payloads != "[during]" {
 		checkEqual(t, "payloads", payloads, "[before during]")
 	}
-	knownbug.Expect(t, "UNL-25b", payloads != "[during]", "the session got %s", payloads)
+	knownbug.Expect(t, "UNL-25c", payloads != "[during]", "the session got %s", payloads)
 }
 
 func TestClientWithAShortTimeoutResumesWithoutALinkToARecordedBroker(t *testing.T) {

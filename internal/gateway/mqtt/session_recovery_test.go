@@ -296,8 +296,9 @@ func TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock(t *testing.T)
 	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{writerStep: -20 * time.Second})), "[during after]")
 }
 
-func TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave(t *testing.T) {
-	checkEqual(t, "payloads", fmt.Sprint(resumeWildcardWithLaggingClock(t, clockFaults{replacesBrokers: true})), "[before during after]")
+func TestWildcardResumesAtItsSubscribeWithoutTheBrokersOfItsSave(t *testing.T) {
+	payloads := resumeWildcardWithLaggingClock(t, clockFaults{replacesBrokers: true})
+	checkEqual(t, "payloads", fmt.Sprint(payloads), "[during after]")
 }
 
 func TestTopicResumesOnAGatewayWithALaggingClock(t *testing.T) {
