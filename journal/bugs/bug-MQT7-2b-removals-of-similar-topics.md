@@ -1,14 +1,17 @@
 # MQT7-2b: forgotten removals of similar topics end a latest-only session
 
-- **State:** open
-- **Test:** `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` in `internal/gateway/mqtt`
-- **Known issue:** If a latest-only subscriber misses an expired message while its shard removes over 400 retained messages of similar topics, such as other trips' `trip/ID/location`, it can get a needless gap. An MQTT session without positions then ends. Give such state an expiry instead of removing it.
+- **State:** fixed
+- **Test:** `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` and `TestForgottenRemovalIsAGapForLatestOnly` in `internal/gateway/mqtt`
+- **Change:** Peer protocol 7 adds a snapshot section.
 
-What remains of [MQT7-2](bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md). The shard cannot exclude a removal of the reader's topic if each of its levels shares one of 128 hashes with a forgotten removal. For any cursor, an exact answer needs memory for each removal, and silence would bring back stale state.
+What remained of [MQT7-2](bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md).
 
-**Left to try,** for sessions and checkpoints, which have pins. It needs two new pieces of replicated state, each also in snapshots and through a shutdown:
+**Cause.** The shard could not exclude a removal of the reader's topic if each of its levels shared one of 128 hashes with a forgotten removal.
 
-- A topic's record says whether its last message is a removal. That answers an exact topic, and a filter whose topics all have a record.
-- A filter's pin has a third offset, which rises when such a record is deleted. `PinBytes` is charged before `finalize` too, so it cannot simply be a field of the pin.
+**Fix.** When it forgets a tombstone that is its topic's last message, it lists that offset for as long as the topic has a record. That answers an exact topic, and a filter whose topics all have a record.
+Once the record is gone, the removal raises both offsets of the matching pins, as an ordinary topic's message does.
 
-Without new state, the records could only excuse topics that still have a retained message, during an absence shorter than the window. That is when 400 removals are least likely, so it was not built.
+**Wrong guess.** A filter's pin seemed to need a third offset. But a reader that lacks a forgotten removal must get a notice anyway, which is what the second offset means.
+A flag in the record was rejected, since each publish would have to clear it. A listed offset becomes stale by itself.
+
+**Cost.** 16 B for each such topic, and at most 32 B per record with the stale entries. Only a removal that overflows the tombstones does more work. [MQT7-2c](bug-MQT7-2c-removals-without-a-pin.md) has what remains.

@@ -36,6 +36,8 @@ type tombstoneSet struct {
 	byTopic   map[string]*tombstone
 	byteCount int64
 	forgotten forgottenRemovals
+	// heads is not inherited, since it refers to this generation's records.
+	heads removalHeads
 }
 
 // add copies message.
@@ -50,12 +52,6 @@ func (t *tombstoneSet) add(message wire.RetainedMessage, start wire.ShardCursor)
 	added := &tombstone{message, start, hashMarkedKey(message.Topic)}
 	t.entries, t.byTopic[string(message.Topic)] = append(t.entries, added), added
 	t.byteCount += countRetainedBytes(message.Topic, message.Content)
-	for t.byteCount > maxTombstoneBytes {
-		oldest := t.entries[0]
-		end := wire.ShardCursor{Generation: oldest.start.Generation, Offset: oldest.start.Offset + 1}
-		t.forgotten.add(oldest.Topic, removalBound{end, oldest.Position.Epoch})
-		t.remove(oldest)
-	}
 }
 
 func (t *tombstoneSet) remove(removed *tombstone) {
@@ -125,6 +121,9 @@ var tombstoneSnapshotSection = snapshotSection{
 func (s *Shard) storeRetained(message retainedEntry, offset uint64) {
 	if s.retained.put(message); s.version >= wire.Version7 && !hasPayload(message.Content) {
 		s.retained.tombstones.add(message.RetainedMessage, wire.ShardCursor{Generation: s.config.Generation, Offset: offset})
+		for s.retained.tombstones.byteCount > maxTombstoneBytes {
+			s.forgetOldestTombstone()
+		}
 	}
 }
 
@@ -143,15 +142,13 @@ func (s *Shard) applyLatestStateRead(command wire.LatestStateCommand) (wire.Stat
 	name, tombstones := command.Topic, &s.retained.tombstones
 	message, removal := s.retained.find(name), tombstones.byTopic[string(name)]
 	_, record := s.topics.find(name)
-	forgotten := tombstones.forgotten.findBound(name)
-	hasRecentHead := record != nil && record.chain.Sequence > 0 &&
-		s.makeCursor(record.chain.GetHeadOffset()).Compare(forgotten.end) >= 0
+	hasKnownHead := record != nil && record.chain.Sequence > 0 && !s.endsWithForgottenRemoval(record)
 	switch {
 	case message != nil && s.isCurrentState(message):
 		list.Messages = append(list.Messages, message.RetainedMessage)
 	case removal != nil && s.isCurrentTombstone(removal):
 		list.Messages = append(list.Messages, removal.RetainedMessage)
-	case message == nil && !hasRecentHead && command.After.Epoch <= forgotten.epoch:
+	case message == nil && !hasKnownHead && command.After.Epoch <= tombstones.forgotten.findBound(name).epoch:
 		list.Messages = append(list.Messages, wire.MakeSuccessorGap(name, command.After, wire.GapExpired))
 	}
 	return s.retained.encodeResult(wire.Position{}, &list)
@@ -203,7 +200,7 @@ func (r *ScannedRange) makeOmissionTest() func(message *wire.RetainedMessage) bo
 func (s *Shard) ListExpiredState(
 	scanned *ScannedRange, latestOnly filter.List,
 ) (messages []wire.RetainedMessage, isComplete bool) {
-	if scanned.Start.Compare(s.retained.tombstones.forgotten.findCommonBound(scanned.Filter, latestOnly).end) < 0 {
+	if s.mayLackForgottenRemoval(scanned, latestOnly) {
 		return nil, false
 	}
 	var byteCount int64

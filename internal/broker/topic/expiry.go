@@ -121,6 +121,9 @@ func (s *Shard) expireTopic(slot int) {
 		s.recordForgottenTopic(s.topics.getName(slot, record), record.chain.GetHeadOffset())
 		s.forgotten.add(s.topics.getName(slot, record), s.getHead(record), record.chain.GetHeadOffset())
 		s.recordForgottenSuccessors(s.topics.getName(slot, record), s.getHead(record))
+		if s.endsWithForgottenRemoval(record) {
+			s.raisePinScopes(s.topics.getName(slot, record), record.chain.GetHeadOffset()+1, pinScopeCount)
+		}
 	}
 	if earlierHead, found := s.restarts.topicHeads[slot]; found && s.version >= wire.Version7 {
 		s.recordForgottenSuccessors(s.topics.getName(slot, record), earlierHead)
@@ -128,6 +131,7 @@ func (s *Shard) expireTopic(slot int) {
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)
 	delete(s.restarts.topicHeads, slot)
+	s.dropStaleRemovalHeads()
 	if tag != 0 && s.config.Observer != nil {
 		s.config.Observer.HandleTopicExpiry(tag)
 	}

@@ -254,9 +254,16 @@ func (s *Shard) raisePins(name []byte, endOffset uint64) {
 		s.pins.forgottenRedeliveries.raiseEnd(groupID, s.extendEnd(wire.ShardCursor{}, endOffset))
 		return
 	}
+	if len(s.pins.shapes) > 0 {
+		s.raisePinScopes(name, endOffset, s.countScopes(name))
+	}
+}
+
+// raisePinScopes raises the first scopeCount offsets of the pins that may match the topic name.
+func (s *Shard) raisePinScopes(name []byte, endOffset uint64, scopeCount pinScope) {
 	for slot := range s.pins.iterateMatches(name) {
 		offsets := &s.pins.get(slot).forgottenOffsets
-		for scope := range s.countScopes(name) {
+		for scope := range scopeCount {
 			offsets[scope] = max(offsets[scope], endOffset)
 		}
 	}

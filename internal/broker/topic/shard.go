@@ -170,7 +170,7 @@ func (s *Shard) CountMemoryBytes() int64 {
 		int64(cap(s.streamCharges))*int64(unsafe.Sizeof(streamCharge{})) + int64(len(s.removals.rules))*removalRuleBytes + 8*int64(len(s.expiryMarks)) +
 		deletionMarkBytes*int64(len(s.deletions.marks)) + s.deadLetters.CountBytes() + s.pins.getMemoryBytes() +
 		s.restarts.countMemoryBytes() + s.groups.CountBytes() + int64(len(s.unfinishedPart)) +
-		s.earlierHeads.getMemoryBytes()
+		s.earlierHeads.getMemoryBytes() + s.retained.tombstones.heads.countMemoryBytes()
 }
 
 // CountStreamBytes returns the size of the unexpired message stream, including its missing ranges.

@@ -28,6 +28,7 @@ var version7SnapshotSections = slices.Concat(version6SnapshotSections, []snapsho
 	inheritedHeadSnapshotSection,
 	archiveClockSnapshotSection,
 	tombstoneSnapshotSection,
+	removalHeadSnapshotSection,
 })
 
 // version6SnapshotSections is the format of wire.MinSavedVersion. Saved files have it, so it never changes.

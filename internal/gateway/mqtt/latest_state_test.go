@@ -83,28 +83,34 @@ func TestUnacknowledgedExpiredStateIsRepeated(t *testing.T) {
 }
 
 func TestForgottenRemovalIsAGapForLatestOnly(t *testing.T) {
-	for _, filter := range []string{"trip/1/location", "trip/+/location"} {
-		c := newClusterWithLocationRule(t)
-		rider, driver := c.connect(0, "rider", withSession(7200), withPositions), c.connect(1, "driver")
-		rider.subscribe(filter)
-		driver.retainAtQoS1("trip/1/location", "old")
-		rider.describeMessages()
-		rider.closeSocket()
-		driver.retainAtQoS1("trip/1/location", "")
-		for index := range 100 * testShardCount {
-			driver.retainAtQoS1(fmt.Sprint("other/", index, strings.Repeat("x", 600)), "")
-		}
-		c.run(3 * locationRetention)
-		received := c.resume(1, "rider", withSession(7200), withPositions).describeMessages()
-		if !strings.Contains(received, `"reason":"expired"`) {
-			t.Errorf("the subscription to %q got %q, expected a gap notice", filter, received)
+	// The topic's record ends after the absence, after its tombstone, or before it.
+	const shortWait, longWait = 3 * locationRetention, 3 * testRetention
+	for _, waits := range [][2]time.Duration{{0, shortWait}, {0, longWait}, {longWait, 0}} {
+		for _, filter := range []string{"trip/1/location", "trip/+/location", "trip/1/#"} {
+			c := newClusterWithLocationRule(t)
+			rider, driver := c.connect(0, "rider", withSession(7200), withPositions), c.connect(1, "driver")
+			rider.subscribe(filter)
+			driver.retainAtQoS1("trip/1/location", "old")
+			rider.describeMessages()
+			rider.closeSocket()
+			driver.retainAtQoS1("trip/1/location", "")
+			c.run(waits[0])
+			driver = c.connect(1, "other driver")
+			for index := range 100 * testShardCount {
+				driver.retainAtQoS1(fmt.Sprint("other/", index, strings.Repeat("x", 600)), "")
+			}
+			c.run(waits[1])
+			received := c.resume(1, "rider", withSession(7200), withPositions).describeMessages()
+			if !strings.Contains(received, `"reason":"expired"`) {
+				t.Errorf("%q got %q after waits of %v, expected a gap notice", filter, received, waits)
+			}
 		}
 	}
 }
 
 // resumeAfterRemovals returns the deliveries of a session that has missed a location without the retain flag, while the
 // shards have forgotten removals of topics that end with suffix.
-func resumeAfterRemovals(t *testing.T, filter, suffix string) string {
+func resumeAfterRemovals(t *testing.T, filter, suffix string, absence time.Duration) string {
 	c := newClusterWithLocationRule(t)
 	rider, driver := c.connect(0, "rider", withSession(7200), withPositions), c.connect(1, "driver")
 	rider.subscribe(filter)
@@ -115,19 +121,23 @@ func resumeAfterRemovals(t *testing.T, filter, suffix string) string {
 	for index := range 300 * testShardCount {
 		driver.retainAtQoS1(fmt.Sprint("trip/", index, strings.Repeat("x", 600), suffix), "")
 	}
-	c.run(3 * locationRetention)
+	c.run(absence)
 	return c.resume(1, "rider", withSession(7200), withPositions).describeMessages()
 }
 
 func TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly(t *testing.T) {
 	for _, filter := range []string{"trip/1/location", "trip/+/location", "trip/1/#"} {
-		checkEqual(t, "deliveries to "+filter, resumeAfterRemovals(t, filter, "/status"), "")
+		checkEqual(t, "deliveries to "+filter, resumeAfterRemovals(t, filter, "/status", 3*locationRetention), "")
 	}
 }
 
 func TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly(t *testing.T) {
-	received := resumeAfterRemovals(t, "trip/1/location", "/location")
-	knownbug.Expect(t, "MQT7-2b", strings.Contains(received, "$hivelane/gap"), "the session got %q", received)
+	for _, filter := range []string{"trip/1/location", "trip/1/#"} {
+		for _, absence := range []time.Duration{3 * locationRetention, 3 * testRetention} {
+			received := resumeAfterRemovals(t, filter, "/location", absence)
+			checkEqual(t, fmt.Sprint("deliveries to ", filter, " after ", absence), received, "")
+		}
+	}
 }
 
 func TestChangeOfTheDeliveryModeKeepsATopicInOrder(t *testing.T) {
