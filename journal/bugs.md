@@ -189,7 +189,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [GIN-3](bugs/bug-GIN-3-early-refresh-refuses-a-backlog.md) | fixed | An early token refresh refused publishes that would have passed in time | `TestNarrowerRefreshJustBeforeTheExpiryFollowsTheBacklog` |
 | [GRP7-1](bugs/bug-GRP7-1-restart-drops-retry-delay.md) | fixed | A gateway's restart discarded a running call's retry delay and attempt | `TestRestartOfAGatewayKeepsTheRetryDelayOfARunningCall` |
 | [GRP7-1b](bugs/bug-GRP7-1b-late-failure-is-not-counted.md) | fixed | A failure after the end of its join is not always counted | `TestSecondHandoverKeepsTheRetryDelayOfALateFailure` |
-| [GRP7-1c](bugs/bug-GRP7-1c-late-failure-of-a-batch.md) | open | A batch's late failure counts only for each topic's first message | `TestLateFailureOfABatchCountsForEachMessage` |
+| [GRP7-1c](bugs/bug-GRP7-1c-late-failure-of-a-batch.md) | fixed | A batch's late failure counts only for each topic's first message | `TestLateFailureOfABatchCountsForEachMessage`, `TestLateFailureCountsTheFurtherMessagesOfEachTopic` |
 | [GRP7-2](bugs/bug-GRP7-2-rule-change-misses-failed-messages.md) | fixed | A changed retention rule made failed messages expire, or become dead letters early | `TestChangedRetentionRuleAppliesToFailedMessages` |
 | [GRP7-3](bugs/bug-GRP7-3-shutdown-makes-dead-letters.md) | fixed | A shutdown made dead letters of the messages that waited for a retry | `TestDowntimeDoesNotAgeAFailedMessage` |
 | [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |
@@ -237,7 +237,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [K9e](bugs/bug-K9e-lost-retained-message-without-a-mark.md) | fixed | Beyond f, the loss of a topic's only retained message had no notice | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
 | [K9f](bugs/bug-K9f-lost-retained-message-without-positions.md) | open | Beyond f, an MQTT subscriber without positions is not told of a lost retained message | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
 | [K10](bugs/bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
-| [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtTheOldestMessageWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
+| [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtItsSubscribeWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bugs/bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
 | [K12](bugs/bug-K12-repeats-by-client-libraries.md) | documented | Paho stores a QoS 2 publish twice, and libmosquitto repeats deliveries | `TestPublishAfterItsPubrelIsANewMessage`, `TestEachRepeatedPublishGetsAPubrel`, `TestNoCopyOfARepeatedQoS2DeliveryOutlivesItsRelease` |
 | [K13](bugs/bug-K13-repeated-publish-stored-twice.md) | documented | A repeated MQTT publish can be stored twice | `TestUnrecognizableRepetitionIsANewMessage`, `TestQoS2RepetitionIsRecognizedUntilTheSessionExpires`, `TestQoS2RepetitionIsRecognizedAfterConnectionsHaveExtendedTheSession`, `TestSavedQoS2OutcomesFreeTheirProducerRecords` |
@@ -346,7 +346,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [MOB-10](bugs/bug-MOB-10-unread-refusal-is-forgotten.md) | fixed | An unread refusal is forgotten | `TestUnreadRefusalOutlastsLaterPublishes` |
 | [MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md) | fixed | The send window starved a subscriber with a round trip of 0.9 s or more | `TestFeedKeepsUpOnARoundTripAboveASecond`, `TestSendWindowKeepsUpWithAFeedOnAnyPath` |
 | [MQT7-2](bugs/bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md) | fixed | Removals on unrelated topics ended latest-only sessions | `TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly` |
-| [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | open | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly` |
+| [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | fixed | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly`, `TestForgottenRemovalIsAGapForLatestOnly` |
+| [MQT7-2c](bugs/bug-MQT7-2c-removals-without-a-pin.md) | open | Forgotten removals of similar topics are a gap without a record or a pin | `TestForgottenRemovalsOfSimilarTopicsAreNoGapWithoutARecord` |
 | [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
 | [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
@@ -454,7 +455,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PHO-11](bugs/bug-PHO-11-will-waits-for-rate-debt.md) | no bug | A will waits for its client's rate limit | `TestWillFollowsThePublishesThatARateLimitDelays` |
 | [PHO-12](bugs/bug-PHO-12-refused-counter-stored-later.md) | fixed | A repetition with a counter was refused, and a paused gateway stored its first copy | `TestRefusalOfACounterFencesItsFirstCopy`, `TestRepetitionThatANewTokenForbidsGetsTheOutcomeOfItsFirstCopy` |
 | [PHO-13](bugs/bug-PHO-13-provisional-cursor-before-the-links.md) | fixed | A wildcard that resumed just after an outage got messages from before its SUBSCRIBE | `TestProvisionalCursorWaitsForALinkToARecordedBroker`, `TestProvisionalCursorKeepsItsStartAfterAPauseOfAllBrokers` |
-| [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
+| [PHO-13b](bugs/bug-PHO-13b-provisional-cursor-without-a-clock.md) | documented | A provisional cursor without a broker's clock starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutACommonClock` |
 | [PHO-14](bugs/bug-PHO-14-will-during-another-gateways-backlog.md) | open | A will is published while its phone waits for a CONNACK | `TestHandshakeBacklogOfAnotherGatewayPostponesAWill` |
 | [PRF-1](bugs/bug-PRF-1-reconnect-waits-for-a-dead-gateway.md) | fixed | A reconnect after a gateway's death took 12 log entries | `TestReconnectAfterAGatewaysDeathTakesFewLogEntries` |
 | [PRF-2](bugs/bug-PRF-2-collector-decides-the-p99.md) | unmet | The garbage collector decides the p99 | Deleted with its mechanism |
@@ -512,7 +513,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md) | fixed | A kill among 9,000 wide filters stopped unrelated topics again | `TestWorkCausedByHandshakesDoesNotLengthenTheirTurn` |
 | [REG-2](bugs/bug-REG-2-feeds-of-inheriting-shards.md) | fixed | Readers that returned during a restart scanned each shard that still inherited | `TestReadersThatReturnDuringARestartScanNoShard` |
 | [REL-1](bugs/bug-REL-1-false-notices-after-a-shutdown.md) | fixed | A new group or checkpoint gets `no_checkpoint` after a shutdown | `TestNewConsumerAfterAShutdownGetsEveryMessageAndNoNotice`, `TestMessageThatExpiredBeforeAShutdownIsNoLoss`, `TestEveryReadIsEqualWithAndWithoutShutdowns` |
-| [REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md) | open | A shutdown can add a second notice of a purge or a rule | `TestNewCheckpointAfterAShutdownAndAPurge` |
+| [REL-1b](bugs/bug-REL-1b-second-notice-after-a-shutdown.md) | fixed | A shutdown can add a second notice of a purge or a rule | `TestNewCheckpointAfterAShutdownAndAPurge`, `TestEveryReadIsEqualWithAndWithoutShutdowns` |
 | [REL-2](bugs/bug-REL-2-origin-with-a-default-port.md) | fixed | A WebSocket origin with the scheme wss had no default port | `TestUpgradeChecksPathHostOriginAndSubprotocol` |
 | [RES-1](bugs/bug-RES-1-connection-starves-at-the-token-rate.md) | fixed | An MQTT connection starved behind another at its token's rate | `TestConnectionsAtTheTokensRateDoNotStarveAnother` |
 | [RSM-1](bugs/bug-RSM-1-retained-message-taken-for-a-repetition.md) | fixed | A new subscription's retained QoS 2 message had an unreleased identifier | `TestNewSubscriptionDoesNotTakeTheUnreleasedIdentifierOfARemovedOne` |
@@ -631,7 +632,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-20](bugs/bug-UNL-20-deep-filter-ends-a-session.md) | fixed | A deep filter ended a session that had missed nothing | `TestDeepFilterHasExactGaps` |
 | [UNL-21](bugs/bug-UNL-21-notice-follows-retained-messages.md) | open | A wildcard's gap notice follows newer retained messages | `TestGapNoticeFollowsTheRetainedMessages` |
 | [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
-| [UNL-25b](bugs/bug-UNL-25b-wildcard-gets-earlier-messages.md) | open | A wildcard whose shard was silent at its SUBSCRIBE can get earlier messages | `TestProvisionalCursorStartsAtTheOldestMessageWithoutALinkToARecordedBroker` |
+| [UNL-25b](bugs/bug-UNL-25b-wildcard-gets-earlier-messages.md) | fixed | A wildcard whose shard was silent at its SUBSCRIBE can get earlier messages | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
+| [UNL-25c](bugs/bug-UNL-25c-provisional-cursor-after-a-stop.md) | open | After a stop of all nodes, a provisional cursor starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutACommonClock` |
 | [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | open | After a stop of all nodes, the first node's wall clock decides the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | fixed | Silent connections without a token used up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |

@@ -265,7 +265,8 @@ func (m *scanMatches) readRange(offset, endOffset uint64, acceptLoss bool) topic
 // resumeRemovalCheck is topic.Shard.ResumeRemovalCheck, but also accepts a receipt for several generations.
 func (b *Broker) resumeRemovalCheck(state *topic.Shard, request *scanRequest) wire.RemovalCheck {
 	check := state.ResumeRemovalCheck(request.Filter, request.Check)
-	if !check.IsZero() || !request.Check.IsComplete() || len(b.archives[request.Shard]) == 0 {
+	mayAdjoinAStop := state.IsStopped() || state.IsRecreated()
+	if !check.IsZero() || !request.Check.IsComplete() || !mayAdjoinAStop {
 		return check
 	}
 	var states []*topic.Shard

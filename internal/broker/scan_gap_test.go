@@ -31,8 +31,7 @@ func (s purgedShard) advanceTime(now time.Duration) {
 
 func (s purgedShard) scanFrom(offset uint64, selector topic.Selector, check wire.RemovalCheck) wire.ScanResult {
 	request := scanRequest{Scan: wire.Scan{Filter: selector.Filter, GroupID: selector.GroupID, Check: check}}
-	b := &Broker{cluster: wire.Cluster{ShardCount: 1}, archives: make([][]*archive, 1)}
-	return b.scanState(s.Shard, wire.ShardCursor{Generation: 1, Offset: offset}, &request)
+	return (&Broker{cluster: wire.Cluster{ShardCount: 1}}).scanState(s.Shard, wire.ShardCursor{Generation: 1, Offset: offset}, &request)
 }
 
 func TestConsumerBehindTheWindowHasAGapExactlyIfItMissedAMessage(t *testing.T) {

@@ -13,4 +13,4 @@ Any further removal changes the sum, and a broker that lacks one of the archives
 **The other symptom was no fault.** With all reasons compared, 1 of the 80 seeds still differs: a resume gets `expired` with shutdowns, and `purged` without. Its messages had expired minutes before the purge of their topic, so both are true.
 The comparison now merges only those two reasons, and no longer `no_checkpoint`.
 
-**Cost.** While a shard has archives, a scan whose receipt is not of its own generation computes each generation's digest.
+**Cost.** After a shutdown, a scan whose receipt is not of its own generation computes each generation's digest.
