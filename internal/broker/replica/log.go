@@ -21,7 +21,7 @@ type log struct {
 	lastIndex, lastTerm uint64
 	// The entries from lastTermIndex on have lastTerm, so their terms need no read of data.
 	lastTermIndex uint64
-	// peakBytes is the largest len(data) since the last trim, or the remainder of an earlier one.
+	// peakBytes is the largest len(data) since the last trim.
 	peakBytes int
 	terms     termHistory
 }
@@ -71,12 +71,10 @@ func (l *log) findBatchEnd(afterIndex, limitIndex uint64, maxBytes int) uint64 {
 	return afterIndex + uint64(max(entryCount, 1))
 }
 
-// maxDoubledBytes is the largest capacity of a short log.
-const maxDoubledBytes = 64 << 10
-
 // reserve makes room in data for an entry. A short log doubles, since the smaller steps of append would leave four
 // times its size as garbage, in all groups at once after a stall.
 func (l *log) reserve(entryBytes int) {
+	const maxDoubledBytes = 64 << 10
 	if size := len(l.data) + entryBytes; size > cap(l.data) && size <= maxDoubledBytes {
 		l.data = append(make([]byte, 0, 1<<bits.Len(uint(size-1))), l.data...)
 	}
@@ -138,6 +136,5 @@ func (l *log) trim() {
 	if cap(l.data) > max(4*l.peakBytes, retainedBytes) {
 		l.data, l.bounds = slices.Clone(l.data), slices.Clone(l.bounds)
 	}
-	// A short log keeps its capacity for some seconds, since its bursts recur and each regrowth is garbage.
-	l.peakBytes = max(len(l.data), min(l.peakBytes, maxDoubledBytes/4)*15/16)
+	l.peakBytes = len(l.data)
 }
