@@ -26,12 +26,28 @@ The runtime collects at least every 2 minutes. Six nodes at their own times thus
 | The headroom's update is polled | It ran in a `runtime.AddCleanup`. A broker sets `GOMAXPROCS` to 2 for each write of a file, and the runtime leaves a queued cleanup on the processor that it then removes. In three of six runs a node stayed at a goal of about 620 MB instead of 1,650 |
 | The scans of clients and backlogs run in the loop's idle time | They took 13 to 29% of the loop in its longest busy periods. A step now waits until the loop has no other work, or for 50 ms once if it is saturated. Not timed by itself |
 | The backlogs' calls use `encoding/gob` after `finalize`, and a broker decodes only its own shards' cursors | JSON held the processor for up to 4 ms at a time. It and the decoded cursors were about 1.3 of a node's 8.7 MB/s of garbage |
-| No allocation per replica in the report and the sweep; a short log keeps its capacity for some seconds | 1,027 allocations per report of 256 replicas became at most 8, and 1,024 per sweep none. Those and the logs' regrowth were 1.2 MB/s |
+| No allocation per replica in the report and the sweep | 1,027 allocations per report of 256 replicas became at most 8, and 1,024 per sweep none. That was 0.6 MB/s |
 
 After the first, fourth, fifth and sixth, three runs of 30 s had a p99 of 12, 3.3 and 14 ms, alternating with those of 9bf675b9 above. None had a scheduled collection.
 The first had the episode of the second row. In the third, under `perf`, the loop's ordinary reads and writes were slower for five seconds, probably from a slow virtual CPU.
 
 **Costs.** A collection now delays every message instead of most, and a message can wait at each of its hops: that second's p99 was 34 to 113 ms. A burst costs one more collection. On a saturated node, a scan starts 50 ms later.
+
+## Result
+
+**The target is missed.** Two runs of 120 s at 0.0044 per core had 7.3 and 4.3% of the trips' messages above 5 ms. Their VM was not quiet: its virtual CPUs waited 141 and 96 s for the hypervisor, against about 1 s in each run above.
+Each had one scheduled collection on all six nodes, and no node reached its heap's goal. Two things stand in the way:
+
+1. **The one collection.** It made about 0.5 s of messages late in the quiet runs, and over 1 s in the second long run, where it marked for 250 to 300 ms. That alone is 0.4 to 1% of a period.
+2. **The ordinary seconds.** In the long runs, the median second had 0.5 to 1.4% late. With under a tenth of the time idle, a slower virtual CPU becomes a queue at once. The mean cost is flat: the kernel's sockets take about half, and only the prefetch and the clock exceed 2% besides.
+
+The [longer turn of a late fan-out](write-scheduler.md#a-fan-out-on-a-busy-loop) may be part of the second. Quiet runs before it landed had a p99 of 3 ms in most seconds and 110 to 200 ms for the hot topics, and those after it 4 ms and 54 to 65.
+With the variants alternating each second in one long run, the median second had 0.52% late without that turn, 0.68% with it, and 0.94% if the deliveries' turn grew too. That is within the noise, so it stays.
+
+Two changes followed those runs, and have only unit tests. The burst's rule had started three collections 5 to 9 s into the load, and now applies only at the check that finds the burst's end.
+And the leader of shard 0 made about 4 MB/s of further garbage in restricting the cursors to each host's shards, which it now skips for a host that has all.
+
+`backend.toml` at 480,000/s on 6 cores had a p99 of 6.0, 4.7 and 7.6 ms, alternating with 6.4, 4.5 and 5.3 for 9bf675b9. That shows no gain, and cannot exclude a loss. The run on 18 cores was not repeated with these changes.
 
 ## Options that were not taken
 
@@ -43,6 +59,7 @@ The first had the episode of the second row. In the third, under `perf`, the loo
 | Huge pages for 2 GiB of the heap instead of 512 MiB | I expected page walks to dominate the marking. It took 116 to 199 ms against 137 to 210, in three runs each |
 | A longer period, with the runtime's own switched off | Each minute costs about 400 MB per node, and a run that has the collection is no better |
 | A session's value overwritten in place | 1 MB/s. Results and snapshots alias the value, and the garbage no longer decides when a node collects |
+| A short log keeps its capacity for some seconds | Built and removed. Its 0.7 MB/s did not change, and is probably the logs' first growth |
 | Fewer objects | They are spread thinly: 30% are the brokers' records, and no other site has a tenth. One allocation for a record's key and owner would save 5% |
 | A sleep of 1 ms after each step of a scan | It would also slow `hivelane groups` on an idle cluster, by about 0.7 s with 1,024 shards on three brokers |
 

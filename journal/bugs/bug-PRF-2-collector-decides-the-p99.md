@@ -9,6 +9,6 @@ Found by an independent model reviewer of the performance, with profiles and pro
 **Cause.** A collection marks for 120 to 210 ms of CPU time, in slices that grow with its age, and the runtime starts one at least every 2 minutes.
 
 **Fixed parts.** Each node collected at a time of its own, and now all do so together. A node's headroom could stay at the default, because its update was lost with the second processor.
-Reports, sweeps, logs and [the backlogs' measurement](bug-PRF-4-backlog-measurement-takes-bursts.md) make less garbage. `collection_schedule_test.go` in `internal/node/host` and `report_test.go` in `internal/broker` test these.
+Reports, sweeps and [the backlogs' measurement](bug-PRF-4-backlog-measurement-takes-bursts.md) make less garbage. `collection_schedule_test.go` in `internal/node/host` and `report_test.go` in `internal/broker` test these.
 
-**What remains** is the one collection per period. Shorter slices need a patched Go runtime. [slow-seconds.md](../slow-seconds.md) has the measurements and the options.
+**What remains** is the one collection per period, and the ordinary seconds' tail. Two runs of 120 s on a noisy VM had 4 and 7% of their messages above 5 ms. Shorter slices need a patched Go runtime. [slow-seconds.md](../slow-seconds.md) has the measurements and the options.

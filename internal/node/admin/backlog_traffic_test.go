@@ -179,3 +179,17 @@ func TestDecodedProgressHasOnlyTheSelectedShards(t *testing.T) {
 		t.Error("the progress of no shards is nil, which means a group without a coordinator")
 	}
 }
+
+// Each of three hosts has every shard.
+func TestProgressIsNotDecodedForAHostWithAllShards(t *testing.T) {
+	const groupCount = 100
+	encoder := newSummaryEncoder()
+	encoder.startShard(0, wire.ShardCursor{Generation: 1}, nil, 0)
+	request := BacklogRequest{Consumers: slices.Repeat([]Consumer{{Progress: encoder.getText()}}, groupCount)}
+	shardsByAddress := map[string][]wire.ShardID{"a": {0}, "b": {1}}
+	var built any
+	count := testing.AllocsPerRun(5, func() { built = newRequestBuilder(request, shardsByAddress, 2)([]string{"a", "b"}) })
+	if count >= groupCount || !reflect.DeepEqual(built, request) {
+		t.Errorf("%.0f allocations for %d groups built %v, expected the unchanged request", count, groupCount, built)
+	}
+}

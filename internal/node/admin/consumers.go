@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -177,9 +178,9 @@ func (c *Consumers) List(ctx context.Context, request ConsumersRequest) (*Consum
 	for index := range list.Consumers {
 		byID[list.Consumers[index].ID] = &list.Consumers[index]
 	}
-	isMeasured := make(map[string]bool)
+	isMeasured, shardCount := make(map[string]bool), list.AnsweredShardCount+list.MissingShardCount
 	for _, part := range splitBacklogRequest(measuredConsumers) {
-		measured, err := c.askBrokers(ctx, backlogsPath, newRequestBuilder(part, list.replicaShardsByAddress))
+		measured, err := c.askBrokers(ctx, backlogsPath, newRequestBuilder(part, list.replicaShardsByAddress, shardCount))
 		if err != nil {
 			return nil, err
 		}
@@ -236,12 +237,16 @@ func selectConsumers(list *ConsumerList, request ConsumersRequest) {
 
 // newRequestBuilder gives each host only the cursors of its replicas, so that the bytes sent do not grow with the
 // hosts. Those of its led shards would not do, since a follower can be elected meanwhile, or count an archive.
-func newRequestBuilder(request BacklogRequest, shardsByAddress map[string][]wire.ShardID) func(addresses []string) any {
-	var summaries []ProgressSummary
-	for _, consumer := range request.Consumers {
-		summaries = append(summaries, DecodeProgressSummary(consumer.Progress))
-		runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
-	}
+func newRequestBuilder(
+	request BacklogRequest, shardsByAddress map[string][]wire.ShardID, shardCount int,
+) func(addresses []string) any {
+	getSummaries := sync.OnceValue(func() (summaries []ProgressSummary) {
+		for _, consumer := range request.Consumers {
+			summaries = append(summaries, DecodeProgressSummary(consumer.Progress))
+			runtime.Gosched() // Hundreds of groups would keep the event loop from its only processor.
+		}
+		return summaries
+	})
 	return func(addresses []string) any {
 		shards := []wire.ShardID{}
 		for _, address := range addresses {
@@ -251,8 +256,11 @@ func newRequestBuilder(request BacklogRequest, shardsByAddress map[string][]wire
 			shards = append(shards, shardsByAddress[address]...)
 		}
 		slices.Sort(shards)
-		restricted := BacklogRequest{Consumers: slices.Clone(request.Consumers), Shards: slices.Compact(shards)}
-		for index, summary := range summaries {
+		if shards = slices.Compact(shards); len(shards) == shardCount {
+			return request
+		}
+		restricted := BacklogRequest{Consumers: slices.Clone(request.Consumers), Shards: shards}
+		for index, summary := range getSummaries() {
 			restricted.Consumers[index].Progress = summary.encodeShards(restricted.Shards)
 			runtime.Gosched()
 		}

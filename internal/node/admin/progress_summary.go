@@ -116,6 +116,7 @@ func (p ProgressSummary) encodeShards(ids []wire.ShardID) string {
 		return ""
 	}
 	encoder := newSummaryEncoder()
+	encoder.encoded = slices.Grow(encoder.encoded, 2*minShardBytes*min(len(ids), len(p)))
 	for _, id := range ids {
 		if summary, found := p.FindShard(id); found {
 			encoder.startShard(id, summary.Cursor, summary.Digests, len(summary.Topics))

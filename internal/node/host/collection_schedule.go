@@ -55,6 +55,8 @@ type collectionSchedule struct {
 	previous heapSample
 	// checkCount and allocatedBytes count from the last check before the latest collection.
 	checkCount, allocatedBytes int64
+	// isRateLow means that previous had a rate at which a burst has ended.
+	isRateLow bool
 }
 
 // scheduleCheck makes the checks run, one at a time, for the rest of the process.
@@ -85,6 +87,8 @@ func (s *collectionSchedule) checkBurstEnd(current heapSample) bool {
 	garbageBytes := min(current.usedBytes-current.liveBytes, s.allocatedBytes)
 	headroomBytes, meanBytes := current.goalBytes-current.liveBytes, garbageBytes/s.checkCount
 	wasBurst := meanBytes*int64(collectionPeriod/heapCheckInterval) > headroomBytes
-	return current.percent > defaultCollectorPercent && wasBurst && recentBytes < meanBytes/burstRateDivisor &&
+	wasRateLow := s.isRateLow
+	s.isRateLow = recentBytes < meanBytes/burstRateDivisor
+	return current.percent > defaultCollectorPercent && wasBurst && s.isRateLow && !wasRateLow &&
 		garbageBytes > headroomBytes/burstHeadroomDivisor
 }

@@ -51,6 +51,7 @@ func TestOnlyTheEndOfABurstStartsACollection(t *testing.T) {
 		{"a burst", 500, []int64{200, 200, 200, 12, 12, 12, 12}, []int{3}},
 		{"a burst that continues", 500, []int64{200, 200, 150, 200, 100}, nil},
 		{"a small burst", 500, []int64{100, 100, 12, 12, 12}, nil},
+		{"a burst just below the limit", 500, []int64{140, 140, 12, 12, 12, 12}, nil},
 		{"a brief marking", defaultCollectorPercent, []int64{200, 200, 200, 12, 12}, nil},
 	} {
 		var schedule collectionSchedule
