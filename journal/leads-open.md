@@ -38,6 +38,16 @@ None lost a message or gave a wrong answer. These failed, and each also does at 
 | `TestLeaderIsReplacedIfItsLastLinkIsUnstable/stalled=true` | 263 | 6 of 1,500 | The same seeds | A stall 0.5 s after the load's start passes for an overload, since the usual goodput is still a fraction of the load. The leader is not suspected, and keeps committing over its last link |
 | `TestUnavailableShardIsolatesNoNode` | 6053 | 1 of 400 | The same seed | After three brokers hang together, a gateway finds itself isolated and moves its client. Not traced |
 
+They ran again with [held-back followers](held-back-followers.md). All of those seeds but 6054 pass, but any change of the timing selects others, so only the shares count.
+
+| Scenario | Failed seeds |
+|---|---|
+| `TestRestartedHostCatchesUpUnderALastingCap` | 3 of 20: 6008, 6012 and 6017 |
+| `TestHostRestartsOnANetworkThatWasAlwaysDistant` | 4 of 100: 6016, 6035, 6054 and 6056. It was 1 of those 100 before |
+| `TestCappedBrokerOnABusyMachine` | 5 of 200, such as 6008 and 6009. It was 6 of those 200 before |
+| `TestHostHangsAfterAllRoundTripsHaveJumped` | 1 of 100: 6048 |
+| The last two | 0 of 100 each, which is too few to show a change |
+
 ## Traced without a find
 
 | Lead | Result |

@@ -17,4 +17,7 @@ A leader that waits for a quarantined follower answers "busy" after 2 s. The qua
 
 **The test** halves one survivor's speed for 2 s. Its longest delivery was 2.8 to 7.1 s, and is 0.9 to 1.5 s in 20 seeds.
 
+**On real processes,** the reviewer's script without a repair paused for 0.4, 0.5 and 1.0 s, and its control for 0.4 s. With four to six such clusters on four CPUs, 3 of 10 runs took 2.3 to 11.2 s.
+In the worst, the nodes also lacked CPU time when the zone returned, and the quarantine moved among three survivors.
+
 **Cost.** If such a broker then hangs, its shards hold their publishes for up to 5 s before they refuse them. If only one gateway's link to it is slow, that gateway's pending publishes wait for their timeout of 1 s.

@@ -22,3 +22,5 @@ Found by an independent model tester, on real processes. Three hosts of one core
 
 **What remains.** The expected failure has 2.1 to 2.4 ms per KiB, at which the survivors are 97 to 100% busy before the return. With every verdict turned off it still pauses for 4 to 16 s: the joint configurations and the transfers of leaderships are work too.
 Between the two loads, one gateway can have all clients. It is then the only full one, and moves them all at once.
+
+The tester's script needs eight CPUs, and was not run again.

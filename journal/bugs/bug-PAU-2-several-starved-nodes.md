@@ -22,3 +22,5 @@ That removed four of six failing seeds (`TestClientsStayOnGatewaysThatAreAsBusyA
 The test now runs seed 97, with 2.58 s. None of these seeds was traced, so the known issue no longer requires two starved brokers.
 
 **The expected failure** no longer depends on one seed. With pauses of 200 to 400 ms instead of 50 to 250, 5 of 24 seeds paused for 2.2 to 6.0 s, and the test searches 64 for one. Seed 97 keeps its limit of 3 s.
+
+**With [held-back followers](../held-back-followers.md),** 3 of those 24 seeds paused for 2.2 to 3.2 s, and two for 2.0 s. With the shorter pauses, 5 of seeds 6001 to 6200 paused for up to 2.24 s, against 6 before. No threshold was added.

@@ -18,3 +18,6 @@ At 9cc17c9, seed 162 of that scenario paused for 2.25 s. It was not traced.
 **At 41f1ee7c,** seed 1034 paused for only 0.75 s, so the test no longer ran its case. 3 of 964 seeds paused for over 2 s. The test now runs the worst, 1260, with 2.66 s. It was not traced.
 
 **Seed 1260** later paused for only 0.5 s, and its test passed either way. The expected failure now builds the cause: it caps a leader's input for 1 to 2 s, and delays the next leader's at the cap's end. That paused for 2.4 to 3.1 s in 9 of 12 seeds.
+
+**With [held-back followers](../held-back-followers.md),** that case paused for 2.1 to 3.4 s in 5 of 12 seeds. The first broker's queue is from before any verdict, so holding it back does not shorten that.
+Seeds 1001 to 1120 of three random bottlenecks paused for at most 1.6 s. No threshold was added.
