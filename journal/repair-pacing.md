@@ -35,7 +35,8 @@ The simulator ran 9 brokers in three zones with 72 shards and 2,000 publishes/s,
 
 The first row failed 20,000 to 73,000 publishes per run, and the last none.
 
-On real processes, with nine brokers on capped links, a zone's loss and return had paused for 9.6 to 24.7 s. With these changes alone it paused for 0.15, 2.05 and 6.7 s, and failed no publish. With the fix of DSN-4 as well, it paused for 0.22, 0.27 and 0.59 s.
+On real processes, with nine brokers on capped links, a zone's loss and return had paused for 9.6 to 24.7 s. With these changes alone it paused for 0.15, 2.05 and 6.7 s, and failed no publish. With the fix of DSN-4 as well, 12 of 15 runs paused for 0.2 to 0.6 s, and the others for 3.7, 7.9 and 9.0 s (DSN-1b). None failed a publish.
+While copies run, the brokers' steps share one change per second. With a timer for each broker, that return took the catalog to version 84 instead of 55 to 74.
 
 A longer outage lets the repair reach the capacity. These runs had the zone down for 150 s, and count those with a delivery above 2 s.
 

@@ -1,10 +1,11 @@
-# DSN-1b: a partly repaired zone returns on capped links
+# DSN-1b: a zone's return can overload capped links
 
 - **State:** open
 - **Test:** `TestPartlyRepairedZoneReturnsOnCappedLinks` in `internal/testing/sim`
-- **Known issue:** If the brokers' links are 70% full, and a lost zone returns after its repair has begun, the copies can overload the links. Deliveries paused for 8 to 16 s in 3 of 8 simulated runs, and publishes were refused.
+- **Known issue:** If the brokers' links are 70% full or more, the copies at a lost zone's return can overload them. Deliveries paused for 4 to 9 s in 3 of 15 runs on real processes, without a failed publish. After a partial repair, up to 3 of 8 simulated runs paused for 6 to 16 s, and some refused publishes.
 
-This remains of [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md). A sweep of seeds in the simulator found it, with links of 330 kB/s. It was not run on real processes. A return before the repair's start kept the limit, and so did the same load on limited CPUs.
+This remains of [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md). A sweep of seeds in the simulator found it, with links of 330 kB/s. There, a return before the repair's start kept the limit, and so did the same load on limited CPUs.
+On real processes, DSN-1's scenario has the return before any repair, and caps only the survivors' input. Three or four such clusters shared four cores. In both slow runs with logs, a survivor had been quarantined before the return, and the pause grew during the refill. What filled their input was not traced.
 
 **Cause.** The survivors carry more replicas than before, and their output is the source of every copy. Each receiver's window keeps a queue there, of 300 to 500 ms together. In the one collapse that was traced, a broker was then quarantined, and the goodput stayed low after the copies had ended.
 

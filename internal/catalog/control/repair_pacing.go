@@ -39,8 +39,8 @@ type repairPacer struct {
 	isActive bool
 	// hasLargeLoss is as of the last placement.
 	hasLargeLoss bool
-	// startUptime is the uptime at which isActive was set.
-	startUptime time.Duration
+	// startUptime is the uptime at which isActive was set, and stepUptime that of the latest step of any broker.
+	startUptime, stepUptime time.Duration
 	// shards get their targets from Controller.groups. They are next examined at nextCheckUptime.
 	shards          []pacedShard
 	nextCheckUptime time.Duration
@@ -225,6 +225,10 @@ func (c *Controller) planPacedTargets(view *View, change *Change) {
 	}
 	capacities := c.measureCapacities(view)
 	pacer.nextCheckUptime, pacer.queueingNames = c.uptime+batchInterval, state.listBrokerNames(capacities.isQueueing)
+	// Each change costs every broker a table and reports, so the brokers' steps share one.
+	if slices.Contains(capacities.isCopying, true) && c.uptime-pacer.stepUptime < stepInterval {
+		return
+	}
 	stepCount, receivedCounts := (state.getShareCount()+stepDivisor-1)/stepDivisor, make([]int, len(state.Brokers))
 	pacer.shards = slices.DeleteFunc(pacer.shards, func(shard pacedShard) bool {
 		mustWait := func(receiver int) bool {
@@ -241,7 +245,7 @@ func (c *Controller) planPacedTargets(view *View, change *Change) {
 	})
 	for index, receivedCount := range receivedCounts {
 		if receivedCount > 0 {
-			c.observations[state.Brokers[index].Info.ID].stepUptime = c.uptime
+			c.observations[state.Brokers[index].Info.ID].stepUptime, pacer.stepUptime = c.uptime, c.uptime
 		}
 	}
 }
