@@ -43,9 +43,9 @@ Temporary timestamps showed that the pause follows the number of members that jo
 |---|---|
 | No visit of a member's shards in its tick or for its lag, unless it has a failure or a queue | Those took 4.5% of the survivors' CPU time. The tick's visit was new since 9bf675b9 |
 | One allocation for the shards of a join | Not measured apart |
-| A step moves up to 4,096 shards of feeds, instead of one feed | A saturated loop has one step per iteration. The last feed opened 0.4 to 1.5 s after the last grant, and now 0.03 to 0.2 s |
+| A step moves up to 4,096 shards of feeds, instead of one feed | A saturated loop has one step per iteration. The last feed opened 0.06 to 1.3 s after the last grant, and now 0.03 to 0.2 s |
 | Rejected: a join opens its feed at once | It gained about as much as the step, and left the members that had not moved waiting |
-| Rejected: the window of joins assumes that three members share the shards | The last join was sent after 0.4 to 1.6 s instead of 0.6 to 2.0 s. But 5 of 16 runs with it and the two rows above repeated 64 to 7,770 calls, against 1 of 12 with 9bf675b9. That was not traced |
+| Rejected: the window of joins assumes that three members share the shards | The last join was sent after 0.4 to 1.6 s instead of 0.6 to 2.0 s. But with both rejected changes, 4 of 12 runs on a crowded machine repeated 89 to 7,770 calls, and one of 12 with 9bf675b9 repeated 23. That was not traced, and the final code did not run there |
 
 ## The groups' figures against 9bf675b9
 
