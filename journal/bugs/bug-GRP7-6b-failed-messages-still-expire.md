@@ -1,19 +1,16 @@
-# GRP7-6b: a failed message can still expire without a dead letter
+# GRP7-6b: a failed message of a group without members expires without a dead letter
 
-- **State:** open
-- **Test:** `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter` in `internal/gateway/group`
-- **Known issue:** A failed message can expire with a gap notice, and no dead letter, if its group has no member then, if its retry is queued inside an MQTT client, or if a new retention rule leaves no time. Under a rule or after a loss beyond f, so can one whose timestamp was older than its retention at its first failure.
+- **State:** fixed
+- **Test:** `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter` and `TestFailedBatchOfAGroupWithoutMembersBecomesDeadLetters` in `internal/gateway/group`
 
-What remains of [GRP7-2](bug-GRP7-2-rule-change-misses-failed-messages.md), [GRP7-3](bug-GRP7-3-shutdown-makes-dead-letters.md) and [GRP7-6](bug-GRP7-6-queued-retries-expire.md). The test runs the first case; the others follow from `retention.go`.
+A part of what remained of [GRP7-2](bug-GRP7-2-rule-change-misses-failed-messages.md), [GRP7-3](bug-GRP7-3-shutdown-makes-dead-letters.md) and [GRP7-6](bug-GRP7-6-queued-retries-expire.md). [GRP7-6d](bug-GRP7-6d-failed-messages-still-expire.md) has the rest.
 
-| Case | Cause |
-|---|---|
-| No member | Only a member's strand gives a message up. The shard expires it regardless of its failures, like the rest of the backlog. |
-| An MQTT client's queue | MQTT has no recall, so `hasExpiringDelivery` skips such a member. |
-| A new rule | A dead letter needs a reread, which finds nothing once the rule has removed the message. |
-| An old timestamp | [GRP7-6c](bug-GRP7-6c-old-timestamp-of-a-failed-message.md) fixed it for the window. A rule, and the archive of a loss, count outages, so log time gives no age for them. |
+**Cause.** Only a member's strand gives a message up. The shard expired it regardless of its failures, like the rest of the backlog.
 
-**The shard cannot do it alone.** `Apply` must not read the stream, since a replica that backfills lacks parts of it.
+**Fix.** A gateway that passes a failure on remembers when it is due. If the group is vacant then, the gateway joins it for 2 s with a member that takes no delivery.
+So the usual steps store the dead letter, publish its notification and move the cursor, and the worker that returns gets no gap for it.
 
-**Left to try.** The owner could read a message at its first failure, and store it as a hidden dead letter that appears at its expiry unless a success has removed it, as a redelivered one does. That covers all four cases.
-It costs a reread and two log entries for each failed message. It also needs a quota of its own, or a dependency's outage would fill that of the real dead letters, and such a dead letter would have no notification.
+**Rejected.** The shard cannot do it alone: `Apply` must not read the stream, since a replica that backfills lacks parts of it.
+The owner could store a hidden dead letter at each first failure. That costs a reread and two log entries per message in a dependency's outage, and a quota of its own. It would also miss a message that crashes the only worker, whose member closes before any reread.
+
+**Cost.** An operator can see that member in the listings, and a worker that joins just then waits for its shards as in any handover. A check of a group that has members repeats `GroupInspect` for 3.5 s.

@@ -60,8 +60,10 @@ func (s *strand) listHead() {
 		return
 	}
 	m, head := s.member, s.queue.getHead()
-	if head.gap == wire.GapNone && s.isHeadExpiring() {
-		s.failure.deadLetterEnd, s.failure.hasReachedGiveUpAge = head.end, true
+	if head.gap == wire.GapNone && s.isHeadRetry() {
+		if s.failure.messageUnixMicro = s.readHeadTimestamp(); s.isHeadExpiring() {
+			s.failure.deadLetterEnd, s.failure.hasReachedGiveUpAge = head.end, true
+		}
 	}
 	isDeadLetter := s.failure != nil && s.failure.deadLetterEnd == head.end
 	failed, hasLateFailure := s.findLateFailure()

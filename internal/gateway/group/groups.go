@@ -12,7 +12,8 @@
 // (reread.go, reserve.go), and repeats it so that the message at fault shows (retry.go). Repeated failures lead to
 // another member (offer.go). With evidence against an outage, or before the message expires (retention.go), they lead
 // to a dead letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
-// (dead_letter_operations.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
+// (dead_letter_operations.go). That needs no worker (vacancy.go). A gap gives a notice (notice.go), unless its messages
+// were handled (handled_gap.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group
@@ -74,6 +75,8 @@ type Groups struct {
 	retention  time.Duration
 	// links has the groups with a member on this node, by ID.
 	links map[string]*coordinatorLink
+	// vacancyChecks is indexed by the ID of a group.
+	vacancyChecks map[string]*vacancyCheck
 	// purges wait for applyPurges.
 	purges []wire.Purged
 	// timers has nil for each of immediateTasks.
@@ -98,8 +101,8 @@ func New(config Config) *Groups {
 	return &Groups{
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, links: make(map[string]*coordinatorLink),
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
-		retention: config.Routes.GetCluster().Retention,
-		phase:     time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+		retention: config.Routes.GetCluster().Retention, vacancyChecks: make(map[string]*vacancyCheck),
+		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
 

@@ -272,7 +272,7 @@ func (a *attachment) handleRejectedJoin(answer result) {
 	m := a.member
 	a.id = 0
 	switch {
-	case m.isLeaving():
+	case m.isLeaving() || m.request.isPlaceholder:
 		m.remove()
 	case answer.status == wire.StatusUnknown:
 		a.link.createGroup(m, answer)

@@ -126,6 +126,8 @@ type JoinRequest struct {
 	// TopicWorker is nil unless the worker orders its calls by topic. RunningCalls are then those of its earlier joins.
 	TopicWorker  TopicWorker
 	RunningCalls []wire.GroupCall
+	// isPlaceholder means that the member has no worker (vacancy.go).
+	isPlaceholder bool
 }
 
 // TopicWorker is the further part of a Sink whose worker orders its calls by topic, keeps sending while it lives, and
@@ -232,7 +234,9 @@ func (t *Groups) Join(sink Sink, request JoinRequest) (*Member, *filterfeed.Requ
 	m.attachToCoordinator()
 	subscription.AcceptRedeliveries(m.group.id)
 	subscription.SendGapReceipts()
-	m.warnIfCallsOutlastADrain()
+	if !request.isPlaceholder {
+		m.warnIfCallsOutlastADrain()
+	}
 	return m, nil
 }
 
@@ -284,6 +288,10 @@ func (m *Member) Close(reason CloseReason, done func()) {
 	m.setState(memberClosed)
 	m.abandonDeliveries(m.coordination.prepareClose(reason))
 	m.coordination.announceLeave()
+	// These are of the shards that it keeps for its worker, which may never return.
+	for s := range m.coordination.listStrands {
+		s.scheduleVacancyCheck()
+	}
 }
 
 // InterruptMembers ends the members that still have deliveries when a drain runs out of time. A plain exit would

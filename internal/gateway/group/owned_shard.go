@@ -430,6 +430,7 @@ func (o *ownedShard) handlePass(s *strand) {
 func (o *ownedShard) handleIdle(s *strand) {
 	switch {
 	case s.state == strandRevoked:
+		s.scheduleVacancyCheck()
 		if s.setState(strandEnded); s.isHandedOver {
 			o.attachment.finishHandover(s)
 		}
