@@ -12,5 +12,6 @@ An independent model reviewer found it among the limits that only the manual and
 
 **Left to try,** for three or more clocks. The catalog's first leader could commit their median as a correction of the epoch, which tables and pongs would carry, and MQTT deliveries would wait for.
 A correction that each gateway computes from its own links is not enough. It can lower a message's age after another gateway has dropped it, and the message then arrives after its successors.
+Replacing the epoch by the median has that fault too, and a later step of most clocks would then end the epoch of the running cluster's messages. Neither was built.
 
 The report's other case, a skew before `finalize`, concerned peer protocol 5, which can no longer join.
