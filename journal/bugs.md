@@ -195,8 +195,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP7-4](bugs/bug-GRP7-4-backlog-blocks-retries.md) | fixed | A backlog of other topics blocked retries, and failed messages expired | `TestFullQueuesLetNoFailedMessageExpire`, `TestRetryIsQueuedBesideAFullBacklog` |
 | [GRP7-5](bugs/bug-GRP7-5-expired-redelivery-removes-dead-letter.md) | fixed | An MQTT member removed a redelivered dead letter that it never got | `TestExpiredRedeliveryKeepsItsDeadLetter` |
 | [GRP7-6](bugs/bug-GRP7-6-queued-retries-expire.md) | fixed | Failed messages expired while their retry waited behind other calls | `TestExpiringRetryIsRecalledFromItsWorker` |
-| [GRP7-6b](bugs/bug-GRP7-6b-failed-messages-still-expire.md) | open | A failed message can still expire without a dead letter | `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter` |
+| [GRP7-6b](bugs/bug-GRP7-6b-group-without-members.md) | fixed | A failed message of a group without members expires without a dead letter | `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter`, `TestFailedBatchOfAGroupWithoutMembersBecomesDeadLetters` |
 | [GRP7-6c](bugs/bug-GRP7-6c-old-timestamp-of-a-failed-message.md) | fixed | An old timestamp made a failed message a dead letter early, or let it expire | `TestOldTimestampDoesNotDecideWhenAFailedMessageIsGivenUp` |
+| [GRP7-6d](bugs/bug-GRP7-6d-failed-messages-still-expire.md) | open | A failed message can still expire without a dead letter | `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway` |
 | [GRP7-7](bugs/bug-GRP7-7-new-group-is-not-found.md) | fixed | `group delete` said that a new group did not exist | `TestReadBarrierWaitsForEntriesThatFollowersHaveAcknowledged` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `TestOldTimestampDoesNotDecideWhenAFailedMessageIsGivenUp` in `internal/gateway/group`
 
-A part of [GRP7-6b](bug-GRP7-6b-failed-messages-still-expire.md), found by reading. With a timestamp older than the window, the message expired without a dead letter. The test then showed that half of that age gave it up half a window early.
+A part of [GRP7-6b](bug-GRP7-6b-group-without-members.md), found by reading. With a timestamp older than the window, the message expired without a dead letter. The test then showed that half of that age gave it up half a window early.
 
 **Cause.** The gateway took the age from the timestamp. That includes the shard's outages, which the window does not count, and the error of the publishing gateway's clock.
 

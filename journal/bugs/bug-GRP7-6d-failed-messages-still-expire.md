@@ -4,7 +4,7 @@
 - **Test:** `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway` in `internal/gateway/group`
 - **Known issue:** A failed message can expire with a gap notice, and no dead letter, if its group has no member then and the last one's gateway has restarted, if its retry is queued inside an MQTT client, or if a new retention rule leaves no time. Under a rule or after a loss beyond f, so can one whose timestamp was older than its retention at its first failure.
 
-What remains of [GRP7-6b](bug-GRP7-6b-failed-messages-still-expire.md). The test runs the first case; the others follow from `retention.go`.
+What remains of [GRP7-6b](bug-GRP7-6b-group-without-members.md). The test runs the first case; the others follow from `retention.go`.
 
 | Case | Cause |
 |---|---|
