@@ -47,6 +47,7 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | `TestCappedBrokerOnABusyMachine` | 5 of 200, such as 6008 and 6009. It was 6 of those 200 before |
 | `TestHostHangsAfterAllRoundTripsHaveJumped` | 1 of 100: 6048 |
 | The last two | 0 of 100 each, which is too few to show a change |
+| `TestGoodputReturnsAfterAFaultAtAHighLoad` | 1 of 84, with `-first-scenario-seed 74`: 851 of 1,000 publishes/s after one of six hosts at 90% was starved. Not traced |
 
 ## Traced without a find
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
-- **Known issue:** If a killed host returns while the others carry hundreds of groups with nearly all of their CPU time, the copies and the moves overload them. Simulated deliveries then take up to 17 s.
+- **Known issue:** If a killed host returns while the others carry hundreds of groups at 70 to 100% of their CPU time, the copies and the moves can overload them. Deliveries took up to 40 s in 2 of 3 runs, and up to 17 s in the simulator.
 
 Found by an independent model tester, on real processes. Three hosts of one core had 800 groups and 9,000 phones, and delays grew to 33 and 43 s in 3 of 7 runs.
 
@@ -23,4 +23,5 @@ Found by an independent model tester, on real processes. Three hosts of one core
 **What remains.** The expected failure has 2.1 to 2.4 ms per KiB, at which the survivors are 97 to 100% busy before the return. With every verdict turned off it still pauses for 4 to 16 s: the joint configurations and the transfers of leaderships are work too.
 Between the two loads, one gateway can have all clients. It is then the only full one, and moves them all at once.
 
-The tester's script needs eight CPUs, and was not run again.
+**On real processes,** the tester's script still failed in 2 of 3 runs at f4e8f2f7, which has the partial fix. Deliveries to services and to groups took 3.2 and 40 s, 32 and 37 s, and 0.3 and 0.8 s.
+The machine was busy with other work, and those runs have no control and no logs. So the partial fix has shown no gain on real processes.
