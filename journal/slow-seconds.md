@@ -44,8 +44,9 @@ Each had one scheduled collection on all six nodes, and no node reached its heap
 The [longer turn of a late fan-out](write-scheduler.md#a-fan-out-on-a-busy-loop) may be part of the second. Quiet runs before it landed had a p99 of 3 ms in most seconds and 110 to 200 ms for the hot topics, and those after it 4 ms and 54 to 65.
 With the variants alternating each second in one long run, the median second had 0.52% late without that turn, 0.68% with it, and 0.94% if the deliveries' turn grew too. That is within the noise, so it stays.
 
-Two changes followed those runs, and have only unit tests. The burst's rule had started three collections 5 to 9 s into the load, and now applies only at the check that finds the burst's end.
+Two changes followed those runs, and were not timed on the quiet VM. The burst's rule had started three collections 5 to 9 s into the load, and now applies only at the check that finds the burst's end.
 And the leader of shard 0 made about 4 MB/s of further garbage in restricting the cursors to each host's shards, which it now skips for a host that has all.
+One run of 120 s with both, on three nodes at 0.010 on a busy machine, had a single collection, on all nodes at once, and a p99 of 10 ms.
 
 `backend.toml` at 480,000/s on 6 cores had a p99 of 6.0, 4.7 and 7.6 ms, alternating with 6.4, 4.5 and 5.3 for 9bf675b9. That shows no gain, and cannot exclude a loss. The run on 18 cores was not repeated with these changes.
 
