@@ -70,7 +70,8 @@ func TestPacingEndsOnceTheLoopHasSpareTime(t *testing.T) {
 
 func TestShortQueueOfASurgeHoldsMessagesForAtMostASecond(t *testing.T) {
 	p := clientPacer{demand: 3000, usualDemand: 1000}
-	if interval := runTicks(&p, queueSample{networkQueueing: 70 * time.Millisecond}, time.Minute); interval != time.Second {
+	interval := runTicks(&p, queueSample{networkQueueing: 70 * time.Millisecond}, time.Minute)
+	if interval != time.Second {
 		t.Errorf("interval = %s for a queue of 70 ms, expected 1s", interval)
 	}
 }

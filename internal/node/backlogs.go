@@ -93,7 +93,8 @@ func (m *backlogMeasurement) startShard(id wire.ShardID, state *topic.Shard, gen
 		}
 	}
 	redelivered := wire.NewReader(state.GetRecordValue(m.redeliveryKey))
-	m.deadLetters = topic.BacklogQuery{Offset: convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition())), DeadLetterGroupID: m.consumer.ID}
+	offset := convertToOffset(wire.ConvertToShardCursor(redelivered.ReadPosition()))
+	m.deadLetters = topic.BacklogQuery{Offset: offset, DeadLetterGroupID: m.consumer.ID}
 }
 
 // findLeaseCursor returns the cursor of a group without a coordinator.

@@ -8,7 +8,8 @@ import (
 )
 
 func TestHandshakeTurnKeepsUpWithTheSteps(t *testing.T) {
-	for stepTime, expected := range map[time.Duration]time.Duration{0: minQuantum / 2, time.Millisecond: time.Millisecond} {
+	turnsByStepTime := map[time.Duration]time.Duration{0: minQuantum / 2, time.Millisecond: time.Millisecond}
+	for stepTime, expected := range turnsByStepTime {
 		f := newFixture()
 		f.startEndlessJob(stream.Handshake, func() { f.now += writeCost })
 		if f.runRound(Load{HandshakeStepTime: stepTime}); f.now != expected {

@@ -53,8 +53,8 @@ func (m *Manager) initializeExitTable() {
 	m.handleLinkFrame(wire.TypeExitProof, m.handleExitProof)
 }
 
-// HasExited reports whether a broker has proven that the process of a gateway has ended. Otherwise it asks broker, whose
-// answer a later call reports.
+// HasExited reports whether a broker has proven that the process of a gateway has ended. Otherwise it asks broker,
+// whose answer a later call reports.
 func (m *Manager) HasExited(gateway, broker wire.NodeID) bool {
 	verdict, now := m.exits.verdicts[gateway], m.clock.Now
 	if m.peers[gateway] != nil {

@@ -29,7 +29,8 @@ const (
 	// Each pending dial doubles that interval. A failed host accepts no connection, and a dial that no server has
 	// accepted costs no handshake. So maxFreeDialCount of those do not count, and a client passes a silent zone.
 	maxFreeDialCount = 8
-	// From minBackoffHedgeCount hedges in a row, the interval of a client with a long keepalive doubles up to maxDialInterval.
+	// From minBackoffHedgeCount hedges in a row, the interval of a client with a long keepalive doubles up to
+	// maxDialInterval.
 	minBackoffHedgeCount = 2
 	maxDialInterval      = 30 * time.Second
 	// After minBackoffRejectionCount rejections in a row, its redial delay applies to all servers, and grows to maxRejectionDelay.
