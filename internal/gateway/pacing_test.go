@@ -57,6 +57,22 @@ func TestOnlyALastingQueueStartsThePacing(t *testing.T) {
 	}
 }
 
+func TestOnlyAStandingQueueOfTheLoopExtendsTheInterval(t *testing.T) {
+	const standingAge = 500 * time.Millisecond
+	p, queued := clientPacer{interval: initialWriteInterval}, queueSample{hasLoopQueue: true, isLoopBusy: true}
+	for range 10 {
+		p.interval = initialWriteInterval
+		if interval := runTicks(&p, queued, standingAge-pacingTickInterval); interval >= initialWriteInterval {
+			t.Fatalf("interval = %s for a queue that drains, expected less than %s", interval, initialWriteInterval)
+		}
+		runTicks(&p, queueSample{isLoopBusy: true}, pacingTickInterval)
+	}
+	runTicks(&p, queued, standingAge-pacingTickInterval)
+	if previous := p.interval; previous == 0 || runTicks(&p, queued, pacingTickInterval) <= previous {
+		t.Errorf("interval = %s for a standing queue, expected a growth from %s", p.interval, previous)
+	}
+}
+
 func TestPacingEndsOnceTheLoopHasSpareTime(t *testing.T) {
 	var p clientPacer
 	runTicks(&p, queueSample{hasLoopQueue: true, isLoopBusy: true}, 5*time.Second)

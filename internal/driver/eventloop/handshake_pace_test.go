@@ -94,6 +94,28 @@ func TestLongIterationGrantsSeveralSteps(t *testing.T) {
 	close(release)
 }
 
+func TestStepsLeaveTheIdleTimeToAMarkingCollector(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	credentials, clientTLS := generateCredentials(t)
+	for _, test := range []struct {
+		hasBacklog, isMarking bool
+		expectedCount         int
+	}{{false, false, 1}, {true, false, 0}, {false, true, 0}} {
+		loop := startLoop(t, Config{HandshakeTimeout: time.Hour})
+		address := serveClients(t, loop, ListenerConfig{TLS: credentials.ClientTLS}, acceptEcho)
+		withholdSteps(t, loop)
+		s := &loop.handshakes
+		queueHandshakes(t, loop, address, clientTLS, &s.queue.phones, 2)
+		callOnLoop(t, loop, func() {
+			s.pacer = handshakePacer{credit: -time.Hour, updatedAt: loop.readTime()}
+			loop.marking.isMarking, loop.marking.checkAt = test.isMarking, loop.clock.Now+markingCheckInterval
+			if loop.runHandshakes(test.hasBacklog); s.grantedCount != test.expectedCount {
+				t.Errorf("%+v: an iteration without credit granted %d steps", test, s.grantedCount)
+			}
+		})
+	}
+}
+
 func TestMarkingMonitor(t *testing.T) {
 	var pauseCount, cycleCount uint64
 	monitor := &markingMonitor{readCollectorCounts: func() (uint64, uint64) { return pauseCount, cycleCount }}

@@ -9,10 +9,15 @@ import (
 
 // The fan-out needs 20 ms of the loop. No delivery waits for the acknowledgments of the publishers.
 func TestAcknowledgmentsDelayNoFanOut(t *testing.T) {
+	// The publishers' last write was at time 0, so their acknowledgments wait only from sparseInterval on.
+	expectFanOutDuration(t, 0, 30*time.Millisecond)
+	expectFanOutDuration(t, sparseInterval, 22*time.Millisecond)
+}
+
+func expectFanOutDuration(t *testing.T, startedAt, limit time.Duration) {
 	const subscriberCount, acknowledgmentsPerRound = 2000, 20
-	const writeDuration = subscriberCount * writeCost
 	f, remainingCount := newFixture(), subscriberCount
-	f.now = sparseInterval // The publishers have had no write for this long.
+	f.now = startedAt
 	f.Schedule(&stream.Job{Class: stream.FanOut, RunStep: func() bool {
 		f.commit("fan-out", stream.Normal)
 		remainingCount--
@@ -24,8 +29,8 @@ func TestAcknowledgmentsDelayNoFanOut(t *testing.T) {
 		}
 		f.runRound(Load{IsBusy: true})
 	}
-	if duration := f.now - sparseInterval; duration > writeDuration*11/10 {
-		t.Errorf("a fan-out with %s of writes took %s", writeDuration, duration)
+	if duration := f.now - startedAt; duration > limit {
+		t.Errorf("a fan-out that started at %s took %s, expected at most %s", startedAt, duration, limit)
 	}
 }
 

@@ -128,24 +128,25 @@ func TestSaturatedClassesGetTheirSharesAndQueuesStayBounded(t *testing.T) {
 		f.now += time.Microsecond
 		catchUpTime += time.Microsecond
 	})
-	for f.now <= maxLateFanOutAge+lateFanOutTurn {
-		f.runRound(Load{})
-	}
-	f.written, catchUpTime = nil, 0
 	for range roundCount {
+		fanOutTurn := minQuantum / 2
+		// The fan-out's age counts from its first turn, and each of its turns follows that of the deliveries.
+		if f.now >= minLateFanOutAge && f.now < maxLateFanOutAge {
+			fanOutTurn = lateFanOutTurn
+		}
+		f.written, catchUpTime = nil, 0
 		f.runRound(Load{})
 		if count := f.queues[stream.FanOut].flows.Len(); count > maxBatchFlowCount {
 			t.Fatalf("%d flows wait in the fan-out's queue, expected at most %d", count, maxBatchFlowCount)
 		}
-	}
-	writeTimes := map[string]time.Duration{}
-	for _, name := range f.written {
-		writeTimes[name] += writeCost
-	}
-	actual := []time.Duration{writeTimes["delivery"], writeTimes["fan-out"], catchUpTime}
-	expected := []time.Duration{roundCount * minQuantum, roundCount * minQuantum / 2, roundCount * minQuantum / 2}
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("times of delivery, fan-out and catch-up = %v, expected %v", actual, expected)
+		writeTimes := map[string]time.Duration{}
+		for _, name := range f.written {
+			writeTimes[name] += writeCost
+		}
+		actual := []time.Duration{writeTimes["delivery"], writeTimes["fan-out"], catchUpTime}
+		if expected := []time.Duration{minQuantum, fanOutTurn, minQuantum / 2}; !slices.Equal(actual, expected) {
+			t.Fatalf("at %s, times of delivery, fan-out and catch-up = %v, expected %v", f.now, actual, expected)
+		}
 	}
 }
 
