@@ -15,8 +15,12 @@ type bucket struct {
 	slotPlusOne uint32
 }
 
-// hashIndex maps hashes to slots by linear probing. It is between an eighth and half full.
-type hashIndex struct{ buckets []bucket }
+// hashIndex maps hashes to slots by linear probing. A resize starts unless it is between an eighth and half full.
+type hashIndex struct {
+	buckets []bucket
+	// resize is nil unless one is in progress.
+	resize *indexResize
+}
 
 // probe returns the next slot with the given hash, or noSlot. position is the hash at first, and then
 // the nextPosition of the previous call.
@@ -38,16 +42,22 @@ func (t *hashIndex) prefetchBucket(hash uint32) {
 // addBucket adds entry, after which the index has entryCount entries.
 func (t *hashIndex) addBucket(entry bucket, entryCount int) {
 	if 2*entryCount > len(t.buckets) {
-		t.resizeIndex(max(minBucketCount, 2*len(t.buckets)))
+		t.requestResize(max(minBucketCount, 2*len(t.buckets)))
 	}
 	t.insertBucket(entry)
+	if t.resize != nil {
+		t.continueResize()
+	}
 }
 
 // deleteBucket deletes entry, after which the index has entryCount entries.
 func (t *hashIndex) deleteBucket(entry bucket, entryCount int) {
 	t.removeBucket(entry)
 	if 8*entryCount < len(t.buckets) && len(t.buckets) > minBucketCount {
-		t.resizeIndex(len(t.buckets) / 2)
+		t.requestResize(len(t.buckets) / 2)
+	}
+	if t.resize != nil {
+		t.continueResize()
 	}
 }
 
@@ -58,11 +68,15 @@ func (t *hashIndex) insertBucket(entry bucket) {
 		position++
 	}
 	t.buckets[position&mask] = entry
+	if t.isCopied(entry) {
+		t.resize.next.insertBucket(entry)
+	}
 }
 
+// resizeIndex copies all entries at once.
 func (t *hashIndex) resizeIndex(bucketCount int) {
 	previous := t.buckets
-	t.buckets = make([]bucket, bucketCount)
+	*t = hashIndex{buckets: make([]bucket, bucketCount)}
 	for _, entry := range previous {
 		if entry.slotPlusOne != 0 {
 			t.insertBucket(entry)
@@ -83,8 +97,15 @@ func (t *hashIndex) removeBucket(entry bucket) {
 		}
 	}
 	t.buckets[vacant&mask] = bucket{}
+	if t.isCopied(entry) {
+		t.resize.next.removeBucket(entry)
+	}
 }
 
 func (t *hashIndex) countBucketBytes() int64 {
-	return int64(len(t.buckets)) * int64(unsafe.Sizeof(bucket{}))
+	bucketCount := len(t.buckets)
+	if t.resize != nil {
+		bucketCount += len(t.resize.next.buckets)
+	}
+	return int64(bucketCount) * int64(unsafe.Sizeof(bucket{}))
 }
