@@ -611,7 +611,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [TOP-1b](bugs/bug-TOP-1b-other-encoders-exceed-their-limits.md) | fixed | A scan result, a heartbeat and a saved state can exceed their formats | `TestScanOfTheSmallestMessagesOnTheLongestTopicFitsAFrame`, `TestLargestHeartbeatAndItsUpdateFitTheirFrames`, `TestRecordAbove4GiBStatesItsLength` |
 | [TOP-3](bugs/bug-TOP-3-growth-aligns-replica-sets.md) | fixed | Growth from the founders aligned the replica sets | `TestGrowthSharesAtMostTwiceAsManyGroupsAsANewCluster`, `TestAlignedClusterIsStaggeredByARebalanceOnly` |
 | [TOP-4](bugs/bug-TOP-4-backoff-among-silent-gateways.md) | fixed | The SDK backs off among silent gateways that it does not need | `TestClientsOfSeparateTiersPassASilentZone`, `TestServerThatLacksTheRoleIsDialedLast`, `TestPhoneBacksOffOnlyOnceItKnowsTheRolesOfAllServers` |
-| [TOP-5](bugs/bug-TOP-5-snapshot-pauses-deliveries.md) | open | A leader applies nothing while it encodes a snapshot | `TestSnapshotOfALargeShardPausesNoDelivery` |
+| [TOP-5](bugs/bug-TOP-5-snapshot-pauses-deliveries.md) | fixed | A leader applies nothing while it encodes a snapshot | `TestSnapshotOfALargeShardPausesNoDelivery`, `TestFilterThatOpensDuringALongSnapshotIsLive`, `TestLongSnapshotIsNoStall`, `TestLargeIndexIsResizedInSteps` |
 | [TRE-2](bugs/bug-TRE-2-degraded-gateway-overlaps-calls.md) | fixed | A degraded gateway makes two members run the same call | `TestPreemptedGatewayKeepsItsMembers`, `TestMoveFromASlowGatewayRepeatsNoRunningCall` |
 | [TRE-2b](bugs/bug-TRE-2b-moved-mqtt-member-overlaps.md) | fixed | The call of a moved MQTT member overlaps its repeat | `TestMoveOfAnMQTTMemberWaitsForItsCall`, `TestMovedWorkerHasTimeToReachAGateway`, `TestNextJoinOfAMovedWorkerEndsTheWaitOfItsShards` |
 | [TRE-2c](bugs/bug-TRE-2c-takeover-overlaps-a-running-call.md) | fixed | A takeover overlaps the running call of a worker that has reconnected | `TestRunningCallKeepsItsShardThroughAFault` |

@@ -73,7 +73,7 @@ func (s *shard) awaitConfirmation(c *confirmation) {
 	b := s.broker
 	b.confirmations.count++
 	b.memory.readerBytes += c.countBytes()
-	if b.confirmations.count > maxConfirmationCount || b.isReserveExhausted() {
+	if b.confirmations.count > maxConfirmationCount || b.isReserveExhausted() || s.group.IsDelegating() {
 		s.finishConfirmation(c, false)
 		return
 	}

@@ -75,7 +75,7 @@ func (b *Broker) handleOpenFeed(peer link.Session, body []byte) error {
 		return err
 	}
 	s := b.dropFeed(peer, request.Topic)
-	if s == nil || !s.isLive() || peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor {
+	if s == nil || !s.canServeFeeds() || peer.CountQueuedBytes() > b.backlog.gatewayLimitBytes/openBacklogDivisor {
 		feed{peer: peer, id: request.Feed}.sendClosed()
 		return nil
 	}

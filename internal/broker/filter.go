@@ -223,7 +223,7 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans, mayDefer bool)
 		switch s := b.shards[span.Shard]; {
 		case s == nil || !s.group.HasState():
 			refused = refused.Add(wire.Span{Shard: span.Shard})
-		case !hasRoom || !s.isLive():
+		case !hasRoom || !s.canServeFeeds():
 			refused = refused.Add(s.getHeadSpan())
 		default:
 			for len(unmerged) > 0 && unmerged[0].id <= s.id {

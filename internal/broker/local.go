@@ -37,6 +37,10 @@ func (s *shard) mustAnswer(entry *wire.Entry, isAcknowledger bool) bool {
 	if !isAnsweredLocally(entry.Cookie) {
 		return isAcknowledger
 	}
-	origin := s.broker.links.GetPeer(entry.Origin)
-	return origin != nil && origin.IsLocal()
+	return s.broker.isOnThisHost(entry.Origin)
+}
+
+func (b *Broker) isOnThisHost(node wire.NodeID) bool {
+	peer := b.links.GetPeer(node)
+	return peer != nil && peer.IsLocal()
 }

@@ -76,7 +76,7 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	if refused := s.admitCommand(propose.Command, kind); refused.status != wire.StatusAcknowledged {
 		return refused.status, refused.detail
 	}
-	return s.propose(origin, propose.Cookie, propose.Command, false), nil
+	return s.propose(origin, s.delegateResult(origin, propose.Cookie), propose.Command, false), nil
 }
 
 // sendResult lets the result wait for other frames, unless its write costs no packet.

@@ -18,6 +18,8 @@ type StateMachine interface {
 	// the wire.Entry.Hint before the entry is sent, so that the cache misses of many lookups overlap.
 	BeginHint(command []byte) (lookup uint64)
 	FinishHint(lookup uint64) (hint uint64)
+	// IsSnapshotLong reports whether the encoding would delay the readers for longer than their move to another member.
+	IsSnapshotLong() bool
 	// NewSnapshotWriter starts to encode the state. No entry is applied while the writer is in use.
 	NewSnapshotWriter() SnapshotWriter
 	// NewSnapshotReader starts to decode a state. Entries may be applied while the reader is in use.
@@ -66,7 +68,7 @@ type Group struct {
 	hasReaders bool
 	// isHalted is set after a panic in Apply, which may have left the state inconsistent.
 	isHalted bool
-	// While isApplyPaused is set, a follower only notes the commits in deferredCommitIndex.
+	// While isApplyPaused is set, the member only notes the commits in deferredCommitIndex.
 	isApplyPaused bool
 	voters        voterSummary
 

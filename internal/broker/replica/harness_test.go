@@ -60,6 +60,8 @@ type testNode struct {
 	isCrashed            bool
 	// lacksRoom makes a member with state discard its snapshots.
 	lacksRoom bool
+	// hasLongSnapshot is the result of IsSnapshotLong. While isEncodingHeld is set, no encoding makes progress.
+	hasLongSnapshot, isEncodingHeld bool
 }
 
 func (n *testNode) Apply(entry *wire.Entry, acknowledge bool) {
@@ -84,6 +86,8 @@ type testSnapshot struct {
 	index uint64
 }
 
+func (n *testNode) IsSnapshotLong() bool { return n.hasLongSnapshot }
+
 func (n *testNode) NewSnapshotWriter() SnapshotWriter {
 	return &testSnapshot{node: n, data: []byte(strings.Join(n.applied, " ")), index: n.group.commitIndex}
 }
@@ -93,6 +97,9 @@ func (n *testNode) NewSnapshotReader() SnapshotReader { return &testSnapshot{nod
 func (s *testSnapshot) AppendPart(buffer []byte, limitBytes int) ([]byte, bool) {
 	if actual := s.node.group.commitIndex; actual != s.index {
 		s.node.cluster.t.Fatalf("commitIndex = %d during a snapshot, expected %d", actual, s.index)
+	}
+	if s.node.isEncodingHeld {
+		return buffer, false
 	}
 	// Even a small state takes several parts, so that faults strike between them.
 	part := s.data[:min(len(s.data), limitBytes, 8+len(s.data)/2)]

@@ -100,7 +100,8 @@ func (g *Group) Propose(origin wire.NodeID, cookie uint64, command []byte, isCon
 
 func (g *Group) isCongested() bool {
 	l := g.leadership
-	if g.hasStalled() && g.commitIndex < l.awaitedIndex || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
+	isStalled := g.hasStalled() && g.getKnownCommitIndex() < l.awaitedIndex
+	if isStalled || g.log.countBytesAfter(g.commitIndex) > maxUncommittedBytes {
 		return true
 	}
 	for index := range l.commitChainCount {
@@ -222,7 +223,7 @@ func selectUrgency(flags wire.AppendFlags) stream.Urgency {
 // advanceCommit commits the highest index of this term that a quorum holds, and compacts the log.
 func (g *Group) advanceCommit() {
 	l := g.leadership
-	commitIndex := g.commitIndex
+	commitIndex := g.getKnownCommitIndex()
 	if g.voters.hasOneVoter && g.isHeldByQuorum(l.sentIndex) {
 		commitIndex = l.sentIndex
 	}
@@ -231,7 +232,11 @@ func (g *Group) advanceCommit() {
 			commitIndex = index
 		}
 	}
-	if commitIndex > g.commitIndex && !g.isEncodingSnapshot() && !g.isApplyPaused && !g.isHalted {
+	switch {
+	case commitIndex == g.commitIndex || g.isHalted:
+	case g.isEncodingSnapshot() || g.isApplyPaused:
+		g.deferredCommitIndex = max(g.deferredCommitIndex, commitIndex)
+	default:
 		wasReconfiguring := !g.isConfigurationCommitted()
 		g.commitThrough(commitIndex)
 		if g.set.clock.Now < l.urgentUntil {
@@ -275,7 +280,7 @@ func (g *Group) isLogKeptForFollowers() bool {
 // if it returns, a snapshot and a backfill cost less than logs that grow during every failover.
 func (g *Group) compactLog() {
 	index := g.commitIndex
-	g.flushSecondaries(index)
+	g.flushSecondaries(g.getKnownCommitIndex())
 	if g.isLogKeptForFollowers() {
 		for _, f := range g.leadership.followers {
 			// A learner that has reported nothing starts from a snapshot anyway.

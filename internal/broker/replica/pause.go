@@ -19,6 +19,9 @@ func (g *Group) ResumeApply() {
 	}
 }
 
+// getKnownCommitIndex includes the commits that this member has not applied yet.
+func (g *Group) getKnownCommitIndex() uint64 { return max(g.commitIndex, g.deferredCommitIndex) }
+
 // learnCommit is commitThrough for a follower.
 func (g *Group) learnCommit(index uint64) {
 	if g.isApplyPaused {

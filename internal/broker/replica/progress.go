@@ -350,7 +350,7 @@ func (g *Group) tickLeader() {
 	if isPeriodic {
 		l.nextTickAt = now.Truncate(tickInterval) + tickInterval
 		l.stallCount++
-		if g.commitIndex >= l.awaitedIndex {
+		if g.getKnownCommitIndex() >= l.awaitedIndex {
 			l.awaitedIndex, l.stallCount = g.log.lastIndex, 0
 		} else if l.stallCount%(ticksPerEmptyAppend+int(g.set.roundTripMargin/tickInterval)) == 0 {
 			// An append may have been lost on a chain, which only another append reveals.

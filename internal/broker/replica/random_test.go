@@ -15,11 +15,13 @@ var seedCount = flag.Uint64("seed-count", 200, "number of random schedules")
 
 // TestRandomSchedules interleaves single frames with link failures, crashes and reconfigurations.
 // The harness checks safety at each step, and the test checks liveness once the faults stop.
-func TestRandomSchedules(t *testing.T) { runRandomSchedules(t, false) }
+func TestRandomSchedules(t *testing.T) { runRandomSchedules(t, false, false) }
 
-func TestRandomSchedulesWithVotersWithoutRoom(t *testing.T) { runRandomSchedules(t, true) }
+func TestRandomSchedulesWithVotersWithoutRoom(t *testing.T) { runRandomSchedules(t, true, false) }
 
-func runRandomSchedules(t *testing.T, isMemoryShort bool) {
+func TestRandomSchedulesWithLongSnapshots(t *testing.T) { runRandomSchedules(t, false, true) }
+
+func runRandomSchedules(t *testing.T, isMemoryShort, areSnapshotsLong bool) {
 	for seed := range *seedCount {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			c := newTestCluster(t, seed, 3+2*int(seed%2))
@@ -31,6 +33,9 @@ func runRandomSchedules(t *testing.T, isMemoryShort bool) {
 					c.nodes[c.random.IntN(len(c.nodes))].lacksRoom = true
 					// A vote floor takes several ticks without a fault.
 					c.run(time.Duration(c.random.IntN(5)) * tickInterval)
+				}
+				for _, n := range c.nodes {
+					n.hasLongSnapshot = areSnapshotsLong
 				}
 				c.takeRandomStep(step)
 			}

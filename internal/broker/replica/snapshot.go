@@ -32,7 +32,10 @@ type SnapshotReader interface {
 
 // outgoingSnapshot is encoded at the pace of the catch-up queue, and only then sent at that of the link.
 type outgoingSnapshot struct {
+	// writer is nil until the encoding starts.
 	writer SnapshotWriter
+	// drainIndex is 0 unless the leader delegates for this snapshot (delegation.go).
+	drainIndex uint64
 	// header starts the first part, since a receiver takes it from one chunk.
 	header      []byte
 	headerBytes int
@@ -51,26 +54,47 @@ type incomingSnapshot struct {
 	receivedBytes uint64
 }
 
-// startSnapshot begins to encode the state at commitIndex, where the first configuration is in effect.
+// startSnapshot takes the Set's only turn to encode.
 func (g *Group) startSnapshot(f *follower) {
 	g.set.statistics.SnapshotCount++
+	f.snapshot, g.set.catchUps.encoding = &outgoingSnapshot{}, catchUp{group: g, follower: f}
+	if g.machine.IsSnapshotLong() {
+		g.startDelegation(f.snapshot)
+	}
+}
+
+// startEncoding begins to encode the state at commitIndex, where the first configuration is in effect.
+func (g *Group) startEncoding(f *follower) {
 	header := wire.AppendUint64(wire.AppendUint64(nil, g.commitIndex), g.log.getTerm(g.commitIndex))
 	header = wire.AppendBytes32(wire.AppendUint64(header, uint64(g.GetLogTime())), g.configurations[0].Append(nil))
 	header = g.log.terms.truncateAfter(g.commitIndex).encode(header)
-	f.snapshot = &outgoingSnapshot{writer: g.machine.NewSnapshotWriter(), header: header, headerBytes: len(header)}
+	f.snapshot.writer, f.snapshot.header, f.snapshot.headerBytes = g.machine.NewSnapshotWriter(), header, len(header)
 	f.snapshotIndex, f.snapshotBytes, f.sentIndex = g.commitIndex, 0, g.commitIndex
-	g.set.catchUps.encoding = catchUp{group: g, follower: f}
+}
+
+// getEncodingSnapshot returns the snapshot for which this group has the turn to encode, or nil.
+func (g *Group) getEncodingSnapshot() *outgoingSnapshot {
+	if encoding := g.set.catchUps.encoding; encoding.group == g {
+		return encoding.follower.snapshot
+	}
+	return nil
 }
 
 // isEncodingSnapshot reports whether the leader must not apply entries. The commit points still do.
 func (g *Group) isEncodingSnapshot() bool {
-	encoding := g.set.catchUps.encoding
-	return encoding.group == g && encoding.follower.snapshot != nil
+	snapshot := g.getEncodingSnapshot()
+	return snapshot != nil && snapshot.writer != nil
 }
 
 // continueEncoding encodes one part, unless the transfer was abandoned, and returns its size.
 func (g *Group) continueEncoding(f *follower) (partBytes int) {
 	if snapshot := f.snapshot; snapshot != nil {
+		if snapshot.writer == nil {
+			if g.isDraining(snapshot) || g.isHalted {
+				return 0
+			}
+			g.startEncoding(f)
+		}
 		part, isDone := snapshot.writer.AppendPart(snapshot.header, catchUpSliceBytes)
 		snapshot.header, snapshot.parts, partBytes = nil, append(snapshot.parts, part), len(part)
 		f.snapshotBytes += partBytes
