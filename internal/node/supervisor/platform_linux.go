@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // newSelfCommand runs this very executable, also after an upgrade has replaced its file.
@@ -39,4 +42,16 @@ func (c *child) hasRunnableThread() bool {
 		stat, _ := os.ReadFile(path)
 		return bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
 	})
+}
+
+// readCPUTime returns 0 for a process that has ended.
+func (c *child) readCPUTime() time.Duration {
+	if c.process == nil {
+		return 0
+	}
+	// This is the ID that clock_getcpuclockid(3) computes: the inverted PID, above the number of the scheduler's clock.
+	const clockTypeBitCount, schedulerClock = 3, 2
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(int32(^c.process.Pid<<clockTypeBitCount|schedulerClock), &cpuTime)
+	return time.Duration(cpuTime.Nano())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"time"
 )
 
 func newSelfCommand(arguments []string) (*exec.Cmd, error) {
@@ -18,5 +19,7 @@ func restoreProcessName() {}
 func resetConnections(*os.Process, []int, func() bool) (int, error) { return 0, errors.ErrUnsupported }
 
 func (*child) hasRunnableThread() bool { return false }
+
+func (*child) readCPUTime() time.Duration { return 0 }
 
 func startOnThread(command *exec.Cmd) error { return command.Start() }

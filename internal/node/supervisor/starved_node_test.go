@@ -36,3 +36,48 @@ func TestStarvedGatewayIsNeitherResetNorKilled(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatIsStarvedAloneLosesItsClients(t *testing.T) {
+	type load struct {
+		cpuTimePerTick time.Duration
+		isStalled      bool
+	}
+	idle, spinning := load{100 * time.Microsecond, false}, load{tickInterval, false}
+	starved, slow := load{0, true}, load{2 * time.Millisecond, true}
+	for _, test := range []struct {
+		name string
+		// The first of loads is that of the examined node. All nodes are runnable.
+		loads         []load
+		expectedReset time.Duration
+	}{
+		{"idle sibling", []load{starved, idle}, 600 * time.Millisecond},
+		{"spinning sibling", []load{slow, spinning}, 600 * time.Millisecond},
+		{"one of three siblings starved", []load{starved, starved, idle, idle}, 600 * time.Millisecond},
+		{"two of three siblings starved", []load{starved, starved, starved, idle}, 30 * time.Second},
+		{"no sibling", []load{starved}, 30 * time.Second},
+		{"stalled sibling", []load{starved, slow}, 30 * time.Second},
+		{"sibling with the same share", []load{slow, {slow.cpuTimePerTick, false}}, 30 * time.Second},
+		{"idle sibling on a starved host", []load{slow, idle}, 30 * time.Second},
+		{"a third of a core", []load{{tickInterval / 3, true}, spinning}, 30 * time.Second},
+	} {
+		s := &supervisor{}
+		for range test.loads {
+			s.nodes = append(s.nodes, &supervisedNode{})
+		}
+		for tick := 0; !s.nodes[0].progress.checkResetDue(); tick++ {
+			for index, n := range s.nodes {
+				n.cpuUsage.recordTick(time.Duration(tick) * test.loads[index].cpuTimePerTick)
+			}
+			for index, n := range s.nodes {
+				iterationCount := uint64(1)
+				if !test.loads[index].isStalled {
+					iterationCount += uint64(tick)
+				}
+				n.progress.recordTick(iterationCount, func() bool { return !s.isStarvedAlone(n) })
+			}
+		}
+		if stall := s.nodes[0].progress.getStall(); stall != test.expectedReset {
+			t.Errorf("%s: a reset after %s, expected %s", test.name, stall, test.expectedReset)
+		}
+	}
+}

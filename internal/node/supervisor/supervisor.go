@@ -53,8 +53,9 @@ type supervisedNode struct {
 	child
 	plan  *NodePlan
 	entry *hoststate.Node
-	// progress is the watchdog's.
+	// progress and cpuUsage are the watchdog's.
 	progress progress
+	cpuUsage cpuUsage
 	// hasResetFailed is true if the watchdog could not reset the clients at the node's latest hang.
 	hasResetFailed atomic.Bool
 }

@@ -16,7 +16,7 @@ import (
 //
 // A node that has a runnable thread is starved or overloaded far more often than in an endless loop. Its clients'
 // handshakes would only add to the load of siblings that are as short of CPU time. So the short limits count only the
-// ticks at which the node is stopped or blocked, and maxStallTickCount counts all.
+// ticks at which the node is stopped, blocked or starved alone (starvation.go), and maxStallTickCount counts all.
 const (
 	tickInterval = failover.MaxPause / 20
 	// resetTickCount leaves time within failover.MaxPause for the second that stock MQTT clients wait before they
@@ -41,19 +41,20 @@ const (
 type progress struct {
 	iterationCount uint64
 	// stalledTickCount is the number of ticks since iterationCount changed, and blockedTickCount the number of those
-	// without a runnable thread.
+	// that count for the short limits.
 	stalledTickCount, blockedTickCount int
 	wasReset                           bool
 }
 
-// recordTick counts no stall for an iterationCount of 0, which is a loop that has not started.
-func (p *progress) recordTick(iterationCount uint64, isRunnable func() bool) {
+// recordTick counts no stall for an iterationCount of 0, which is a loop that has not started. isOverloaded
+// reports whether only maxStallTickCount applies to this tick.
+func (p *progress) recordTick(iterationCount uint64, isOverloaded func() bool) {
 	if iterationCount != p.iterationCount || iterationCount == 0 {
 		*p = progress{iterationCount: iterationCount}
 		return
 	}
 	p.stalledTickCount++
-	if p.stalledTickCount <= unexaminedTickCount || !isRunnable() {
+	if p.stalledTickCount <= unexaminedTickCount || !isOverloaded() {
 		p.blockedTickCount++
 	}
 }
@@ -83,7 +84,12 @@ func (w *watchdog) recordKill(tick uint64) { w.nextKillTick = tick + killInterva
 func (s *supervisor) checkHungNodes() {
 	tick := s.table.TickCount.Load()
 	for _, n := range s.nodes {
-		n.progress.recordTick(n.entry.Loop.GetIterationCount(), n.hasRunnableThread)
+		n.cpuUsage.recordTick(n.readCPUTime())
+	}
+	for _, n := range s.nodes {
+		n.progress.recordTick(n.entry.Loop.GetIterationCount(), func() bool {
+			return !s.isStarvedAlone(n) && n.hasRunnableThread()
+		})
 		if n.progress.stalledTickCount == 0 {
 			n.entry.KillRequestTick.Store(0)
 		}
