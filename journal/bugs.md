@@ -319,6 +319,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
 | [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | open | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
+| [LIM8-2](bugs/bug-LIM8-2-starved-node-keeps-its-clients.md) | fixed | A starved node beside idle siblings kept its clients | `TestOnlyANodeThatIsStarvedAloneLosesItsClients` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | fixed | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages`, `TestNewMessagesAgeFromTheEndOfALoad` |
 | [LIM-3c](bugs/bug-LIM-3c-full-brokers-during-a-load.md) | open | New messages expire during a load if the brokers cannot keep them | `TestMessagesThatALoadKeepsGiveWayToPublishes` |
@@ -556,6 +557,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SDK-L1](bugs/bug-SDK-L1-retry-ignores-acknowledgment.md) | fixed | `RetryPublish` ignores its acknowledgment | `TestRetryIsNotAnsweredByAnAbandonedAttempt` |
 | [SDK-L2](bugs/bug-SDK-L2-retained-end-never-arrives.md) | fixed | `ErrEndOfRetained` never reaches a subscriber that pauses often | `TestRetainedEndReachesASubscriberThatStaysBehind` |
 | [SDK-L3](bugs/bug-SDK-L3-save-fails-in-an-outage.md) | fixed | `SaveCheckpoint` fails at once for an unavailable shard | `TestCheckpointWriteOutlastsAnUnavailableShard` |
+| [SES8-1](bugs/bug-SES8-1-rejected-link-passes-for-an-exit.md) | fixed | One rejected link passed for a gateway's exit | `TestRejectedLinksProveNoExit` |
 | [SES-1](bugs/bug-SES-1-pings-hide-gap.md) | fixed | Two PINGREQs behind an unanswered publish hid a gap | `TestPacketsBehindAnUnansweredPublishHideNoGap` |
 | [SES-2](bugs/bug-SES-2-late-publish-of-another-producer.md) | fixed | A paused gateway stored an old publish after the next connection's, if their producers differed | `TestPublishOfAPausedGatewayDoesNotFollowOneOfAnotherProducer` |
 | [SES-3](bugs/bug-SES-3-qos2-forgotten-within-the-window.md) | fixed | A QoS 2 publish was stored twice within the retention window | `TestQoS2RepetitionWithAShortExpiryOrACounterIsRecognizedWithinTheWindow` |

@@ -7,20 +7,25 @@ Eight entries were two notices to the dead owner of the session, and 250 ms of p
 
 ## Design
 
-**The proof.** A gateway that finds a session of another one asks the leader of that session's shard whether the owner has exited (`peer/link/exit_proof.go`). The leader answers only with one of two proofs:
+**The proof.** A gateway that finds a session of another one asks one broker, the arbiter, whether the owner has exited (`peer/link/exit_proof.go`). A broker finds a gateway absent if it has no link with it, and one of these holds:
 
-- The other end closed their link, and every address record of the gateway refuses a dial.
+- Every address record of the gateway refuses a dial.
 - Another incarnation with the same name, machine and address has linked.
 
-The first takeover does not wait for the answer, and sends its notices as before. The gateway keeps the answer for 30 s, for all shards. Every broker has a link to every gateway, so a leader that was elected after a zone's loss has the proof too.
-The two frames need only links of peer protocol 7, so they work before `finalize`.
+The arbiter answers only if it and every broker that it is linked with find the gateway absent, and if the other end closed its own link or that incarnation exists.
+A broker that links with the gateway again revokes its report, and the arbiter its proofs. A gateway ignores a proof while it is linked with a broker that the arbiter could not ask, and once its link with the arbiter has ended.
 
-No order and no stored message depends on the proof: the claim is conditional, and the producer's counters fence the old connection. A false proof would cause what the timeout caused in 9bf675b9, which is repeated deliveries and a will after an unread DISCONNECT.
-It takes a firewall or a proxy that both ends a running gateway's link and refuses the dials to it.
+The first takeover does not wait for the answer, and sends its notices as before. The gateway keeps the answer for 30 s, for all shards. The arbiter follows from a hash of the gateway and the current second, so few brokers collect reports, and one that has no record of the gateway is soon replaced.
+The three frames need only links of peer protocol 7 with all brokers, so they work before `finalize`.
+
+No order and no stored message depends on the proof: the claim is conditional, and the producer's counters fence the old connection. A false proof causes repeated deliveries, a will after an unread DISCONNECT, and two open connections for some seconds.
+It takes a firewall or a proxy that rejects a running gateway's traffic with all brokers.
+
+**A wrong guess.** The first version took the word of the shard's leader alone, and never revoked it. I had thought that a false proof would only cause what the timeout caused in 9bf675b9. But that release still sent its notices, which reach a gateway over any link ([SES8-1](bugs/bug-SES8-1-rejected-link-passes-for-an-exit.md)).
 
 **One entry for both wills.** After `finalize`, the creation of a will can name an earlier will of the same shard, which the same entry cancels or publishes (`wire.ReplacedWill`).
 [Presence](mqtt-presence.md#options) had rejected that, because a handshake that then fails would leave no will. So the gateway admits the connection before that write, and its will then stands even without a CONNACK. That was already so once the separate cancellation had begun.
-So a client that gives up during that write, after its earlier will was published, gets a second one.
+So a client that gives up during that write, after its earlier will was published, gets a second one. That breaks no promise: each will belongs to an admitted connection and is published once, as when a CONNACK is lost on its way.
 The shared entry also saves an ordinary reconnect within a will's delay one round trip.
 My first version replaced the last of several earlier wills, so a second interrupted handshake left two (`TestSecondInterruptedResumeLeavesOneWill`). Several are now cancelled separately, as before.
 
@@ -36,6 +41,7 @@ None of the rejected options was built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | The evidence | A closed link and a refused dial | A reset alone: a running gateway closes links after a pause or its own timeout, and a trunk reports a paused sibling as it does a dead one. A refusal alone: a firewall or a wrong advertised address gives one for a paused gateway. A timeout, as in the prototype |
+| Whose evidence | All linked brokers', collected by one | A majority's: a gateway with one link left still gets its notices. Collected by each gateway: the loss of a zone would cost brokers × gateways × dead gateways frames |
 | When a broker dials | When it is asked | At each link's end, which adds handshakes to an overload that ends links |
 | How a gateway learns it | One query per dead gateway | A flag in the read's result: a commit point sends that, and it would need `finalize`. A broadcast: each restart would cost brokers × gateways frames |
 | The first command | A creation, as before | A read, which would add a round trip to each new session. The conflict returns the same record |
@@ -43,7 +49,7 @@ None of the rejected options was built.
 
 ## Measurements
 
-`real-phones.toml` at 0.008 with a kill of one of three gateways: 8,993 phones resume on two cores, after their own wait of 1 s. The base is 1fd932e1, and the other columns add only this change.
+`real-phones.toml` at 0.008 with a kill of one of three gateways: 8,993 phones resume on two cores, after their own wait of 1 s. The base is 1fd932e1, and the other columns add only this change, with the proof's first version.
 The builds alternated on a quiet VM with 32 cores, and all runs were correct. CPU times cover 5 s from the first reconnect, with the idle cluster's work. Entries include about 2 per phone of other work, mostly the groups' heartbeats.
 
 | Almost no traffic | Base | The proof | Both |

@@ -7,7 +7,7 @@ Found by an independent model reviewer of the performance, with profiles and pro
 
 **Cause.** The new gateway sent the dead one two notices, and polled the record up to six times for a release that could not come (`gateway/mqtt/takeover.go`).
 
-**Fix.** The leader of the session's shard proves that the owner's process has ended (`peer/link/exit_proof.go`), and the takeover then does not wait. After `finalize`, the creation of the new will also ends the earlier one.
+**Fix.** The brokers prove that the owner's process has ended (`peer/link/exit_proof.go`), and the takeover then does not wait. After `finalize`, the creation of the new will also ends the earlier one.
 A reconnect takes three entries (`TestReconnectAfterAnExitTakesThreeEntries`). [The exit proof](../exit-proof.md) has the options and the measurements, also of the pause, which is bound by the handshakes' CPU time.
 
-**Cost.** Two frames of peer protocol 7, and one dial by each asked broker. A gateway whose machine has lost its power has no proof, and its phones still wait for 250 ms.
+**Cost.** Three frames of peer protocol 7, and one dial by each broker. A gateway whose machine has lost its power has no proof, and its phones still wait for 250 ms.

@@ -173,11 +173,10 @@ func (h *handshake) needsRelease(stored *sessionRecord) bool {
 }
 
 // hasOwnerExited reports whether the process of the owner of stored has provably ended. Until that is known, each call
-// asks the leader of the session's shard.
+// asks a broker.
 func (h *handshake) hasOwnerExited(stored *sessionRecord) bool {
 	host := h.client.server.gateway
-	return stored.owner != 0 && stored.ownerNode != host.Self.ID &&
-		host.Links.HasExited(stored.ownerNode, host.Routes.GetRoute(h.session.shard).Leader)
+	return stored.owner != 0 && stored.ownerNode != host.Self.ID && host.Links.HasExited(stored.ownerNode)
 }
 
 // awaitRelease reads the record again after a delay, unless its owner has had its time.

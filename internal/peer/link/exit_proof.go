@@ -1,46 +1,45 @@
 package link
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/base/rendezvous"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Gateways have no sessions with each other, so one asks a broker whether another's process has ended. The broker
-// answers only if it has lost its session with that gateway, and has one of two proofs:
+// Gateways have no sessions with each other, so one asks a broker, the arbiter, whether another's process has ended.
+// A broker finds a gateway absent if it has no session with it, and one of these holds:
 //
-//   - The other end closed the session, and no process listens at the gateway's address. Neither fact suffices: a
-//     running gateway closes sessions too, and a firewall can refuse the dials to a paused one.
+//   - No process listens at the gateway's address.
 //   - A session with another incarnation of the same name, machine and address exists.
 //
-// Silence proves nothing, so a paused, slow or unreachable gateway never counts as exited. A broker dials only when it
-// is asked, so the sessions that end in an overload cause no further work.
+// A firewall can imitate the first for some brokers. So the arbiter sends a proof only if it and every broker that it
+// is linked with find the gateway absent (exit_arbiter.go). Without another incarnation, the gateway must also have
+// closed its session with the arbiter, since a wrong advertised address refuses the dials to a paused one.
+//
+// Invariants:
+//   - Silence proves nothing, so a paused, slow or unreachable gateway never counts as exited.
+//   - A broker that links with the gateway again revokes its report, and the arbiter then revokes its proofs.
+//   - A proof is void while its holder could miss that revocation: after its session with the arbiter has ended, or
+//     while it is linked with a broker that the arbiter could not ask.
 
 const (
-	// exitQueryInterval spaces a gateway's queries about one node, and exitProbeInterval a broker's dials to one.
+	// exitQueryInterval spaces a gateway's queries about one node.
 	exitQueryInterval = 50 * time.Millisecond
-	exitProbeInterval = 250 * time.Millisecond
-	// exitProofLifetime limits the effect of a firewall that imitates an exit by resetting every connection.
+	// exitProofLifetime limits the size of exitTable.verdicts, and the effect of a revocation that a fault has lost.
 	exitProofLifetime = 30 * time.Second
-	// lostGatewayLifetime outlasts the keepalives after which the last clients of a gateway reconnect.
-	lostGatewayLifetime = 10 * time.Minute
+	// arbiterTerm is the time after which the queries go to another broker, since a new one has no record of a gateway.
+	arbiterTerm = time.Second
 )
 
-// lostGateway is a broker's record of a gateway with which it no longer has a session.
-type lostGateway struct {
-	info                          wire.NodeInfo
-	lostAt, nextProbeAt           time.Duration
-	isClosedByPeer, hasProvenExit bool
-	// askers is not empty while a dial is in progress.
-	askers []*Peer
-}
-
 // exitVerdict is what a gateway knows of another.
-type exitVerdict struct{ nextQueryAt, provenUntil time.Duration }
+type exitVerdict struct {
+	nextQueryAt, provenUntil time.Duration
+	arbiter                  *Peer
+	unaskedBrokers           []wire.NodeID
+}
 
 type exitTable struct {
 	lostGateways map[wire.NodeID]*lostGateway
@@ -51,23 +50,42 @@ func (m *Manager) initializeExitTable() {
 	m.exits = exitTable{make(map[wire.NodeID]*lostGateway), make(map[wire.NodeID]exitVerdict)}
 	m.handleLinkFrame(wire.TypeExitQuery, m.handleExitQuery)
 	m.handleLinkFrame(wire.TypeExitProof, m.handleExitProof)
+	m.handleLinkFrame(wire.TypeAbsenceReport, m.handleAbsenceReport)
 }
 
-// HasExited reports whether a broker has proven that the process of a gateway has ended. Otherwise it asks broker,
+// HasExited reports whether the brokers have proven that the process of a gateway has ended. Otherwise it asks one,
 // whose answer a later call reports.
-func (m *Manager) HasExited(gateway, broker wire.NodeID) bool {
+func (m *Manager) HasExited(gateway wire.NodeID) bool {
 	verdict, now := m.exits.verdicts[gateway], m.clock.Now
-	if m.peers[gateway] != nil {
+	isLinked := func(node wire.NodeID) bool { return m.peers[node] != nil }
+	if isLinked(gateway) {
 		return false
 	}
-	if now < verdict.provenUntil {
+	if now < verdict.provenUntil && !verdict.arbiter.IsClosed() &&
+		!slices.ContainsFunc(verdict.unaskedBrokers, isLinked) {
 		return true
 	}
-	if peer := m.peers[broker]; peer != nil && peer.version >= wire.Version7 && now >= verdict.nextQueryAt {
+	if now >= verdict.nextQueryAt {
 		m.storeExitVerdict(gateway, exitVerdict{nextQueryAt: now + exitQueryInterval})
-		peer.Send(&wire.ExitQuery{Node: gateway})
+		if arbiter := m.selectArbiter(gateway); arbiter != nil && arbiter.version >= wire.Version7 {
+			arbiter.Send(&wire.ExitQuery{Node: gateway})
+		}
 	}
 	return false
+}
+
+// selectArbiter returns a linked broker, or nil. By rendezvous hashing, nearly all gateways select the same one, so
+// the brokers exchange few reports.
+func (m *Manager) selectArbiter(gateway wire.NodeID) (arbiter *Peer) {
+	term := uint64(m.clock.UnixMicro / arbiterTerm.Microseconds())
+	key, maxScore := rendezvous.ComputeScore(rendezvous.MixBits(term), uint64(gateway)), uint64(0)
+	for index := range m.directory.Brokers {
+		id := m.directory.Brokers[index].ID
+		if score := rendezvous.ComputeScore(key, uint64(id)); score >= maxScore && m.peers[id] != nil {
+			arbiter, maxScore = m.peers[id], score
+		}
+	}
+	return arbiter
 }
 
 func (m *Manager) storeExitVerdict(gateway wire.NodeID, verdict exitVerdict) {
@@ -79,79 +97,14 @@ func (m *Manager) storeExitVerdict(gateway wire.NodeID, verdict exitVerdict) {
 	m.exits.verdicts[gateway] = verdict
 }
 
-func (m *Manager) handleExitProof(_ *Peer, body []byte) error {
+func (m *Manager) handleExitProof(arbiter *Peer, body []byte) error {
 	var proof wire.ExitProof
 	if err := proof.Decode(body); err != nil {
 		return err
 	}
-	m.storeExitVerdict(proof.Node, exitVerdict{provenUntil: m.clock.Now + exitProofLifetime})
-	return nil
-}
-
-// recordLostGateway follows the end of an established session.
-func (m *Manager) recordLostGateway(peer *Peer) {
-	if !m.config.Self.Roles.Has(wire.RoleBroker) || !peer.Info.Roles.Has(wire.RoleIngress|wire.RoleEgress) {
-		return
-	}
-	maps.DeleteFunc(m.exits.lostGateways, func(_ wire.NodeID, other *lostGateway) bool {
-		return m.clock.Now-other.lostAt > lostGatewayLifetime
+	m.storeExitVerdict(proof.Node, exitVerdict{
+		nextQueryAt: m.clock.Now + exitQueryInterval, provenUntil: m.clock.Now + exitProofLifetime,
+		arbiter: arbiter, unaskedBrokers: proof.UnaskedBrokers,
 	})
-	m.exits.lostGateways[peer.Info.ID] = &lostGateway{
-		info: peer.Info, lostAt: m.clock.Now, isClosedByPeer: peer.isClosedByPeer,
-	}
-}
-
-func (m *Manager) handleExitQuery(asker *Peer, body []byte) error {
-	var query wire.ExitQuery
-	if err := query.Decode(body); err != nil {
-		return err
-	}
-	switch lost := m.exits.lostGateways[query.Node]; {
-	case lost == nil:
-	case lost.hasProvenExit || m.hasSuccessor(&lost.info):
-		lost.hasProvenExit = true
-		asker.Send(&wire.ExitProof{Node: query.Node})
-	case lost.isClosedByPeer && m.clock.Now >= lost.nextProbeAt && !slices.Contains(lost.askers, asker):
-		if lost.askers = append(lost.askers, asker); len(lost.askers) == 1 {
-			m.probeListener(lost)
-		}
-	}
 	return nil
 }
-
-func (m *Manager) hasSuccessor(lost *wire.NodeInfo) bool {
-	for peer := range m.ListPeers() {
-		if other := &peer.Info; other.Address == lost.Address && other.Name == lost.Name && other.Machine == lost.Machine {
-			return true
-		}
-	}
-	return false
-}
-
-// probeListener answers lost.askers if no process listens at the gateway's address.
-func (m *Manager) probeListener(lost *lostGateway) {
-	finish := func(err error) {
-		askers := lost.askers
-		lost.askers, lost.nextProbeAt = nil, m.clock.Now+exitProbeInterval
-		if !errors.Is(err, stream.ErrNoListener) || m.exits.lostGateways[lost.info.ID] != lost {
-			return
-		}
-		lost.hasProvenExit = true
-		m.config.Logger.Info("peer has exited", "peer", lost.info.Name, "peer_id", lost.info.ID)
-		for _, asker := range askers {
-			asker.Send(&wire.ExitProof{Node: lost.info.ID})
-		}
-	}
-	m.config.Network.DialPeer(lost.info.Address, func(conn stream.Conn) stream.Handler {
-		conn.Close()
-		finish(nil)
-		return closedProbe{}
-	}, finish)
-}
-
-// closedProbe is the stream.Handler of a connection that probeListener has closed.
-type closedProbe struct{}
-
-func (closedProbe) HandleData(data []byte) int { return len(data) }
-func (closedProbe) HandleDrain()               {}
-func (closedProbe) HandleClose(error)          {}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -59,12 +60,120 @@ func TestOnlyAnEndedProcessHasAnExitProof(t *testing.T) {
 			test.act(f, gateway)
 			hasExited := false
 			for range 1000 {
-				asker.Call(func() { hasExited = hasExited || asker.manager.HasExited(gatewayID, brokerID) })
+				asker.Call(func() { hasExited = hasExited || asker.manager.HasExited(gatewayID) })
 				f.run(20 * time.Millisecond)
 			}
 			if hasExited != test.expected {
 				t.Fatalf("HasExited() = %t, expected %t", hasExited, test.expected)
 			}
 		})
+	}
+}
+
+// rejectingNetwork refuses the dials to some addresses, as a firewall that answers with resets does.
+type rejectingNetwork struct {
+	stream.Network
+	isRejected map[string]bool
+}
+
+func (n rejectingNetwork) DialPeer(address string, accept stream.Acceptor, fail func(error)) {
+	if n.isRejected[address] {
+		address = "unused"
+	}
+	n.Network.DialPeer(address, accept, fail)
+}
+
+type exitFixture struct {
+	fixture
+	brokers        []*testNode
+	gateway, asker *testNode
+}
+
+func newExitFixture() *exitFixture {
+	const brokerCount = 3
+	f := &exitFixture{fixture: newFixture()}
+	startNode := func(id int, roles wire.Roles) *testNode {
+		n := f.startNode(id, roles, 1, makeDirectory(brokerCount))
+		n.manager.config.Network = rejectingNetwork{n.Process, make(map[string]bool)}
+		return n
+	}
+	for index := range brokerCount {
+		f.brokers = append(f.brokers, startNode(index+1, wire.RoleBroker))
+	}
+	f.gateway, f.asker = startNode(brokerCount+1, wire.RoleEgress), startNode(brokerCount+2, wire.RoleEgress)
+	f.run(time.Second)
+	return f
+}
+
+// setRejection starts or ends the rejection of all traffic between n and each of others.
+func (f *exitFixture) setRejection(isRejected bool, n *testNode, others ...*testNode) {
+	for _, other := range others {
+		n.manager.config.Network.(rejectingNetwork).isRejected[other.Address] = isRejected
+		other.manager.config.Network.(rejectingNetwork).isRejected[n.Address] = isRejected
+		if peer := n.manager.peers[other.manager.GetSelf().ID]; isRejected {
+			n.Call(func() { peer.close(errUnusedSession) })
+		}
+	}
+}
+
+// pollForProof reports whether the asker counts the gateway as exited at any time within timeout.
+func (f *exitFixture) pollForProof(timeout time.Duration) (hasExited bool) {
+	for deadline := f.Now() + timeout; !hasExited && f.Now() < deadline; f.run(time.Millisecond) {
+		f.asker.Call(func() { hasExited = f.asker.manager.HasExited(f.gateway.manager.GetSelf().ID) })
+	}
+	return hasExited
+}
+
+func TestRejectedLinksProveNoExit(t *testing.T) {
+	for name, act := range map[string]func(f *exitFixture){
+		"one link":          func(f *exitFixture) { f.setRejection(true, f.gateway, f.brokers[0]) },
+		"all links but one": func(f *exitFixture) { f.setRejection(true, f.gateway, f.brokers[:2]...) },
+		"one link of a paused gateway": func(f *exitFixture) {
+			f.setRejection(true, f.gateway, f.brokers[0])
+			f.run(10 * time.Millisecond)
+			f.gateway.Pause()
+		},
+		"all links of a broker but that with the asker": func(f *exitFixture) {
+			f.setRejection(true, f.gateway, f.brokers[0])
+			f.setRejection(true, f.brokers[0], f.brokers[1:]...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newExitFixture()
+			act(f)
+			if f.pollForProof(20 * time.Second) {
+				t.Fatal("HasExited() = true for a live gateway, expected false")
+			}
+		})
+	}
+}
+
+func TestNewLinkWithAnyBrokerRevokesAnExitProof(t *testing.T) {
+	for index := range 3 {
+		f := newExitFixture()
+		f.setRejection(true, f.gateway, f.brokers...)
+		if !f.pollForProof(time.Second) {
+			t.Fatal("HasExited() = false for a gateway that all brokers are refused by, expected true")
+		}
+		f.setRejection(false, f.gateway, f.brokers[index])
+		if !f.RunUntil(time.Second, f.gateway.manager.HasBroker) {
+			t.Fatalf("the gateway has no link with broker %d", index+1)
+		}
+		f.run(5 * time.Millisecond)
+		if f.pollForProof(10 * time.Second) {
+			t.Errorf("HasExited() = true after the gateway has linked with broker %d, expected false", index+1)
+		}
+	}
+}
+
+func TestExitIsProvenWithoutADeadBroker(t *testing.T) {
+	for index := range 3 {
+		f := newExitFixture()
+		f.gateway.Kill()
+		f.brokers[index].Kill()
+		f.run(10 * time.Millisecond)
+		if !f.pollForProof(10 * time.Millisecond) {
+			t.Errorf("HasExited() = false for 10 ms without broker %d, expected true", index+1)
+		}
 	}
 }

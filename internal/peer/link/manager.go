@@ -205,7 +205,7 @@ func (m *Manager) addPeer(peer *Peer) {
 		m.remoteBrokers = append(m.remoteBrokers, peer)
 	}
 	m.peers[peer.Info.ID], m.hasUnlinkedBrokersCached = peer, false
-	delete(m.exits.lostGateways, peer.Info.ID)
+	m.forgetLostGateway(peer.Info.ID)
 	for _, observer := range m.observers {
 		observer.HandlePeerUp(peer)
 	}
