@@ -20,7 +20,8 @@ A paused leader used to count a stall, and to refuse publishes after the result 
 |---|---|---|
 | Delivery in the simulator, 50 MB | 130 ms | 2.8 ms |
 | Acknowledgment there, with only the feeds delegated | 132 ms | |
-| Delivery on real processes, 1.6 million topics | 3,907 ms | 44 ms |
+| Delivery on real processes, 1.6 million topics | 3,907 ms | 44, 69 and 94 ms; 46 ms without the shard key |
+| The same with 4.5 million short names, one run | | 185 ms |
 
 **Indexes.** Doubling one index at 4.2 million entries took 167 to 211 ms in three runs, and a shard has several, which fits the reported stalls of 0.7 s.
 Above 65,536 buckets, each addition or deletion now copies 64 buckets into the successor. The longest 1,000 additions took 3.4 to 3.7 ms, and all 4.4 million 0.81 to 0.95 s instead of 0.75 to 0.88 s.
@@ -30,4 +31,5 @@ The old array stays complete until the end, so lookups have no second probe and 
 
 - A leader without a commit chain, because its other follower is slow or has just returned, has nobody to delegate to.
 - More than 32 MiB of entries during one encoding make the leader answer that it is busy, since that limit bounds its log.
-- A save pauses any replica's apply, reportedly for 0.2 to 0.3 s on such shards. It does not delegate: a follower cannot redirect results, and the feeds would move at every save.
+- A save pauses any replica's apply. With 4.5 million topics, deliveries took up to 130 ms without a fault, and up to 530 ms while 45,000 topics per second were added. Saves are the likely cause, which was not traced.
+  A save does not delegate: a follower cannot redirect results, and the feeds would move at every save.
