@@ -49,6 +49,22 @@ A longer outage lets the repair reach the capacity. These runs had the zone down
 A noisy fleet had 18 brokers at 70% load, 20 ms of jitter, and three brokers paused for half of the time. A zone with its gateways was down for 15 s. Four seeds failed 25,000 to 41,000 publishes and paused for 19 to 26 s before, and none and 1.2 to 1.9 s with the pacing.
 With 50 ms of jitter, every broker always reported a queue, and no repair started. With the rule for a delay from before the repair, three quarters of the shards or more were repaired in two minutes.
 
+## Steps that double
+
+Time with two voters is a cost too: with 24 equal steps, a second fault 15 s after a return made shards unavailable ([DSN-1c](bugs/bug-DSN-1c-paced-repair-leaves-two-voters.md)).
+So each step of shards that lack a replica adds as many as the broker has got since the last queue, and a refill takes five steps. Queues on up to a quarter of the machines hold back only those machines' own steps, at the smallest size.
+Above the share, steps grow only after one machine's loss, and within the CPU time that the latest report leaves. Moves keep the smallest step.
+
+| Simulated case | Equal steps | Steps that double |
+|---|---|---|
+| A host or a zone returns, and another host pauses 15 s later: longest delivery | Over 10 s in 6 of 8 runs | 0.6 to 0.9 s in 12 of 12 |
+| A zone of 18 noisy brokers returns, two seeds: last step; longest delivery | After over 40 s; 0.6 s | After 16 and 20 s; 1.0 and 1.1 s |
+
+Two variants failed.
+
+- **A first step as large as the spare CPU time.** The receiver got 72 snapshots at once, and 16 shards lost their leaders for a moment.
+- **Shards that lack a replica before those that move.** The moves are what relieves the survivors after a partial repair. On capped links, 7 of 8 runs then failed publishes, instead of 3 of 8.
+
 ## The property
 
 `TestGoodputReturnsAfterAFaultAtAHighLoad` combines four layouts, seven faults, and 70, 80 or 90% of the busiest broker's CPU time. Nothing may be lost, and from 10 s after the fault's end, 90% of the load must be acknowledged. `-load-seeds` sets the number of seeds.
@@ -71,7 +87,7 @@ With 50 ms of jitter, every broker always reported a queue, and no repair starte
 ## Cost
 
 - A lost zone's shards stay at two replicas for 26 s longer, and without spare capacity until the zone returns. `status` says so.
-- A restarted zone needs up to 24 steps. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
+- A restarted zone needs five steps, and up to 24 while brokers report queues. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
 - A backfill whose window noise keeps closed copies a 16th of the live rate instead of half. It ends with the retention window at the latest.
 - A real loop makes smaller batches when it has time, so it can be 90% busy with room left. A zone's repair then waits needlessly. How often was not measured.
 - The measured throughput is forgotten after 10 minutes, so that a passing fault stops no repair for good. A repair on full links then takes one more step.

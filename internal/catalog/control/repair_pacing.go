@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -15,12 +16,15 @@ import (
 //     survivor's. It waits for as long as the capacity is lacking, unless only a few machines lack it.
 //   - A member within that share refills a new or restarted broker. That relieves the survivors, so it is only slowed.
 //
+// A shard that lacks a voter does not survive a further fault. So a broker's steps of such shards double while no
+// queues form. Above its share, they grow only within its spare CPU time, and not after a large loss.
+//
 // A smaller repair is paced only if its receivers may lack the CPU time. The re-creation of a shard never is.
 
 const (
 	// A loss is large if its brokers are on several machines, and more than 1/largeLossDivisor of all.
 	largeLossDivisor = 8
-	// One step gives a broker up to 1/stepDivisor of its share, rounded up.
+	// The smallest step gives a broker 1/stepDivisor of its share, rounded up.
 	stepDivisor = 24
 	// stepInterval lets the reports show the effect of a step. Only a refill whose copies are complete goes faster.
 	stepInterval = ReportInterval
@@ -46,6 +50,9 @@ type repairPacer struct {
 	nextCheckUptime time.Duration
 	// queueingNames are the brokers that lacked spare capacity at the last check. Views share the slice.
 	queueingNames []string
+	// repairedCounts has the number of lacking replicas that each broker has got since the last queue. Its next step may
+	// add as many.
+	repairedCounts map[wire.NodeID]int
 }
 
 type pacedShard struct {
@@ -54,6 +61,8 @@ type pacedShard struct {
 	receivers []int
 	// lacksReplica is set if the shard's target has a failed member. Otherwise the shard only moves.
 	isAboveShare, lacksReplica bool
+	// isInStep is set once a step includes the shard. A large step takes several batches.
+	isInStep bool
 }
 
 // getShareCount returns the mean number of replicas per broker if none had failed, rounded up.
@@ -92,6 +101,24 @@ func (c *Controller) hasLargeLoss(view *View) bool {
 	return largeLossDivisor*affectedCount > len(state.Brokers) && state.countSelectedMachines(isAffected) > 1
 }
 
+// countTargetReplicas returns the number of target members by index of State.Brokers.
+func (v *View) countTargetReplicas() []int {
+	replicaCounts := make([]int, len(v.state.Brokers))
+	for id := range v.state.iterateShardIDs() {
+		for _, member := range v.state.Shards[id].Target {
+			replicaCounts[v.nodes[member.Node].brokerIndex]++
+		}
+	}
+	return replicaCounts
+}
+
+// countSpareReplicas returns how many further replicas keep a broker with replicaCount within maxBusyPercent. It is a
+// lower bound, since a loop makes larger batches as it gets busier.
+func (v *View) countSpareReplicas(broker wire.NodeID, replicaCount int) int {
+	busyPercent := max(v.nodes[broker].report.BusyPercent, 1)
+	return replicaCount * (maxBusyPercent - busyPercent) / busyPercent
+}
+
 // overloadsReceiver reports whether the pending repairs would raise a broker's work by more than 1/largeLossDivisor,
 // and above maxBusyPercent. One machine's replicas stay in its zone, which may be small. replicaCounts is by broker.
 func (c *Controller) overloadsReceiver(view *View, replicaCounts []int) bool {
@@ -105,8 +132,7 @@ func (c *Controller) overloadsReceiver(view *View, replicaCounts []int) bool {
 	}
 	for index, broker := range view.state.Brokers {
 		count, addedCount := replicaCounts[index], addedCounts[index]
-		busyPercent := view.nodes[broker.Info.ID].report.BusyPercent
-		if count > 0 && largeLossDivisor*addedCount > count && busyPercent*(count+addedCount) > maxBusyPercent*count {
+		if count > 0 && largeLossDivisor*addedCount > count && addedCount > view.countSpareReplicas(broker.Info.ID, count) {
 			return true
 		}
 	}
@@ -116,17 +142,12 @@ func (c *Controller) overloadsReceiver(view *View, replicaCounts []int) bool {
 // separatePacedShards moves the shards that get a new member from pendingShards to the pacer, if that is active.
 func (c *Controller) separatePacedShards(view *View) {
 	state, pacer, hasLargeLoss := view.state, &c.pacer, c.hasLargeLoss(view)
-	replicaCounts := make([]int, len(state.Brokers))
-	for id := range state.iterateShardIDs() {
-		for _, member := range state.Shards[id].Target {
-			replicaCounts[view.nodes[member.Node].brokerIndex]++
-		}
-	}
+	replicaCounts := view.countTargetReplicas()
 	if !pacer.isActive {
 		if !hasLargeLoss && !c.overloadsReceiver(view, replicaCounts) {
 			return
 		}
-		*pacer = repairPacer{isActive: true, startUptime: c.uptime}
+		*pacer = repairPacer{isActive: true, startUptime: c.uptime, repairedCounts: map[wire.NodeID]int{}}
 	}
 	pacer.shards, pacer.hasLargeLoss = nil, hasLargeLoss
 	c.pendingShards = slices.DeleteFunc(c.pendingShards, func(id wire.ShardID) bool {
@@ -158,15 +179,26 @@ type brokerCapacities struct {
 	// isCopying is set while a member is incomplete. A copy takes the capacity that is left, so it lasts long if there is
 	// little.
 	isCopying []bool
+	// spareCounts has the results of countSpareReplicas. It is 0 after a large loss, which can fill the network too.
+	spareCounts []int
 	// areQueuesLocal is set if isQueueing is confined to the machines that may be noisy.
 	areQueuesLocal bool
+	// hasCurrentQueue is set by a queue in the latest report. areCurrentQueuesLocal is its areQueuesLocal.
+	hasCurrentQueue       []bool
+	areCurrentQueuesLocal bool
 }
 
 func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 	state := view.state
 	isQueueing, isCopying := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
+	hasCurrentQueue, spareCounts := make([]bool, len(state.Brokers)), make([]int, len(state.Brokers))
+	replicaCounts := view.countTargetReplicas()
 	for index, broker := range state.Brokers {
 		if o := c.observations[broker.Info.ID]; o != nil && !broker.Down {
+			hasCurrentQueue[index] = o.queues.isQueueing()
+			if !c.pacer.hasLargeLoss {
+				spareCounts[index] = view.countSpareReplicas(broker.Info.ID, replicaCounts[index])
+			}
 			// A busy loop may still have room, since it makes smaller batches when it has time. So only a queue stops the
 			// repair of one machine.
 			isFull := c.pacer.hasLargeLoss && c.uptime-o.queues.fullUptime < minFastLinksDuration
@@ -185,26 +217,28 @@ func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 	}
 	maxNoisyCount := max(state.countIncludedMachines()/noisyMachineDivisor, 1)
 	return &brokerCapacities{
-		isQueueing: isQueueing, isCopying: isCopying,
-		areQueuesLocal: state.countSelectedMachines(isQueueing) <= maxNoisyCount,
+		isQueueing: isQueueing, isCopying: isCopying, spareCounts: spareCounts, hasCurrentQueue: hasCurrentQueue,
+		areQueuesLocal:        state.countSelectedMachines(isQueueing) <= maxNoisyCount,
+		areCurrentQueuesLocal: state.countSelectedMachines(hasCurrentQueue) <= maxNoisyCount,
 	}
 }
 
 // canReceive reports whether the broker with the index receiver may get its member of shard now.
 func (c *Controller) canReceive(view *View, capacities *brokerCapacities, shard pacedShard, receiver int) bool {
-	brokers := view.state.Brokers
-	o := c.observations[brokers[receiver].Info.ID]
-	// A move has one more replica until its copy ends.
-	if o == nil || (capacities.isCopying[receiver] && (shard.isAboveShare || !shard.lacksReplica)) {
+	o := c.observations[view.state.Brokers[receiver].Info.ID]
+	if o == nil {
+		return false
+	}
+	elapsed := c.uptime - o.stepUptime
+	// A move has one more replica until its copy ends. CPU time that is spare even during a copy can be used.
+	canOverlapCopy := shard.lacksReplica && (!shard.isAboveShare || capacities.spareCounts[receiver] > 0)
+	if capacities.isCopying[receiver] && !canOverlapCopy {
 		return false
 	}
 	if !shard.isAboveShare {
-		isSlow := func(s slot) bool {
-			other := c.observations[brokers[s.broker].Info.ID]
-			return !s.isVacant && other != nil && other.queues.isQueueing()
-		}
-		switch elapsed := c.uptime - o.stepUptime; {
-		case slices.ContainsFunc(c.groups[shard.id], isSlow):
+		isSlow := func(s slot) bool { return capacities.hasCurrentQueue[s.broker] }
+		switch {
+		case !capacities.areCurrentQueuesLocal && slices.ContainsFunc(c.groups[shard.id], isSlow):
 			return elapsed >= maxRefillInterval
 		case capacities.isCopying[receiver]:
 			return elapsed >= stepInterval
@@ -214,40 +248,68 @@ func (c *Controller) canReceive(view *View, capacities *brokerCapacities, shard 
 	if slices.ContainsFunc(c.groups[shard.id], func(s slot) bool { return capacities.isQueueing[s.broker] }) {
 		return capacities.areQueuesLocal && c.uptime-max(o.stepUptime, c.pacer.startUptime) >= noisyStepInterval
 	}
-	return c.uptime-o.stepUptime >= stepInterval
+	return elapsed >= stepInterval
 }
 
-// planPacedTargets adds the next step of each broker that has the capacity to change.
-func (c *Controller) planPacedTargets(view *View, change *Change) {
-	state, pacer := view.state, &c.pacer
-	if len(pacer.shards) == 0 || c.uptime < pacer.nextCheckUptime {
-		return
+// selectStep sets isInStep for the next shards of each broker that has the capacity.
+func (c *Controller) selectStep(view *View) {
+	state, pacer, capacities := view.state, &c.pacer, c.measureCapacities(view)
+	pacer.queueingNames = state.listBrokerNames(capacities.isQueueing)
+	for index, broker := range state.Brokers {
+		if capacities.hasCurrentQueue[index] || !capacities.areCurrentQueuesLocal {
+			delete(pacer.repairedCounts, broker.Info.ID)
+		}
 	}
-	capacities := c.measureCapacities(view)
-	pacer.nextCheckUptime, pacer.queueingNames = c.uptime+batchInterval, state.listBrokerNames(capacities.isQueueing)
-	// Each change costs every broker a table and reports, so the brokers' steps share one.
+	// Each change costs every broker a table and reports, so the brokers' steps share their changes.
 	if slices.Contains(capacities.isCopying, true) && c.uptime-pacer.stepUptime < stepInterval {
 		return
 	}
-	stepCount, receivedCounts := (state.getShareCount()+stepDivisor-1)/stepDivisor, make([]int, len(state.Brokers))
-	pacer.shards = slices.DeleteFunc(pacer.shards, func(shard pacedShard) bool {
+	minStepCount := (state.getShareCount() + stepDivisor - 1) / stepDivisor
+	receivedCounts, earlierCounts := make([]int, len(state.Brokers)), maps.Clone(pacer.repairedCounts)
+	for index, shard := range pacer.shards {
 		mustWait := func(receiver int) bool {
-			return receivedCounts[receiver] == stepCount || !c.canReceive(view, capacities, shard, receiver)
+			stepCount := minStepCount
+			if shard.lacksReplica {
+				stepCount += earlierCounts[state.Brokers[receiver].Info.ID]
+			}
+			if shard.isAboveShare {
+				stepCount = min(stepCount, max(capacities.spareCounts[receiver], minStepCount))
+			}
+			return receivedCounts[receiver] >= stepCount || !c.canReceive(view, capacities, shard, receiver)
 		}
-		if len(change.Shards) == maxBatchShardCount || slices.ContainsFunc(shard.receivers, mustWait) {
-			return false
+		if slices.ContainsFunc(shard.receivers, mustWait) {
+			continue
 		}
+		pacer.shards[index].isInStep = true
 		for _, receiver := range shard.receivers {
 			receivedCounts[receiver]++
+			pacer.repairedCounts[state.Brokers[receiver].Info.ID] += countIf(shard.lacksReplica)
 		}
-		c.planTargetOrDefer(view, shard.id, change)
-		return true
-	})
+	}
 	for index, receivedCount := range receivedCounts {
 		if receivedCount > 0 {
 			c.observations[state.Brokers[index].Info.ID].stepUptime, pacer.stepUptime = c.uptime, c.uptime
 		}
 	}
+}
+
+// planPacedTargets adds the next batch of the current step to change, or starts the next step.
+func (c *Controller) planPacedTargets(view *View, change *Change) {
+	pacer := &c.pacer
+	if len(pacer.shards) == 0 || c.uptime < pacer.nextCheckUptime {
+		return
+	}
+	pacer.nextCheckUptime = c.uptime + batchInterval
+	if !slices.ContainsFunc(pacer.shards, func(shard pacedShard) bool { return shard.isInStep }) {
+		c.selectStep(view)
+	}
+	pacer.shards = slices.DeleteFunc(pacer.shards, func(shard pacedShard) bool {
+		if !shard.isInStep || len(change.Shards) == maxBatchShardCount {
+			return false
+		}
+		c.planTargetOrDefer(view, shard.id, change)
+		return true
+	})
 }
 
 // describePacedRepair adds a problem to status while shards wait for their step.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -176,5 +177,31 @@ func TestReturnOfABrokerEndsTheIncompleteCopiesOfItsReplicas(t *testing.T) {
 				t.Fatalf("shard %d keeps the incomplete member %v beside its target %v", id, member, shard.Target)
 			}
 		}
+	}
+}
+
+// No copy ends, so each step takes stepInterval.
+func TestStepsOfAReturnedZoneDoubleUnlessManyMachinesQueue(t *testing.T) {
+	for queueingCount, expectsGrowth := range map[int]bool{0: true, 2: true, 8: false} {
+		c := newZonedCluster(t)
+		memberCount, editReport := len(c.admitted), c.editReport
+		held := maps.Clone(c.admitted)
+		c.editReport = func(broker *testBroker, report *assignment.Report) {
+			editReport(broker, report)
+			for index := range report.Replicas {
+				if _, isHeld := held[report.Replicas[index].Member]; !isHeld {
+					report.Replicas[index].MissingBytes = 1 << 20
+				}
+			}
+		}
+		c.queueing = c.survivors[:queueingCount]
+		c.kill(c.firstZone...)
+		c.run(10 * time.Second)
+		for _, broker := range c.firstZone {
+			c.start(broker)
+		}
+		c.run(5 * stepInterval)
+		checkEqual(t, fmt.Sprintf("all replicas have started with %d queueing brokers", queueingCount),
+			len(c.admitted)-memberCount == testShardCount, expectsGrowth)
 	}
 }
