@@ -18,7 +18,9 @@ type election struct {
 	votedFor wire.MemberID
 	// preVotes are those of the latest request. votes are those of the term, in which this member has campaigned.
 	preVotes, votes []wire.MemberID
-	timeout         time.Duration
+	// campaignEnd is the end of the log for which this member has asked for votes.
+	campaignEnd logPosition
+	timeout     time.Duration
 	// Until defendsUntil, a pre-candidate refuses other candidates with an equal log and a higher member ID. If
 	// two granted each other's pre-votes, the vote would split. A request that crosses this member's arrives within a
 	// round trip. The limit keeps a pre-candidate that cannot win from blocking the other.
@@ -153,7 +155,7 @@ func (g *Group) listReachableVoters() []wire.MemberID {
 func (g *Group) startCampaign(candidacy role) {
 	if candidacy == roleCandidate {
 		g.enterTerm(g.term + 1)
-		g.election.votedFor = g.self.ID
+		g.election.votedFor, g.election.campaignEnd = g.self.ID, g.log.getLastPosition()
 		g.setLeader(wire.Member{}, nil)
 	} else {
 		g.election.timeout = min(2*g.election.timeout, failover.MaxCampaignTimeout)
@@ -288,8 +290,10 @@ func (g *Group) handleVoteReply(voter wire.Member, term uint64, r *wire.Reader) 
 }
 
 // awaitsVotes holds until the term has had a leader, also after the campaign's timeout has started the next pre-vote.
-// A voter that is slower than that timeout could otherwise never elect anyone.
+// A voter that is slower than that timeout could otherwise never elect anyone. The log must be that of the request:
+// a forwarded append reveals no leader, and could bring a configuration in which the loser's votes are a quorum.
 func (g *Group) awaitsVotes() bool {
 	isCampaigning := g.role == roleCandidate || g.role == rolePreCandidate
-	return isCampaigning && g.election.votedFor == g.self.ID && g.election.termLeader == 0
+	hasRequestedVotes := g.election.votedFor == g.self.ID && g.election.campaignEnd == g.log.getLastPosition()
+	return isCampaigning && hasRequestedVotes && g.election.termLeader == 0
 }

@@ -132,3 +132,22 @@ func TestHeldBackFollowerGetsASnapshotAboveThePartOfTheMemoryLimit(t *testing.T)
 	c.run(time.Second)
 	c.expectApplied(strings.Join(leader.applied, " "), 3)
 }
+
+// A forwarded append names no leader to follow, but it can change the configuration in which the votes count.
+func TestLateVotesCountOnlyForTheLogOfTheirRequest(t *testing.T) {
+	c := newTestCluster(t, 1, 5)
+	loser := c.getNode(3).group
+	for _, key := range [][2]int{{2, 3}, {3, 1}, {3, 2}, {3, 4}, {3, 5}} {
+		c.links[key].isStalled = true
+	}
+	loser.startCampaign(roleCandidate)
+	c.getNode(2).group.startCampaign(roleCandidate)
+	c.settle()
+	c.expectLeader(2)
+	if loser.startPreVote(); loser.log.lastTerm != 2 || loser.election.termLeader != 0 {
+		t.Fatalf("lastTerm = %d and termLeader = %d, expected 2 and 0", loser.log.lastTerm, loser.election.termLeader)
+	}
+	if loser.awaitsVotes() {
+		t.Error("awaitsVotes() = true after an entry of the term's leader, expected false")
+	}
+}

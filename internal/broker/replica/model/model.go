@@ -7,7 +7,7 @@
 //     chain, delay, loss and duplication of appends.
 //   - An entry commits as soon as any set of holders would let a follower or the leader commit it.
 //   - Any member may campaign at any time. Its votes are collected in one step; a failed campaign
-//     only raises the terms of its voters.
+//     only raises the terms of its voters. That covers late votes while the candidate's term and log are unchanged.
 //   - Any member may take a vote floor at any time, whether or not it has discarded a snapshot.
 package model
 
