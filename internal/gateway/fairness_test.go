@@ -325,3 +325,29 @@ func TestBulkPublisherThatIsAloneIsNoProblem(t *testing.T) {
 		t.Fatalf("%d results and the problems %v, expected 190000 and none", resultCount, problems)
 	}
 }
+
+// The phones of one token all wait after a burst. Each turn must raise what their subject may publish.
+func TestManyWaitingClientsOfOneSubjectUseTheWholeWindow(t *testing.T) {
+	const clientCount, publishCount, serviceTime = 2000, 10, 100 * time.Microsecond
+	f := newAuthenticatingFixture(t)
+	f.serviceTime = serviceTime
+	hello := newHello("eve #")
+	hello.KeepaliveMillis = 600_000
+	var clients []*testClient
+	for range clientCount {
+		clients = append(clients, f.connect(hello))
+	}
+	for _, c := range clients {
+		var frames []link.Frame
+		for counter := range uint64(publishCount) {
+			frames = append(frames, f.newPublish(counter+1, "load", 10))
+		}
+		c.send(frames...)
+	}
+	f.RunFor(clientCount * publishCount * serviceTime * 5 / 4)
+	proposalCount, waitCount := f.gateway.Ingress.GetStatistics().PublishCount, f.gateway.GetStatistics().ThrottledCount
+	if proposalCount != clientCount*publishCount || waitCount == 0 || waitCount > proposalCount {
+		t.Errorf("%d proposals after %d waits, expected %d after at least one wait and at most one for each",
+			proposalCount, waitCount, clientCount*publishCount)
+	}
+}

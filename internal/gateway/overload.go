@@ -66,12 +66,20 @@ type fairQueue struct {
 // windowQueue exists while clients wait for window or use their turns.
 type windowQueue struct {
 	window *ingress.Window
-	// waiting is ordered by the recentCost at the start of the wait, so the lightest principal is next.
-	waiting      timer.Queue[turnRequest]
+	// waiting has the values of byAccount, by their recentCost when they were added, so the lightest principal is next.
+	waiting   timer.Queue[*principalQueue]
+	byAccount map[*account]*principalQueue
+	// waitingCount is the number of their requests.
 	waitingCount int64
 	// Principals below turnEndCost may publish.
 	turnEndCost   decayingCost
 	turnGrantedAt time.Duration
+}
+
+// principalQueue has the requests of one principal's clients, the oldest first.
+type principalQueue struct {
+	account  *account
+	requests []turnRequest
 }
 
 // turnRequest is obsolete once requestedAt differs from the client's turnRequestedAt.
@@ -159,7 +167,7 @@ func (q *fairQueue) ensureQueue(window *ingress.Window) *windowQueue {
 		if q.byWindow == nil {
 			q.byWindow = make(map[*ingress.Window]*windowQueue)
 		}
-		queue = &windowQueue{window: window}
+		queue = &windowQueue{window: window, byAccount: make(map[*account]*principalQueue)}
 		q.byWindow[window] = queue
 		q.contended = append(q.contended, queue)
 	}
@@ -169,7 +177,13 @@ func (q *fairQueue) ensureQueue(window *ingress.Window) *windowQueue {
 func (c *Client) waitForTurn(queue *windowQueue) {
 	g, q, now := c.gateway, &c.gateway.overload, c.gateway.Clock.Now
 	c.turnRequestedAt = now
-	queue.waiting.Add(c.account.recentCost, turnRequest{client: c, requestedAt: now})
+	principal := queue.byAccount[c.account]
+	if principal == nil {
+		principal = &principalQueue{account: c.account}
+		queue.byAccount[c.account] = principal
+		queue.waiting.Add(c.account.recentCost, principal)
+	}
+	principal.requests = append(principal.requests, turnRequest{client: c, requestedAt: now})
 	queue.waitingCount++
 	c.pauseReads(pausedForTurn)
 	c.scheduleCheck()
@@ -230,21 +244,61 @@ func (g *Gateway) controlOverload() time.Duration {
 	return now + windowCheckInterval
 }
 
-// grantTurns divides freeCost among the lightest waiting clients.
+// grantTurns divides freeCost among the lightest waiting principals. What they leave goes to their further clients.
 func (q *windowQueue) grantTurns(now time.Duration, freeCost int64) (grantedCost int64) {
-	turnCost := min(max(1+freeCost/q.waitingCount, minTurnCost), maxTurnCost)
+	turnCost, budget := min(max(1+freeCost/q.waitingCount, minTurnCost), maxTurnCost), clientsPerPoll
 	q.turnGrantedAt = now
-	q.turnEndCost = addCost(q.waiting.GetDeadline(), now, turnCost)
-	for budget := clientsPerPoll; budget > 0 && grantedCost < freeCost; budget-- {
-		request, isFound := q.waiting.TakeExpired(q.turnEndCost - 1)
+	var served []*principalQueue
+	for budget > 0 && grantedCost < freeCost && q.waiting.GetDeadline() != stream.Never {
+		if len(served) == 0 {
+			q.turnEndCost = addCost(q.waiting.GetDeadline(), now, turnCost)
+		}
+		queuedCost := q.waiting.GetDeadline()
+		principal, isFound := q.waiting.TakeExpired(q.turnEndCost - 1)
 		if !isFound {
 			break
 		}
-		q.waitingCount--
-		if c := request.client; c.turnRequestedAt == request.requestedAt && c.pauseReasons&pausedForTurn != 0 {
-			grantedCost += turnCost
-			c.endTurnWait()
+		if principal.account.recentCost > queuedCost {
+			// Its other clients have published meanwhile.
+			q.waiting.Add(principal.account.recentCost, principal)
+			continue
+		}
+		served = append(served, principal)
+		grantedCost += q.grantTurn(principal, turnCost)
+		budget--
+	}
+	for previousBudget := budget + 1; budget < previousBudget; {
+		previousBudget = budget
+		for _, principal := range served {
+			hasRequest := len(principal.requests) > 0 && principal.requests[0].requestedAt < now
+			if !hasRequest || budget == 0 || grantedCost >= freeCost {
+				continue
+			}
+			if budget == previousBudget {
+				q.turnEndCost = addCost(q.turnEndCost, now, turnCost)
+			}
+			grantedCost += q.grantTurn(principal, turnCost)
+			budget--
+		}
+	}
+	for _, principal := range served {
+		if len(principal.requests) == 0 {
+			delete(q.byAccount, principal.account)
+		} else {
+			q.waiting.Add(principal.account.recentCost, principal)
 		}
 	}
 	return grantedCost
+}
+
+// grantTurn ends the principal's oldest request. It returns turnCost, or 0 if that request is obsolete.
+func (q *windowQueue) grantTurn(principal *principalQueue, turnCost int64) int64 {
+	request := principal.requests[0]
+	principal.requests[0], principal.requests = turnRequest{}, principal.requests[1:]
+	q.waitingCount--
+	if c := request.client; c.turnRequestedAt != request.requestedAt || c.pauseReasons&pausedForTurn == 0 {
+		return 0
+	}
+	request.client.endTurnWait()
+	return turnCost
 }
