@@ -3,6 +3,7 @@ package broker
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -21,5 +22,30 @@ func TestLargeHeartbeatDoesNotWaitBehindUnappliedEntries(t *testing.T) {
 	if heartbeatStatus != wire.StatusAcknowledged || writeStatus != wire.StatusBusy {
 		t.Errorf("the heartbeat got %q and a record of its size %q, expected only the latter to wait",
 			heartbeatStatus, writeStatus)
+	}
+}
+
+func TestLeaderWithFullLinksAppendsHeartbeats(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	leader := f.brokers[f.routes[0].Leader-1]
+	for _, n := range f.brokers {
+		if n != leader {
+			n.Pause()
+		}
+	}
+	propose := func(command []byte) (status wire.Status) {
+		request := &wire.Propose{Generation: f.routes[0].Generation, Command: command}
+		leader.Call(func() { status, _ = leader.broker.appendProposal(0, request, wire.CommandKind(command[0])) })
+		f.run(time.Millisecond)
+		return status
+	}
+	encodeCommand := func(operation wire.GroupOperation) []byte {
+		return (&wire.GroupCommand{Operation: operation, GroupID: strings.Repeat("a", wire.GroupIDBytes)}).Append(nil)
+	}
+	for propose(f.makeProposal("trip", make([]byte, 512<<10)).Command) == wire.StatusAcknowledged {
+	}
+	joinStatus, heartbeatStatus := propose(encodeCommand(wire.GroupJoin)), propose(encodeCommand(wire.GroupHeartbeat))
+	if joinStatus != wire.StatusBusy || heartbeatStatus != wire.StatusAcknowledged {
+		t.Errorf("the join got %q and the heartbeat %q, expected only the former to wait", joinStatus, heartbeatStatus)
 	}
 }

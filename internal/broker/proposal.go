@@ -76,7 +76,8 @@ func (b *Broker) appendProposal(origin wire.NodeID, propose *wire.Propose, kind 
 	if refused := s.admitCommand(propose.Command, kind); refused.status != wire.StatusAcknowledged {
 		return refused.status, refused.detail
 	}
-	return s.propose(origin, s.delegateResult(origin, propose.Cookie), propose.Command, false), nil
+	isControl := wire.IsGroupHeartbeat(propose.Command)
+	return s.propose(origin, s.delegateResult(origin, propose.Cookie), propose.Command, isControl), nil
 }
 
 // sendResult lets the result wait for other frames, unless its write costs no packet.

@@ -8,8 +8,8 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// Each heartbeat carries everything that the coordinator has not confirmed, so none has to be repeated, and the loss of
-// one delays nothing by more than an interval.
+// A heartbeat carries everything that the coordinator has not confirmed, so none has to be repeated. Only the reports
+// and the grants that are in flight are left out (heartbeat_pacing.go), so a loss delays those by two intervals.
 const (
 	// heartbeatInterval also bounds the acknowledged messages that are repeated after a gateway's death.
 	heartbeatInterval = wire.GroupHeartbeatInterval
@@ -28,6 +28,9 @@ type heartbeatSender struct {
 	sequence                   uint64
 	pendingCount, failureCount int
 	pacing                     pacingState
+	// reportSequence is that of the last heartbeat with reports, and grantSequence of the last that asked for grants.
+	// Both are in flight while they exceed answeredSequence.
+	reportSequence, grantSequence, answeredSequence uint64
 	// changedShards have a change that the coordinator has not confirmed.
 	changedShards     []*ownedShard
 	storedCallVersion uint64
@@ -55,6 +58,7 @@ type sentHeartbeat struct {
 	validUntil            time.Duration
 	shards                []reportedShard
 	hasRenewed            bool
+	requestsGrants        bool
 	// frameCount is Member.resultFrameCount if the heartbeat has the effects of all those frames, and otherwise 0.
 	frameCount uint64
 }
@@ -170,9 +174,6 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 		Operation: wire.GroupHeartbeat, GroupID: a.link.id, Worker: a.worker, Attachment: a.id, Sequence: a.sequence,
 		Timeout: a.computeLiveness(), KnownRevision: a.knownRevision,
 	}
-	if m.state == memberClosed {
-		command.KnownRevision = math.MaxUint64 // It has no use for a grant.
-	}
 	setFlag := func(flag wire.GroupFlags, isSet bool) {
 		if isSet {
 			command.Flags |= flag
@@ -183,6 +184,16 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 	setFlag(wire.GroupHasRenewed, a.hasRenewed)
 	setFlag(wire.GroupHasDeadLetters, m.hasStoredDeadLetter)
 	sent := &sentHeartbeat{sequence: a.sequence, validUntil: m.tier.getTime() + command.Timeout, hasRenewed: a.hasRenewed}
+	if hasReports {
+		a.reportSequence = a.sequence
+	}
+	// A closed member has no use for a grant.
+	sent.requestsGrants = m.state != memberClosed && (hasReports || a.grantSequence <= a.answeredSequence)
+	if sent.requestsGrants {
+		a.grantSequence = a.sequence
+	} else {
+		command.KnownRevision = math.MaxUint64
+	}
 
 	// A call must not end before its result, and a shard must not move before its calls are listed.
 	isComplete := a.addResults(command, sent)
@@ -244,6 +255,7 @@ func (a *attachment) addShardReports(command *wire.GroupCommand, sent *sentHeart
 func (a *attachment) handleAnswer(sent *sentHeartbeat, answer result) {
 	m := a.member
 	a.pendingCount--
+	a.answeredSequence = max(a.answeredSequence, sent.sequence)
 	switch {
 	case answer.isInconclusive():
 		if a.isHeartbeatDue = true; a.pendingCount == 0 && !a.isHeartbeatScheduled {
@@ -298,6 +310,10 @@ func (a *attachment) handleAcknowledgment(sent *sentHeartbeat, answer result) {
 	}
 	if update.Sequence == sent.sequence {
 		a.confirmHeartbeat(sent)
+	}
+	if !sent.requestsGrants {
+		a.isHeartbeatDue = a.isHeartbeatDue || (update.Revision > a.knownRevision && m.state < memberClosed)
+		update.Revision = a.knownRevision
 	}
 	a.applyUpdate(&update, wire.Generation(answer.position.Epoch))
 	if update.IsRenewalDue {

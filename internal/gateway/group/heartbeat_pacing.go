@@ -4,7 +4,8 @@ import "time"
 
 // A join is answered with a grant for each shard, and a leave reports each. Hundreds of those at once would delay the
 // gateway's other clients. If each tick also repeated the unconfirmed reports, the backlog would keep growing.
-// So a large heartbeat waits for a turn, and a member has one in flight. Meanwhile its ticks carry no reports.
+// So a large heartbeat waits for a turn. A tick repeats no reports that wait or are in flight, and asks for no grants
+// that an answer in flight brings, so that slow answers do not raise the cost of the heartbeats.
 
 const (
 	// A heartbeat takes a slot of Groups.heartbeatPacer for each heartbeatSlotBytes, which makes a window of 1 MiB.
@@ -52,7 +53,7 @@ func (a *attachment) sendInTurn() {
 
 // sendTickHeartbeat keeps the member alive, however long its reports wait.
 func (a *attachment) sendTickHeartbeat() {
-	if a.pacing == pacingIdle {
+	if a.pacing == pacingIdle && a.reportSequence <= a.answeredSequence {
 		a.sendInTurn()
 	} else if a.state == attachmentCurrent {
 		a.sendHeartbeat(false)

@@ -357,3 +357,22 @@ func TestShardStateFillsWholeCacheLines(t *testing.T) {
 		t.Fatalf("a shardState has %d bytes and shardPrefetchBytes=%d, expected 128 and 64", size, shardPrefetchBytes)
 	}
 }
+
+func TestGroupHeartbeatPassesTheProposalsThatWaitForAFullLink(t *testing.T) {
+	f := newFixture(t)
+	f.Conditions.WindowBytes = 64 << 10
+	f.Brokers[0].Pause()
+	for counter := uint64(1); !f.isWaiting; counter++ {
+		publish := newPublish(counter)
+		publish.Payload = make([]byte, wire.MaxPayloadBytes)
+		f.publish(publish)
+	}
+	f.RunFor(2 * stallTimeout)
+	for _, operation := range []wire.GroupOperation{wire.GroupJoin, wire.GroupHeartbeat} {
+		command, heldBytes := (&wire.GroupCommand{Operation: operation}).Append(nil), f.ingress.GetStatistics().HeldBytes
+		f.RunOn(f.node.Process, func() { f.ingress.Propose(f, Tag{}, f.ingress.FindShard([]byte("trip/1")), command) })
+		if isHeld := f.ingress.GetStatistics().HeldBytes > heldBytes; isHeld != (operation == wire.GroupJoin) {
+			t.Errorf("isHeld = %t for operation %d, expected true only for a join", isHeld, operation)
+		}
+	}
+}

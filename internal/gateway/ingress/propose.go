@@ -140,6 +140,11 @@ func (i *Ingress) isTooOld(shard wire.ShardID, age time.Duration) bool {
 
 // Propose proposes a valid encoded command, which it does not retain. It returns false as Publish does.
 func (i *Ingress) Propose(sink Sink, tag Tag, shard wire.ShardID, command []byte) (isAccepted bool) {
+	isExempt := wire.IsGroupHeartbeat(command) && i.pending.count < maxPendingCount
+	if leader := i.shards[shard].leader; isExempt && leader != nil {
+		i.forwardCommand(leader, shard, sink, tag, command)
+		return true
+	}
 	switch leader, mustWait := i.admitProposal(sink, shard); {
 	case mustWait:
 		return false
