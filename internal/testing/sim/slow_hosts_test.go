@@ -48,7 +48,7 @@ func (g *loadGenerator) expectPaceOfSlowBrokers(slowBrokers ...*node) {
 // Each slow host has the capacity for the few shards that it shares with the other.
 func TestTwoSlowHostsInDifferentZonesKeepThePauseLimit(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= maxLoadSeed/2; seed++ {
+	for seed := uint64(1); seed <= maxLoadSeed; seed++ {
 		testTwoSlowHosts(t, seed, otherZoneHostIndex, func(g *loadGenerator, _ time.Duration) {
 			g.measureFor(16 * time.Second)
 			g.expectPaceOfSlowBrokers(g.sim.nodes[0], g.sim.nodes[otherZoneHostIndex])
