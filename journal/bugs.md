@@ -320,7 +320,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
 | [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | open | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
+| [LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md) | fixed | A passing delay stopped a zone's repair for 10 minutes | `TestCapacityFromBeforeALossStopsNoRepair` |
 | [LIM8-2](bugs/bug-LIM8-2-starved-node-keeps-its-clients.md) | fixed | A starved node beside idle siblings kept its clients | `TestOnlyANodeThatIsStarvedAloneLosesItsClients` |
+| [LIM8-3](bugs/bug-LIM8-3-delayed-broker-copies-slowly.md) | fixed | A delayed broker's backfill kept its smallest window | `TestBackfillOfADelayedBrokerGrowsItsWindow` |
 | [LIM-3](bugs/bug-LIM-3-messages-expire-while-they-load.md) | fixed | Saved messages expire while they load | `TestMessagesDoNotAgeWhileTheyLoad`, `TestShardThatLoadsFirstIsReadableAndAgesWithTheLast`, `TestLateBrokerKeepsItsFilesDuringASlowLoad`, `TestHeadsOutlastTheArchivesAcrossUnfinishedLoads` |
 | [LIM-3b](bugs/bug-LIM-3b-new-messages-expire-behind-the-load.md) | fixed | New messages expire while a reader waits for the saved ones | `TestReaderThatWaitsForTheLoadGetsTheNewMessages`, `TestNewMessagesAgeFromTheEndOfALoad` |
 | [LIM-3c](bugs/bug-LIM-3c-full-brokers-during-a-load.md) | open | New messages expire during a load if the brokers cannot keep them | `TestMessagesThatALoadKeepsGiveWayToPublishes` |

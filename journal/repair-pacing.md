@@ -14,7 +14,7 @@ The zone's return then copied all of its replicas at once. On a fleet, the two f
 | Slack | After a large loss, a broker also lacks capacity if its loop is over 90% busy, or if live replication is over 70% of all that it received during its last backfill | `queue_history.go`, `broker/load_meter.go` |
 | Noise | If at most a quarter of the machines, or one, lack capacity, their shards get a step every 10 s anyway. A delay that the network had before the repair is no queue until it has grown by half | `queue_history.go` |
 | The return | The same steps, but they never stop, since they relieve the survivors. A shard that only moves waits for the earlier copies | `repair_pacing.go` |
-| The backfill | Its least window is 4 KiB instead of 32, its floor a 16th of the live bytes instead of half, and its first round trip is the links' distance | `broker/backfill_window.go` |
+| The backfill | Its least window is 4 KiB instead of 32, its floor a 16th of the live bytes instead of half, and its first round trip is the shortest recent one to a source ([LIM8-3](bugs/bug-LIM8-3-delayed-broker-copies-slowly.md)) | `broker/backfill_window.go` |
 
 The pacing applies after a loss of several machines with over an eighth of the brokers. One host's replicas stay in its zone, so with three hosts per zone they add half to two brokers' work too.
 That repair is paced only if it adds over an eighth to a broker, and would raise its event loop's busy time above 90%. Otherwise it is as fast as before.
@@ -90,4 +90,4 @@ Two variants failed.
 - A restarted zone needs five steps, and up to 24 while brokers report queues. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
 - A backfill whose window noise keeps closed copies a 16th of the live rate instead of half. It ends with the retention window at the latest.
 - A real loop makes smaller batches when it has time, so it can be 90% busy with room left. A zone's repair then waits needlessly. How often was not measured.
-- The measured throughput is forgotten after 10 minutes, so that a passing fault stops no repair for good. A repair on full links then takes one more step.
+- The measured throughput is forgotten at a new loss, after a second with twice as much, and after 10 minutes, so that a passing fault stops no repair ([LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md)). A repair on full links then takes one more step.

@@ -31,6 +31,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	}
 	b.updateGroupPeers()
 	b.links.SetDownBrokers(table.DownBrokers)
+	b.load.setDownBrokers(table.DownBrokers)
 	b.answerDeferredRequests()
 }
 

@@ -227,7 +227,8 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 		}
 	}
 	if source != nil {
-		b.backfill.window.recordDistance(b.clock.Now, b.links.GetMedianDistance())
+		distance := b.links.FindPeer(source.GetInfo().ID).GetRecentMinRoundTrip()
+		b.backfill.window.recordDistance(b.clock.Now, distance)
 		b.sendBackfillRequest(task, source)
 		return true
 	}

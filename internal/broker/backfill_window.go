@@ -83,8 +83,8 @@ func (w *backfillWindow) recordRequest(requestBytes int64) {
 	w.liveBytes = min(max(w.liveBytes-liveShareDivisor*requestBytes, 0), liveShareDivisor*maxBackfillRequestBytes)
 }
 
-// recordDistance takes the round trip without any queue. The first replies wait behind the snapshots, and would make
-// that queue the window's target.
+// recordDistance takes the round trip to a source without a queue. The first replies wait behind the snapshots, and
+// would make that queue the window's target.
 func (w *backfillWindow) recordDistance(now, distance time.Duration) {
 	if !w.hasProbed && distance > 0 {
 		w.size.RecordRoundTrip(now, distance)

@@ -20,6 +20,8 @@ const (
 	// A link's lowest clock offset rises by 1/clockDriftDivisor of the elapsed time, which is faster than
 	// two clocks drift apart.
 	clockDriftDivisor = 2000
+	// A round trip counts as recent for one to two times recentRoundTripPeriod, which outlasts the queue of a burst.
+	recentRoundTripPeriod = 5 * time.Second
 )
 
 // delayEstimator measures one session from its heartbeats. Every reaction of this package to a delay reads it.
@@ -29,6 +31,9 @@ type delayEstimator struct {
 	latest, previous time.Duration
 	// minRoundTrip is the shortest round trip of the session, or 0 before the first.
 	minRoundTrip time.Duration
+	// recentMinimums are the shortest round trips of the period that ends at periodEndsAt, and of the previous one.
+	recentMinimums [2]time.Duration
+	periodEndsAt   time.Duration
 	// startedAt is the end of the handshake. Earlier heartbeats are not measured.
 	startedAt time.Duration
 	// These are running times: startedAt, and the latest clock of this node that the peer has returned.
@@ -51,6 +56,21 @@ func (e *delayEstimator) addEcho(clock *stream.Clock, heartbeat *wire.Heartbeat,
 	case e.minRoundTrip == 0 || e.latest < e.minRoundTrip:
 		e.minRoundTrip = e.latest
 	}
+	switch {
+	case e.periodEndsAt == 0:
+		e.recentMinimums, e.periodEndsAt = [2]time.Duration{e.latest, e.latest}, clock.Now+recentRoundTripPeriod
+	case clock.Now >= e.periodEndsAt:
+		e.recentMinimums = [2]time.Duration{e.latest, e.recentMinimums[0]}
+		e.periodEndsAt = clock.Now + recentRoundTripPeriod
+	default:
+		e.recentMinimums[0] = min(e.recentMinimums[0], e.latest)
+	}
+}
+
+// GetRecentMinRoundTrip returns the session's round trip with a lasting delay but without a burst's queue, or 0 before
+// the first echo.
+func (p *Peer) GetRecentMinRoundTrip() time.Duration {
+	return slices.Min(p.liveness.delay.recentMinimums[:])
 }
 
 // estimateRoundTrip ignores a single late echo. The result grows while an echo is overdue, so a blocked link is slow

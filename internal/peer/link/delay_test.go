@@ -61,3 +61,17 @@ func TestStandingQueueStaysVisible(t *testing.T) {
 		t.Errorf("delay after a minute = %s, expected about %s", delay, queueing)
 	}
 }
+
+func TestRecentMinRoundTripFollowsOnlyALastingDelay(t *testing.T) {
+	const delay = 80 * time.Millisecond
+	f, first, second := startLinkedBrokers(t)
+	second.Input.Delay = delay
+	f.run(recentRoundTripPeriod / 2)
+	if roundTrip := first.manager.FindPeer(2).GetRecentMinRoundTrip(); roundTrip >= delay {
+		t.Errorf("GetRecentMinRoundTrip() = %s after a short delay, expected less than %s", roundTrip, delay)
+	}
+	f.run(2 * recentRoundTripPeriod)
+	if roundTrip := first.manager.FindPeer(2).GetRecentMinRoundTrip(); roundTrip < delay {
+		t.Errorf("GetRecentMinRoundTrip() = %s after a lasting delay, expected at least %s", roundTrip, delay)
+	}
+}

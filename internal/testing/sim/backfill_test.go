@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -67,4 +68,26 @@ func TestBackfillUsesTheFreeCapacityWithAShortQueue(t *testing.T) {
 			t.Run("seed 49", func(t *testing.T) { testScenarioSeeds(t, 49, 49, configure, scenario) })
 		})
 	}
+}
+
+// With five brokers and a latency of 2 ms, the cluster has a median distance far below the delay.
+func TestBackfillOfADelayedBrokerGrowsItsWindow(t *testing.T) {
+	// A window that stays at its least size needs over 10 minutes.
+	const byteCount, timeout = 32_000_000, 40 * time.Second
+	configure := func(config *Config) {
+		config.BrokerCount, config.ShardCount, config.TopicCount, config.ClientCount = 5, 8, 32, 1
+		config.Network = simnet.NewFastConditions()
+		config.Network.Latency = 2 * time.Millisecond
+		config.Network.WindowBytes = 4 << 20
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		restarted := s.restartWithBackfill(byteCount, func(restarted *node) {
+			restarted.process.Input.Delay = 150 * time.Millisecond
+		})
+		s.runFor(timeout)
+		if statistics := restarted.engine.Broker.GetStatistics(); statistics.MissingBytes > 0 {
+			s.abortf("%s lacks %d bytes after %s, expected 0", restarted.info.Name, statistics.MissingBytes, timeout)
+		}
+		restarted.process.Input.Delay = 0
+	})
 }
