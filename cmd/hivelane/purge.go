@@ -47,6 +47,10 @@ holds the messages has confirmed their removal.`,
 		if err := flags.call(ctx, http.MethodPost, admin.PurgePath, request, &report); err != nil {
 			return err
 		}
+		if report.NotificationWarning != "" {
+			fmt.Fprintf(command.ErrOrStderr(), "Any notifications of these topics' dead letters remain, since %s.\n"+
+				"To remove them, purge a filter below \"dead-letter/\".\n", report.NotificationWarning)
+		}
 		var err error
 		unconfirmed := checkPurgeConfirmation(&report)
 		if *asJSON {

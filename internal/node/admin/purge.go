@@ -64,6 +64,8 @@ type PurgeReport struct {
 	// RecordError is the reason why the catalog has not recorded the purge, if so. A replica that missed it can then
 	// serve the messages.
 	RecordError string `json:"record_error,omitempty"`
+	// NotificationWarning is the reason why the notifications of the topics' dead letters are not purged, if so.
+	NotificationWarning string `json:"notification_warning,omitempty"`
 }
 
 // waitForCaches returns once no gateway's cache serves a message that the shards have just removed.
@@ -148,7 +150,18 @@ func (s *Storage) purgeCluster(ctx context.Context, request PurgeRequest) (*Purg
 		return report, err
 	}
 	var second *PurgeReport
-	if err = notifications.Validate(); err == nil {
+	status, err := s.Topology.getStatus(ctx)
+	switch {
+	case err != nil:
+	case status.FinalizedVersion < wire.Version7:
+		// Each shard would store a rule for that filter, which would make its limit one of the whole cluster.
+		report.NotificationWarning = "the upgrade is not finalized"
+		return report, nil
+	case len(notifications.Filter) > wire.MaxTopicBytes:
+		// A shorter filter would also delete the dead letters of other topics.
+		report.NotificationWarning = fmt.Sprintf("their filter would exceed %d bytes", wire.MaxTopicBytes)
+		return report, nil
+	default:
 		second, err = s.purgeFilter(ctx, notifications)
 	}
 	if err != nil {

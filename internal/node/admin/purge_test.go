@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,10 +27,18 @@ func confirmPurge([]assignment.PurgeEntry) (catalog.PurgeConfirmation, error) {
 
 // runPurge purges a cluster whose only broker is server.
 func runPurge(t *testing.T, server *httptest.Server, record purgeRecorder) *PurgeReport {
+	return runPurgeOfFilter(t, server, record, "#", wire.PeerProtocolVersion)
+}
+
+func runPurgeOfFilter(
+	t *testing.T, server *httptest.Server, record purgeRecorder, pattern string, finalizedVersion int,
+) *PurgeReport {
 	node := control.NewNodeStatus(wire.NodeInfo{Roles: wire.RoleBroker, Address: server.Listener.Addr().String()})
 	topology := NewTopology(
 		func(context.Context) (*control.Status, error) {
-			return &control.Status{ShardCount: 1, Nodes: []control.NodeStatus{node}}, nil
+			return &control.Status{
+				ShardCount: 1, FinalizedVersion: finalizedVersion, Nodes: []control.NodeStatus{node},
+			}, nil
 		},
 		func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -40,7 +49,7 @@ func runPurge(t *testing.T, server *httptest.Server, record purgeRecorder) *Purg
 	) (catalog.PurgeConfirmation, error) {
 		return record(entries)
 	}
-	report, err := storage.purgeCluster(t.Context(), PurgeRequest{Filter: "#"})
+	report, err := storage.purgeCluster(t.Context(), PurgeRequest{Filter: pattern})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -124,5 +133,37 @@ func TestPurgeOutlastsTheTicketOfAnUnansweredRequest(t *testing.T) {
 	mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, PurgePath, bytes.NewReader(*delayedBody.Load())))
 	if validRequestCount.Load() > 0 {
 		t.Error("the request whose connection was reset is valid after its command has succeeded")
+	}
+}
+
+func TestPurgeOmitsTheNotificationsThatShardsCannotAccept(t *testing.T) {
+	t.Parallel()
+	longestFilter := strings.Repeat("x", wire.MaxTopicBytes-len("dead-letter/+/"))
+	for _, test := range []struct {
+		name, filter                    string
+		finalizedVersion, expectedCount int
+	}{
+		{"after finalize", longestFilter, wire.Version7, 2},
+		{"before finalize", "rider/7", wire.MinPeerProtocolVersion, 1},
+		{"long filter", longestFilter + "x", wire.Version7, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			var purgeCount atomic.Int32
+			broker, mux := &Storage{Purge: func(context.Context, PurgeRequest) (*PurgeProgress, error) {
+				purgeCount.Add(1)
+				return &PurgeProgress{DoneShards: []wire.ShardID{0}}, nil
+			}}, http.NewServeMux()
+			broker.AddPeerRoutes(mux)
+			server := httptest.NewServer(mux)
+			defer server.Close()
+			report := runPurgeOfFilter(t, server, confirmPurge, test.filter, test.finalizedVersion)
+			if count := int(purgeCount.Load()); count != test.expectedCount {
+				t.Errorf("the shard got %d purges, expected %d", count, test.expectedCount)
+			}
+			if expected := test.expectedCount == 1; (report.NotificationWarning != "") != expected {
+				t.Errorf("NotificationWarning = %q, expected a warning: %t", report.NotificationWarning, expected)
+			}
+		})
 	}
 }
