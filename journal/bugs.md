@@ -200,6 +200,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP7-6c](bugs/bug-GRP7-6c-old-timestamp-of-a-failed-message.md) | fixed | An old timestamp made a failed message a dead letter early, or let it expire | `TestOldTimestampDoesNotDecideWhenAFailedMessageIsGivenUp` |
 | [GRP7-6d](bugs/bug-GRP7-6d-failed-messages-still-expire.md) | open | A failed message can still expire without a dead letter | `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway` |
 | [GRP7-7](bugs/bug-GRP7-7-new-group-is-not-found.md) | fixed | `group delete` said that a new group did not exist | `TestReadBarrierWaitsForEntriesThatFollowersHaveAcknowledged` |
+| [GRP8-1](bugs/bug-GRP8-1-vacancy-check-is-dropped.md) | fixed | A group without members drops its check, and failed messages expire | `TestVacancyCheckContinuesUntilTheShardHasRoomForMoreDeadLetters`, `TestVacancyCheckOutlastsAnIsolationOfItsGateway`, `TestVacancyCheckFollowsANewRetentionRule` |
+| [GRP8-2](bugs/bug-GRP8-2-purge-of-notifications-fails.md) | fixed | The purge of notifications makes a valid purge fail | `TestPurgeOmitsTheNotificationsThatShardsCannotAccept` |
+| [GRP8-6](bugs/bug-GRP8-6-all-topics-blocked-at-the-limit.md) | fixed | At the limit of dead letters, valid messages expire if all topics are blocked | `TestMessageBehindAFailingOneOutlastsTheLimitIfAllTopicsAreBlocked` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |

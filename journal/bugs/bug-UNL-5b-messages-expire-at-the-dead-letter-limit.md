@@ -12,7 +12,7 @@ If only its notification is refused, the stored dead letter is passed without on
 
 An earlier note here said that a fix must give up the topic's order or its publishes. It overlooked that the failing message is lost anyway at the end of its window.
 
-**Cost.** That message gets its notice 45 s early with the defaults, so an operator has that much less time to make room. It keeps waiting if it has no successor, or if no other message succeeds, as in an outage.
+**Cost.** That message gets its notice 45 s early with the defaults, so an operator has that much less time to make room. It keeps waiting if it has no successor. [GRP8-6](bug-GRP8-6-all-topics-blocked-at-the-limit.md) has the case in which no other message succeeds.
 
 The first test is changed: its messages now have timestamps, as all do that pass ingress. Without one, a message has no known expiry.
 It also had other successes throughout, which the earlier test lacked. `TestMessageBehindAFailingOneOutlastsTheLimitInAQuietGroup` restores that case.

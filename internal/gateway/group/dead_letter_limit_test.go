@@ -114,3 +114,12 @@ func TestRefusedDeadLetterIsRepeatedAtTheLongestBackoff(t *testing.T) {
 		t.Errorf("%d attempts in %s, expected 1 to %d", count, duration, maxCount)
 	}
 }
+
+func TestMessageBehindAFailingOneOutlastsTheLimitIfAllTopicsAreBlocked(t *testing.T) {
+	w, handled := failAtTheLimitOfDeadLetters(t, "behind")
+	w.runFor(limitRetention - 7*time.Second)
+	w.checkEqual("deliveries while an outage could end", fmt.Sprint(*handled), "[]")
+	w.runFor(limitRetention)
+	messages := slices.DeleteFunc(*handled, func(delivery string) bool { return delivery == "expired[0]" })
+	w.checkEqual("messages", fmt.Sprint(messages), fmt.Sprint(slices.Repeat([]string{"behind#1"}, limitTopicCount)))
+}

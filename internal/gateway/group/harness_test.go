@@ -127,15 +127,22 @@ func (*harness) ResumeProposals()                                             {}
 func (h *harness) publishContents(topic string, contents ...wire.Content) {
 	h.runOnGateway(func() {
 		for _, content := range contents {
-			h.lastID++
-			command := wire.PublishCommand{
-				Producer: h.lastID, PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: []byte(topic), Content: content.Append(nil),
-			}
-			if !h.gateway.Ingress.Propose(h, ingress.Tag{}, wire.HashToShard(command.Topic, shardCount), command.Append(nil)) {
-				h.Fatalf("ingress refused a publish to %q", topic)
-			}
+			h.proposePublish(topic, content)
 		}
 	})
+}
+
+// proposePublish must run on the gateway.
+func (h *harness) proposePublish(topic string, content wire.Content) {
+	h.lastID++
+	command := wire.PublishCommand{
+		Producer: h.lastID, PublishHeader: wire.PublishHeader{Counter: 1, LowestCounter: 1}, Topic: []byte(topic),
+		Content: content.Append(nil),
+	}
+	shard := wire.HashToShard(command.Topic, shardCount)
+	if !h.gateway.Ingress.Propose(h, ingress.Tag{}, shard, command.Append(nil)) {
+		h.Fatalf("ingress refused a publish to %q", topic)
+	}
 }
 
 func (h *harness) publish(shard int, payloads ...string) {

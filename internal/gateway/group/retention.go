@@ -27,17 +27,25 @@ type expiryEstimate struct {
 	isExpiryKnown bool
 }
 
-// updateRetentionRules keeps the rules that can apply to the member's topics, and applies a change to its strands.
-func (m *Member) updateRetentionRules() {
-	var rules []wire.RetentionRule
-	m.shortestRetention = m.tier.retention
-	if m.request.ListRetentionRules == nil {
-		return
+// selectRetentionRules returns the current rules that can apply to the group's topics.
+func (r *JoinRequest) selectRetentionRules() (rules []wire.RetentionRule) {
+	if r.ListRetentionRules == nil {
+		return nil
 	}
-	for _, rule := range m.request.ListRetentionRules() {
-		if rule.Retention > 0 && filter.Overlap([]byte(rule.Filter), []byte(m.request.Filter)) {
-			rules, m.shortestRetention = append(rules, rule), min(m.shortestRetention, rule.Retention)
+	for _, rule := range r.ListRetentionRules() {
+		if rule.Retention > 0 && filter.Overlap([]byte(rule.Filter), []byte(r.Filter)) {
+			rules = append(rules, rule)
 		}
+	}
+	return rules
+}
+
+// updateRetentionRules applies a change of the rules to the member's strands.
+func (m *Member) updateRetentionRules() {
+	rules := m.request.selectRetentionRules()
+	m.shortestRetention = m.tier.retention
+	for _, rule := range rules {
+		m.shortestRetention = min(m.shortestRetention, rule.Retention)
 	}
 	if slices.Equal(rules, m.retentionRules) {
 		return
@@ -119,8 +127,19 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 		// The message was stored at an estimated age beyond its retention, so that estimate is useless.
 		return stream.Never
 	}
-	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + min(maxGiveUpMargin, retention/10)
+	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + computeGiveUpMargin(retention)
 	return max(retention-margin-s.measureStoredAge(unixMicro), 0)
+}
+
+func computeGiveUpMargin(retention time.Duration) time.Duration {
+	return min(maxGiveUpMargin, retention/10)
+}
+
+// lacksTimeForAttempt reports whether a further attempt of the first queued message would leave its successors less
+// than the time for a reread.
+func (s *strand) lacksTimeForAttempt() bool {
+	remaining := s.retention - s.measureStoredAge(s.readHeadTimestamp())
+	return remaining <= s.failure.attemptDuration+computeGiveUpMargin(s.retention)
 }
 
 // isHeadRetry reports whether the first queued message has failed, and is the strand's first unfinished one.

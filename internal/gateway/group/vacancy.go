@@ -1,6 +1,8 @@
 package group
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
@@ -9,8 +11,9 @@ import (
 
 // Only a member gives a failed message up, and its group may have none when the message is about to expire. So a
 // gateway that passes a failure on remembers when that is. If the group is vacant then, the gateway joins it for a
-// moment with a placeholder, a member that takes no delivery. The placeholder passes on the failures that are not due
-// yet like any other member, which schedules the next check.
+// moment with a placeholder, a member that takes no delivery. The placeholder passes on the failures that remain like
+// any other member, which schedules the next check. A check is repeated until it has a result: the group is gone, it
+// has a member, or a placeholder has received its failures.
 
 // placeholderLifetime is also the least time between two placeholders of a gateway. It is below memberExitTimeout, so
 // an operator's command outwaits one.
@@ -19,7 +22,9 @@ const placeholderLifetime = 2 * time.Second
 // vacancyCheck is the next one of a group. It is obsolete once Groups.vacancyChecks has another.
 type vacancyCheck struct {
 	request JoinRequest
-	dueAt   time.Duration
+	// dueAt holds under retentionRules. A check that has no result is repeated until endsAt.
+	dueAt, endsAt  time.Duration
+	retentionRules []wire.RetentionRule
 }
 
 // scheduleVacancyCheck follows the last change of a strand's failure on this member.
@@ -29,41 +34,80 @@ func (s *strand) scheduleVacancyCheck() {
 		return
 	}
 	delay := s.computeTimeToGiveUp(f.messageUnixMicro)
+	if f.hasReachedGiveUpAge {
+		delay = 0 // The steps of giveUpHead are unfinished.
+	}
 	if m.request.isPlaceholder {
 		if s.hasPendingGap() || s.measureStoredAge(f.messageUnixMicro) >= t.retention {
 			return // The failure stays until a worker has acknowledged its gap.
 		}
 		delay = max(delay, placeholderLifetime)
 	}
-	id := m.group.id
-	if next := t.vacancyChecks[id]; delay == stream.Never || (next != nil && next.dueAt <= t.getTime()+delay) {
+	if delay == stream.Never {
 		return
 	}
-	r := &m.request
-	check := &vacancyCheck{dueAt: t.getTime() + delay, request: JoinRequest{
-		Filter: r.Filter, Name: r.Name, Principal: r.Principal, Label: "(dead letters of a group without workers)",
-		Timeout: r.Timeout, MaxAttemptCount: r.MaxAttemptCount, ListRetentionRules: r.ListRetentionRules,
-		isPlaceholder: true,
-	}}
-	t.vacancyChecks[id] = check
-	t.schedule(delay, func() {
-		if t.vacancyChecks[id] == check {
+	r, dueAt := &m.request, t.getTime()+delay
+	t.addVacancyCheck(m.group.id, vacancyCheck{
+		dueAt: dueAt, endsAt: dueAt + t.retention, retentionRules: m.retentionRules,
+		request: JoinRequest{
+			Filter: r.Filter, Name: r.Name, Principal: r.Principal, Label: "(dead letters of a group without workers)",
+			Timeout: r.Timeout, MaxAttemptCount: r.MaxAttemptCount, ListRetentionRules: r.ListRetentionRules,
+			isPlaceholder: true,
+		},
+	})
+}
+
+// addVacancyCheck keeps the earlier one of check and the group's next.
+func (t *Groups) addVacancyCheck(id string, check vacancyCheck) {
+	if next := t.vacancyChecks[id]; next == nil || check.dueAt < next.dueAt {
+		added := new(vacancyCheck)
+		*added, t.vacancyChecks[id] = check, added
+		t.waitForVacancyCheck(id, added)
+	}
+}
+
+// waitForVacancyCheck polls the rules as often as a member does. Only a placeholder can compute a new dueAt.
+func (t *Groups) waitForVacancyCheck(id string, check *vacancyCheck) {
+	t.schedule(min(check.dueAt-t.getTime(), heartbeatInterval), func() {
+		switch {
+		case t.vacancyChecks[id] != check:
+		case t.getTime() < check.dueAt && slices.Equal(check.request.selectRetentionRules(), check.retentionRules):
+			t.waitForVacancyCheck(id, check)
+		default:
 			delete(t.vacancyChecks, id)
-			t.joinIfVacant(id, check.request)
+			t.joinIfVacant(id, *check)
 		}
 	})
 }
 
-func (t *Groups) joinIfVacant(id string, request JoinRequest) {
-	o := t.startOperation(id, func(error) {})
+func (t *Groups) joinIfVacant(id string, check vacancyCheck) {
+	repeatCheck := func() {
+		check.dueAt, check.retentionRules = t.getTime()+placeholderLifetime, check.request.selectRetentionRules()
+		if check.dueAt < check.endsAt {
+			t.addVacancyCheck(id, check)
+		}
+	}
+	o := t.startOperation(id, func(err error) {
+		if errors.Is(err, errStalled) {
+			repeatCheck()
+		}
+	})
 	o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupInspect}, func(outcome error) {
 		if o.finish(nil); outcome != nil {
 			return
 		}
-		request.Client = t.drawID()
-		if m, err := t.Join(placeholderSink{}, request); err == nil {
-			t.schedule(placeholderLifetime, func() { m.Close(Left, nil) })
+		check.request.Client = t.drawID()
+		m, err := t.Join(placeholderSink{}, check.request)
+		if err != nil {
+			repeatCheck()
+			return
 		}
+		t.schedule(placeholderLifetime, func() {
+			if c := m.coordination; !c.isListed() || c.countShards() == 0 || c.mayFindGap() {
+				repeatCheck() // The placeholder may not have seen every failure.
+			}
+			m.Close(Left, nil)
+		})
 	})
 }
 

@@ -2,6 +2,7 @@ package group_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,4 +96,61 @@ func TestVacancyCheckCreatesNoDeletedGroup(t *testing.T) {
 	h.checkEqual("error of the first deletion", deleteGroup(), nil)
 	h.checkEqual("dead letters", h.countStoredDeadLetters(), 0)
 	h.checkEqual("error of the second", deleteGroup(), "there is no such group")
+}
+
+func TestVacancyCheckContinuesUntilTheShardHasRoomForMoreDeadLetters(t *testing.T) {
+	// A shard stores 2,048 dead letters in 20 s, and the margin of this retention is 75 s.
+	const retention, topicCount = 10 * time.Minute, 2500
+	h := newHarness(t, retention, 0)
+	w := h.startFailingWorker()
+	content := wire.Content{UnixMicro: h.world.GetUnixMicro()}
+	for topics := range slices.Chunk(findTopics(0, topicCount), 100) {
+		h.runOnGateway(func() {
+			for _, topic := range topics {
+				h.proposePublish(topic, content)
+			}
+		})
+	}
+	h.runFor(time.Minute)
+	w.closeMember(group.Left)
+	h.runFor(retention)
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), topicCount)
+}
+
+func TestVacancyCheckOutlastsAnIsolationOfItsGateway(t *testing.T) {
+	const retention, isolationDuration = 100 * time.Second, 7 * time.Second
+	// The check is due 20 s before the expiry. The second isolation starts within the placeholder's join.
+	for _, startsAtJoin := range []bool{false, true} {
+		t.Run(fmt.Sprint("starts at the join ", startsAtJoin), func(t *testing.T) {
+			h := newHarness(t, retention, 0)
+			w := h.joinTopicWorker(1)
+			w.failMessage(findTopic(0))
+			w.closeMember(group.Left)
+			h.runFor(retention - 21*time.Second)
+			if startsAtJoin {
+				hasMember := func() bool { return h.gateway.Groups.GetStatistics().MemberCount > 0 }
+				h.checkEqual("a placeholder has joined", h.world.RunUntil(retention, hasMember), true)
+			}
+			h.world.Block("gateway", "broker")
+			h.runFor(isolationDuration)
+			h.world.Unblock("gateway", "broker")
+			h.runFor(retention)
+			h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
+		})
+	}
+}
+
+func TestVacancyCheckFollowsANewRetentionRule(t *testing.T) {
+	var rules []wire.RetentionRule
+	h := newHarness(t, 0, 0)
+	w := h.joinWithRules(&rules)
+	h.publishWithTimestamp(findTopic(0), "failing")
+	w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+	w.closeMember(group.Left)
+	h.runFor(5 * time.Second)
+	rules = []wire.RetentionRule{{Filter: findTopic(0), Retention: vacancyRetention}}
+	h.runFor(vacancyRetention / 2)
+	h.checkDeadLetterCount("while a worker could return", 0)
+	h.runFor(vacancyRetention/2 - 10*time.Second)
+	h.checkDeadLetterCount("before the expiry", 1)
 }
