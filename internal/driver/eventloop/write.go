@@ -40,7 +40,8 @@ func (l *Loop) SetPacing(pacing stream.Pacing) {
 // runSchedulerRound returns the time by which it must run again.
 func (l *Loop) runSchedulerRound() time.Duration {
 	return l.scheduler.RunRound(scheduler.Load{
-		IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration, RunBetweenWrites: l.readPeersIfDue,
+		IsBusy: l.load.level == loadBusy, ClientReadDuration: l.reader.clientDuration,
+		WorkDuration: l.reader.workDuration, RunBetweenWrites: l.readPeersIfDue,
 		HandshakeStepTime: l.handshakes.grantedTime,
 	})
 }

@@ -334,3 +334,24 @@ func TestAcknowledgmentWaitsWithoutDeliveriesWhileTheNetworkQueues(t *testing.T)
 	}
 	f.expectWrites(t)
 }
+
+func TestClientWritesKeepTheirShareOfALongIteration(t *testing.T) {
+	for workDuration, expected := range map[time.Duration]time.Duration{
+		minLongWork:                       minQuantum,
+		minLongWork + 20*time.Millisecond: 5 * time.Millisecond,
+		time.Second:                       maxBacklogTurn,
+	} {
+		for _, urgency := range []stream.Urgency{stream.Normal, stream.Deferred} {
+			f := newFixture()
+			f.now, f.clock.Now = time.Second, time.Second
+			for range 2000 {
+				f.commit("phone", urgency)
+			}
+			f.Schedule(&stream.Job{Class: stream.CatchUp, RunStep: func() bool { return false }})
+			if f.runRound(Load{WorkDuration: workDuration}); f.now-time.Second != expected {
+				t.Errorf("the writes of urgency %d take %s after %s of work, expected %s",
+					urgency, f.now-time.Second, workDuration, expected)
+			}
+		}
+	}
+}
