@@ -9,7 +9,7 @@ One machine runs out of cores and sockets near 250,000 phones, and its network i
 3. Do a million real phones and 120 groups stay correct, and recover, when a broker's host, a gateway's host and a zone fail at peak traffic?
 4. If so, does `real-phones.toml` run at scale 1, and does a machine then cost more than on the small fleet?
 5. Does the answer to question 3 hold for the release? The quarantine of starved hosts, the catalog's admission, the trunks' redials and the admission of handshakes have changed since, and none has run with phones on a fleet. The smallest comparable fleet is that of question 3, after a rehearsal on ten machines.
-6. Once the repair, the quarantine and the handshakes are bounded by the capacity that is left, does that fleet pass the loss and the return of a zone? The targets are no failed publish of a service, services paused for under 2 s, and the phones back within 12 s. One machine has neither a million sockets, nor 126 hosts of which a few are starved at random. A fleet of 6 + 6 hosts first checks the script and the build.
+6. Once the repair, the quarantine and the handshakes are bounded by the capacity that is left, does that fleet pass the loss and the return of a zone? The targets are no failed publish of a service, services paused for under 2 s, and the phones back within 12 s. One machine has neither a million sockets, nor 126 hosts of which a few are starved at random. A small fleet first checks the script and the build. **Only [that one](#a-sixth-of-the-million-after-the-overload-fixes) has run.**
 
 ## Method
 
@@ -26,6 +26,75 @@ One machine runs out of cores and sockets near 250,000 phones, and its network i
 | Five hops | `floor --rate 1000` | p50 4.8 ms, p99 8.2 ms |
 | Packets sent | `floor` with 10,000 sockets | 40,000/s at a p99 of 22 ms and 9 µs per write; saturated at 76,000/s |
 | Cryptography of a connect | `openssl speed` | 170 µs: two X25519 operations, a P-256 signature, and the token's verification. 145 µs with a resumed session. ML-KEM is not counted |
+
+## A sixth of the million, after the overload fixes
+
+`real-phones.toml` at 0.05 on f4e8f2f7: 169,000 connections and 76,000 publishes/s on 6 broker hosts, 15 gateway hosts and 12 workers. Each host had the load of the million's run. The fixed loop took 29 to 94 ms, with a median of 40.
+Of 16.83 million publishes, 16.76 million were acknowledged. None of 36 million deliveries was lost or reordered, and no session ended. Of 15,557 wills none was false, and none of the 2,004 required ones was missing. It took 10.5 core-hours.
+
+| Phase | Limit, as counted below | 50% | 90% | Last | Gateways: computing, kernel, tunnel, stolen, waiting | Brokers: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start until ready | 0.1 s | 3.4 s | 3.5 s | 3.9 s | 2, 1, 2, 1, 94% | 5, 3, 6, 2, 83% | No tail |
+| Connect and subscribe | 1 s | 11.0 s | 12.6 s | 12.9 s | 22, 11, 27, 4, 36% | 16, 10, 29, 8, 37% | A worker with a slower CPU |
+| Steady, p99 | 8 ms | 56 ms | 76 ms | 191 ms | 12, 9, 37, 6, 38% | 16, 10, 30, 7, 37% | A worker with 32% of steal time |
+| A broker's host is killed | 0.02 s | 0.3 s | 0.4 s | 0.4 s | 13, 9, 37, 4, 38% | 16, 10, 28, 4, 42% | No tail |
+| A broker's host is paused | The detection timeout | **10.5 s** | 10.6 s | 10.6 s | 15, 9, 35, 7, 35% | 17, 10, 23, 5, 44% | 21 shards still lacked the killed host's replica, and had no majority |
+| A gateway's host is killed | 1 s | 2.0 s | 2.4 s | 2.6 s | 15, 9, 33, 9, 33% | 19, 9, 27, 6, 38% | A worker with 27% of steal time |
+| A zone is killed | 1.4 s | 9.5 s | 9.8 s | 9.8 s | 16, 8, 25, 11, 41%, with the dead third | 14, 6, 13, 6, 61% | Handshakes, at about 320 per second and node |
+| That zone starts, until ready | Not computed | 0.7 s | 25.4 s | 25.4 s | 11, 7, 27, 10, 45% | 20, 11, 23, 6, 40% | Both broker hosts, whose refill was paced |
+| Drain | 0.01 s | 0.4 s | 0.5 s | 0.5 s | 8, 5, 14, 7, 67% | 12, 7, 22, 4, 54% | No tail |
+
+Before any fault, a rider's delivery had a p50 of 16 ms and a p99 of 71 ms, and a group's 20 and 75 ms.
+
+- **The zone met the three targets at this size.** No publish of a service failed, services were delayed by at most 1.6 s, and phones by 9.8 s. The release took 17 s on 6 + 6 hosts.
+- **No broker was starved,** so the run says nothing about what decided the million's runs. One gateway host lost 55 to 59% of its CPU time from t = 145 s on.
+- **It found a regression.** The new pacing refilled the killed host at 20 to 30 shards per second, so the next fault failed 7,900 publishes of services. fda962a8 [doubles those steps](repair-pacing.md); no fleet has run it.
+- **The generator changed too.** The phones of hot topics used to run at idle priority, behind the tunnel, which slowed their own handshakes. So a part of the gain from 130 handshakes per second is the benchmark's.
+- **No TLS session resumes on another host,** in this run or the earlier ones. Go's client keeps a session by server name, and each host has its own. The signature was a fifth of a handshake in one gateway's profile. Phones that dial one name would save it.
+
+### The commands
+
+`bench/figures/fleet` has the flags and the faults. Its file lists the brokers and then the gateways, with three zones in turn, and then the workers and a coordinator. Each machine has 3 cores, and gets a copy of `bin/`.
+
+```sh
+bin/hivelane credentials bin/secrets --host NAMES_OF_ALL_HOSTS     # once
+export OUTPUT_DIRECTORY=... DATA_DIRECTORY=... HIVELANE_BENCH_TOKEN=...
+bench/figures/fleet start MACHINES NAME                            # on every machine
+bench/figures/fleet run MACHINES NAME SCALE TIME                   # TIME is 80 s ahead, the same everywhere
+bin/hivelane-bench breakdown report.json */recording.jsonl
+```
+
+| Scale | Brokers | Gateways | Workers | Further settings |
+|---|---|---|---|---|
+| 0.05 | 6 | 15 | 12 | |
+| 0.3 | 36 | 90 | 75 | Not run with this script |
+
+### Why the million did not run
+
+It was to follow only once the local reproductions pass, since it takes about 90 core-hours. At b44cb1f3, a zone's loss and return on capped links still paused for 4.0 and 6.7 s in 2 of 13 runs ([DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md)).
+Two slow hosts paused for 1.2, 1.5 and 2.1 s. The small fleet had run before those checks.
+
+The release's figures on 6 + 6 hosts, which this run has replaced in `docs/capacity.md`:
+
+| | Scale 0.02 |
+|---|---|
+| Commit | e3adb67c |
+| Hosts with brokers + with gateways | 6 + 6 |
+| Connections; publishes/s | 67,000; 31,000 |
+| Until all hosts are ready; until all phones have connected | 3.3 s; 22 s |
+| Trips: p50; p99 | 20; 116 ms |
+| Services and groups: p50; p99 | 20; 61 ms |
+| CPU time per publish: brokers + gateways | 110 + 126 µs |
+| CPU time per phone and second | 50 + 57 µs |
+| Cores in use on a broker's host; on a gateway's | 0.56; 0.64 |
+| Packets sent per publish | 1.1 + 3.8 |
+| Log entries per phone and second, apart from publishes, in the whole run | 0.09 |
+| Checked deliveries; wills | 14 million; 6,012 |
+| None yet: services; phones; failed publishes | 0.3; 0.3 s; 0 |
+| A broker's host is killed: services; phones; failed publishes | 1.2; 1.0 s; 0 |
+| A broker's host is paused: services; phones; failed publishes | 0.6; 0.6 s; 0 |
+| A gateway's host is killed: services; phones; failed publishes | 0.5; 6.7 s; 7,100 |
+| A zone is killed: services; phones; failed publishes | 1.7; 17 s; 58,000 |
 
 ## A million real phones on the release
 

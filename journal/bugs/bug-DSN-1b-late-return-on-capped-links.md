@@ -10,3 +10,7 @@ On real processes, DSN-1's scenario has the return before any repair, and caps o
 **Cause.** The survivors carry more replicas than before, and their output is the source of every copy. Each receiver's window keeps a queue there, of 300 to 500 ms together. In the one collapse that was traced, a broker was then quarantined, and the goodput stayed low after the copies had ended.
 
 **Failed attempt.** Steps of the refill every 10 s instead of 3 while brokers queue left 2 of 8 runs, and keep shards at two replicas for longer. A source that limits all of its backfills together was not tried.
+
+**At b44cb1f3,** with the doubled steps, 11 of 13 runs on real processes paused for 0.1 to 1.2 s, and two for 4.0 and 6.7 s. In the one with logs, a survivor was again quarantined 5 s before the return.
+The refill then placed 2, 8, 16, 32, 50 and 36 replicas in successive seconds. Within a second of the last step, two survivors had round trips of 1.4 to 1.6 s to a returned broker, and those links ended for their backlog.
+Only one of the nine passing runs with logs had a quarantine. So the next thing to trace is what a quarantined survivor receives once the returned brokers give its shards another majority.
