@@ -20,11 +20,15 @@ def summarize:
   ] | join(" ");
 
 def get_scale: "scale \(.scale)";
+def get_seed: "seed \(.seed)";
 def get_p999: "p99.9 \(get_worst(.steady_latency_ms.p999))";
 def get_arrival_p99: "arrival \(get_worst(.arrival_latency_ms.p99))";
 def get_resume_time: "resumed \(get_worst(.resume_latency_ms.max))";
 def get_worst_second($group): "\($group) worst second \([.timeline[].p99_ms[$group]] | max | shorten)";
 def list_seconds: "by second " + ([.timeline[] | [.p99_ms[]] | max // 0 | shorten] | join(" "));
+def list_group_seconds($group):
+  "\($group) by second " + ([.timeline[] | "\(.t_s):\(.p99_ms[$group] | values | shorten)"] | join(" "));
+def count_entries: "entries \(.log_entries_per_s * .duration_s | round)";
 def list_maxima: "max/host by second " + ([.timeline[] | "\([.max_ms | del(.surge_phones)[]] | max // 0 | round)/\(.host_pause_ms | round)"] | join(" "));
 def list_pauses: .max_pause_ms | "pauses: services \(.services | round), groups \(.consumer_groups | round), phones \(.phones | round)";
 def count_wills: .real_phones | "broken \(.broken_connection_count), wills \(.wills.received_count), involuntary \(.wills.involuntary_count)";
@@ -45,6 +49,8 @@ def list_worst_seconds($limit_ms):
   | "seconds \(length), median \(.[length / 2 | floor].p99_ms | shorten), "
     + "\(map(select(.p99_ms >= $limit_ms)) | length) at \($limit_ms) ms or more, worst "
     + (.[:5] | map("\(.t_s):\(.p99_ms | shorten)/\(.host_pause_ms | round)") | join(" "));
+
+def list_slow_small_seconds: del(.timeline[].p99_ms | .surge_phones, .surge_on_trips) | list_worst_seconds(5);
 
 def get_bytes_per_copy($replica_count):
   (.timeline[-1].rss_bytes - .timeline[0].rss_bytes) as $growth_bytes
