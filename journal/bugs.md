@@ -334,6 +334,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LIM-6](bugs/bug-LIM-6-throttled-gateway-keeps-its-phones.md) | fixed | A starved gateway keeps its phones | `TestPhonesLeaveAThrottledGateway` |
 | [LIM-7](bugs/bug-LIM-7-stalled-readers-refuse-publishes.md) | fixed | Stalled readers got other clients' publishes refused | `TestStalledReadersGetNoPublishRefused` |
 | [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) | open | A host's return makes the busy survivors count as slow | `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` |
+| [LIM-8b](bugs/bug-LIM-8b-clients-of-a-subject-share-one-turn.md) | fixed | The waiting clients of one subject share one turn | `TestManyWaitingClientsOfOneSubjectUseTheWholeWindow` |
 | [LOG-1](bugs/bug-LOG-1-live-message-repeated-as-retained.md) | fixed | A resumed wildcard got a live message again as a retained one | `TestResumedWildcardRepeatsNoLiveMessageAsRetained` |
 | [LOG-2](bugs/bug-LOG-2-retained-progress-overflows.md) | fixed | A reconnect repeated thousands of completed retained deliveries | `TestResumedWildcardRepeatsNoRetainedMessageWithALongName`, `TestManyResumedWildcardsRepeatNoRetainedMessage` |
 | [LOG-2b](bugs/bug-LOG-2b-progress-of-a-full-session.md) | fixed | A session near its size limit repeated acknowledged retained messages | `TestFullSessionRepeatsNoRetainedMessage` |

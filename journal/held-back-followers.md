@@ -39,6 +39,9 @@ With 5 of 36 hosts five times slower, the shards with a fast majority took 0.6 t
 **Wrong guesses.** I expected the longer silence to end the timeouts, but the slow host then ended the same sessions itself, on its peers' reports of that silence.
 Once it no longer did, the paused scenario became worse: each pause had passed for a backlog, and the ends of the sessions had been replacing the missing entries by snapshots.
 
+**Late votes, in a review.** A forwarded append reveals no leader. So a candidate that had lost could store the winner's entries, and then count late votes in the winner's configuration.
+No schedule with two leaders was built, but the model collects votes in one step and did not cover that. Votes now count only while the log is that of their request (`TestLateVotesCountOnlyForTheLogOfTheirRequest`).
+
 ## A survivor that quorums need
 
 One survivor of a zone's loss takes twice as long for 2 s.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
-- **Known issue:** If a killed host returns while the others carry hundreds of groups at 70 to 100% of their CPU time, the copies and the moves can overload them. Deliveries took up to 40 s in 2 of 3 runs, and up to 17 s in the simulator.
+- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, its return adds work and takes no clients back. Deliveries took up to 12 s during the return, and in 1 of 3 runs still 44 s afterwards.
 
 Found by an independent model tester, on real processes. Three hosts of one core had 800 groups and 9,000 phones, and delays grew to 33 and 43 s in 3 of 7 runs.
 
@@ -23,5 +23,36 @@ Found by an independent model tester, on real processes. Three hosts of one core
 **What remains.** The expected failure has 2.1 to 2.4 ms per KiB, at which the survivors are 97 to 100% busy before the return. With every verdict turned off it still pauses for 4 to 16 s: the joint configurations and the transfers of leaderships are work too.
 Between the two loads, one gateway can have all clients. It is then the only full one, and moves them all at once.
 
-**On real processes,** the tester's script still failed in 2 of 3 runs at f4e8f2f7, which has the partial fix. Deliveries to services and to groups took 3.2 and 40 s, 32 and 37 s, and 0.3 and 0.8 s.
-The machine was busy with other work, and those runs have no control and no logs. So the partial fix has shown no gain on real processes.
+## On real processes
+
+The tester's script still failed in 2 of 3 runs at f4e8f2f7, which has the partial fix. Logs, profiles and temporary counters then showed that the survivors are overloaded from the kill on, and that the collapse precedes any quarantine.
+Four reactions took their capacity or left it unused. The share of the reads has no test of its own.
+
+| Reaction | Evidence | Fix and test |
+|---|---|---|
+| Each tick repeated the reports and the grants that were in flight | Building heartbeats took 15% of a survivor's CPU time and applying them 17%, against 3 and 5% before the kill | A tick leaves them out (`TestTicksRepeatNoReportsAndGrantsThatAreInFlight`) |
+| [The waiting clients of one subject shared one turn](bug-LIM-8b-clients-of-a-subject-share-one-turn.md) | A third of the publishes passed for 5 s, at a latency of 2 ms | Each has its own |
+| A full link held heartbeats for up to 3 s, and leaders answered them "busy" | Up to 4,600 refused heartbeats and 470 removed members per second, each of which joined again | Heartbeats are exempt from both (`TestGroupHeartbeatPassesTheProposalsThatWaitForAFullLink`, `TestLeaderWithFullLinksAppendsHeartbeats`) |
+| Clients' reads and writes had turns of 250 µs in iterations of 20 to 50 ms | Services got no answer to a ping, and moved with all their groups: 7 and 13 moves in the two failed runs without this fix | Writes get a quarter of the other work above 2 ms, and reads an eighth (`TestClientWritesKeepTheirShareOfALongIteration`) |
+
+The table has the longest delivery to a group from 25 s after the return, in every run. The machine was shared, and most runs also took profiles or had the counters.
+
+| Build | Runs |
+|---|---|
+| Before | 49 s |
+| The first fix | 47 s |
+| The first two | 39 s |
+| Those and the fourth | 49 s, with three workers on one gateway |
+| The first three | 0.1 and 35 s; 40 s with three workers on one gateway |
+| All four | 0.2, 2.8, 2.7 and 0.1 s |
+| **All four, with the unchanged script** | 0.4, 0.9 and 44 s. Its control took 0.06 s |
+
+**Wrong guess.** The window of joins seemed the likely limit. It matters only once members have been removed or have moved.
+
+**What remains there.** The killed host's worker, which has 600 members, reconnects to either survivor. One of those already has two of the four workers, and is 90% busy before the kill.
+With a third it lacks the capacity for good: it stays at 100% while the returned host is at 30%, and its members still time out. The last run's CPU times look like that case, but it kept no logs.
+A fix must move one connection to the idle gateway, and not all of them. Nothing does so, and [spreading the moves](../pacing-and-moves.md#full-gateways) has failed once.
+With two workers each, the survivors are just at their capacity. Deliveries then take up to 11 s before the return, and up to 12 s during it.
+
+**Cost.** A lost heartbeat delays its reports by two intervals instead of one. Heartbeats can exceed the limits of a link's queue and of a leader's uncommitted entries, by 16 unanswered ones per member.
+An iteration of over 2 ms becomes longer while clients' sockets wait. The script of [REG-1](bug-REG-1-handshake-share-feeds-itself.md), which such a share once broke, paused for 0.4 s in one run.
