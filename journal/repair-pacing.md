@@ -65,6 +65,23 @@ Two variants failed.
 - **A first step as large as the spare CPU time.** The receiver got 72 snapshots at once, and 16 shards lost their leaders for a moment.
 - **Shards that lack a replica before those that move.** The moves are what relieves the survivors after a partial repair. On capped links, 7 of 8 runs then failed publishes, instead of 3 of 8.
 
+With these steps, DSN-1's scenario on real processes paused for 0.23, 1.14 and 0.26 s, one cluster at a time, and failed no publish.
+DSN-1b remains. With capped links in the simulator, a return after 5 or 15 s failed publishes in 4 of 16 runs with equal steps, and in 4 of 16 with steps that double.
+
+## One host's repair on real processes
+
+`experiments/repair_time.py` killed one of five brokers with 1 GB each, on four cores of a busy machine. The table has the seconds from `down` to a healthy status.
+
+| Build | Idle | Under the load of `verify` |
+|---|---|---|
+| 9bf675b9 | 1.3 to 1.9 in 6 kills | 1.4 to 1.5 in 3 |
+| With the pacing | 1.5 to 2.1 in 9 | 1.8 to 2.1 in 3 |
+| The same with requests from 32 KiB | 1.7 to 2.1 in 3 | Not run |
+| Also without the distance as the first round trip | 1.8 to 2.1 in 3 | Not run |
+
+So the status is healthy about 0.4 s later, and the requests of 4 KiB are not the cause. In one traced kill each, the brokers' memory stopped growing after 1.5 to 1.7 s in both builds, near the limit of 256 MB/s.
+The rest was the time until the status showed that. A likely reason is that the leaders now stop moving earlier, so no change of the catalog prompts the last report. All runs used the loopback, so longer round trips were not measured.
+
 ## The property
 
 `TestGoodputReturnsAfterAFaultAtAHighLoad` combines four layouts, seven faults, and 70, 80 or 90% of the busiest broker's CPU time. Nothing may be lost, and from 10 s after the fault's end, 90% of the load must be acknowledged. `-load-seeds` sets the number of seeds.

@@ -15,4 +15,6 @@ The backfill made it worse: it could always add half of the live bytes, kept 32 
 
 **The test** paused for 3.5 to 5.5 s in 6 of 6 seeds. `TestZoneOfBrokersIsLostAndReturnsWithoutAPause` adds the return, and paused for 15 and 29 s.
 
+The test shortens the wait for a zone, since it would otherwise end before the repair, and requires that some shards were repaired. With the pacing disabled and the backfill's changes kept, it fails on the last of its six seeds.
+
 **Fix and cost:** [repair-pacing.md](../repair-pacing.md). A lost zone is awaited for 30 s. Its repair and its return then go in small steps that wait for spare capacity, and the backfill yields further.

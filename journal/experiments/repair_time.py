@@ -1,6 +1,6 @@
 """Times the repair after a SIGKILL, three times, with 1 GB retained on each of five brokers.
 
-Usage: repair_time.py HIVELANE
+Usage: repair_time.py HIVELANE [--idle]
 """
 import json
 import os
@@ -27,17 +27,21 @@ with tempfile.TemporaryDirectory() as directory:
         verify = [hivelane, "verify", "--server", ",".join(node["client_address"] for node in nodes[5:])]
         subprocess.run(verify + "--duration 22s --rate 1000 --payload-bytes 80000 --topics 4000 --joiners 0".split(),
                        check=True, **QUIET)
-        load = subprocess.Popen(verify + ["--duration", "75s"], stderr=subprocess.DEVNULL)
+        load_command = ["true"] if "--idle" in sys.argv else verify + ["--duration", "75s"]
+        load = subprocess.Popen(load_command, stderr=subprocess.DEVNULL)
         processes.append(load)
-        for index in (1, 2, 3):
+        for round_index in range(3):
             time.sleep(2)
+            # The loss of the catalog's leader would add an election to the times.
+            leader = json.load(urllib.request.urlopen(f"http://{admin}/v1/cluster/status"))["catalog"]["leader"]
+            index = [number for number in range(5) if f"broker-{number}" != leader][round_index]
             os.kill(nodes[index]["pid"], signal.SIGKILL)
             killed_at, retained_mib = time.monotonic(), None
             times: dict[str, float] = {}
             while "copied" not in times:
                 status = json.load(urllib.request.urlopen(f"http://{admin}/v1/cluster/status"))
                 victim = status["nodes"][index]
-                retained_mib = retained_mib or status["nodes"][0]["memory_bytes"] >> 20
+                retained_mib = retained_mib or max(node.get("memory_bytes", 0) for node in status["nodes"]) >> 20
                 # The dead members are deleted only after their replacements have become voters.
                 events = {"down": victim["state"] == "down", "voting": victim["replica_count"] == 0}
                 events["copied"] = events["voting"] and status["healthy"]

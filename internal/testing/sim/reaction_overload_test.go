@@ -54,6 +54,9 @@ func (z zoneLoss) measureLongestDelivery(t *testing.T, seed uint64) (longest tim
 			s.world.Schedule(z.slowDuration, func() { s.setCPUBudgets(kibibyteCost, brokers[1]) })
 		}
 		longest = slices.Max(g.measureFor(12 * time.Second).deliveryLatencies)
+		if status := s.getStatus(); z.hasRepair && status.UnderReplicatedShardCount == status.ShardCount {
+			t.Errorf("seed %d: none of %d shards was repaired, expected some", seed, status.ShardCount)
+		}
 		g.expectNoFailedPublish()
 		s.setHostBudgets(simnet.Budget{})
 	})
