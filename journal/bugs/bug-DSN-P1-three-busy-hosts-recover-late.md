@@ -8,4 +8,4 @@ Found by the simulator's [property of faults at a high load](../repair-pacing.md
 
 **Cause,** from the counters of one seed. The starved host falls so far behind that all of its replicas need snapshots, which saturate the two others. Those are then quarantined in turn, and for 30 s the leaderships are divided 6, 12 and 0, which leaves less capacity than the load.
 
-**Fix.** The changes of [held-back-followers.md](../held-back-followers.md) together: a full host among full ones is not slow, and a catch-up that no quorum needs has a window. Their separate shares were not measured. All 40 seeds of the test pass.
+**Fix.** The changes of [held-back-followers.md](../held-back-followers.md) together: a full host among full ones is not slow, and a catch-up that no quorum needs has a window. Their separate shares were not measured. All 40 seeds of the test pass. Of 400, seeds 133, 230 and 336 still have only 48 to 82% of the goodput after 10 s, which was not traced.

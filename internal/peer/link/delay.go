@@ -68,8 +68,11 @@ func (e *delayEstimator) addEcho(clock *stream.Clock, heartbeat *wire.Heartbeat,
 }
 
 // GetRecentMinRoundTrip returns the session's round trip with a lasting delay but without a burst's queue, or 0 before
-// the first echo.
+// the first echo. A full event loop is a lasting queue and no distance, so the session's shortest one counts then.
 func (p *Peer) GetRecentMinRoundTrip() time.Duration {
+	if p.manager.IsFullOfWork() {
+		return p.liveness.delay.minRoundTrip
+	}
 	return slices.Min(p.liveness.delay.recentMinimums[:])
 }
 
