@@ -110,7 +110,8 @@ func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy
 }
 
 // resolveLeader returns the session with the route's leader or with a proxy, or nil. A proxy from the offers
-// becomes the first of them.
+// becomes the first of them. A slow leader gets no proxy if its shard has no fast majority: each commit waits for a
+// slow replica anyway, and the proxy would receive every entry twice.
 func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 	p, leader := &t.proxies, t.links.GetPeer(t.routes[shard].Leader)
 	if leader != nil && !p.isSlow(leader) {
@@ -118,7 +119,7 @@ func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 	}
 	offers := p.offers[shard]
 	switch index := slices.IndexFunc(offers, func(follower link.Session) bool { return !p.isSlow(follower) }); {
-	case index >= 0:
+	case index >= 0 && (leader == nil || !t.needsSlowReplica(shard)):
 		offers[0], offers[index] = offers[index], offers[0]
 		return offers[0]
 	case leader != nil:

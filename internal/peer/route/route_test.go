@@ -150,3 +150,25 @@ func TestRouteOfARebuiltCatalogPrevailsOverALaterGenerationOfTheOldOne(t *testin
 		}
 	}
 }
+
+// A proxy receives each entry twice, which overloads the survivors of a zone's loss, and cannot speed up their commits.
+func TestSlowLeaderHasAProxyOnlyWithAFastMajority(t *testing.T) {
+	const leaderID, followerID = 1, 2
+	cluster := routetest.NewCluster(t, 3, 1)
+	gateway := cluster.AddGateway()
+	gateway.Tiers = append(gateway.Tiers, routePoller{gateway})
+	shardRoute := wire.Route{Generation: 5, Term: 5, Version: 5, Leader: leaderID, Replicas: []wire.NodeID{1, 2, 3}}
+	cluster.SendFrames(cluster.Brokers[0], &shardRoute)
+	// A broker that the catalog reports as down counts as slow while it has a link.
+	cluster.RunOn(gateway.Process, func() { gateway.Links.SetDownBrokers([]wire.NodeID{leaderID}) })
+	cluster.RunFor(200 * time.Millisecond)
+	cluster.SendFrames(cluster.Brokers[1], &wire.ProxyRoute{Route: shardRoute})
+	if id := gateway.Routes.GetLeader(0).GetInfo().ID; id != followerID {
+		t.Fatalf("proposals go to broker %d with two fast followers, expected %d", id, followerID)
+	}
+	cluster.Brokers[2].Kill()
+	cluster.RunFor(200 * time.Millisecond)
+	if id := gateway.Routes.GetLeader(0).GetInfo().ID; id != leaderID {
+		t.Errorf("proposals go to broker %d with one fast follower, expected %d", id, leaderID)
+	}
+}
