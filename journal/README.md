@@ -159,6 +159,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [baseline](baseline.md) | The first version that ran end to end |
 | [benchmark-generator](benchmark-generator.md) | A load generator that does not distort the result |
 | [real-phones](real-phones.md) | Sessions, wills and consumer groups in the benchmark, how they are checked, and where their time goes |
+| [speed-targets](speed-targets.md) | Reconnects, phones per core and high loads against 9bf675b9, and the missed targets |
 | [slow-seconds](slow-seconds.md) | Why all nodes collect their garbage at the same time, and why scans run in idle time |
 | [benchmark-peers](benchmark-peers.md) | The best configuration of NATS |
 | [release-figures](release-figures.md) | Each release's measurements, targets and known faults |

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries` in `internal/testing/sim`
-- **Known issue:** After a gateway's kill, each MQTT phone's reconnect takes about 0.6 ms of a gateway's CPU time, mostly for TLS. So 4,500 phones per surviving core pause for 3 to 7 s, and for longer behind a load balancer. If the gateway's machine has failed, each reconnect also waits 250 ms and takes about 12 log entries.
+- **Known issue:** After a gateway's kill, each MQTT phone's reconnect takes 0.6 to 0.8 ms of a gateway's CPU time, mostly for TLS. So 4,500 phones per surviving core pause for about 3 to 4 s, or 5 to 7 s with traffic, and for longer behind a load balancer. If the gateway's machine has failed, each reconnect also waits 250 ms and takes about 12 log entries.
 
 The rest of [PRF-1](bug-PRF-1-reconnect-waits-for-a-dead-gateway.md). [Handshakes](../handshakes.md#what-a-reconnect-costs-now) has the pauses and the profile, and [the exit proof](../exit-proof.md) says why a silent gateway is awaited.
 

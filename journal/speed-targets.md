@@ -1,0 +1,43 @@
+# The speed targets after 9bf675b9
+
+## Method
+
+Each build alternated with 9bf675b9 under one load generator, with new seeds. Every run was correct. The runs used three VMs with 32 cores, one per commit.
+In a round of 2 to 3 minutes, the virtual CPUs waited for the hypervisor for up to 29 s with eef5df98, about 1 s with a40bcc12 (42 s in the first round of 9bf675b9), and **21 to 214 s with b2b3d41a**.
+The runs of 120 s went in pairs side by side, each on 14 CPUs of its own: two scales of one build, or both builds at 0.0044.
+The sections of `bench/figures/measure` repeat them: `gateway_kill`, `phones_per_core`, `short_overload` and `high_load`.
+
+## Results
+
+| Figure | 9bf675b9 | Now | Commit | Target | Estimated limit |
+|---|---|---|---|---|---|
+| Log entries per reconnect, with about 2 of other work | 13.9, 13.9, 13.9 | 5.6, 5.6, 5.5 | eef5df98 | | |
+| Entries; round trips of the reconnect alone, [counted](exit-proof.md) and not timed here | 12; 10 | 3; 3 | | 4; 3: met | 3; 2 |
+| A gateway's µs per reconnect | 815, 740, 704 | 633, 648, 676 | eef5df98 | 450: **missed** | 150 |
+| Pause of 4,500 phones per surviving core, s: idle | 4.2, 4.3, 3.7 | 3.1, 2.7, 3.8 | eef5df98 | 2.2: **missed** | 1.7 |
+| The same with traffic | 7.3, 5.2, 5.7 | 5.8, 4.8, 6.1 | eef5df98 | 2.7: **missed** | 2.1 |
+| The services' pause, ms: idle | 240, 121, 185 | 177, 207, 154 | eef5df98 | No longer: met | |
+| The same with traffic | 267, 214, 260 | 246, 203, 278 | eef5df98 | No longer: met | |
+| Real phones for 120 s at 0.0035 per core, p99 in ms: small topics; surge | 4.2, 3.4, 2.1; 110, 63, 50 | 3.1, 2.5, 2.4; 39, 32, 31 | a40bcc12 | | |
+| At 0.004 | 5.6, 3.8, 2.5; 91, 87, 72 | 3.7, 3.5, 3.6; 46, 41, 42 | a40bcc12 | | |
+| At 0.0044 | 176, 192, 111; 171, 223, 186 | 43, 25, 13; 61, 92, 64 | b2b3d41a | 5; 50: **missed** | 0.0055 per core |
+| The phones' p99 0.7 s after a short overload, ms | 617, 730, 688 | 650, 638, 763 | b2b3d41a | 5: **missed** | |
+| The same, one pair | 696 | 2.8 | a40bcc12 | | |
+| `backend.toml` at 480,000/s on 6 cores, p99 in ms | 7.3, 3.5, 5.8 | 5.2, 6.4, 5.4 | eef5df98 | No worse: met | |
+| | 5.5, 6.8, 5.0 | 4.8, 6.1, 5.6 | b2b3d41a | | |
+| At 1,500,000/s on 18 cores | 15, 8.7, 46 | 23, 26, 46 | eef5df98 | No worse: **missed** | |
+| | 14, 19, 11 | 20, 25, 79 | b2b3d41a | | |
+
+One more pair of each storm ran with b2b3d41a, at up to 5% of steal time. 9bf675b9 and it had 781 and 835 µs, 4.2 and 4.2 s when idle, and 8.6 and 7.2 s with traffic.
+An earlier such set is omitted: it lacked `--server-cores 6`, so a gateway could use more than one core.
+
+## What stands in the way
+
+- **The reconnect.** With traffic, the two surviving gateways used 1.86 to 1.94 of their two cores, so the pause is their CPU time. [A profile](handshakes.md#what-a-reconnect-costs-now) gives about 400 µs of a reconnect to `crypto/tls`.
+- **The load per core.** At 0.004, a40bcc12 passed all three runs, and 9bf675b9 none. That gain is the surge's: the small topics of 9bf675b9 also stayed under 5 ms in two of three, so 0.00275 understated it.
+  At 0.0044 the median second had 5.3 to 6.3 ms, so the ordinary seconds miss, and not only [the collection](slow-seconds.md#result). That VM was noisy, and 0.0044 has not run for 120 s on a quiet one.
+  The median second is slower than with 9bf675b9, which had 4.0 to 5.4 ms there, and 1.9 to 3.4 against 2.8 to 2.9 at 0.004.
+- **The short overload.** The delay of b2b3d41a lasted two seconds beyond that of a40bcc12. Both the commit and the VM differ, so this is a regression or a fix that fails on a slow VM. It was not traced.
+- **18 cores.** The p99 was higher than that of 9bf675b9 in five pairs of six, and equal in one. The host paused for 7 to 33 ms in every run, which alone excludes 5 ms. The difference was not traced.
+
+`real-phones.toml` at 0.06 on 15 nodes with all roles had failed in its setup, with a timeout of a SUBACK. With a warm-up of 1 s, 9bf675b9 and eef5df98 each completed it in three of three runs, in 20 to 23 s.
