@@ -225,6 +225,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [HIST-4](bugs/bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
 | [HIST-5](bugs/bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
 | [HMQ-1](bugs/bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | fixed | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
+| [HST-P0](bugs/bug-HST-P0-running-node-without-a-pid.md) | fixed | A host listed a node that had exited as running | `TestNodeWithoutAProcessIsNotRunning` |
 | [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md) | fixed | A repeated conditional publish got an unmarked 412 after a loss | `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
 | [K1](bugs/bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
 | [K1b](bugs/bug-K1b-subscribe-with-an-unread-connack.md) | open | A SUBSCRIBE beside an unread CONNACK hides a gap | `TestSubscribeWithAnUnreadConnackHidesNoGap` |

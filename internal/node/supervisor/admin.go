@@ -195,9 +195,13 @@ func (p *adminProcess) getHostStatus(context.Context) (*host.Status, error) {
 	status := &host.Status{Name: p.Name, AdminPID: os.Getpid()}
 	for index, n := range p.Nodes {
 		entry := &p.table.Nodes[index]
+		phase, processID := p.getPhase(index), int(entry.PID.Load())
+		if phase == hoststate.PhaseRunning && processID == 0 {
+			phase = hoststate.PhaseRestarting // The supervisor is between the two stores of the node's exit.
+		}
 		status.Nodes = append(status.Nodes, host.ProcessStatus{
 			Name: n.Name, Roles: n.Roles.ListNames(), PeerAddress: n.PeerAddress, DataDirectory: n.DataDirectory,
-			State: phaseNames[p.getPhase(index)], PID: int(entry.PID.Load()), ConnectionCount: entry.Loop.GetConnectionCount(),
+			State: phaseNames[phase], PID: processID, ConnectionCount: entry.Loop.GetConnectionCount(),
 			RestartCount: entry.RestartCount.Load(), WatchdogKillCount: entry.WatchdogKillCount.Load(),
 		})
 	}
