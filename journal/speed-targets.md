@@ -37,7 +37,19 @@ An earlier such set is omitted: it lacked `--server-cores 6`, so a gateway could
 - **The load per core.** At 0.004, a40bcc12 passed all three runs, and 9bf675b9 none. That gain is the surge's: the small topics of 9bf675b9 also stayed under 5 ms in two of three, so 0.00275 understated it.
   At 0.0044 the median second had 5.3 to 6.3 ms, so the ordinary seconds miss, and not only [the collection](slow-seconds.md#result). That VM was noisy, and 0.0044 has not run for 120 s on a quiet one.
   The median second is slower than with 9bf675b9, which had 4.0 to 5.4 ms there, and 1.9 to 3.4 against 2.8 to 2.9 at 0.004.
-- **The short overload.** The delay of b2b3d41a lasted two seconds beyond that of a40bcc12. Both the commit and the VM differ, so this is a regression or a fix that fails on a slow VM. It was not traced.
+- **The short overload.** The delay of b2b3d41a lasted two seconds beyond that of a40bcc12. [Later runs](#a-check-of-the-last-change-to-the-loop) attribute that to the VM: the target holds only on a quiet one.
 - **18 cores.** The p99 was higher than that of 9bf675b9 in five pairs of six, and equal in one. The host paused for 7 to 33 ms in every run, which alone excludes 5 ms. The difference was not traced.
 
 `real-phones.toml` at 0.06 on 15 nodes with all roles had failed in its setup, with a timeout of a SUBACK. With a warm-up of 1 s, 9bf675b9 and eef5df98 each completed it in three of three runs, in 20 to 23 s.
+
+## A check of the last change to the loop
+
+be5237e0 had changed the turns of long iterations, and was the suspect for both of the last two misses. So 851631c7 alternated with itself without that commit, on a fourth VM. Every run was correct. 9bf675b9 did not run there.
+
+| Build | Wait for the hypervisor in the round, s | p99 0.7 s after the short overload, ms | p99 at 1,500,000/s on 18 cores, ms |
+|---|---|---|---|
+| 851631c7 | 15; 0.5; 0.4 | 709; 2.2; 3.5 | 344; 12; 13 |
+| Without be5237e0 | 19; 0.6; 268 | 3.6; 3.5; 801 | 12; 11; 6,744, at 46% of steal time |
+
+Both builds meet the short overload's target in each quiet round, and each misses it in a noisy one. There, the overload probably lasts the 2 s that start the pacing; that metric was not recorded.
+The quiet rounds on 18 cores are near the 10 to 12 ms from which the target was set. Two of them cannot exclude a loss, so that row stays a miss.

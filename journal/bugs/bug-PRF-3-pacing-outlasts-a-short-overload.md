@@ -10,6 +10,6 @@ It also showed in two of four runs without a fault.
 
 **Fix.** A queue of the loop must last for 2 s, and one of the network for 0.3 s. Pacing for the loop ends at the first tick with spare time and the usual demand. [pacing-and-moves.md](../pacing-and-moves.md) has the measurements.
 
-**Not confirmed on real processes.** Three [later runs](../speed-targets.md#results) on a noisy VM still had 638 to 763 ms. That was not traced.
+**On real processes,** three runs on quiet VMs had 2.2 to 3.5 ms, and four [on noisy ones](../speed-targets.md#a-check-of-the-last-change-to-the-loop) still 638 to 763 ms.
 
 **Cost.** A lasting overload of the loop is paced 1.5 s later, and one of the network 0.2 s later.
