@@ -90,6 +90,10 @@ func TestWillOfADeadGatewayPrecedesTheNextPublish(t *testing.T) {
 			c.gateways[2].PowerOff()
 			c.connect(1, "driver").publish(findTopic("status/", 0), "online")
 		}, []string{"offline", "online"}},
+		"the next gateway is killed": {func(c *cluster, _ *client) {
+			c.gateways[2].Kill()
+			c.connect(1, "driver").publish(findTopic("status/", 0), "online")
+		}, []string{"offline", "online"}},
 		"normal DISCONNECT": {
 			func(_ *cluster, driver *client) { driver.send(new(packets.Disconnect)) }, []string{"offline"},
 		},
@@ -104,7 +108,9 @@ func TestWillOfADeadGatewayPrecedesTheNextPublish(t *testing.T) {
 				c.run(time.Second)
 				crash(c.gateways[0])
 				test.act(c, c.connect(2, "driver"))
-				c.run(verdictTimeout + time.Second)
+				// A killed gateway's exit is proven, so its will does not wait for a verdict.
+				timeouts := map[string]time.Duration{"kill": 6 * time.Second, "power cut": verdictTimeout + time.Second}
+				c.run(timeouts[fault])
 				checkEqual(t, "payloads", fmt.Sprint(*payloads), fmt.Sprint(test.expected))
 			})
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -203,9 +204,13 @@ func TestTwoOfManyHostsAreSlowOnANoisyNetwork(t *testing.T) {
 // The gateways' admission can limit the cluster to the first slow host's pace, at which its round trip is not slow.
 func TestTwoSlowHostsOnANoisyNetworkAtASlowSeed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2, 4, 7, 11} {
-		testTwoSlowHosts(t, seed, sameZoneHostIndex, func(g *loadGenerator, duration time.Duration) {
-			g.measureLongestDelivery(duration, failover.MaxPause)
+	const maxSeed = 32
+	for seed := uint64(2); seed <= maxSeed; seed++ {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			testTwoSlowHosts(t, seed, sameZoneHostIndex, func(g *loadGenerator, duration time.Duration) {
+				g.measureLongestDelivery(duration, failover.MaxPause)
+			})
 		})
 	}
 }
