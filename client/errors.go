@@ -14,8 +14,8 @@ import (
 var (
 	// ErrRefused means that the message will never be delivered, so publishing it again is safe.
 	ErrRefused = clientcore.ErrRefused
-	// ErrUnknown means that the message may be delivered, though never after a later acknowledged
-	// publish of this Conn on the same topic. Publishing it again can duplicate it; RetryPublish cannot.
+	// ErrUnknown means that the message may be delivered, though never after a later message of this
+	// Conn on the same topic. Publishing it again can duplicate it; RetryPublish cannot.
 	ErrUnknown = clientcore.ErrUnknown
 )
 

@@ -42,3 +42,20 @@ it shrinks only if the product has fewer of them.
 | Peer protocols below 5 | The heartbeat of protocol 3 and the history's count of lost shards, now deleted |
 | Kept from earlier releases | The decoders of MQTT session records 3 and 4, since such a record lasts until its session expires. `UnknownFingerprint`, since it is part of applying an entry. |
 | Repeated code of six lines or more | Outside of tests, the 200 largest pairs are imports, or codecs and declarations of the same shape. |
+
+## Seventeen contradictions
+
+A model reviewer listed 17 pairs of statements in the manual of 9bf675b9 that disagree. Each was checked against the code.
+
+| The pair | Settled by |
+|---|---|
+| An unknown publish never follows a later one, or a later acknowledged one | The stronger holds: a shard stores no counter below its producer's last. The SDK's comment now says so |
+| A bad disk loses nothing, or drops saved messages | The stronger holds, since saved messages are [repaired like any others](stopped-archives.md) |
+| A dead letter lasts as long as its group, or outlasts eviction | Both hold. Eviction removes only the progress |
+| A session bridges the window, or longer | The stronger holds, with pins |
+| Only its own shard affects a confined filter, or every checkpoint has three | The stronger holds: such a checkpoint has one home |
+| A shard waits for every broker, or for 30 s | Two stages. The 30 s begin with the re-creation |
+| Readers are told of every loss; a purged message is never served; a fast consumer loses nothing | The exceptions are open bugs (K1b, K9f, YCO-3c, CAT-1), to which those sentences now refer |
+| A shutdown loses nothing; a PUBACK means stored | Each has one setting whose purpose is the exception, `--save off` and `drop`, and now names it |
+| The causes of a new epoch; the wait without a leader; exit codes; clients in an upgrade | The shorter statement had omitted a case: a shutdown, MQTT's 30 s, the code 3, and the changelog's steps |
+| The failover of groups, and of phones behind the balancer | The changelog had omitted their conditions: spare CPU time, and the handshakes |
