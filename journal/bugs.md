@@ -652,7 +652,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | open | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-31](bugs/bug-UNL-31-copies-outlive-a-purge.md) | fixed | Copies of a message outlive its purge | `TestPurgeRemovesTheNotificationOfADeadLetter`, `TestPurgeOfAbsentNotificationsTakesNoRule` |
-| [UNL-31b](bugs/bug-UNL-31b-wills-and-files-outlive-a-purge.md) | open | A pending will and the bytes in message files outlive a purge | `TestPurgeRemovesAPendingWill` |
+| [UNL-31b](bugs/bug-UNL-31b-wills-outlive-a-purge.md) | fixed | A pending will outlives a purge | `TestPurgeRemovesAPendingWill`, `TestSurvivorThatHasMissedAPurgePassesOnNoPurgedWill`, `TestPurgeOfAWillClosesItsConnectionAndKeepsItsSession` |
+| [UNL-31c](bugs/bug-UNL-31c-message-files-outlive-a-purge.md) | open | The bytes in message files outlive a purge | `TestPurgeRemovesAPayloadFromTheMessageFiles` |
 | [UNL-32](bugs/bug-UNL-32-unconfirmed-purge-and-ban-succeed.md) | fixed | `purge` and `ban` exited with 0 although a node lacked the change | `TestUnconfirmedPurgeOrBanFails`, `TestBanNamesTheNodesThatLackIt` |
 | [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | fixed | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject`, `TestWallClockCancelsDueWillsEquallyOnARestoredReplica` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |

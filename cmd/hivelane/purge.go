@@ -23,9 +23,10 @@ func newPurgeCommand() *cobra.Command {
 		Short: "Remove the messages of the matching topics and free their memory",
 		Long: `Remove the stored and the retained messages of the topics that match FILTER, on every replica, with their
 dead letters and the notifications of those. This cannot be undone. A subscriber that had not received them
-gets a gap with the reason "purged". Later publishes are stored as usual, so stop a runaway client first. The
-command first shows how much it would remove, and asks for confirmation. It fails unless every broker that
-holds the messages has confirmed their removal.`,
+gets a gap with the reason "purged". Pending MQTT wills on those topics are cancelled, and their clients are
+disconnected so that they can store new ones. Later publishes are stored as usual, so stop a runaway client
+first. The command first shows how much it would remove, and asks for confirmation. It fails unless every
+broker that holds the messages has confirmed their removal.`,
 		Example: "  hivelane purge 'driver/4711/#'\n  hivelane purge 'driver/4711/#' --yes",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -84,7 +85,9 @@ func confirmPurge(command *cobra.Command, flags *adminFlags, filter string) erro
 	if err := flags.call(ctx, http.MethodPost, admin.UsagePath, admin.UsageRequest{Filter: filter, Depth: 1}, &usage); err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q.\nThat is about %s per replica, from one sample per 8 KiB in %d of the %d shards.\n",
+	fmt.Fprintf(command.ErrOrStderr(), "This removes every stored and retained message of %q.\n"+
+		"That is about %s per replica, from one sample per 8 KiB in %d of the %d shards.\n"+
+		"MQTT clients with a will on these topics lose that will and are disconnected.\n",
 		filter, humanize.IBytes(uint64(usage.Total.MessageBytes+usage.Total.RetainedBytes)), usage.SampledShardCount, usage.ShardCount)
 	return askConfirmation(command, irreversibleWarning)
 }

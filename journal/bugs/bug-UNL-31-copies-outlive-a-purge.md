@@ -13,4 +13,4 @@ So from peer protocol 7, a shard without such a notification stores no rule for 
 
 **Cost.** A purge takes twice as long. For an unreachable broker, the catalog keeps half as many purges, and at most 63 with 1,024 shards, also of single topics.
 
-The report also named [wills and message files](bug-UNL-31b-wills-and-files-outlive-a-purge.md). A restored backup has the purges and bans of its time, by design.
+The report also named [wills](bug-UNL-31b-wills-outlive-a-purge.md) and [message files](bug-UNL-31c-message-files-outlive-a-purge.md). A restored backup has the purges and bans of its time, by design.

@@ -42,10 +42,11 @@ func (s *Shard) lacksNotifications(pattern []byte) bool {
 	return len(slots) == 0
 }
 
-// releasePurged removes the charges, the retained messages and the dead letters of the topics that match pattern.
+// releasePurged removes the charges, the retained messages, the dead letters and the wills of the topics that match
+// pattern.
 func (s *Shard) releasePurged(pattern []byte) (purgedBytes int64) {
 	purgedBytes = s.releaseStreamCharges(func(charge streamCharge) bool { return filter.Match(pattern, s.findChargedTopic(charge)) })
-	purgedBytes += s.deadLetters.Purge(pattern)
+	purgedBytes += s.deadLetters.Purge(pattern) + s.purgeWills(pattern)
 	s.retained.tombstones.removeMatches(pattern)
 	return purgedBytes + s.retained.removeMessages(func(entry *retainedEntry) bool { return filter.Match(pattern, entry.Topic) })
 }

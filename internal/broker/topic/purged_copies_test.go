@@ -1,12 +1,12 @@
 package topic_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker/topic"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -30,13 +30,36 @@ func TestPurgeOfAbsentNotificationsTakesNoRule(t *testing.T) {
 	}
 }
 
-func TestPurgeRemovesAPendingWill(t *testing.T) {
-	f := newFixture(t, topic.Config{})
+func (f *fixture) storeWill(name, payload string) {
 	f.operate(wire.RecordCommand{
-		Operation: wire.RecordSwap, TimeToLiveMillis: 1000, WillTopic: []byte("rider/7"),
-		Value: encodeContent("address"),
+		Operation: wire.RecordSwap, Key: []byte("will/" + name), TimeToLiveMillis: 1000, WillTopic: []byte(name),
+		Value: encodeContent(payload),
 	}, wire.StatusAcknowledged)
-	f.purge("rider/#")
-	f.advance(2 * time.Second)
-	knownbug.Expect(t, "UNL-31b", len(f.messages) > 0, "%d wills were published after the purge", len(f.messages))
+}
+
+func TestPurgeRemovesAPendingWill(t *testing.T) {
+	// A replica of version 6 may run the previous release, which keeps the will.
+	for version, expected := range map[int]string{6: "[driver/7 rider/7 rider/9]", wire.Version7: "[driver/7 rider/9]"} {
+		f := newFixtureOfVersion(t, topic.Config{}, version)
+		f.storeWill("rider/7", "address")
+		f.storeWill("driver/7", "offline")
+		f.purge("rider/#")
+		f.storeWill("rider/9", "offline")
+		f.advance(2 * time.Second)
+		var topics []string
+		for _, message := range f.messages {
+			topics = append(topics, string(message.Topic))
+		}
+		checkEqual(t, "topics of the published wills", fmt.Sprint(topics), expected)
+	}
+}
+
+func TestSurvivorThatHasMissedAPurgePassesOnNoPurgedWill(t *testing.T) {
+	f := newFixture(t, topic.Config{})
+	f.storeWill("rider/7", "address")
+	f.storeWill("driver/7", "offline")
+	f.PurgeArchive([]byte("rider/#"))
+	inheritance := bytes.Join(f.listInheritCommands(), nil)
+	checkEqual(t, "the purged will is inherited", bytes.Contains(inheritance, []byte("address")), false)
+	checkEqual(t, "the other will is inherited", bytes.Contains(inheritance, []byte("offline")), true)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // listWills iterates over the pending wills of the sorted subjects, with their subjects. It visits every keyed record.
@@ -67,6 +68,23 @@ func (s *Shard) cancelWills(subjects []string) {
 		s.endWill(record)
 	}
 	s.updateDeadline()
+}
+
+// purgeWills cancels the wills whose topics match pattern, and returns the size of their messages. A gateway that holds
+// one finds its hold missing, and closes the connection, so that the client's next CONNECT stores a new will.
+func (s *Shard) purgeWills(pattern []byte) (purgedBytes int64) {
+	if s.version < wire.Version7 {
+		return 0
+	}
+	// Ending a will reorders the queue.
+	for _, record := range slices.Clone(s.records.queue) {
+		if len(record.willTopic) > 0 && filter.Match(pattern, record.willTopic) {
+			purgedBytes += int64(len(record.willTopic) + len(record.value))
+			s.endWill(record)
+		}
+	}
+	s.updateDeadline()
+	return purgedBytes
 }
 
 // willCreationLifetime outlasts any copy of the command that has created a will with a fence: its retries, its wait
