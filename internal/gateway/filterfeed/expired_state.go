@@ -32,7 +32,8 @@ func (s *Subscription) deliverExpiredState(index int, result *wire.ScanResult) (
 			delivered = &deliveredState{positions: make(map[wire.Position]bool)}
 			l.deliveredStates[index] = delivered
 		}
-		if delivered.end = result.Range.GetEnd(); !delivered.positions[message.Position] {
+		delivered.end = result.Range.GetEnd()
+		if !delivered.positions[message.Position] && !s.hasListed(index, message.Position) {
 			message.IsExpiredState = true
 			if isAccepted := s.sink.HandleFilterMessage(message); s.isClosed {
 				return false

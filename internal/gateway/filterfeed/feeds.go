@@ -80,6 +80,8 @@ type Feeds struct {
 	// wideReaderCount and readLatency describe the reads of startups; see startup.go.
 	wideReaderCount int
 	readLatency     time.Duration
+	// listedCount is the number of messages in the listedStates of all subscriptions.
+	listedCount int
 	// gapBatchBytes is the size of the messages that wait for gap notices.
 	gapBatchBytes int
 	// reconcileJob serves changedFeeds, to which mustReconcileWideFeeds adds wideFeeds at the next Poll.

@@ -223,6 +223,7 @@ func (p *shardStartup) deliverPageElement(message *wire.RetainedMessage, span wi
 		isAccepted = s.sink.HandleFilterMessage(wire.FilterMessage{Span: span, Position: message.Position, Topic: message.Topic, Content: message.Content})
 		if isAccepted {
 			statistics.DeliveryCount++
+			s.recordListedMessage(p.shardIndex, message)
 		}
 	case read.reportedGap == reason || read.reportedGap > wire.GapExpired:
 		// A notice of expired successors does not cover a loss, which can include a retained message.

@@ -100,6 +100,7 @@ func (u *startup) releaseShard(index int) {
 	u.subscription.cursors[index].isHeld = u.readsCurrentValues
 	u.shards[index].retained.preview = archivePreview{}
 	u.heldCount--
+	u.subscription.releaseListedState(index)
 	u.subscription.catchUp(index)
 }
 

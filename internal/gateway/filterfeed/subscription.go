@@ -99,6 +99,8 @@ type Subscription struct {
 	startup *startup
 	// latest is nil unless some of the topics are latest-only.
 	latest *latestSelection
+	// listedStates is indexed as cursors is (listed_state.go).
+	listedStates map[int]*listedState
 	// gapBatch is nil unless a gap waits for its notice.
 	gapBatch *gapBatch
 	// delayedShards has the indexes of the shards whose notice has waited in vain for other shards.
@@ -225,6 +227,9 @@ func (s *Subscription) Close() {
 	}
 	if s.gapBatch != nil {
 		s.chargeGapBatch(-s.gapBatch.messageBytes)
+	}
+	for index := range s.listedStates {
+		s.deleteListedState(index)
 	}
 	t.statistics.SubscriptionCount--
 	if t.statistics.SubscriptionCount == 0 && t.cursorCount|t.pageBytes|t.gapBatchBytes|t.wideReaderCount != 0 {
@@ -407,6 +412,7 @@ func (s *Subscription) advanceCursor(span wire.Span) {
 	}
 	cursor.set(span.GetEnd())
 	s.feed.updateSuspension(index)
+	s.releaseListedState(index)
 	if receipt, isCursor := span.GetGapReceipt(); isCursor {
 		cursor.hasReceipt = receipt != 0
 	}

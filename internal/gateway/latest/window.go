@@ -40,7 +40,7 @@ type Window struct {
 	sink WindowSink
 	// slots has the topics that have a message in flight, a held one, or both.
 	slots map[string]*slot
-	// ready has the slots with a held message and none in flight.
+	// ready has the slots with a held message and none in flight, and can have removed ones, which hold none.
 	ready fifo.Queue[*slot]
 	// heldByShard lists each shard's slots with a held message, by that message's offset. It has no empty list.
 	heldByShard map[wire.ShardID]*list.List
@@ -166,7 +166,9 @@ func (s *slot) Acknowledge() {
 // continue after a refusal.
 func (w *Window) Resume() (hasDrained bool) {
 	for w.ready.Len() > 0 && w.canSend() {
-		w.sendHeld(w.ready.Pop())
+		if s := w.ready.Pop(); s.element != nil {
+			w.sendHeld(s)
+		}
 	}
 	hasDrained = w.isFull && w.memoryBytes <= w.resumeBytes
 	w.isFull = w.isFull && !hasDrained
@@ -188,6 +190,12 @@ func (w *Window) takeHeld(s *slot) Message {
 	return message
 }
 
+func (w *Window) dropHeld(s *slot) {
+	if w.takeHeld(s); s.sent.ByteCount == 0 {
+		w.removeSlot(s)
+	}
+}
+
 func (w *Window) removeSlot(s *slot) {
 	delete(w.slots, s.topic)
 	w.chargeBytes(-slotBytes - len(s.topic))
@@ -198,12 +206,9 @@ func (w *Window) DropPurgedMessages(purge *filterfeed.Purge) (hasDropped bool) {
 	for _, s := range w.slots {
 		isPurged := s.element != nil && s.held.Span.GetEnd().Compare(purge.Ends[s.held.Span.Shard]) <= 0 &&
 			filter.Match(purge.Filter, []byte(s.topic))
-		if !isPurged {
-			continue
-		}
-		w.takeHeld(s)
-		if hasDropped = true; s.sent.ByteCount == 0 {
-			w.removeSlot(s)
+		if isPurged {
+			w.dropHeld(s)
+			hasDropped = true
 		}
 	}
 	for range w.ready.Len() {
@@ -228,6 +233,13 @@ func (w *Window) Flush() {
 func (w *Window) IsHeld(topic []byte, position wire.Position) bool {
 	s := w.slots[string(topic)]
 	return s != nil && s.element != nil && s.held.Position == position
+}
+
+// DropEarlierMessage discards the held message of topic if that precedes position, which the sink is about to send.
+func (w *Window) DropEarlierMessage(topic []byte, position wire.Position) {
+	if s := w.slots[string(topic)]; s != nil && s.element != nil && s.held.Position.Before(position) {
+		w.dropHeld(s)
+	}
 }
 
 // FindResumeCursor returns the cursor before the oldest held message of shard, or readCursor if there is none.

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // describeMessages acknowledges the deliveries until none follows for a second, and returns them as sorted
@@ -167,7 +165,37 @@ func TestRepeatedSubscribeSendsExpiredStateOnce(t *testing.T) {
 	rider.send(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "trip/+/location", QoS: 1}}})
 	expect[*packets.Connack](rider)
 	expect[*packets.Suback](rider)
-	received := rider.describeMessages()
-	checkEqual(t, "the state has arrived", strings.HasPrefix(received, "trip/1/location=new"), true)
-	knownbug.Expect(t, "SIM-LAT", received != "trip/1/location=new", "received %q", received)
+	checkEqual(t, "messages", rider.describeMessages(), "trip/1/location=new")
+}
+
+// The client stops reading, so the window holds "held" and the subscription falls behind "new", which then expires.
+func TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState(t *testing.T) {
+	const topic = "trip/1/location"
+	c := newClusterWithLocationRule(t)
+	rider, driver := c.connect(0, "rider", withSession(7200), withReceiveMaximum(2)), c.connect(1, "driver")
+	rider.subscribe("trip/#")
+	driver.retainAtQoS1(topic, "in flight")
+	driver.retainAtQoS1(topic, "held")
+	for range 300 {
+		driver.publish("trip/1/chat", strings.Repeat("x", 4096))
+	}
+	driver.retainAtQoS1(topic, "new")
+	c.run(3 * locationRetention)
+	unacknowledged, _ := rider.receiveWithoutPuback()
+	rider.subscribe("trip/#")
+	// The first location stays in flight until the page has arrived.
+	first, payloads := unacknowledged[0], []string(nil)
+	for messages := unacknowledged[1:]; len(messages) > 0 || first != nil; {
+		if len(messages) == 0 {
+			messages, first = []*packets.Publish{first}, nil
+		}
+		rider.acknowledgeAll(messages)
+		messages, _ = rider.receiveWithoutPuback()
+		for _, message := range messages {
+			if message.Topic == topic {
+				payloads = append(payloads, string(message.Payload))
+			}
+		}
+	}
+	checkEqual(t, "later locations", fmt.Sprint(payloads), "[new]")
 }

@@ -262,6 +262,8 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 		if source.window.IsHeld(message.Topic, message.Position) {
 			return true // It arrives once, as a live message.
 		}
+		// If its live copy has left the stream, nothing else would replace an older held message.
+		source.window.DropEarlierMessage(message.Topic, message.Position)
 	}
 	before := span.GetStart().ConvertToPosition()
 	next := delivery{
