@@ -242,7 +242,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [K9c](bugs/bug-K9c-unproven-records-unused.md) | fixed | A surviving leader discarded the sessions and checkpoints at the end of its log | `TestSurvivingLeaderPassesOnAcknowledgedRecordsThatItHasNotApplied` |
 | [K9d](bugs/bug-K9d-unproven-removals-and-keys-unused.md) | fixed | A surviving leader discarded the removals of retained messages and the idempotency keys at the end of its log | `TestUnprovenRemovalOfARetainedMessageIsInherited`, `TestUnprovenIdempotencyKeyPublishesNothingAgain` |
 | [K9e](bugs/bug-K9e-lost-retained-message-without-a-mark.md) | fixed | Beyond f, the loss of a topic's only retained message had no notice | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
-| [K9f](bugs/bug-K9f-lost-retained-message-without-positions.md) | open | Beyond f, an MQTT subscriber without positions is not told of a lost retained message | `TestLossOfATopicsOnlyRetainedMessageIsReported` |
+| [K9f](bugs/bug-K9f-lost-retained-message-without-positions.md) | open | Beyond f, an MQTT 3.1.1 subscriber is not told of a lost retained message | `TestLossOfATopicsOnlyRetainedMessageIsReported`, `TestSubackReportsThatARetainedMessageMayBeLost` |
 | [K10](bugs/bug-K10-wildcard-start-by-wall-clock.md) | fixed | A wildcard session skipped messages if it resumed on a gateway whose clock was behind | `TestWildcardResumesAtItsSubscribeOnAGatewayWithALaggingClock` |
 | [K10b](bugs/bug-K10b-lagging-clock-and-outage.md) | fixed | A lagging clock and an outage together moved the start of a wildcard | `TestWildcardResumesAtItsSubscribeWithALaggingClockAndAnOutage`, `TestWildcardResumesAtItsSubscribeAfterAStepOfItsGatewaysClock`, `TestWildcardResumesAtItsSubscribeWithoutTheBrokersOfItsSave`, `TestTopicResumesOnAGatewayWithALaggingClock` |
 | [K11](bugs/bug-K11-late-messages-in-overload.md) | not reproduced | Two overloaded fleets reported lost messages | `TestOverloadWithFaultsLosesNoMessage` |
@@ -587,7 +587,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-2](bugs/bug-SIM-2-idle-follower-stays-behind.md) | fixed | A follower of an idle shard stayed one entry behind | `TestIdleFollowerLearnsOfACommitAfterItsChainLostFrames` |
 | [SIM-3](bugs/bug-SIM-3-repetition-without-dup.md) | fixed | Under clock skew, a repeated QoS 1 delivery lacked the DUP flag | `TestRepetitionHasTheDUPFlagWithAPublishersClockAhead` |
 | [SIM-EXP](bugs/bug-SIM-EXP-repeated-qos2-publish-expires-early.md) | fixed | A repeated QoS 2 publish expired a second early | `TestRepeatedQoS2PublishKeepsItsExpiry` |
-| [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | open | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce` |
+| [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | fixed | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce`, `TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |

@@ -45,3 +45,20 @@ func (p *shardStartup) deliverStaleNotice(span wire.Span) bool {
 	}
 	return !s.isClosed
 }
+
+func (p *shardStartup) recordLackingMessages(page *wire.RetainedList) {
+	if f := p.startup.subscription.feed; filter.HasWildcard(f.filter) {
+		f.tier.shards[p.getShard()].mayLackRetained = page.MayLackMessages
+	}
+}
+
+// MayLackRetained reports whether a shard of a wildcard may have lost a retained message. It uses the last page that
+// any wildcard of this node has read there, since the subscription's own can follow its confirmation.
+func (s *Subscription) MayLackRetained() bool {
+	for index := range s.cursors {
+		if s.feed.tier.shards[s.feed.partition.GetShard(index)].mayLackRetained {
+			return true
+		}
+	}
+	return false
+}

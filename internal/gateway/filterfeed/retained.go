@@ -132,6 +132,7 @@ func (p *shardStartup) acceptPage(cursor wire.ShardCursor, value []byte) bool {
 	if list.Decode(bytes.Clone(value)) != nil {
 		return false
 	}
+	p.recordLackingMessages(&list)
 	u.recordPageBytes(len(value) + int(list.SkippedCount)*skippedTopicBytes)
 	if (read.isFirstPage && u.subscription.isConfirmed) || (len(list.Messages) > 0 && !u.canBuffer(2*startupWindowBytes)) {
 		return false

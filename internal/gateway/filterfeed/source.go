@@ -101,6 +101,9 @@ type shardState struct {
 	retryAt time.Duration
 	// settleAt is the time for reader.Settle, or 0 if no timer is set for it.
 	settleAt time.Duration
+	// mayLackRetained is the wire.RetainedList.MayLackMessages of the last page of a wildcard. That is the same for
+	// all of them.
+	mayLackRetained bool
 	// narrowFeeds are those that have only this shard.
 	narrowFeeds []*feed
 }

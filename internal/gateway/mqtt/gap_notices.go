@@ -132,8 +132,8 @@ func (g pendingGaps) rewindCursors(cursors []wire.Position) {
 }
 
 // A retained message from before a loss beyond f may have been replaced or removed. MQTT 5 clients are told by a user
-// property, and those with positions also by a notice. MQTT 3.1.1 has no means for it: ending the session, as for a
-// gap, would repeat at each SUBSCRIBE.
+// property, and those with positions also by a notice. If one may be missing, that property is in the SUBACK.
+// MQTT 3.1.1 has no means for it: ending the session, as for a gap, would repeat at each SUBSCRIBE.
 
 const propertyPossiblyStale = "possibly_stale"
 
@@ -146,4 +146,12 @@ func (s *subscription) queueLossNotice(topic string) {
 	if s.set.client.sendsPositions {
 		s.set.outbox.queueNotice(makeGapNotice(s.addPendingGap(wire.Spans{}), topic, wire.GapLost.String(), wire.Position{}))
 	}
+}
+
+// isPossiblyStale reports whether the entry has asked for retained messages, of which its shards may have lost one.
+func (e *entry) isPossiblyStale() bool {
+	if e.target == nil || !e.needsRetained() {
+		return false
+	}
+	return e.mayLackRetained || (e.target.feed != nil && e.target.feed.MayLackRetained())
 }

@@ -78,8 +78,45 @@ func TestLossOfATopicsOnlyRetainedMessageIsReported(t *testing.T) {
 		expected := fmt.Sprintf(`[{"type":"gap","topic":%q,"reason":"lost"}]`, filter)
 		checkEqual(t, filter, fmt.Sprint(c.describeRetained(filter, withPositions)), expected)
 	}
-	deliveries := c.describeRetained("state")
-	knownbug.Expect(t, "K9f", len(deliveries) == 0, "a new subscriber without positions gets %q", deliveries)
+	// The SUBACK of MQTT 3.1.1 has 5 bytes.
+	legacy := c.connectVersion311()
+	legacy.rawReceived = nil
+	_, _ = legacy.Write(encodeLegacyPacket(0x82, uint16(1), "state", byte(1)))
+	c.run(time.Second)
+	isUnmarked := string(legacy.rawReceived) == "\x90\x03\x00\x01\x01" && !legacy.isClosed
+	knownbug.Expect(t, "K9f", isUnmarked, "an MQTT 3.1.1 subscriber gets %x", legacy.rawReceived)
+}
+
+func TestSubackReportsThatARetainedMessageMayBeLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	driver, shard := c.connect(0, "driver"), wire.HashToShard([]byte("state"), testShardCount)
+	checkMark := func(expected bool, request packets.SubOptions, options ...connectOption) {
+		t.Helper()
+		answer := c.connect(1, "observer", options...).trySubscribe(nil, request)
+		isMarked := slices.Contains(answer.Properties.User, packets.User{Key: "possibly_stale", Value: "true"})
+		checkEqual(t, fmt.Sprintf("the SUBACK of %+v is marked", request), isMarked, expected)
+	}
+	topic, wildcard := packets.SubOptions{Topic: "state"}, packets.SubOptions{Topic: "#"}
+	checkMark(false, topic)
+	checkMark(false, wildcard)
+	c.changeShards(c.brokers[:1], fenceShard, shard)
+	driver.retainAtQoS1("state", "lost")
+	c.recreateShards(shard)
+
+	otherTopic := packets.SubOptions{Topic: "other"}
+	for wire.HashToShard([]byte(otherTopic.Topic), testShardCount) == shard {
+		otherTopic.Topic += "-"
+	}
+	checkMark(false, otherTopic)
+	for _, request := range []packets.SubOptions{topic, wildcard} {
+		checkMark(true, request)
+		checkMark(false, request, func(connect *packets.Connect) { connect.Properties.RequestProblemInfo = new(byte) })
+		request.RetainHandling = 2
+		checkMark(false, request)
+	}
+	driver.retainAtQoS1("state", "new")
+	checkMark(false, topic)
 }
 
 func TestConditionThatALossMayHaveDecidedIsMarked(t *testing.T) {

@@ -92,7 +92,9 @@ func (q *requestPipeline) continueLookups() {
 
 func (q *requestPipeline) completeLookup(next *entry, answer result) {
 	var retained wire.RetainedList
+	isDecoded := retained.Decode(answer.value) == nil
 	next.head, next.retained, next.state = answer.position, nil, entryPending
+	next.mayLackRetained = retained.MayLackMessages
 	switch {
 	case answer.isTransient():
 		next.state = entryUnavailable
@@ -103,7 +105,7 @@ func (q *requestPipeline) completeLookup(next *entry, answer result) {
 		next.refuse(packet.NewError(packet.ReasonImplementationError, "position %s is after the last message of topic %q",
 			next.after, next.Text))
 	case (len(answer.value) == 0 || (q.retainedBytes < maxBacklogBytes && q.client.CanBuffer(len(answer.value)))) &&
-		retained.Decode(answer.value) == nil:
+		isDecoded:
 		next.retained = &retained
 		q.retainedBytes += len(answer.value)
 		q.keptBytes += len(answer.value)
@@ -311,6 +313,11 @@ func (q *requestPipeline) sendReasons(answered *request) {
 		if q.client.sendsPositions && !next.isUnsubscribe {
 			answer.Properties = q.client.server.appendPosition(answer.Properties, next.start)
 		}
+	}
+	// A client with positions gets a notice instead. One without details may get no user property (MQTT-3.1.2-29).
+	acceptsMark := !q.client.sendsPositions && q.client.sendsDetails
+	if acceptsMark && slices.ContainsFunc(answered.entries, (*entry).isPossiblyStale) {
+		answer.Properties = addPossiblyStaleProperty(answer.Properties)
 	}
 	q.client.sendAnswer(&answer, detail, stream.Normal)
 }

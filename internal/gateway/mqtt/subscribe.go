@@ -46,6 +46,8 @@ type entry struct {
 	head     wire.Position
 	retained *wire.RetainedList
 	isPinned bool
+	// mayLackRetained is the wire.RetainedList.MayLackMessages of that answer.
+	mayLackRetained bool
 
 	reason packet.Reason
 	detail string
