@@ -43,12 +43,13 @@ type clusterClock struct {
 
 func (c *clusterClock) addReading(reading clustertime.Time) {
 	now := time.Now()
-	if estimate := c.estimateTime(now); reading.Epoch == estimate.Epoch && reading.Elapsed <= estimate.Elapsed {
-		return
-	}
+	estimate := c.estimateTime(now)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reading, c.readAt = reading, now
+	if reading.Epoch != estimate.Epoch || reading.Elapsed > estimate.Elapsed {
+		c.reading, c.readAt = reading, now
+	}
+	c.reading.Correction = reading.Correction
 }
 
 func (c *clusterClock) estimateTime(now time.Time) clustertime.Time {

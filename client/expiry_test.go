@@ -9,6 +9,21 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+func TestRemainingLifetimeOfASavedMessageUsesTheCorrectionOfALatePong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		headers := wire.Headers(nil).Add(wire.MessageExpiryHeader, "15").AddExpiryStart(clustertime.Time{Epoch: 1})
+		message, conn := Message{Timestamp: time.Now(), Headers: Headers{encoded: headers}}, new(Conn)
+		reading := clustertime.Time{Epoch: time.Now().Add(time.Hour).UnixMicro()}
+		conn.clusterClock.addReading(reading)
+		time.Sleep(5 * time.Second)
+		reading.Correction = -time.Hour
+		conn.clusterClock.addReading(reading)
+		if remaining, _ := conn.GetRemainingLifetime(message); remaining.Round(time.Second) != 10*time.Second {
+			t.Errorf("GetRemainingLifetime = %s, expected 10s", remaining)
+		}
+	})
+}
+
 func TestRemainingLifetimeIgnoresTheWallClockAndALatePong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, conn := clustertime.Time{Epoch: 1, Elapsed: time.Hour}, new(Conn)

@@ -646,7 +646,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-24](bugs/bug-UNL-24-pending-counts-finished-messages.md) | fixed | PENDING counts finished messages beyond 8,192 blocked topics | `TestBacklogOfAGroupWithManyBlockedTopicsIsExact` |
 | [UNL-25b](bugs/bug-UNL-25b-wildcard-gets-earlier-messages.md) | fixed | A wildcard whose shard was silent at its SUBSCRIBE can get earlier messages | `TestProvisionalCursorKeepsItsStartWithoutALinkToARecordedBroker` |
 | [UNL-25c](bugs/bug-UNL-25c-provisional-cursor-after-a-stop.md) | open | After a stop of all nodes, a provisional cursor starts at the oldest message | `TestProvisionalCursorStartsAtTheOldestMessageWithoutACommonClock` |
-| [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | open | After a stop of all nodes, the first node's wall clock decides the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` |
+| [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | fixed | After a stop of all nodes, the first node's wall clock decided the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage`, `TestAgreedWallClockReachesAnEarlyClientAndOutlastsLaterSteps` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | fixed | Silent connections without a token used up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |
 | [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | open | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot` |

@@ -39,10 +39,26 @@ have no expiry, took 12.6 to 17.6 µs before and 12.4 to 16.6 µs after.
 | The age of a QoS 2 receipt, and a group's delay before a retry, both of which move between gateways | Cluster time |
 | Dropping a survivor of an earlier generation from a shard's record | Never while it reports an archive |
 | A message from before `finalize` | Wall clocks: it has no stamp |
-| A message from before a stop of all nodes | Its timestamp against the wall clock at the start of the new epoch, plus the cluster time. With each gateway's own clock, one dropped a message that the next delivered after its successors. The cost is that an error of the first node's clock lasts for those messages, even once that clock is corrected |
+| A message from before a stop of all nodes | Its timestamp against the [corrected](#the-correction-of-an-epoch) wall clock at the start of the new epoch, plus the cluster time. With each gateway's own clock, one dropped a message that the next delivered after its successors |
 | Lags, the delivery latency, the DUP flag of a resumed session, and the end of the catch-up before a session's loss is reported | Timestamps, since they concern all messages. A skew shifts them, and `status` names it |
 | The early renewal of a resumed session's pins, and a seek by age to just before a shard's re-creation | Wall clocks. The pins' check after 30 s bounds the first; the second compares with the generation, which is a Unix time |
 | The expiry of tokens and certificates | The wall clock, as their issuers mean it |
+
+## The correction of an epoch
+
+The first node's wall clock alone set the epoch, so its error shifted the expiry of every saved message ([UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md)).
+A correction must never lower an age, or a message that one gateway has dropped arrives through another, after its successors. These were compared by reasoning:
+
+| Option | Result |
+|---|---|
+| Each gateway takes the median of its links | It falls when a further machine links, and differs between gateways |
+| The catalog's first leader commits the median of a majority | A majority of three is two clocks, which have no median. It also needs a catalog entry, and a wait of the deliveries for it |
+| Replace the epoch by the median | The epoch also names the clock of the running cluster's messages, which would lose their exact ages |
+| **The (f+1)th highest clock, merged by the maximum, and final at 2f+1 machines** | Chosen. Like a commit index, it only rises as machines join, so it needs no leader |
+
+- **No delivery waits for it.** A leader has heard from f+1 machines, and a node sends a new correction on all links before any other frame. So a gateway has one before the commit that resumes a session.
+- **It is final,** or any f+1 clocks that step ahead during the cluster's life would move it.
+- **Nothing is sent while all clocks agree within 1 s,** since every node then computes 0 by itself. Otherwise a heartbeat grows by up to 11 bytes, and a pong by 8 if the correction is not 0.
 
 ## A wrong guess
 

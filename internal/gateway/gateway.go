@@ -111,6 +111,8 @@ type Gateway struct {
 	// subscriptionList is that of listSubscriptions.
 	subscriptionList []SubscriptionInfo
 	disconnections   disconnectionLog
+	// announcedStart is the agreed wall clock at the start of the process, as the clients know it.
+	announcedStart time.Duration
 
 	pacer      clientPacer
 	linger     lingerMeter
@@ -158,6 +160,7 @@ func (g *Gateway) Poll() time.Duration {
 	g.linger.recordWait(g.Clock.Now, g.Clock.ClientReads.Wait+g.Clock.DeliveryWrites.Wait)
 	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
+	g.announceWallClock()
 	g.evictClients()
 	deadline := min(pacingDeadline, moveDeadline, g.pollSendWindows())
 	return min(deadline, g.controlOverload(), g.Quotas.Poll(), g.retryTokens(), g.clients.getDeadline())

@@ -109,7 +109,7 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
 	buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine)
 	buffer = AppendBool(AppendBool(buffer, f.AcceptsRetainedReads), f.AcceptsLatestOnly)
-	return EndFrame(AppendBool(buffer, f.AcceptsCurrentValues), start)
+	return EndFrame(appendCorrection(AppendBool(buffer, f.AcceptsCurrentValues), f.ClusterTime), start)
 }
 
 // Decode parses the frame's body.
@@ -129,6 +129,7 @@ func (f *Welcome) Decode(body []byte) error {
 	f.AcceptsRetainedReads = r.HasMore() && r.ReadBool()
 	f.AcceptsLatestOnly = r.HasMore() && r.ReadBool()
 	f.AcceptsCurrentValues = r.HasMore() && r.ReadBool()
+	f.ClusterTime.Correction = r.readCorrection()
 	return r.Finish("welcome frame")
 }
 
@@ -148,7 +149,8 @@ type Pong struct {
 func (f *Pong) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypePong)
 	buffer = AppendBool(AppendUint16(AppendUint32(buffer, f.ClockMillis), f.WriteIntervalMillis), f.IsIsolated)
-	return EndFrame(AppendUint16(AppendClusterTime(buffer, f.ClusterTime), f.LingerMicros), start)
+	buffer = AppendUint16(AppendClusterTime(buffer, f.ClusterTime), f.LingerMicros)
+	return EndFrame(appendCorrection(buffer, f.ClusterTime), start)
 }
 
 // Decode parses the frame's body.
@@ -163,6 +165,7 @@ func (f *Pong) Decode(body []byte) error {
 	if r.HasMore() {
 		f.LingerMicros = r.ReadUint16()
 	}
+	f.ClusterTime.Correction = r.readCorrection()
 	return r.Finish("pong frame")
 }
 

@@ -85,6 +85,9 @@ type Heartbeat struct {
 	// WallClockOffset is the sender's wall clock minus ClusterTime.
 	ClusterTime     clustertime.Time
 	WallClockOffset time.Duration
+	// CorrectionState is that of the sender's clustertime.Clock.GetCorrection, whose offset is in ClusterTime. The
+	// previous release ignores both.
+	CorrectionState clustertime.CorrectionState
 	// AllowsSlowRate is set if the sender needs only infrequent heartbeats, and HasSlowRate if its own next one is
 	// such.
 	AllowsSlowRate, HasSlowRate bool
@@ -101,8 +104,12 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 	if !f.ClusterTime.IsZero() {
 		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
 		buffer = AppendBool(AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate), f.AllowsIdle)
-		if f.Health.IsLoopFull || f.Health.AreOtherGatewaysFull {
+		hasCorrection := f.CorrectionState != clustertime.CorrectionUnknown || f.ClusterTime.Correction != 0
+		if f.Health.IsLoopFull || f.Health.AreOtherGatewaysFull || hasCorrection {
 			buffer = AppendBool(AppendBool(buffer, f.Health.IsLoopFull), f.Health.AreOtherGatewaysFull)
+		}
+		if hasCorrection {
+			buffer = AppendUint64(append(buffer, byte(f.CorrectionState)), uint64(f.ClusterTime.Correction))
 		}
 	}
 	return EndFrame(buffer, start)
@@ -114,7 +121,7 @@ func (f *Heartbeat) Decode(body []byte) error {
 	f.Clock, f.Echo, f.DirectoryVersion = time.Duration(r.ReadUint64()), time.Duration(r.ReadUint64()), r.ReadUint64()
 	f.EchoDelay = time.Duration(r.ReadUint64())
 	f.Health.read(&r)
-	f.ClusterTime, f.WallClockOffset = r.ReadClusterTime(), 0
+	f.ClusterTime, f.WallClockOffset, f.CorrectionState = r.ReadClusterTime(), 0, clustertime.CorrectionUnknown
 	f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = false, false, false
 	f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = false, false
 	if !f.ClusterTime.IsZero() {
@@ -122,6 +129,9 @@ func (f *Heartbeat) Decode(body []byte) error {
 		f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = r.ReadBool(), r.ReadBool(), r.ReadBool()
 		if r.HasMore() {
 			f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = r.ReadBool(), r.ReadBool()
+		}
+		if r.HasMore() {
+			f.CorrectionState, f.ClusterTime.Correction = clustertime.CorrectionState(r.ReadUint8()), r.readCorrection()
 		}
 	}
 	return r.Finish("heartbeat frame")

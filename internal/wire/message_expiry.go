@@ -37,6 +37,21 @@ func (r *Reader) ReadClusterTime() clustertime.Time {
 	return clustertime.Time{Epoch: int64(r.ReadUint64()), Elapsed: time.Duration(r.ReadUint64())}
 }
 
+// appendCorrection appends the last field of a Welcome or a Pong, which is absent if it is 0.
+func appendCorrection(buffer []byte, t clustertime.Time) []byte {
+	if t.Correction == 0 {
+		return buffer
+	}
+	return AppendUint64(buffer, uint64(t.Correction))
+}
+
+func (r *Reader) readCorrection() time.Duration {
+	if !r.HasMore() {
+		return 0
+	}
+	return time.Duration(r.ReadUint64())
+}
+
 // GetMessageLifetime returns the time from a publish to its expiry, or false if it has no valid
 // MessageExpiryHeader. An interval of 0 lasts for 1 s, so that it reaches the connected subscribers.
 func (h Headers) GetMessageLifetime() (lifetime time.Duration, found bool) {
@@ -140,7 +155,7 @@ func (c *Content) ComputeExpiryAge(now clustertime.Time, unixMicro int64) time.D
 	default:
 		// Only a wall clock spans a stop of all nodes. All gateways use the same one, or a message that one has
 		// dropped could arrive through another, after its successors.
-		unixMicro = now.UnixMicro()
+		unixMicro = now.GetAgreedUnixMicro()
 	}
 	return max(time.UnixMicro(unixMicro).Sub(time.UnixMicro(c.UnixMicro)), 0)
 }

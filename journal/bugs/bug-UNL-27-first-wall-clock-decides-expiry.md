@@ -1,17 +1,18 @@
-# UNL-27: after a stop of all nodes, the first node's wall clock decides the expiry of saved messages
+# UNL-27: after a stop of all nodes, the first node's wall clock decided the expiry of saved messages
 
-- **State:** open
-- **Test:** `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` in `internal/wire`
-- **Known issue:** After a stop of all nodes, a wrong wall clock on the first one to start shifts the expiry intervals of saved messages by its error, even once it is corrected. If it is ahead, they are dropped early.
+- **State:** fixed
+- **Test:** `TestOneWrongWallClockAtAStartExpiresNoSavedMessage` and `TestAgreedWallClockReachesAnEarlyClientAndOutlastsLaterSteps` in `internal/testing/sim`
+- **Change:** A heartbeat, a Welcome and a Pong have an optional last field with the correction. The previous release ignores it.
 
-An independent model reviewer found it among the limits that only the manual and the journal listed. Only the test has shown it, with three nodes' clocks and the function by which gateways judge a message.
+An independent model reviewer found it among the limits that only the manual and the journal listed. With the first host's clock an hour ahead, a session missed a message whose interval was 10 minutes.
 
-**Cause.** Only a wall clock spans the stop. All gateways use [that of the new epoch](../cluster-time.md), so that they agree.
+**Cause.** Only a wall clock spans the stop. All gateways used that of the new epoch's first node, so that they agreed.
 
-**No complete fix is possible.** Two of three hosts must serve alone, and if their clocks differ, nothing says which is right.
+**Fix.** The machines vote on a [correction of the epoch](../cluster-time.md#the-correction-of-an-epoch), which f wrong clocks cannot move ahead.
 
-**Left to try,** for three or more clocks. The catalog's first leader could commit their median as a correction of the epoch, which tables and pongs would carry, and MQTT deliveries would wait for.
-A correction that each gateway computes from its own links is not enough. It can lower a message's age after another gateway has dropped it, and the message then arrives after its successors.
-Replacing the epoch by the median has that fault too, and a later step of most clocks would then end the epoch of the running cluster's messages. Neither was built.
+**Limit.** While only two of three hosts run and their clocks differ, nothing says which is right. The slower one counts until the third starts, so a message can then arrive late, but is not dropped early.
+A timestamp is still that of the publisher's gateway. The age of a QoS 2 receipt and a group's delay use the epoch without the correction, since a jump would shift those of the running cluster.
+
+**Cost.** The correction has a resolution of 1 s. A gateway or an SDK of the previous release does not use it.
 
 The report's other case, a skew before `finalize`, concerned peer protocol 5, which can no longer join.

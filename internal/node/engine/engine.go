@@ -85,6 +85,7 @@ func New(config Config) *Engine {
 	e := &Engine{clock: clock, memoryLimitBytes: config.Broker.MemoryLimitBytes, Links: link.New(link.Config{
 		Self: config.Self, ClusterID: config.Cluster.ID, Directory: config.Directory, FinalizedVersion: config.FinalizedVersion, Seeds: config.Seeds,
 		Clock: clock, Network: config.Network, Random: config.Random, Logger: logger,
+		ReplicaCount: config.Cluster.ReplicaCount,
 	})}
 	e.Trunks = trunk.New(trunk.Config{
 		Cluster: config.Cluster, Links: e.Links, Clock: clock, Network: config.Network, Random: config.Random, Logger: logger, TrunkCount: config.TrunkCount,

@@ -264,6 +264,7 @@ func (m *Manager) sendHeartbeat(peer *Peer) {
 	heartbeat.EchoDelay = m.clock.Now - peer.liveness.peerClockAt
 	heartbeat.Health = m.buildHealthReport(peer)
 	heartbeat.ClusterTime, heartbeat.WallClockOffset = m.clock.GetClusterTime(), m.getWallClockOffset()
+	heartbeat.CorrectionState = m.clock.Cluster.GetCorrection().State
 	peer.announceRate(&heartbeat)
 	peer.liveness.wasReportedAsOutlier = heartbeat.Health.IsReceiverOutlier
 	if peer.tunnel != nil {
@@ -289,8 +290,7 @@ func (m *Manager) handleHeartbeat(peer *Peer, body []byte) error {
 	}
 	peer.liveness.peerClock, peer.liveness.peerClockAt = heartbeat.Clock, m.clock.Now
 	peer.updateRate(&heartbeat)
-	m.clock.Cluster.Merge(m.clock.Now, heartbeat.ClusterTime)
-	peer.liveness.clusterEpoch, peer.liveness.wallClockOffset = heartbeat.ClusterTime.Epoch, heartbeat.WallClockOffset
+	m.mergeClocks(peer, &heartbeat)
 	if heartbeat.Echo < m.clock.ResumedAt && !m.config.Self.Roles.Has(wire.RoleBroker) {
 		heartbeat.Health.IsReceiverOutlier = false // The silence was a pause of this gateway, which has ended.
 	}

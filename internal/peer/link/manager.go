@@ -21,7 +21,9 @@ import (
 type Config struct {
 	Self      wire.NodeInfo
 	ClusterID uint64
-	Directory wire.Directory
+	// ReplicaCount, 2f+1, is the number of machines whose wall clocks decide the correction of the cluster time.
+	ReplicaCount int
+	Directory    wire.Directory
 	// FinalizedVersion is the cluster's finalized version at the start. 0 stands for wire.PeerProtocolVersion.
 	FinalizedVersion int
 	// MaxVersion, unless 0, replaces wire.PeerProtocolVersion in the handshake. Tests set it on all nodes or on none.

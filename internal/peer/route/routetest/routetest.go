@@ -91,7 +91,7 @@ func (c *Cluster) startNode(info wire.NodeInfo) *Node {
 	node := &Node{Process: c.StartProcess(info.Address), Info: info}
 	node.Links = link.New(link.Config{
 		Self: info, ClusterID: c.Settings.ID, Directory: c.directory, Clock: &node.Clock, Network: node.Process, Random: c.Random, Logger: c.Logger,
-		FinalizedVersion: c.finalizedVersion,
+		FinalizedVersion: c.finalizedVersion, ReplicaCount: c.Settings.ReplicaCount,
 	})
 	node.Machine, node.AcceptPeer = node, node.Links.Accept
 	return node

@@ -69,6 +69,7 @@ type Process struct {
 // StartProcess starts a process, which replaces a dead one at the same address.
 func (w *World) StartProcess(address string) *Process {
 	p := &Process{Address: address, world: w, startedAt: w.now, wakeAt: stream.Never}
+	p.wallClockOffset = w.WallClockErrors[address]
 	p.iterate = p.runIteration
 	p.resources = w.resources[w.hosts[address]]
 	p.scheduler = scheduler.New(&p.Clock, func() time.Duration { return p.spendTime(stepCost) - p.startedAt })

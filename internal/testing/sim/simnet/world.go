@@ -56,7 +56,9 @@ func NewFastConditions() Conditions {
 
 // World is the clock and the network.
 type World struct {
-	Conditions Conditions
+	// WallClockErrors has the error with which a process starts, by address.
+	WallClockErrors map[string]time.Duration
+	Conditions      Conditions
 
 	random *rand.Rand
 	now    time.Duration
