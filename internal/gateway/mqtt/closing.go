@@ -229,6 +229,7 @@ func (c *connection) releaseSession() {
 		c.inbox.awaitLatePublishes(func() {
 			delete(c.client.server.connections, c.client.token)
 			c.client.server.statistics.ClosingCount--
+			c.awaitOwnWill()
 		})
 	})
 }

@@ -74,7 +74,9 @@ type Server struct {
 
 	// pinRetryingCount closed connections wait to repeat their pins.
 	pinRetryingCount int
-	answers          answerBudget
+	// ownWillCount closed connections have an ownWillWait.
+	ownWillCount int
+	answers      answerBudget
 
 	copies copyTable
 

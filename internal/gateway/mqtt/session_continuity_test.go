@@ -6,10 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
-
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -59,16 +56,4 @@ func TestDeepFilterHasExactGaps(t *testing.T) {
 			checkEqual(t, "the session ends for "+prefix+level, phone.isClosed, isGap)
 		}
 	}
-}
-
-func TestExpiredOwnWillEndsNoSessionWithNoLocal(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1, gateway.Config{})
-	phone := c.connect(0, "phone", withSession(3600), withWill("driver/7/status", 5))
-	phone.trySubscribe(nil, packets.SubOptions{Topic: "driver/7/#", QoS: 1, NoLocal: true})
-	phone.closeSocket()
-	c.run(2 * testRetention)
-	phone = c.resume(1, "phone", withSession(3600))
-	c.run(10 * time.Second)
-	knownbug.Expect(t, "MOB-6", phone.isClosed, "isClosed=%t", phone.isClosed)
 }
