@@ -350,7 +350,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [MOB-4b](bugs/bug-MOB-4b-offer-expires-in-transit.md) | open | A message that expires in the send window still arrives | `TestOfferDoesNotExpireInTheSendWindow` |
 | [MOB-4c](bugs/bug-MOB-4c-tcp-fills-a-routers-buffer.md) | open | An offer waits behind the backlog in a router's buffer | `TestOfferPassesABacklogOnALinkWithALargeRouterBuffer` |
 | [MOB-5](bugs/bug-MOB-5-two-clocks-expire-a-retained-message.md) | fixed | Subscribers and conditions disagreed about an expiring retained message | `TestReadsAndConditionsAgreeOnAnExpiryAfterAnOutage` |
-| [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | open | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal` |
+| [MOB-6](bugs/bug-MOB-6-own-will-ends-a-no-local-session.md) | fixed | A phone's own will ends its session | `TestExpiredOwnWillEndsNoSessionWithNoLocal`, `TestExpiredLastPublishToTheWillTopicEndsNoSessionWithNoLocal`, `TestOwnWillHidesNoMessageOfAnotherClient` |
+| [MOB-6b](bugs/bug-MOB-6b-own-message-without-a-gateway.md) | open | An own message that no gateway passes ends a session with No Local | `TestExpiredOwnWillOfADeadGatewayEndsNoSessionWithNoLocal` |
 | [MOB-7](bugs/bug-MOB-7-framing-repeats-qos-0-messages.md) | fixed | The overhead of TLS and WebSocket repeats QoS 0 messages | `TestUnacknowledgedBytesExcludeTheFraming` |
 | [MOB-8](bugs/bug-MOB-8-mode-change-reorders-a-topic.md) | fixed | A change from latest-only to all delivered an older message last | `TestChangeOfTheDeliveryModeKeepsATopicInOrder` |
 | [MOB-9](bugs/bug-MOB-9-short-rule-ends-sessions-at-a-crash.md) | fixed | A short retention rule ended sessions at a crash | `TestCrashGivesNoGapForAcknowledgedShortLivedMessages` |

@@ -6,6 +6,18 @@
 
 An independent model tester showed it again on real processes: 200 newer messages preceded the notice. It is [ZRE-1](bug-ZRE-1-retained-message-precedes-the-gap-notice.md), whose fix was undone because it lost messages.
 
-**Cause.** A shard's cursor is held until its last page of retained messages, and meets the gap only then. The fetch of successors does not change that.
+**Cause.** A shard's cursor is held until its last page of retained messages, and meets the gap only then.
 
-**Considered, and not built.** An early notice only for a resumed read, without moving the cursor, would avoid the loops of the first fix. But it scans every shard twice at each such reconnect, and it does nothing for a client that subscribes again after its CONNECT, as most do. A client that subscribes again at each notice would also reload twice.
+## Second failed attempt
+
+Each resumed shard first scanned up to its first message, which delivered the notice, and only then read its pages. That applied only until a connection's first notice, so it could not loop as the first fix did. The test passed.
+
+But 20 simulated resumes at the edge of a window with 200 messages per second got 20,012 messages instead of 20,110, and 36 notices instead of 20. `TestSubscribeAtEachGapNoticeLeavesTheEdgeOfTheWindow` failed.
+A rule's gap behind a surviving message still followed the pages. So it was undone.
+
+## Why each fix is worse
+
+A topic's retained message must precede that topic's surviving messages. So an early notice is followed by the pages, and only then by the oldest survivors, which expire meanwhile. Those need a second notice, which the present order includes in its only one.
+Finding the gap first also delays the survivors by a round trip, and so loses some that arrive today. A mark in the page would avoid that delay, but not the second notice.
+
+The present order loses the fewest messages, and a client that reloads its state at the notice is correct afterwards.
