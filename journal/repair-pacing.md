@@ -66,7 +66,41 @@ Two variants failed.
 - **Shards that lack a replica before those that move.** The moves are what relieves the survivors after a partial repair. On capped links, 7 of 8 runs then failed publishes, instead of 3 of 8.
 
 With these steps, DSN-1's scenario on real processes paused for 0.23, 1.14 and 0.26 s, one cluster at a time, and failed no publish.
-DSN-1b remains. With capped links in the simulator, a return after 5 or 15 s failed publishes in 4 of 16 runs with equal steps, and in 4 of 16 with steps that double.
+DSN-1b remained. With capped links in the simulator, a return after 5 or 15 s failed publishes in 4 of 16 runs with equal steps, and in 4 of 16 with steps that double.
+
+## Sources that are nearly full
+
+[DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md) remained because the least window of each receiver was still too much for a source with little spare capacity. So a window below 64 KiB now also waits between its requests to a source that replies late (`broker/backfill_backoff.go`).
+A reply is late from 10 ms above the window's target. The backoff is at least eight times that excess, doubles with each late reply up to 2 s, and halves with each other one.
+It needs live replication on the receiver, so an idle cluster copies as before, and it leaves the least shares alone. The refill starts with the shards that the returned brokers are to lead (`catalog/control/repair_pacing.go`).
+A broker's steps do not grow while half of its sources have a backoff above 100 ms. The catalog saw the survivors' queues only after the steps had gone from 1 to 8.
+
+The zone was down for 60 s, with links three quarters full. The copied bytes are those of the repair and of the first 39 s after the return.
+
+| Variant | Seeds above 2 s | Longest delivery, s | Copied, MB |
+|---|---|---|---|
+| Before | 11 of 12 | 1.9 to 15.3 | 8 to 12 |
+| A backoff of eight times the excess, without doubling | 4 of 12 | 0.6 to 3.5 | |
+| A backoff of 5 s after any late reply | 2 of 12 | 0.3 to 10.8 | |
+| Doubling from eight times the excess, late from the target | 1 of 12 | 0.4 to 4.2 | 2 to 4 |
+| Also the leaderships first | 0 of 20 | 0.4 to 1.3 | 3 to 4 |
+| The same, late from 10 ms above the target, doubling from the excess itself | 3 of 12 | 0.7 to 2.2 | 4 to 7 |
+| From four times the excess | 0 of 12 | 0.6 to 1.6 | 4 to 6 |
+| From eight times the excess | 2 of 28 | 0.5 to 7.9 | 4 to 6 |
+
+In that tail, the first steps filled a survivor's link. Its quarantine moved its leaderships to the others, which were then quarantined in turn. These runs had the zone down for 12 s, and add to the last row:
+
+| Variant | Seeds above 2 s | Longest delivery, s |
+|---|---|---|
+| One request in flight per source | 1 of 16 | 0.4 to 18.9 |
+| No request while the link's own round trip is above the target | 0 of 28 | 0.3 to 1.2 |
+| Steps that grow by the smallest one while the sources are full | 1 of 24 | 0.3 to 2.7 |
+| **Steps that keep their size then** | 0 of 24 | 0.3 to 1.3 |
+| That and the link's round trip | 0 of 28 | 0.3 to 0.6 |
+
+The link's round trip was rejected, since no reply corrects it: on a noisy network it could hold a backfill at its least share for good.
+A limit at the source was not built. A source does not see the queue in its own network any sooner than its receivers do, and the backoff needs no change of the protocol.
+The steps of the refill stay, since a new follower is live work that no backfill's limit bounds.
 
 ## One host's repair on real processes
 
@@ -104,7 +138,8 @@ The rest was the time until the status showed that. A likely reason is that the 
 ## Cost
 
 - A lost zone's shards stay at two replicas for 26 s longer, and without spare capacity until the zone returns. `status` says so.
-- A restarted zone needs five steps, and up to 24 while brokers report queues. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
+- A restarted zone needs five steps, and up to 24 while brokers report queues or its sources are full. Each takes a fraction of a second in an idle cluster, 1 s while copies run, and 3 s while brokers report queues.
 - A backfill whose window noise keeps closed copies a 16th of the live rate instead of half. It ends with the retention window at the latest.
+- On links that are three quarters full, a returned zone's copies use about half of the spare capacity instead of all. 25 s of messages took 72 s.
 - A real loop makes smaller batches when it has time, so it can be 90% busy with room left. A zone's repair then waits needlessly. How often was not measured.
 - The measured throughput is forgotten at a new loss, after a second with twice as much, and after 10 minutes, so that a passing fault stops no repair ([LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md)). A repair on full links then takes one more step.

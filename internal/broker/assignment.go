@@ -183,7 +183,7 @@ func (b *Broker) beginReport() assignment.Report {
 	report.IsNetworkCongested, report.HasFastLinks = b.links.IsCongested(), b.hasFastLinks()
 	b.load.measure(b.clock, b.statistics.BackfilledBytes, b.backfill.isRunning())
 	report.BusyPercent, report.ThroughputPercent = b.load.busyPercent, b.load.throughputPercent
-	report.QueueingMargin = b.links.GetQueueingMargin()
+	report.QueueingMargin, report.HasFullSources = b.links.GetQueueingMargin(), b.backfill.hasFullSources()
 	report.HeardBrokers = b.listHeardBrokers(report.UnlinkedBrokers)
 	report.Archives, report.ListsArchives = b.buildArchiveReports(), true
 	return report

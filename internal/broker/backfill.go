@@ -38,6 +38,7 @@ type backfill struct {
 	tasks         []*backfillTask
 	nextRequestAt time.Duration
 	window        backfillWindow
+	backoffs      map[wire.NodeID]sourceBackoff
 }
 
 // backfillTask copies the missing bytes in [startOffset, endOffset) of a shard, with at most one request in flight.
@@ -87,7 +88,7 @@ func (s *shard) findMissingRange(endOffset uint64) (offset uint64, length int64)
 
 func (b *Broker) requestBackfill(s *shard) {
 	if f := &b.backfill; !f.isRunning() {
-		f.window = newBackfillWindow()
+		f.window, f.backoffs = newBackfillWindow(), map[wire.NodeID]sourceBackoff{}
 	}
 	b.backfill.addShard(s)
 }
@@ -220,8 +221,12 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 			continue
 		}
 		isLost = false
+		backoff := b.backfill.getRemainingBackoff(node, b.clock.Now)
+		if backoff > 0 && !b.hasLeastShare(int64(missing.Length)) {
+			continue
+		}
 		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) && slices.Contains(trusted, member) {
-			if load := b.backfill.measureSourceLoad(peer, b.clock.Now); load < lowestLoad {
+			if load := b.backfill.measureSourceLoad(peer, b.clock.Now) + backoff; load < lowestLoad {
 				source, lowestLoad = peer, load
 			}
 		}
@@ -320,6 +325,7 @@ func (b *Broker) handleBackfillReply(peer link.Session, body []byte) error {
 		switch {
 		case len(reply.Data) > 0:
 			b.backfill.window.recordReply(b.clock.Now, b.clock.Now-task.sentAt, int64(len(reply.Data)), task.isProbe)
+			b.recordSourceReply(task)
 			task.heldUntil = b.clock.Now + maxReplyHoldDuration
 			b.storeReply(task, &reply)
 		case reply.IsLagging:

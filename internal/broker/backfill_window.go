@@ -69,13 +69,26 @@ func (w *backfillWindow) selectRequestBytes(now time.Duration, inFlightBytes int
 		sizeBytes = minBackfillWindowBytes
 	}
 	requestBytes := min(max(sizeBytes/minWindowRequestCount, minBackfillRequestBytes), maxBackfillRequestBytes)
-	if w.liveBytes/liveShareDivisor >= requestBytes {
+	if w.hasLiveShare(requestBytes) {
 		sizeBytes = max(sizeBytes, liveShareWindowBytes)
 	}
 	if inFlightBytes+requestBytes > sizeBytes {
 		return 0
 	}
 	return requestBytes
+}
+
+func (w *backfillWindow) hasLiveShare(requestBytes int64) bool {
+	return w.liveBytes/liveShareDivisor >= requestBytes
+}
+
+// computeExcessDelay returns the part of roundTrip that exceeds the window's target by more than the permitted queue.
+// It is 0 for a window of many requests, which can shrink instead.
+func (w *backfillWindow) computeExcessDelay(now, roundTrip time.Duration) time.Duration {
+	if w.size.ComputeSize(now) >= minWindowRequestCount*minBackfillRequestBytes {
+		return 0
+	}
+	return max(roundTrip-w.size.GetTargetRoundTrip()-backfillPolicy.QueueDelay, 0)
 }
 
 func (w *backfillWindow) recordRequest(requestBytes int64) {

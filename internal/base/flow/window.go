@@ -82,6 +82,9 @@ func (w *Window) GetRoundTrip() time.Duration {
 	return min(max(time.Duration(-w.negatedRoundTrip.get()), w.minRoundTrip), w.minRoundTrip+w.policy.MaxRoundTripIncrease)
 }
 
+// GetTargetRoundTrip returns the round trip above which a full window shrinks.
+func (w *Window) GetTargetRoundTrip() time.Duration { return w.horizon }
+
 // RecordDelivery takes an acknowledged amount.
 func (w *Window) RecordDelivery(now time.Duration, amount int64) {
 	if count := w.samples.Len(); count == 0 || now-w.samples.Get(count-1).startedAt > w.horizon/samplesPerHorizon {

@@ -138,6 +138,8 @@ type Report struct {
 	// ThroughputPercent is the rate of live replication, relative to all that the broker could receive during a recent
 	// backfill. It is 0 without one.
 	ThroughputPercent int `json:"throughput_percent,omitempty"`
+	// HasFullSources is set while the broker's backfill backs off from half of its sources or more.
+	HasFullSources bool `json:"has_full_sources,omitempty"`
 	// HeardBrokers are the sorted broker processes to which this one, or a gateway linked to it, has a session.
 	HeardBrokers []wire.NodeID `json:"heard_brokers,omitempty"`
 	// DiskError is the reason why the broker cannot use its data directory, and so cannot vote in the catalog.

@@ -17,7 +17,8 @@ import (
 //   - A member within that share refills a new or restarted broker. That relieves the survivors, so it is only slowed.
 //
 // A shard that lacks a voter does not survive a further fault. So a broker's steps of such shards double while no
-// queues form. Above its share, they grow only within its spare CPU time, and not after a large loss.
+// queues form, and keep their size while its backfill finds the sources full, which it does sooner than their reports
+// show a queue. Above its share, they grow only within its spare CPU time, and not after a large loss.
 //
 // A smaller repair is paced only if its receivers may lack the CPU time. The re-creation of a shard never is.
 
@@ -50,8 +51,8 @@ type repairPacer struct {
 	nextCheckUptime time.Duration
 	// queueingNames are the brokers that lacked spare capacity at the last check. Views share the slice.
 	queueingNames []string
-	// repairedCounts has the number of lacking replicas that each broker has got since the last queue. Its next step may
-	// add as many.
+	// repairedCounts has the number of lacking replicas that each broker has got since the last queue, except those
+	// while its sources were full. Its next step may add as many.
 	repairedCounts map[wire.NodeID]int
 }
 
@@ -169,7 +170,16 @@ func (c *Controller) separatePacedShards(view *View) {
 		}
 		return len(shard.receivers) > 0
 	})
+	slices.SortStableFunc(pacer.shards, func(first, second pacedShard) int {
+		return countIf(c.returnsLeadership(second)) - countIf(c.returnsLeadership(first))
+	})
 	pacer.isActive = hasLargeLoss || c.isRebalancePending || len(pacer.shards) > 0
+}
+
+// returnsLeadership reports whether a refill gives shard its preferred leader. Those shards go first: each relieves a
+// survivor of a leadership, while any other adds a follower to a survivor's work.
+func (c *Controller) returnsLeadership(shard pacedShard) bool {
+	return !shard.isAboveShare && shard.receivers[0] == c.groups[shard.id][0].broker
 }
 
 // brokerCapacities is the evidence of spare capacity, by index of State.Brokers.
@@ -283,7 +293,8 @@ func (c *Controller) selectStep(view *View) {
 		pacer.shards[index].isInStep = true
 		for _, receiver := range shard.receivers {
 			receivedCounts[receiver]++
-			pacer.repairedCounts[state.Brokers[receiver].Info.ID] += countIf(shard.lacksReplica)
+			id := state.Brokers[receiver].Info.ID
+			pacer.repairedCounts[id] += countIf(shard.lacksReplica && !view.nodes[id].report.HasFullSources)
 		}
 	}
 	for index, receivedCount := range receivedCounts {

@@ -141,6 +141,52 @@ func TestReturnedZoneIsRefilledInStepsWhateverTheQueues(t *testing.T) {
 	}
 }
 
+func TestReturnedZoneGetsItsLeadershipsFirst(t *testing.T) {
+	c := newZonedCluster(t)
+	c.queueing = c.brokers
+	c.kill(c.firstZone...)
+	c.run(time.Second)
+	for _, broker := range c.firstZone {
+		c.start(broker)
+	}
+	c.run(maxRefillInterval + maxRefillInterval/2)
+	refilledCount := 0
+	for id, shard := range c.state.Shards {
+		for rank, member := range shard.Target {
+			isReturned := func(broker *testBroker) bool { return broker.Info.ID == member.Node }
+			if !slices.ContainsFunc(c.firstZone, isReturned) {
+				continue
+			}
+			if refilledCount++; rank > 0 {
+				t.Errorf("shard %d got a member of rank %d in the first two steps, expected only leaders", id, rank)
+			}
+		}
+	}
+	checkEqual(t, "refilled shards", refilledCount, 2*len(c.firstZone))
+}
+
+func TestStepsOfARefillDoNotGrowWhileItsSourcesAreFull(t *testing.T) {
+	countRefilled := func(hasFullSources bool) int {
+		c := newZonedCluster(t)
+		c.kill(c.firstZone...)
+		c.run(time.Second)
+		c.editReport = func(broker *testBroker, report *assignment.Report) {
+			report.HasFastLinks, report.HasFullSources = true, hasFullSources
+			for index := range report.Replicas {
+				report.Replicas[index].MissingBytes = int64(countIf(slices.Contains(c.firstZone, broker)))
+			}
+		}
+		memberCount := len(c.admitted)
+		for _, broker := range c.firstZone {
+			c.start(broker)
+		}
+		c.run(2*stepInterval + stepInterval/2)
+		return (len(c.admitted) - memberCount) / len(c.firstZone)
+	}
+	checkEqual(t, "replicas per broker after three steps", countRefilled(false), 1+2+4)
+	checkEqual(t, "replicas per broker after three steps with full sources", countRefilled(true), 1+1+1)
+}
+
 // The replicas stay in their zone, whose three other brokers each get a third more.
 func TestRepairOfOneMachineIsPacedOnlyIfItsReceiversLackTheCPUTime(t *testing.T) {
 	for busyPercent, expected := range map[int]bool{60: false, 80: true} {

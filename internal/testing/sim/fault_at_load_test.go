@@ -226,17 +226,49 @@ func TestZoneOfBrokersIsLostAndReturnsWithoutAPause(t *testing.T) {
 	}
 }
 
+// The load takes about three quarters of each link.
+func capBrokerLinks(g *loadGenerator) {
+	g.publishesPerSecond = faultLoadRate
+	for _, n := range g.sim.selectNodes(wire.RoleBroker) {
+		g.sim.world.SetBudget(n.info.Machine, simnet.Budget{BytesPerSecond: 165_000})
+	}
+}
+
 func TestPartlyRepairedZoneReturnsOnCappedLinks(t *testing.T) {
 	t.Parallel()
-	const maxSeed = 12
-	expectKnownPause(t, "DSN-1b", searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
-		longest, _ := measureZoneOutage(t, seed, time.Minute, func(g *loadGenerator) {
-			g.publishesPerSecond = faultLoadRate
-			for _, n := range g.sim.selectNodes(wire.RoleBroker) {
-				g.sim.world.SetBudget(n.info.Machine, simnet.Budget{BytesPerSecond: 165_000})
+	const seedCount = 12
+	for seed := *firstScenarioSeed; seed < *firstScenarioSeed+seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			longest, failedCount := measureZoneOutage(t, seed, time.Minute, capBrokerLinks)
+			if longest > failover.MaxPause || failedCount > 0 {
+				t.Errorf("%d publishes failed and a delivery took %s, expected none and at most %s",
+					failedCount, longest, failover.MaxPause)
 			}
 		})
-		t.Log(seed, longest)
-		return longest
-	}))
+	}
+}
+
+// Only a sixteenth of the live rate is copied whatever the delay, at which the refill would need over 6 minutes.
+func TestRefillOfAZoneEndsUnderALoadOnCappedLinks(t *testing.T) {
+	const timeout = 2 * time.Minute
+	testLoad(t, loadLayouts[0].configure, faultLoadProfile, func(g *loadGenerator) {
+		s := g.sim
+		capBrokerLinks(g)
+		s.runFor(20 * time.Second)
+		victims := slices.DeleteFunc(s.selectVictims(true), func(n *node) bool { return !n.isBroker() })
+		restart := crashNodes(false)(s, victims, 0)
+		s.runFor(5 * time.Second)
+		restart()
+		startedAt := s.world.Now()
+		isIncomplete := func(n *node) bool {
+			statistics := n.engine.Broker.GetStatistics()
+			return statistics.ReplicaCount < s.config.ShardCount/len(victims) || statistics.MissingBytes > 0
+		}
+		if !s.pollUntil(timeout, func() bool { return !slices.ContainsFunc(victims, isIncomplete) }) {
+			s.abortf("the refill is incomplete after %s", timeout)
+		}
+		t.Logf("the refill took %s", s.world.Now()-startedAt)
+		s.setHostBudgets(simnet.Budget{})
+	})
 }
