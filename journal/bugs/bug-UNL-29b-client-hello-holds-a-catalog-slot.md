@@ -1,12 +1,15 @@
 # UNL-29b: a ClientHello without a certificate holds one of the catalog's slots
 
-- **State:** open
-- **Test:** `TestDialerWithoutACertificateHoldsNoCatalogSlot` in `internal/driver/eventloop`
-- **Known issue:** Anyone who reaches a peer port can hold one of its 4 to 32 slots for catalog requests for 0.5 s with a ClientHello. Nodes' requests are refused while all are held.
+- **State:** fixed
+- **Test:** `TestDialerWithoutACertificateHoldsNoCatalogSlot` and `TestPortKnowsANodeWithAnotherKeyAfterOneHandshake` in `internal/driver/eventloop`
 
-An independent model reviewer found it among the limits that only the manual and the journal listed.
+An independent model reviewer found it among the limits that only the manual and the journal listed. Anyone who reached a peer port could hold its 4 to 32 slots for 0.5 s each, and nodes' requests were then refused. Links had the same fault.
 
 **Cause.** A request is [admitted at its ClientHello](../catalog-overload.md), so that a refusal costs no cryptography. The dialer's certificate comes later.
 
-**Untried.** A slot could be free while the node waits for the dialer. That also lifts the bound on handshakes whenever dialers are slow, which is when a large cluster needs it, so only a fleet could clear the change.
-A shorter `maxCallerDelay` would only raise the rate that an attacker needs.
+**Fix.** A node adds a second ALPN name to its ClientHello, which is a keyed hash under its private key (`hello_token.go`). A port knows its own key's, and learns the others' from their first handshake. All other dialers get separate slots.
+
+**Rejected.** A slot that is free while the node waits for the dialer lifts the bound on handshakes whenever dialers are slow. A shorter `maxCallerDelay` only raises the rate that an attacker needs.
+
+**Cost.** Where nodes have different keys, a node's first handshake with a port shares the slots of the unknown dialers, and the bound is doubled until all are known. The generated credentials have one key.
+Whoever reads the nodes' traffic can copy the name. A flood of ClientHellos still takes CPU time.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +38,9 @@ type slotRequest struct {
 	// release is nil until the connection has been admitted for service.
 	release func()
 	service Service
+	// helloToken is the dialer's, or empty. isUnknown is set if it has named its service without a known token.
+	helloToken string
+	isUnknown  bool
 	// callerDelay sums the reads of socket since the admission of the ClientHello, in nanoseconds.
 	callerDelay atomic.Int64
 }
@@ -64,7 +66,11 @@ func (r *slotRequest) acquireSlot(ctx context.Context, service Service, writer i
 		err = errLinksNotServed
 	} else {
 		r.service = service
-		r.release, err = r.port.limiters[service].AcquireSlot(ctx, r.getCallerDelay)
+		limiter := r.port.limiters[service]
+		if r.isUnknown {
+			limiter = r.port.unknownLimiters[service]
+		}
+		r.release, err = limiter.AcquireSlot(ctx, r.getCallerDelay)
 	}
 	if err != nil {
 		_, _ = io.WriteString(writer, admission.Refusal) // The dialer takes a lost refusal for a network failure.
@@ -74,9 +80,13 @@ func (r *slotRequest) acquireSlot(ctx context.Context, service Service, writer i
 }
 
 // admitClientHello returns when the handshake may use the processor, or io.EOF if the dialer has left by then.
-func (r *slotRequest) admitClientHello(ctx context.Context, hello *tls.ClientHelloInfo) error {
+func (r *slotRequest) admitClientHello(ctx context.Context, hello *tls.ClientHelloInfo, config *tls.Config) error {
 	for service, name := range protocolNames {
-		if slices.Equal(hello.SupportedProtos, []string{name}) && r.release == nil {
+		if names := hello.SupportedProtos; len(names) > 0 && names[0] == name && r.release == nil {
+			if len(names) > 1 {
+				r.helloToken = names[1]
+			}
+			r.isUnknown = !r.port.helloTokens.hasToken(config, r.helloToken)
 			if err := r.acquireSlot(ctx, service, r.socket); err != nil {
 				return err
 			}
@@ -91,15 +101,18 @@ func (r *slotRequest) admitClientHello(ctx context.Context, hello *tls.ClientHel
 
 // newTLSServer is tls.Server with the admission of the ClientHello.
 func (r *slotRequest) newTLSServer(ctx context.Context, conn net.Conn, config *tls.Config) *tls.Conn {
-	config = config.Clone()
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return nil, r.admitClientHello(ctx, hello)
+	admitting := config.Clone()
+	admitting.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, r.admitClientHello(ctx, hello, config)
 	}
-	return tls.Server(conn, config)
+	return tls.Server(conn, admitting)
 }
 
 // admitService follows the preamble. A request keeps its slot, which conn then owns.
 func (r *slotRequest) admitService(ctx context.Context, conn *peerConn, service Service) (err error) {
+	if r.isUnknown {
+		r.port.helloTokens.addToken(r.helloToken)
+	}
 	if r.service != ServiceCatalogRPC || service != ServiceCatalogRPC {
 		r.releaseSlot()
 		if service == ServiceCatalogRPC {
@@ -130,11 +143,15 @@ func hasPeerClosed(socket *net.TCPConn) (isClosed bool) {
 	return isClosed || err != nil
 }
 
-// newTLSClient is tls.Client with the name of the service. It returns when the handshake may use the processor.
+// newTLSClient is tls.Client with the name of the service and the hello token. It returns when the handshake may use
+// the processor.
 func (s Service) newTLSClient(conn net.Conn, config *tls.Config) *tls.Conn {
 	if name, needsSlot := protocolNames[s]; needsSlot {
 		config = config.Clone()
 		config.NextProtos = []string{name}
+		if token := deriveHelloToken(config); token != "" {
+			config.NextProtos = append(config.NextProtos, token)
+		}
 	}
 	admission.WaitForTimeSlice()
 	return tls.Client(conn, config)

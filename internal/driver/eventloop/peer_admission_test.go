@@ -5,8 +5,6 @@ import (
 	"io"
 	"net"
 	"testing"
-
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // helloOnlyConn ends a client's handshake at the first byte of the server's answer, and leaves the socket open.
@@ -17,26 +15,50 @@ func (c helloOnlyConn) Read([]byte) (int, error) {
 	return 0, io.ErrNoProgress
 }
 
+// dialBesideAnonymousHellos fails the test if ClientHellos without a certificate make the port refuse dialer.
+func dialBesideAnonymousHellos(t *testing.T, port *PeerPort, dialer PeerDialer, slotCount int) {
+	t.Helper()
+	for index := range slotCount {
+		conn, err := net.Dial("tcp", port.GetAddress())
+		requireNoError(t, err)
+		defer conn.Close()
+		names := []string{protocolNames[ServiceCatalogRPC], "guess"}[:1+index%2]
+		anonymous := &tls.Config{ServerName: "peer", NextProtos: names}
+		_ = tls.Client(helloOnlyConn{conn}, anonymous).HandshakeContext(t.Context())
+	}
+	conn, err := dialer.DialService(t.Context(), port.GetAddress(), ServiceCatalogRPC)
+	requireNoError(t, err)
+	requireNoError(t, conn.Close())
+}
+
 func TestDialerWithoutACertificateHoldsNoCatalogSlot(t *testing.T) {
 	credentials, _ := generateCredentials(t)
-	anonymous := &tls.Config{ServerName: "peer", NextProtos: []string{protocolNames[ServiceCatalogRPC]}}
-	var dialError error
 	// A slot is held for only maxCallerDelay, which a stall of this process can outlast.
-	for attempt := 0; attempt < 20 && dialError == nil; attempt++ {
+	for range 20 {
 		port := startPeerPort(t, credentials.PeerTLS)
 		port.GetListener(ServiceCatalogRPC)
 		// A new port has four slots.
-		for range 4 {
-			conn, err := net.Dial("tcp", port.GetAddress())
-			requireNoError(t, err)
-			defer conn.Close()
-			_ = tls.Client(helloOnlyConn{conn}, anonymous).HandshakeContext(t.Context())
-		}
-		dialer := PeerDialer{TLS: credentials.PeerTLS}
-		var conn net.Conn
-		if conn, dialError = dialer.DialService(t.Context(), port.GetAddress(), ServiceCatalogRPC); dialError == nil {
-			requireNoError(t, conn.Close())
-		}
+		dialBesideAnonymousHellos(t, port, PeerDialer{TLS: credentials.PeerTLS}, 4)
 	}
-	knownbug.Expect(t, "UNL-29b", dialError != nil, "a node's dial beside four ClientHellos gave %v", dialError)
+}
+
+func TestPortKnowsANodeWithAnotherKeyAfterOneHandshake(t *testing.T) {
+	own, _ := generateCredentials(t)
+	other, _ := generateCredentials(t)
+	serverConfig, dialerConfig := own.PeerTLS().Clone(), other.PeerTLS().Clone()
+	serverConfig.ClientCAs, dialerConfig.RootCAs = dialerConfig.ClientCAs, serverConfig.RootCAs
+	port := startPeerPort(t, func() *tls.Config { return serverConfig })
+	listener := port.GetListener(ServiceCatalogRPC)
+	dialer := PeerDialer{TLS: func() *tls.Config { return dialerConfig }}
+	first, err := dialer.DialService(t.Context(), port.GetAddress(), ServiceCatalogRPC)
+	requireNoError(t, err)
+	defer first.Close()
+	accepted, err := listener.Accept()
+	requireNoError(t, err)
+	defer accepted.Close()
+	// The first request still holds one of the four slots for unknown dialers.
+	dialBesideAnonymousHellos(t, port, dialer, 3)
+	if port.helloTokens.hasToken(serverConfig, "guess") {
+		t.Error("the port knows the token of a dialer that has completed no handshake")
+	}
 }

@@ -37,8 +37,10 @@ type PeerPort struct {
 	ringListener net.Listener
 	// unidentified has the connections that have not sent their preamble.
 	unidentified IdleSet
-	// limiters is immutable, and has the services of protocolNames.
-	limiters map[Service]*admission.Limiter
+	// The limiters are immutable, and have the services of protocolNames. unknownLimiters are for the dialers whose
+	// token helloTokens lacks.
+	limiters, unknownLimiters map[Service]*admission.Limiter
+	helloTokens               helloTokenSet
 
 	mutex    sync.Mutex // Guards handlers.
 	handlers map[Service]func(*peerConn)
@@ -57,13 +59,15 @@ func ListenPeers(address string, peerTLS PeerTLS, logger *slog.Logger) (*PeerPor
 		logSampler: rate.Sometimes{Interval: refusalLogInterval},
 		handlers:   make(map[Service]func(*peerConn)),
 
-		limiters: map[Service]*admission.Limiter{
-			ServiceCatalogRPC: admission.NewLimiter(), ServiceLink: admission.NewLimiter(),
-		},
+		limiters: newLimiters(), unknownLimiters: newLimiters(),
 	}
 	p.lifetime, p.cancel = context.WithCancel(context.Background())
 	p.goroutines.Go(func() { p.acceptConnections(listener, p.routeConnection) })
 	return p, nil
+}
+
+func newLimiters() map[Service]*admission.Limiter {
+	return map[Service]*admission.Limiter{ServiceCatalogRPC: admission.NewLimiter(), ServiceLink: admission.NewLimiter()}
 }
 
 // GetAddress returns the bound host and port.
