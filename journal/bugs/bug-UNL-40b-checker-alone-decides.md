@@ -1,13 +1,18 @@
 # UNL-40b: the balancer follows its checker's last answer, whatever else it knows
 
 - **State:** open
-- **Test:** `TestBalancerTakesAHostBackWithoutItsChecker` in `internal/node/supervisor`
-- **Known issue:** A host that the balancer's checker has marked down stays down while no checker runs. If overloaded hosts stall for 0.45 s, the checker closes the phones of each, which adds to the load.
+- **Test:** `TestBalancerKeepsTheConnectionsOfHostsThatStallTogether` in `internal/node/supervisor`
+- **Known issue:** If overloaded hosts stall for 0.45 s, the balancer closes the phones of each, which adds to the load.
 
-An independent model reviewer found it among the limits that only the manual and the journal listed.
+An independent model reviewer found it among the limits that only the manual and the journal listed. On overloaded cores, healthy hosts were [closed](../load-balancer.md), and phones paused for 39 s.
 
-**Cause.** HAProxy keeps an agent's "down" until that agent says "up". The checker judges each host alone, by one timeout.
+**Fixed.** A host that the checker had marked down stayed down while no checker ran, because HAProxy keeps an agent's "down" until that agent says "up". `deploy/haproxy/hivelane.lua` now takes a host back when the
+checker does not answer and the balancer's own check passes (`TestBalancerTakesAHostBackWithoutItsChecker`).
 
-The test runs the stopped checker. On overloaded cores, healthy hosts were [closed too](../load-balancer.md), and phones paused for 39 s. That takes a saturated machine, so no test shows it. Closing the phones of one host that stalls for 0.45 s is the price of a pause below 2 s.
+## Why the rest has no fix
 
-**Untried.** The balancer's own check could bring a host back, and the checker could wait longer while several hosts are silent.
+This is reasoned, and not measured. Take two histories in which the same hosts stop answering at time t: in one they continue a little later, and in the other they stay hung, as a zone's frozen machines do. Until they continue, the checker
+sees the same in both. A stock MQTT client waits 1 s before it reconnects, so a pause below 2 s requires the close about 0.5 s after t in the second history, and the checker then closes in the first too.
+
+A longer timeout while several hosts are silent would apply to every loss of a zone, whose phones would then miss the 2 s. Counting TCP's acknowledgments as an answer would keep the phones on a host whose processes hang.
+Each trades a fault that needs saturated hosts for one that needs only an ordinary failure.

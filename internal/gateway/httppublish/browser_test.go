@@ -114,6 +114,7 @@ func (c *securedCluster) startBalancer(gate *sync.Mutex) (address string) {
 		"user haproxy", "nbthread 1", "group haproxy", "",
 		// A test machine stalls for longer than a host may.
 		"inter 150ms", "inter 3s", "timeout connect 300ms", "timeout connect 1m",
+		"/etc/haproxy/", "../../../deploy/haproxy/",
 	}
 	for index, gateway := range c.FindNodes(devcluster.RoleEgress) {
 		_, adminPort, _ := net.SplitHostPort(gateway.AdminAddress)

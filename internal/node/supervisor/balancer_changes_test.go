@@ -50,11 +50,9 @@ func TestBalancerKeepsItsHostsAfterTheServerCAIsReplaced(t *testing.T) {
 	c.waitForHostState(0, "UP")
 }
 
-func TestReloadedBalancerClosesTheConnectionsOfASilentHost(t *testing.T) {
-	t.Parallel()
-	c := startBalancedCluster(t)
-	c.startChecker()
-	c.requireCheckerReportsUp(0)
+// dialFirstHost returns a connection through the balancer, whose TLS handshake is complete.
+func (c *balancedCluster) dialFirstHost() net.Conn {
+	t := c.t
 	var conn net.Conn
 	waitUntil(t, "the first host has a connection", func() bool {
 		if conn != nil {
@@ -72,17 +70,30 @@ func TestReloadedBalancerClosesTheConnectionsOfASilentHost(t *testing.T) {
 		_, connectionCount := c.readHostState(0)
 		return connectionCount > 0
 	})
+	return conn
+}
+
+func TestReloadedBalancerClosesTheConnectionsOfASilentHost(t *testing.T) {
+	t.Parallel()
+	c := startBalancedCluster(t)
+	c.startChecker()
+	c.requireCheckerReportsUp(0)
+	conn := c.dialFirstHost()
 	defer conn.Close()
 	// A reload starts another process, and sends this signal to the one that has the connections.
 	requireSuccess(t, c.proxy.Signal(syscall.SIGUSR1))
 	// The checker of these tests answers within 3 s. A check from before the reload must not see the pause.
-	time.Sleep(3500 * time.Millisecond)
+	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(3500*time.Millisecond)))
+	if _, err := io.Copy(io.Discard, conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("a read from the running host ended with %v after the reload, expected a timeout", err)
+	}
 	requireSuccess(t, c.Nodes[0].Pause())
 	const closeTimeout = 8 * time.Second
 	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(closeTimeout)))
 	_, err := io.Copy(io.Discard, conn)
-	knownbug.Expect(t, "FIE-6", errors.Is(err, os.ErrDeadlineExceeded),
-		"a read from the paused host ended with %v, with closeTimeout=%s", err, closeTimeout)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the connection to the paused host is open after closeTimeout=%s", closeTimeout)
+	}
 }
 
 func TestBalancerTakesAHostBackWithoutItsChecker(t *testing.T) {
@@ -92,6 +103,10 @@ func TestBalancerTakesAHostBackWithoutItsChecker(t *testing.T) {
 	requireSuccess(t, c.Nodes[0].Pause())
 	c.waitForHostState(0, "DOWN (agent)")
 	requireSuccess(t, checker.Signal(syscall.SIGKILL))
+	time.Sleep(time.Second)
+	if state, _ := c.readHostState(0); state != "DOWN (agent)" {
+		t.Errorf("the paused host is %s without the checker, expected DOWN (agent)", state)
+	}
 	requireSuccess(t, c.Nodes[0].Resume())
 	waitUntil(t, "the host accepts clients", func() bool {
 		_, err := c.Nodes[0].FetchAdminPath(t.Context(), admin.AcceptancePath)
@@ -103,5 +118,21 @@ func TestBalancerTakesAHostBackWithoutItsChecker(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		state, _ = c.readHostState(0)
 	}
-	knownbug.Expect(t, "UNL-40b", state == "DOWN (agent)", "the host is %s, 4 s after it has accepted clients", state)
+	if state != "UP" {
+		t.Errorf("the host is %s, 4 s after it has accepted clients, expected UP", state)
+	}
+}
+
+// To the checker, hosts that an overload stalls are like these paused ones.
+func TestBalancerKeepsTheConnectionsOfHostsThatStallTogether(t *testing.T) {
+	t.Parallel()
+	c := startBalancedCluster(t)
+	c.startChecker()
+	c.requireCheckerReportsUp(0)
+	conn := c.dialFirstHost()
+	defer conn.Close()
+	requireSuccess(t, errors.Join(c.Nodes[0].Pause(), c.Nodes[1].Pause()))
+	requireSuccess(t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	_, err := io.Copy(io.Discard, conn)
+	knownbug.Expect(t, "UNL-40b", !errors.Is(err, os.ErrDeadlineExceeded), "a read from a stalled host gave %v", err)
 }

@@ -71,7 +71,9 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 		"7409", checkerPort, "450ms", "3s",
 		"http-request set-path", "http-request set-dst-port path,field(3,/)\nhttp-request set-path", ":7401", "",
 	).Replace(readText(t, "../../../deploy/haproxy/hivelane-checker.cfg"))
+	scriptPath, hostPaths := filepath.Join(t.TempDir(), "hivelane.lua"), ""
 	replacements := []string{
+		"/etc/haproxy/hivelane.lua", scriptPath,
 		":7400,:7402,:7403", "DIRECTORY/clients", "/run/haproxy/admin.sock", "DIRECTORY/admin",
 		"user haproxy", "nbthread 1", "group haproxy", "",
 		"7409", checkerPort, "timeout check 2s", "timeout check 1m", "timeout connect 300ms", "timeout connect 1m",
@@ -82,7 +84,12 @@ func startBalancedCluster(t *testing.T, nodeArguments ...string) *balancedCluste
 		_, adminPort, _ := net.SplitHostPort(h.AdminAddress)
 		address := fmt.Sprintf("10.0.0.%d", index+1)
 		replacements = append(replacements, "/"+address, "/127.0.0.1/"+adminPort, address, h.MQTTAddress+" port "+adminPort)
+		hostPaths += fmt.Sprintf("[%q] = '127.0.0.1/%s', ", h.MQTTAddress, adminPort)
 	}
+	// These hosts differ only in their ports.
+	script := strings.NewReplacer("7409", checkerPort, `.. host ..`, ".. ({"+hostPaths+"})[server:get_addr()] ..").
+		Replace(readText(t, "../../../deploy/haproxy/hivelane.lua"))
+	requireSuccess(t, os.WriteFile(scriptPath, []byte(script), 0o600))
 	config := strings.NewReplacer(replacements...).Replace(readText(t, "../../../deploy/haproxy/haproxy.cfg"))
 	c.proxy = devclustertest.StartProxy(t, config, "haproxy", "-f")
 	// Until one of the balancer's own checks has passed, a single failure of them makes a host DOWN. That closes its
