@@ -240,18 +240,21 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 	return node.Run(ctx, f.config)
 }
 
-// startMemoryHolder applies to a supervised broker with clients of its own. Other nodes hold little memory, or only
+// startMemoryHolder applies to a broker with clients of its own. Other nodes hold little memory, or only
 // have peers, whose links time out within 300 ms.
 func (f *nodeFlags) startMemoryHolder() {
 	supervision, roles := f.config.Supervision, f.config.Roles
-	if supervision == nil || !roles.Has(wire.RoleBroker) || !roles.Has(wire.RoleIngress|wire.RoleEgress) {
+	if !roles.Has(wire.RoleBroker) || !roles.Has(wire.RoleIngress|wire.RoleEgress) {
 		return
 	}
 	processID, err := host.StartMemoryHolder()
 	if err != nil {
 		f.config.Logger.Warn("clients will detect a crash of this node later", "error", err)
 	}
-	supervision.Table.Nodes[supervision.Index].MemoryHolderPID.Store(uint32(processID))
+	// Without a supervisor, the init process adopts the holder and waits for it.
+	if supervision != nil {
+		supervision.Table.Nodes[supervision.Index].MemoryHolderPID.Store(uint32(processID))
+	}
 }
 
 // watchStdin returns a context that also ends with stdin, if exitOnStdinClose is set.

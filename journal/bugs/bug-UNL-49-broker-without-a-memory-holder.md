@@ -1,11 +1,13 @@
 # UNL-49: a broker without a memory holder closes its clients late when it dies
 
-- **State:** open
-- **Test:** `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` in `internal/node/supervisor`
-- **Known issue:** On arm64, or under `hivelane node`, a killed broker that also serves clients needs 150 ms per GB of its memory to close their connections. Its MQTT clients pause for that long.
+- **State:** fixed
+- **Test:** `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` in `internal/node/supervisor`; `TestMemoryOutlivesTheDescriptorsOfAKilledProcess` in `internal/node/host`
 
 An independent model reviewer found it among the limits that only the manual and the journal listed.
 
-**Cause.** Linux frees a dead process's memory before it closes its sockets, at [150 ms per GB](../stalls.md). Only `serve` on amd64 starts the holder, which is in assembly and needs someone to reap it.
+**Cause.** Linux frees a dead process's memory before it closes its sockets, at [150 ms per GB](../stalls.md). Only `serve` on amd64 started the holder, which is in assembly and needs someone to reap it.
 
-The test checks that `hivelane node` has a holder, and not the pause: exceeding 2 s takes over 6 GB. No test on amd64 shows the case of arm64.
+**Fix.** `hivelane node` starts it too, and the init process reaps it like any orphan. arm64 has its own assembly. The second test passed three times on Debian's arm64 kernel 6.1 under `qemu-system-aarch64`; CI does not run it there,
+and the pause was not measured on that processor.
+
+A kill that includes the holder, as by the OOM killer or of the whole cgroup, still frees the memory first.

@@ -1,3 +1,5 @@
+//go:build amd64 || arm64
+
 package supervisor
 
 import (
@@ -12,7 +14,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func listChildIDs(t *testing.T, processID int) (childIDs []string) {
@@ -30,7 +31,9 @@ func TestUnsupervisedBrokerWithClientsHasAMemoryHolder(t *testing.T) {
 	t.Parallel()
 	n := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4}).Nodes[0]
 	childIDs := listChildIDs(t, n.GetPID())
-	knownbug.Expect(t, "UNL-49", len(childIDs) == 0, "the node has the children %v", childIDs)
+	if len(childIDs) != 1 {
+		t.Errorf("the node has the children %v, expected its holder", childIDs)
+	}
 }
 
 func TestBrokerWithClientsHasAMemoryHolder(t *testing.T) {
