@@ -98,6 +98,10 @@ func (c *Client) reportTimeout() {
 		return
 	}
 	g.disconnections.silentServices.Record(g.Clock.Now, c.getPrincipal().Key, "", func() string {
-		return fmt.Sprintf("subscriber %q stopped responding and was disconnected; see `hivelane clients --closed`", c.formatLabel())
+		subscriber := fmt.Sprintf("subscriber %q", c.formatLabel())
+		if subscriptions := c.listSubscriptions("", 1); len(subscriptions) > 0 {
+			subscriber += fmt.Sprintf(" of %q", subscriptions[0].Filter)
+		}
+		return subscriber + " stopped responding and was disconnected; see `hivelane clients --closed`"
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -95,20 +94,34 @@ func TestClosedConnectionIsFoundByTheLabelOfAProblem(t *testing.T) {
 	}
 }
 
+// A stopped process differs from a running one only in that it sends no ping within its keepalive.
 func TestStoppedSubscriberOfSmallMessagesHasALag(t *testing.T) {
 	f := newFixture(t, gateway.Config{})
-	publisher, stopped := f.connect(newHello("")), f.connect(newHello(""))
-	stopped.subscribe(1, "trip")
-	stopped.setReadPaused(true)
-	for counter := range uint64(70) {
-		publisher.send(f.newPublish(counter+1, "trip", 100))
+	connectService := func(name string, producer uint64) *testClient {
+		hello := newHello("")
+		hello.Name, hello.Producer, hello.KeepaliveMillis = name, producer, 1000
+		c := f.connect(hello)
+		c.subscribe(1, "trip")
+		c.subscribe(2, "fare")
+		c.setReadPaused(true)
+		return c
+	}
+	publisher, running := f.connect(newHello("")), connectService("running", 43)
+	connectService("stopped", 44)
+	for index := range uint64(70) {
+		publisher.send(f.newPublish(index+1, []string{"trip", "fare"}[index%2], 100))
 		publisher.expectResult(wire.StatusAcknowledged, "")
+		if index%10 == 0 {
+			running.send(&wire.Ping{})
+		}
 		f.RunFor(100 * time.Millisecond)
 	}
-	listed := f.scanClients(gateway.ClientQuery{Topic: "trip", Order: gateway.ByLag, Limit: 5}).ListClients()
-	if len(listed) != 1 {
-		t.Fatalf("the subscribers are %+v, expected one", listed)
+	for topic, minLagMillis := range map[string]int64{"trip": 6900, "fare": 4500} {
+		listed := f.scanClients(gateway.ClientQuery{Topic: topic, Order: gateway.ByLag, Limit: 5}).ListClients()
+		if len(listed) != 2 || listed[0].Name != "stopped" || listed[0].LagMillis < minLagMillis ||
+			listed[0].Subscriptions[0].PendingCount < 20 || listed[1].LagMillis != 0 {
+			t.Errorf("the subscribers of %s are %+v, expected a lag of %d ms or more, only for the stopped one",
+				topic, listed, minLagMillis)
+		}
 	}
-	knownbug.Expect(t, "WEB-4", listed[0].LagMillis < gateway.MinLag.Milliseconds(),
-		"LagMillis=%d after 7 s without a read or a ping", listed[0].LagMillis)
 }

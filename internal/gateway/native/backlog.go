@@ -49,5 +49,5 @@ func (c *connection) AppendBacklogs(list []gateway.SubscriptionInfo) []gateway.S
 			list = append(list, c.gateway.DescribeFilter(sink.pattern, sink.subscription))
 		}
 	}
-	return append(list, c.reportedBacklogs...)
+	return c.appendUnconfirmed(append(list, c.reportedBacklogs...))
 }

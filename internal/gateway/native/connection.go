@@ -39,6 +39,9 @@ type connection struct {
 	headLookups map[uint32]*headLookup
 	// remainingCounts has the messages that each subscription with a limit may still send. It is usually nil.
 	remainingCounts map[uint32]uint32
+	unconfirmed     unconfirmedLog
+	// overdueSilence is the keepalive and a margin. A running client is never silent for that long.
+	overdueSilence time.Duration
 	// reportedBacklogs are those of the last ping.
 	reportedBacklogs []gateway.SubscriptionInfo
 	// nameBytes is the length of the subscribed and reported topics and filters.
@@ -68,6 +71,7 @@ func Accept(g *gateway.Gateway, conn stream.Conn) stream.Handler {
 
 // HandleData implements stream.Handler.
 func (c *connection) HandleData(data []byte) (consumedBytes int) {
+	c.unconfirmed = unconfirmedLog{}
 	c.NoteData(c.subscriber.CountSubscriptions())
 	c.stall.recordInput(c.gateway.Clock.Now)
 	var lookahead shardLookahead
@@ -185,6 +189,7 @@ func (c *connection) handleHello(body []byte) error {
 		return nil
 	}
 	c.acceptsMergedGaps, c.usesSaveFlags = hello.AcceptsMergedGaps, hello.UsesSaveFlags
+	c.overdueSilence = keepalive + gateway.MinLag
 	c.SetName(hello.Name)
 	c.Authenticate(hello.Token, func(err error) {
 		c.disconnectIfRejected(err)

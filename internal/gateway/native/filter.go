@@ -241,6 +241,7 @@ func (k *filterSink) HandleFilterMessage(message wire.FilterMessage) bool {
 		buffer := c.BeginDelivery(len(message.Topic), len(content))
 		c.FinishDelivery(wire.ExtendFrame(message.Append(buffer), len(buffer), len(content)), content)
 	}
+	c.noteDelivery(k.id)
 	c.CountDelivery(len(content), func() string { return string(message.Topic) })
 	return true
 }

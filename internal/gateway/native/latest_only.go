@@ -192,6 +192,7 @@ func (k *latestSink) Send(message latest.Message, receipt latest.Receipt) {
 	}
 	buffer := c.BeginDelivery(len(frame.Topic), len(message.Content))
 	c.FinishDelivery(wire.ExtendFrame(frame.Append(buffer), len(buffer), len(message.Content)), message.Content)
+	c.noteDelivery(k.id)
 	c.CountDelivery(len(message.Content), func() string { return string(message.Topic) })
 	c.CountSkippedMessages(message.SkippedCount)
 	k.unacknowledged.Push(receipt)

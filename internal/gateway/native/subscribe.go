@@ -112,6 +112,7 @@ func (c *connection) DeliverMessage(subscription *egress.Subscription, sequence 
 	}
 	message := &wire.Message{ID: subscription.GetID(), Sequence: sequence, Content: content}
 	c.FinishDelivery(message.AppendHeader(c.BeginDelivery(0, len(content))), content)
+	c.noteDelivery(subscription.GetID())
 	c.CountDelivery(len(content), func() string { return string(c.gateway.Egress.GetTopicName(subscription)) })
 	return true
 }
