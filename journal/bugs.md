@@ -31,6 +31,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [ADM-12](bugs/bug-ADM-12-status-counts-a-shard-twice.md) | fixed | `status` named more re-created shards than the cluster has | `TestStatusCountsARecreatedShardOnce` |
 | [ADM-13](bugs/bug-ADM-13-rebuild-misses-a-running-broker.md) | fixed | `recover --catalog` failed on an outdated route or after a pause | `TestRebuildFindsABrokerBehindALoopOfRelays`, `TestRebuildSurvivesOrExplainsALostConnection` |
 | [ADM-14](bugs/bug-ADM-14-shutdown-omits-a-new-gateway.md) | fixed | `shutdown` omitted a gateway that had just started | `TestShutdownEndsAGatewayThatTheCatalogListsLate` |
+| [ADM-14b](bugs/bug-ADM-14b-commands-omit-a-new-gateway.md) | fixed | `clients`, `disconnect` and `ban` omitted a gateway that had just joined | `TestClientsIncludeTheGatewaysThatTheCatalogDoesNotList`, `TestBanIsNotConfirmedByALinkedGatewayWithoutASession` |
 | [ADO-3](bugs/bug-ADO-3-orphaned-will-after-a-power-cut.md) | fixed | An orphaned will marked a connected phone as offline | `TestWillThatItsSessionDoesNotNameMarksNoConnectedClient` |
 | [ADO-5](bugs/bug-ADO-5-manuals-worker-awaits-its-own-publish.md) | fixed | The manual's MQTT.js worker hung on its own publish | `TestManualsMQTTJSWorkerCanAwaitAPublish` |
 | [API-1](bugs/bug-API-1-successors-after-a-shutdown-or-a-repair.md) | fixed | `WithRetained` skips the messages after a retained one across a shutdown | `TestReadOfSuccessorsContinuesThroughAShutdown`, `TestSuccessorsAreReadFromTheArchivesOfTwoShutdowns`, `TestSuccessorsDoNotWaitForABackfill`, `TestEachReaderOfStateGetsARetainedMessageAndAllLaterOnesUnderFaults` |
@@ -150,7 +151,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [FIE-3](bugs/bug-FIE-3-systemd-undoes-a-shutdown.md) | fixed | Systemd restarted a host that a shutdown had ended before it was ready | `TestHostThatWasNeverReadyNotifiesSystemdAtAShutdown` |
 | [FIE-4](bugs/bug-FIE-4-unreadable-files-count-as-lost.md) | fixed | Unreadable saved files counted as lost, and were then deleted | `TestShardsWaitForUnreadableFiles` |
 | [FIE-5](bugs/bug-FIE-5-new-server-ca-empties-the-balancer.md) | fixed | A new server CA took every host out of the balancer | `TestBalancerKeepsItsHostsAfterTheServerCAIsReplaced` |
-| [FIE-6](bugs/bug-FIE-6-reloaded-balancer-misses-silent-hosts.md) | open | After a reload of HAProxy, a silent host's connections stay open | `TestReloadedBalancerClosesTheConnectionsOfASilentHost` |
+| [FIE-6](bugs/bug-FIE-6-reloaded-balancer-misses-silent-hosts.md) | fixed | After a reload of HAProxy, a silent host's connections stay open | `TestReloadedBalancerClosesTheConnectionsOfASilentHost` |
 | [FIE-7](bugs/bug-FIE-7-full-disks-look-like-a-network-fault.md) | fixed | Full disks at a start were reported as a network fault | `TestStatusNamesTheDisksThatFailAtAStartOfAllVoters` |
 | [FIE-8](bugs/bug-FIE-8-http-preconditions-and-expiry.md) | fixed | HTTP reads refused preconditions, and a key hid another expiry | `TestKeyCoversTheExpiryUnlessItPrecedesTheUpgrade` |
 | [FLD-1](bugs/bug-FLD-1-line-feed-in-header.md) | fixed | A line feed in a header stops libmosquitto's subscribers | `TestStockClientsReceiveMessagesWithAnyHeader` |
@@ -389,7 +390,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPR7-1](bugs/bug-OPR7-1-restarted-siblings-deny-a-shutdown.md) | fixed | The restarted brokers of one host told each other that no shutdown was running | `TestRestartedSiblingDoesNotDenyAShutdown` |
 | [OPR7-2](bugs/bug-OPR7-2-purge-omits-a-replaced-broker.md) | fixed | `purge` exited with 0 while a cut-off broker served the purged messages | `TestPurgeIsUnconfirmedByAnUnreachableBrokerWhoseReplicasWereRebuilt` |
 | [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
-| [OPR7-3c](bugs/bug-OPR7-3c-ban-through-the-previous-release.md) | open | `ban` through a host of the previous release exits with 0 without confirmations | `TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed` |
+| [OPR7-3c](bugs/bug-OPR7-3c-ban-through-the-previous-release.md) | fixed | `ban` through a host of the previous release exits with 0 without confirmations | `TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed`, `TestBanNamesTheNodesThatLackIt` |
 | [OPR7-4](bugs/bug-OPR7-4-empty-key-set-delays-readiness.md) | fixed | After one empty key set, a host stayed unready for a minute | `TestEmptyKeySetIsFetchedAgainAfterTheRetryDelay` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |
 | [OPS7-2](bugs/bug-OPS7-2-interrupted-shutdown-is-healthy.md) | fixed | After an interrupted `shutdown`, no client could connect, and `status` said healthy | `TestShutdownGoesOnWithoutItsCommand`, `TestNothingAgesDuringTheDrainOfAShutdown` |
@@ -650,30 +651,31 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-27](bugs/bug-UNL-27-first-wall-clock-decides-expiry.md) | fixed | After a stop of all nodes, the first node's wall clock decided the expiry of saved messages | `TestOneWrongWallClockAtAStartExpiresNoSavedMessage`, `TestAgreedWallClockReachesAnEarlyClientAndOutlastsLaterSteps` |
 | [UNL-28](bugs/bug-UNL-28-old-gateway-ignores-a-condition.md) | fixed | A gateway of d4d5e483 ignores an MQTT or HTTP condition, and acknowledges the publish | `TestCheckConfigRefusesADataDirectoryThatThisReleaseCannotStartFrom` |
 | [UNL-29](bugs/bug-UNL-29-silent-connections-exclude-clients.md) | fixed | Silent connections without a token used up `--max-connections` | `TestSilentConnectionsExcludeNoClient` |
-| [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | open | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot` |
+| [UNL-29b](bugs/bug-UNL-29b-client-hello-holds-a-catalog-slot.md) | fixed | A ClientHello without a certificate holds one of the catalog's slots | `TestDialerWithoutACertificateHoldsNoCatalogSlot`, `TestPortKnowsANodeWithAnotherKeyAfterOneHandshake` |
 | [UNL-30](bugs/bug-UNL-30-late-reports-take-quadratic-time.md) | fixed | One member's many late reports stall the home shard's broker | `TestAddingAResultCopiesNeitherTheOthersNorTheProgress` |
 | [UNL-31](bugs/bug-UNL-31-copies-outlive-a-purge.md) | fixed | Copies of a message outlive its purge | `TestPurgeRemovesTheNotificationOfADeadLetter`, `TestPurgeOfAbsentNotificationsTakesNoRule` |
 | [UNL-31b](bugs/bug-UNL-31b-wills-outlive-a-purge.md) | fixed | A pending will outlives a purge | `TestPurgeRemovesAPendingWill`, `TestSurvivorThatHasMissedAPurgePassesOnNoPurgedWill`, `TestPurgeOfAWillClosesItsConnectionAndKeepsItsSession` |
 | [UNL-31c](bugs/bug-UNL-31c-message-files-outlive-a-purge.md) | open | The bytes in message files outlive a purge | `TestPurgeRemovesAPayloadFromTheMessageFiles` |
 | [UNL-32](bugs/bug-UNL-32-unconfirmed-purge-and-ban-succeed.md) | fixed | `purge` and `ban` exited with 0 although a node lacked the change | `TestUnconfirmedPurgeOrBanFails`, `TestBanNamesTheNodesThatLackIt` |
 | [UNL-32b](bugs/bug-UNL-32b-will-follows-a-ban-after-an-outage.md) | fixed | A term's first entry publishes a banned subject's will | `TestFirstEntryOfATermPublishesNoWillOfABannedSubject`, `TestWallClockCancelsDueWillsEquallyOnARestoredReplica` |
+| [UNL-32c](bugs/bug-UNL-32c-leader-without-an-unban.md) | documented | A new leader that lacks an unban cancels the subject's wills | `TestNewLeaderCancelsALaterWillOnlyIfItLacksTheUnban` |
 | [UNL-33](bugs/bug-UNL-33-empty-key-set-keeps-its-keys.md) | fixed | A key set without keys removed no key | `TestRemovalOfTheLastKeyRevokesItsIdentities` |
 | [UNL-34](bugs/bug-UNL-34-separated-gateways-count-separately.md) | open | Gateways without a common broker enforce a token's limits separately | `TestGatewaysWithoutACommonBrokerShareALimit` |
 | [UNL-37](bugs/bug-UNL-37-watchdog-kills-starved-nodes.md) | fixed | The watchdog takes a starved node for a hung one | `TestStarvedGatewayIsNeitherResetNorKilled` |
 | [UNL-38](bugs/bug-UNL-38-forbidden-publish-loops-for-ever.md) | fixed | A forbidden MQTT 3.1.1 publish looped without any error | `TestReconnectLoopEndsWithARefusingConnack` |
 | [UNL-39](bugs/bug-UNL-39-clean-sessions-refused-after-a-kill.md) | fixed | After a kill, clean sessions with wide filters could not subscribe again | `TestLostGatewaysSubscriptionsAreAdmittedAboveTheLimit` |
 | [UNL-40](bugs/bug-UNL-40-admin-restart-closes-phones.md) | fixed | Two crashes of the admin process outlasted the balancer's timeout | `TestAdminProcessRestartsWithinTheBalancersTimeout` |
-| [UNL-40b](bugs/bug-UNL-40b-checker-alone-decides.md) | open | The balancer follows its checker's last answer, whatever else it knows | `TestBalancerTakesAHostBackWithoutItsChecker` |
+| [UNL-40b](bugs/bug-UNL-40b-checker-alone-decides.md) | open | The balancer follows its checker's last answer, whatever else it knows | `TestBalancerKeepsTheConnectionsOfHostsThatStallTogether` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
 | [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
-| [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | open | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
+| [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | fixed | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
 | [UNL-43](bugs/bug-UNL-43-phones-wait-for-their-handshakes.md) | open | A dead gateway's phones pause for more than 2 s | `TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries` |
 | [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | None; its file names a benchmark |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersContinueOnABusyGatewayAfterAKill` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
 | [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut` |
-| [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | open | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder` |
+| [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | fixed | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder`, `TestMemoryOutlivesTheDescriptorsOfAKilledProcess` |
 | [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |
 | [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | None; its file names a benchmark |
 | [UNL-53](bugs/bug-UNL-53-restarted-brokers-register-singly.md) | fixed | Restarted brokers register one per commit | `TestRestartedBrokersRegisterInFewCommits` |
@@ -728,12 +730,12 @@ An unmet one is a speed target that only a benchmark shows.
 | [WEB-1](bugs/bug-WEB-1-rider-page-skips-states.md) | fixed | The example's page skipped states before its first one, and after a shutdown | `TestPageMissesNoStateBeforeItsFirstOneOrAtAShutdown` |
 | [WEB-2](bugs/bug-WEB-2-healthy-without-gateways.md) | fixed | A cluster that started without its gateways was healthy | `TestClusterThatStartsWithoutItsGatewaysIsNeverHealthy` |
 | [WEB-3](bugs/bug-WEB-3-healthy-while-brokers-hang.md) | fixed | The dashboard said "Healthy" while two brokers hung | `TestOverviewIsNotHealthyWhileBrokersDoNotAnswer` |
-| [WEB-4](bugs/bug-WEB-4-lag-omits-the-socket.md) | open | A stopped subscriber has no lag while its messages fit its socket | `TestStoppedSubscriberOfSmallMessagesHasALag` |
+| [WEB-4](bugs/bug-WEB-4-lag-omits-the-socket.md) | fixed | A stopped subscriber has no lag while its messages fit its socket | `TestStoppedSubscriberOfSmallMessagesHasALag` |
 | [WEB-5](bugs/bug-WEB-5-warning-names-an-unknown-client.md) | fixed | A warning's name of a client did not find its closed connection | `TestClosedConnectionIsFoundByTheLabelOfAProblem` |
 | [WEB-6](bugs/bug-WEB-6-events-end-with-the-shutdown.md) | fixed | After a shutdown and a start, the events ended with "the cluster is critical" | `TestEventsEndWithTheRecoveryAfterARestartOfAllVoters` |
-| [WEB-6b](bugs/bug-WEB-6b-start-advises-a-recovery.md) | open | `status` advises `recover` while the brokers start after a shutdown | `TestStatusAdvisesNoRecoveryJustAfterAPlannedStart` |
+| [WEB-6b](bugs/bug-WEB-6b-start-advises-a-recovery.md) | fixed | `status` advises `recover` while the brokers start after a shutdown | `TestStatusAdvisesNoRecoveryJustAfterAPlannedStart` |
 | [WEB-7](bugs/bug-WEB-7-repeated-search-is-ignored.md) | fixed | The same search twice did not refresh the view | `TestRepeatedSearchLoadsTheViewAgain` |
-| [WEB-7b](bugs/bug-WEB-7b-gateway-calls-itself-down.md) | open | After a pause, a gateway's own page says that it is down | `TestOverviewCallsNoGatewayDownThatHasAnswered` |
+| [WEB-7b](bugs/bug-WEB-7b-gateway-calls-itself-down.md) | fixed | After a pause, a gateway's own page says that it is down | `TestOverviewCallsNoGatewayDownThatHasAnswered` |
 | [WGR-1](bugs/bug-WGR-1-silent-survivor-hides-backlog.md) | fixed | While a re-creation's survivor is silent, `groups` lists too few pending messages and exits with 0 | `TestSurvivingMessagesReachNewReadersAndKeepTheirBrokerRunning` |
 | [WGR-2](bugs/bug-WGR-2-token-file-ignored-silently.md) | fixed | A command silently ignores a `--token-file` of another subject | `TestRefusedTokenFileIsReportedOnce` |
 | [WGR-3](bugs/bug-WGR-3-watchdog-without-path.md) | fixed | Without `PATH`, a command under `timeout` outlives a killed `sub` | `TestCommandEndsWithAKilledSub` |

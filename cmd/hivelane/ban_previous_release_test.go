@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // The server gives the previous release's response, which is the same whichever nodes have the ban.
@@ -22,6 +21,7 @@ func TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed(t *testing.T) {
 	command := exec.CommandContext(t.Context(), devclustertest.BuildBinary(t), "ban", "eve", "--admin", server.URL)
 	command.Env = []string{"HIVELANE_ADMIN_TOKEN=secret", "GORACE=atexit_sleep_ms=0"}
 	output, err := command.CombinedOutput()
-	isShown := err == nil && strings.Contains(string(output), "is banned")
-	knownbug.Expect(t, "OPR7-3c", isShown, "ban ended with the error %v and printed %q", err, output)
+	if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "has no confirmation") {
+		t.Errorf("ban ended with the error %v and printed %q, expected exit code 1 without a confirmation", err, output)
+	}
 }

@@ -22,7 +22,7 @@ func TestUnconfirmedPurgeOrBanFails(t *testing.T) {
 		{purge, `{"filter": "a"}`, "Purged", 0},
 		{purge, `{"unconfirmed_brokers": ["broker-2"]}`, "no confirmation from broker-2", 1},
 		{append(purge, "--json"), `{"record_error": "no leader"}`, "has not recorded it: no leader", 1},
-		{ban, `{"banned": true, "changed": true}`, "is banned", 0},
+		{ban, `{"banned": true, "changed": true, "confirmed": true}`, "is banned", 0},
 		{ban, `{"banned": true, "unconfirmed_nodes": ["gateway-1"]}`, "no confirmation from gateway-1", 1},
 		{[]string{"unban", "eve", "--json"}, `{"unconfirmed_nodes": ["gateway-1"]}`, "no confirmation from", 1},
 	} {

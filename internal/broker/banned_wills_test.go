@@ -104,3 +104,31 @@ func TestFirstEntryOfATermPublishesNoWillOfABannedSubject(t *testing.T) {
 		t.Errorf("%d of %d wills were published by an entry that followed the ban", publishedCount, caseCount)
 	}
 }
+
+// The subject connects again after an unban, and the shard's leader then fails.
+func TestNewLeaderCancelsALaterWillOnlyIfItLacksTheUnban(t *testing.T) {
+	for _, hasUnban := range []bool{true, false} {
+		f, subjects := newFixture(t, 1, Config{}), []string{"driver"}
+		for _, node := range f.brokers {
+			node.Call(func() { node.broker.SetBannedSubjects(subjects) })
+		}
+		f.run(2 * time.Second)
+		for index, node := range f.brokers {
+			if index == 0 || hasUnban {
+				node.Call(func() { node.broker.SetBannedSubjects(nil) })
+			}
+		}
+		content := wire.Content{Publisher: []byte(subjects[0])}
+		will := wire.RecordCommand{
+			Operation: wire.RecordPut, Key: []byte("will"), TimeToLiveMillis: 5000, WillTopic: []byte("will"),
+			Value: content.Append(nil),
+		}
+		f.proposeCommand(will.Append(nil), 0)
+		f.run(time.Second)
+		f.setIsolated(1, true)
+		f.run(20 * time.Second)
+		if isPublished := f.brokers[1].broker.shards[0].state.GetEndOffset() != 0; isPublished != hasUnban {
+			t.Errorf("hasUnban=%t: isPublished=%t, expected the same", hasUnban, isPublished)
+		}
+	}
+}

@@ -137,7 +137,11 @@ type Agent struct {
 	directory         wire.Directory
 	// bans is the newest list that the node has seen. applyBans may be nil.
 	bans      control.BanList
-	applyBans func(subjects []string)
+	applyBans func(subjects []string, confirm func())
+	// listLinkedGateways may be nil.
+	listLinkedGateways func(context.Context) ([]wire.NodeInfo, error)
+	// enforcedBanVersion is the version of the latest list that applyBans has confirmed.
+	enforcedBanVersion atomic.Uint64
 	// offeredPolicies has the newest that gateways have offered since the last state.
 	offeredPolicies policies
 	// stoppedGateways has the senders of the latest stop notices, the oldest first.
@@ -408,7 +412,7 @@ func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() err
 				return
 			}
 		}
-		if err := save(); isDescriptorShortage(err) && a.ctx.Err() == nil {
+		if err := save(); raftstore.IsDescriptorShortage(err) && a.ctx.Err() == nil {
 			signal.Notify()
 		} else if err != nil {
 			a.recordDiskFailure(err)

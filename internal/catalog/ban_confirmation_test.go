@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -83,5 +84,18 @@ func TestNewLeaderExpectsNoConfirmationFromAStoppedGateway(t *testing.T) {
 	names := response.UnconfirmedNodes
 	if slices.Contains(names, stopped.Name) || !slices.Contains(names, crashed.Name) {
 		t.Errorf("the unconfirmed nodes are %q, expected %q and not %q", names, crashed.Name, stopped.Name)
+	}
+}
+
+func TestBanIsNotConfirmedByALinkedGatewayWithoutASession(t *testing.T) {
+	c := startTestCluster(t, 3)
+	joining := wire.NodeInfo{ID: 7, Name: "joining", Roles: wire.RoleEgress}
+	for _, broker := range c.brokers {
+		broker.AttachGatewayLister(func(context.Context) ([]wire.NodeInfo, error) {
+			return []wire.NodeInfo{joining}, nil
+		})
+	}
+	if names := c.waitForLeader().listNodesWithoutBans(0); !slices.Contains(names, joining.Name) {
+		t.Errorf("the unconfirmed nodes are %q, expected %q among them", names, joining.Name)
 	}
 }

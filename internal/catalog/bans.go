@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -21,19 +22,30 @@ type BanResponse struct {
 	Banned  bool   `json:"banned"`
 	// Changed is false if that was the case already.
 	Changed bool `json:"changed"`
+	// Confirmed is set if every node enforces the resulting list. The previous release neither sets nor forwards it.
+	Confirmed bool `json:"confirmed"`
 	// UnconfirmedNodes have not reported the resulting list. They get it with their next session.
 	UnconfirmedNodes []string `json:"unconfirmed_nodes,omitempty"`
 }
 
 // AttachBanListener calls applyBans with the sorted banned subjects, now and at each change. It must not block.
+// It calls each confirm once those bans are enforced, in the order of its own calls.
 //
 // A broker learns them with the catalog's state. A gateway gets them in its session, and before it first
 // serves clients from any broker, so they also hold while the catalog has no leader.
-func (a *Agent) AttachBanListener(applyBans func(subjects []string)) {
+func (a *Agent) AttachBanListener(applyBans func(subjects []string, confirm func())) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.applyBans = applyBans
-	applyBans(a.bans.Subjects)
+	a.enforceBans()
+}
+
+// AttachGatewayLister supplies the gateways that have a link to this broker. They serve clients even before their first
+// session, so a leader expects their confirmation of a ban too.
+func (a *Agent) AttachGatewayLister(listLinkedGateways func(context.Context) ([]wire.NodeInfo, error)) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.listLinkedGateways = listLinkedGateways
 }
 
 // adoptBans ignores a list that is nil or not newer. The caller holds the mutex.
@@ -47,16 +59,21 @@ func (a *Agent) adoptBans(bans *control.BanList) {
 func (a *Agent) setBans(bans *control.BanList) {
 	a.bans = *bans
 	a.saveSignal.Notify()
-	a.reportSignal.Notify()
-	if a.applyBans != nil {
-		a.applyBans(bans.Subjects)
-	}
+	a.enforceBans()
 }
 
-func (a *Agent) getBanVersion() uint64 {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.bans.Version
+// enforceBans runs under the mutex. A node without a listener has no clients yet, so it confirms at once.
+func (a *Agent) enforceBans() {
+	version := a.bans.Version
+	confirm := func() {
+		a.enforcedBanVersion.Store(version)
+		a.reportSignal.Notify()
+	}
+	if a.applyBans == nil {
+		confirm()
+	} else {
+		a.applyBans(a.bans.Subjects, confirm)
+	}
 }
 
 // selectNewerBans returns nil unless bans is newer than version.
@@ -128,7 +145,8 @@ func (l *leader) changeAndConfirmBan(q query) (*BanResponse, error) {
 			l.mutex.Unlock()
 		}
 		response.UnconfirmedNodes = l.listNodesWithoutBans(version)
-		if len(response.UnconfirmedNodes) == 0 || isTimedOut {
+		response.Confirmed = len(response.UnconfirmedNodes) == 0
+		if response.Confirmed || isTimedOut {
 			return response, nil
 		}
 		if !wakeup.Wait(l.ctx, minReportInterval, nil) {
@@ -140,10 +158,23 @@ func (l *leader) changeAndConfirmBan(q query) (*BanResponse, error) {
 // listNodesWithoutBans returns the names of the nodes that have not reported a ban list of at least version.
 func (l *leader) listNodesWithoutBans(version uint64) (names []string) {
 	brokers := l.node.fsm.getState().Brokers
+	l.agent.mutex.Lock()
+	listLinkedGateways := l.agent.listLinkedGateways
+	l.agent.mutex.Unlock()
+	var linkedGateways []wire.NodeInfo
+	if listLinkedGateways != nil {
+		ctx, cancel := context.WithTimeout(l.ctx, requestTimeout)
+		defer cancel()
+		var err error
+		if linkedGateways, err = listLinkedGateways(ctx); err != nil {
+			names = append(names, l.agent.config.Self.Name)
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	checkNode := func(info wire.NodeInfo) {
-		if current := l.sessions[info.ID]; current == nil || current.banVersion < version {
+		current := l.sessions[info.ID]
+		if (current == nil || current.banVersion < version) && !slices.Contains(names, info.Name) {
 			names = append(names, info.Name)
 		}
 	}
@@ -154,6 +185,9 @@ func (l *leader) listNodesWithoutBans(version uint64) (names []string) {
 	}
 	for _, gateway := range l.history.Gateways {
 		checkNode(gateway.Info)
+	}
+	for _, gateway := range linkedGateways {
+		checkNode(gateway)
 	}
 	return names
 }

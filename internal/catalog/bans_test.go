@@ -18,7 +18,10 @@ import (
 func (n *testNode) waitForBans(expected ...string) {
 	n.cluster.t.Helper()
 	var latest atomic.Pointer[[]string]
-	n.AttachBanListener(func(subjects []string) { latest.Store(&subjects) })
+	n.AttachBanListener(func(subjects []string, confirm func()) {
+		latest.Store(&subjects)
+		confirm()
+	})
 	waitUntil(n.cluster.t, func() error {
 		if subjects := *latest.Load(); !slices.Equal(subjects, expected) {
 			return fmt.Errorf("%s has the bans %q, expected %q", n.config.Self.Name, subjects, expected)
@@ -67,7 +70,7 @@ func TestBansReachEveryNodeAndSurviveRestartsWithoutALeader(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The gateway starts to serve clients now.
-	gateway.AttachBanListener(func(subjects []string) {
+	gateway.AttachBanListener(func(subjects []string, _ func()) {
 		if !slices.Equal(subjects, []string{"ann", "eve"}) {
 			t.Errorf("the restarted gateway has the bans %q, expected ann and eve", subjects)
 		}
@@ -108,11 +111,12 @@ func TestBanNamesTheNodesThatLackIt(t *testing.T) {
 		t.Helper()
 		waitUntil(t, func() error {
 			var response struct {
-				Names []string `json:"unconfirmed_nodes"`
+				Names       []string `json:"unconfirmed_nodes"`
+				IsConfirmed bool     `json:"confirmed"`
 			}
 			err := c.brokers[0].queryLeader(t.Context(), query{Operation: operationBan, Subject: subject}, &response)
-			if err == nil && !slices.Equal(response.Names, expected) {
-				err = fmt.Errorf("the ban of %s is unconfirmed by %q, expected %q", subject, response.Names, expected)
+			if err == nil && (!slices.Equal(response.Names, expected) || response.IsConfirmed != (len(expected) == 0)) {
+				err = fmt.Errorf("the ban of %s gave %+v, expected no confirmation by %q", subject, response, expected)
 			}
 			return err
 		})
@@ -129,6 +133,11 @@ func TestBanNamesTheNodesThatLackIt(t *testing.T) {
 			t.Errorf("%s lacks a confirmed ban", node.config.Self.Name)
 		}
 	}
+	// The gateway has the next list, but its event loop has yet to apply it.
+	gateway.AttachBanListener(func([]string, func()) {})
+	waitForUnconfirmedNodes("bob", "gateway")
+	gateway.waitForBans("ann", "bob")
+	waitForUnconfirmedNodes("bob")
 	for _, broker := range c.brokers {
 		network.breakDirection(gateway, broker)
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/hivelane/hivelane/internal/catalog/internal/fakegroups"
 	"github.com/hivelane/hivelane/internal/driver/admission"
 	"github.com/hivelane/hivelane/internal/driver/eventloop"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -243,7 +242,14 @@ func TestSnapshotWithoutDescriptorsIsNoDiskFailure(t *testing.T) {
 			diskError = founder.GetDiskError()
 		}
 	})
-	knownbug.Expect(t, "UNL-42b", diskError != nil, "the disk error is %v", diskError)
+	if diskError != nil {
+		t.Fatalf("the disk error is %v, expected none", diskError)
+	}
+	if snapshots, _ := founder.getRaftNode().store.List(); len(snapshots) > 0 {
+		t.Errorf("the store lists the snapshot %s, which it cannot have written", snapshots[0].ID)
+	}
+	checkNoError(t, founder.getRaftNode().raft.Barrier(requestTimeout).Error())
+	checkNoError(t, founder.getRaftNode().raft.Snapshot().Error())
 }
 
 func TestRestartedBrokerIsAnObserverOnlyInASmallCluster(t *testing.T) {

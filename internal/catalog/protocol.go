@@ -318,7 +318,7 @@ type nodeMessage struct {
 	VoterDigest uint64
 	// SavedVersion is that of the state whose summary the broker has last saved.
 	SavedVersion uint64
-	// BanVersion is that of the node's bans. It is 0 before wire.Version7.
+	// BanVersion is that of the bans that the node enforces. It is 0 before wire.Version7.
 	BanVersion uint64
 	// Report.Replicas has only the new and changed replicas.
 	Report        assignment.Report

@@ -285,7 +285,7 @@ func (a *Agent) sendReports(current *session, stream *messageStream, history *co
 		message := diffReports(previous, report)
 		message.PollNumber, message.SavedVersion = pollNumber, a.savedVersion.Load()
 		message.History, history = history, nil
-		message.BanVersion = a.getBanVersion()
+		message.BanVersion = a.enforcedBanVersion.Load()
 		if node := a.getRaftNode(); node != nil {
 			message.VoterDigest = control.DigestVoters(node.listVoters())
 		}

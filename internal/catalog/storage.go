@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -35,11 +34,6 @@ func (a *Agent) GetDiskError() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.diskError
-}
-
-// isDescriptorShortage reports whether err is from the limit on open files, and so says nothing about the disk.
-func isDescriptorShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // recordDiskFailure cuts the Raft node's connections and lets superviseDisk stop it. It does not block.
@@ -80,7 +74,7 @@ func (a *Agent) checkDisk() {
 		a.closeRaft()
 	case isRunning:
 		err := a.dataDirectory.probe(probeBytes)
-		if isDescriptorShortage(err) {
+		if raftstore.IsDescriptorShortage(err) {
 			err = nil
 		}
 		if err := cmp.Or(err, a.store.Probe()); err != nil {

@@ -11,9 +11,27 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+func (n *node) listLinkedGateways(ctx context.Context) ([]wire.NodeInfo, error) {
+	var gateways []wire.NodeInfo
+	err := n.callEngine(ctx, func(e *engine.Engine) {
+		if e.Broker == nil {
+			return
+		}
+		for _, id := range e.Broker.ListLinkedGateways() {
+			if peer := e.Links.GetPeer(id); peer != nil {
+				gateways = append(gateways, *peer.GetInfo())
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return gateways, nil
+}
+
 func (n *node) newClients(topology *admin.Topology) *admin.Clients {
 	return &admin.Clients{
-		Topology: topology, List: n.listClients, ListSessions: n.listSessions,
+		Topology: topology, List: n.listClients, ListSessions: n.listSessions, ListLinkedGateways: n.listLinkedGateways,
 		ListClosed: func(ctx context.Context, request admin.ClientsRequest) (*admin.ClientList, error) {
 			list, err := n.callGateway(ctx, func(g *gateway.Gateway, list *admin.ClientList) {
 				list.Disconnections = g.ListDisconnections(request.Subject)

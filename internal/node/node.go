@@ -244,6 +244,7 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 			return report, err
 		})
 		n.agent.AttachLinkReporter(n.listUnlinkedBrokers)
+		n.agent.AttachGatewayLister(n.listLinkedGateways)
 		n.agent.AttachBroker(
 			func(ctx context.Context) (report assignment.Report, err error) {
 				for isComplete := false; !isComplete && err == nil; {
@@ -255,7 +256,12 @@ func (n *node) startEngine(ctx context.Context, cluster wire.Cluster, directory 
 		)
 	}
 	// The loop runs this task before those that start the listeners.
-	n.agent.AttachBanListener(func(subjects []string) { n.loop.Post(func() { e.SetBannedSubjects(subjects) }) })
+	n.agent.AttachBanListener(func(subjects []string, confirm func()) {
+		n.loop.Post(func() {
+			e.SetBannedSubjects(subjects)
+			confirm()
+		})
+	})
 	if e.Gateway != nil {
 		n.loop.SetStandby(true)
 		n.goroutines.Go(func() { n.waitForRoutes(ctx) })

@@ -1,11 +1,13 @@
 # UNL-42b: a broker without file descriptors loses its vote and reports a failed disk
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestSnapshotWithoutDescriptorsIsNoDiskFailure` in `internal/catalog`
-- **Known issue:** A broker that has no file descriptor when the catalog writes a snapshot loses its vote until it has one again. `status` calls that a failed disk, with "too many open files".
 
 An independent model reviewer found it among the limits that only the manual and the journal listed.
 
-**Cause.** A Raft snapshot, the identity and a whole new log each need a new file, and any error of those writes counts as a failed disk. The test runs the snapshot.
+**Cause.** A Raft snapshot needs new files, and any error of a write ended the voter.
 
-**Untried.** The catalog could reserve descriptors, or repeat the snapshot later.
+**Fix.** For a lack of descriptors, the store returns the snapshot's error. The library keeps its log and repeats the snapshot later, and so does a leader that has sent one. The voter goes on with its open log.
+
+A voter that has to start, after a rebuild of the catalog or a repair of its disk, needs descriptors for its new log. It cannot vote without one, and must report that, or the leader would count on it. It tries again every 2 s, and
+the text in `status` now names the limit on open files instead of the disk.

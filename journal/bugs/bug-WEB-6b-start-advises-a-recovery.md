@@ -1,9 +1,10 @@
 # WEB-6b: `status` advises `recover` while the brokers start after a shutdown
 
-- **State:** open
+- **State:** fixed
 - **Test:** `TestStatusAdvisesNoRecoveryJustAfterAPlannedStart` in `internal/catalog/control`
-- **Known issue:** While the brokers start after a clean shutdown, `status` and the dashboard offer `hivelane recover` for those that are not back yet, which would give up their saved copies.
 
-Found by an independent model tester, for about 2 s on the dashboard.
+Found by an independent model tester, for about 2 s on the dashboard. A recovery would have given up the saved copies of the brokers that were not back yet.
 
-**Cause.** The text for unavailable shards is the same whether their brokers have crashed, or have saved everything and are about to start.
+**Cause.** The text for unavailable shards was the same whether their brokers had crashed, or had saved everything and were about to start.
+
+**Fix.** A broker's record keeps its phase of the shutdown until its next process registers. For such a broker, the advice is to start it, however long it has been away. The runbook still leads to `recover` for one whose disk is gone.

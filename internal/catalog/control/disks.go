@@ -3,6 +3,8 @@ package control
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/wire"
@@ -21,7 +23,12 @@ func (v *View) canVote(broker *Broker) bool {
 // describeFailedDisks returns a sentence for each live broker that cannot use its data directory.
 func (v *View) describeFailedDisks() (sentences []string) {
 	for _, broker := range v.state.Brokers {
-		if node := v.nodes[broker.Info.ID]; node.isLive && node.report.DiskError != "" {
+		switch node := v.nodes[broker.Info.ID]; {
+		case !node.isLive || node.report.DiskError == "":
+		case strings.Contains(node.report.DiskError, syscall.EMFILE.Error()):
+			sentences = append(sentences, fmt.Sprintf("%s has no file descriptor to open the catalog's storage, so it "+
+				"keeps its replicas but has no catalog vote; raise its limit on open files", broker.Info.Name))
+		default:
 			sentences = append(sentences, fmt.Sprintf("the disk of %s has failed, so it keeps its replicas but has no catalog vote (%s)", broker.Info.Name, node.report.DiskError))
 		}
 	}

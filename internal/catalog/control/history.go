@@ -249,15 +249,10 @@ func (h *History) describeMissingRoles(nodes []NodeStatus) []problem.Problem {
 }
 
 func describeDownNodes(status *Status) (problems []problem.Problem) {
-	var gatewayNames []string
 	brokersByState := map[string][]string{}
 	for _, node := range status.Nodes {
-		switch {
-		case !node.HasFailed():
-		case node.HasRole(wire.RoleBroker):
+		if node.HasFailed() && node.HasRole(wire.RoleBroker) {
 			brokersByState[node.State] = append(brokersByState[node.State], node.Name)
-		default:
-			gatewayNames = append(gatewayNames, node.Name)
 		}
 	}
 	repair := "repair finished"
@@ -267,10 +262,41 @@ func describeDownNodes(status *Status) (problems []problem.Problem) {
 	for _, state := range slices.Sorted(maps.Keys(brokersByState)) {
 		problems = append(problems, problem.New(problem.BrokerDown, "%s; %s", describeState(brokersByState[state], state), repair))
 	}
-	if len(gatewayNames) > 0 {
-		problems = append(problems, problem.New(problem.GatewayDown, "%s without a shutdown", describeState(gatewayNames, NodeDown)))
+	return append(problems, describeFailedGateways(status.Nodes)...)
+}
+
+func describeFailedGateways(nodes []NodeStatus) (problems []problem.Problem) {
+	namesByState := map[string][]string{}
+	for _, node := range nodes {
+		if node.HasFailed() && !node.HasRole(wire.RoleBroker) {
+			namesByState[node.State] = append(namesByState[node.State], node.Name)
+		}
+	}
+	if names := namesByState[NodeDown]; len(names) > 0 {
+		problems = append(problems,
+			problem.New(problem.GatewayDown, "%s without a shutdown", describeState(names, NodeDown)))
+	}
+	if names := namesByState[NodePartitioned]; len(names) > 0 {
+		problems = append(problems, problem.New(problem.GatewayDown, "%s, but not linked to the catalog or to most "+
+			"brokers; if this lasts, check the network there", describeState(names, "running")))
 	}
 	return problems
+}
+
+// WithRunningGateways returns a copy of s in which the named gateways, which have just answered, are partitioned
+// instead of down.
+func (s *Status) WithRunningGateways(names []string) *Status {
+	next := *s
+	next.Nodes = slices.Clone(s.Nodes)
+	for index := range next.Nodes {
+		if node := &next.Nodes[index]; slices.Contains(names, node.Name) {
+			node.State, node.Reachable = NodePartitioned, true
+		}
+	}
+	isReplaced := func(listed problem.Problem) bool { return listed.Reason == problem.GatewayDown }
+	next.Summary = problem.NewSummary(slices.DeleteFunc(slices.Clone(s.ProblemDetails), isReplaced)...)
+	next.Add(describeFailedGateways(next.Nodes)...)
+	return &next
 }
 
 func describeState(names []string, state string) string {

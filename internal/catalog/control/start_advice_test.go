@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // Two of three brokers have started, and the third follows within seconds.
@@ -20,11 +18,15 @@ func TestStatusAdvisesNoRecoveryJustAfterAPlannedStart(t *testing.T) {
 	c.start(c.brokers[0])
 	c.start(c.brokers[1])
 	c.run(500 * time.Millisecond)
-	var advice string
-	for startedAt := c.now; c.now-startedAt < 1500*time.Millisecond && advice == ""; c.step() {
-		if problems := strings.Join(c.getStatus().Problems, "; "); strings.Contains(problems, "hivelane recover") {
-			advice = problems
+	hasAdvisedStart := false
+	for startedAt := c.now; c.now-startedAt < 1500*time.Millisecond; c.step() {
+		problems := strings.Join(c.getStatus().Problems, "; ")
+		if strings.Contains(problems, "hivelane recover") {
+			t.Fatalf("the problems %s after the start are %q, expected no recovery", c.now-startedAt, problems)
 		}
+		hasAdvisedStart = hasAdvisedStart || strings.Contains(problems, "so start those brokers")
 	}
-	knownbug.Expect(t, "WEB-6b", advice != "", "the problems within 2 s of the start are %q", advice)
+	if !hasAdvisedStart {
+		t.Error("no status has advised a start of the third broker")
+	}
 }

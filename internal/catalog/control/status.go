@@ -292,8 +292,9 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 			"%d shards are unavailable or have no report until the catalog is rebuilt", status.UnavailableShardCount)
 	case len(blockingNames) > 0:
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
-			"%d shards are unavailable and have unreachable replicas on %s; restore those processes, restart them with their data directories, "+
-				"or give up their replicas with `hivelane recover %s`", status.UnavailableShardCount, strings.Join(blockingNames, ", "), strings.Join(blockingNames, " "))
+			"%d shards are unavailable and have unreachable replicas on %s; %s",
+			status.UnavailableShardCount, strings.Join(blockingNames, ", "),
+			state.adviseOnBlockingBrokers(blockingNames))
 	default:
 		addProblem(problem.ShardsUnavailable, status.UnavailableShardCount,
 			"%d shards are unavailable until they elect a leader, or are re-created and have copied their survivors' state", status.UnavailableShardCount)
@@ -313,6 +314,27 @@ func (v *View) describeProblems(status *Status, blockingNames, incompleteNames [
 			"%d available shards have fewer than %d complete replicas; those on %s are unreachable, behind or still copying",
 			count, status.ReplicaCount, problem.FormatNames(incompleteNames))
 	}
+}
+
+// adviseOnBlockingBrokers offers no recovery for a broker that has exited in a shutdown, whose files have all its data.
+func (s *State) adviseOnBlockingBrokers(names []string) string {
+	var savedNames, failedNames, advice []string
+	for _, name := range names {
+		if broker, _ := s.FindBroker(name); broker.Shutdown == ShutdownExiting {
+			savedNames = append(savedNames, name)
+		} else {
+			failedNames = append(failedNames, name)
+		}
+	}
+	if len(savedNames) > 0 {
+		advice = append(advice, fmt.Sprintf("a shutdown has saved the replicas of %s, so start those brokers with "+
+			"their data directories", problem.FormatNames(savedNames)))
+	}
+	if len(failedNames) > 0 {
+		advice = append(advice, fmt.Sprintf("restore those processes, restart them with their data directories, "+
+			"or give up their replicas with `hivelane recover %s`", strings.Join(failedNames, " ")))
+	}
+	return strings.Join(advice, "; otherwise ")
 }
 
 // TopicStatus describes the group that holds a topic.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -13,6 +15,12 @@ const timeoutStepCount = 10
 
 // ErrTimeout means that the disk has not completed an operation in time.
 var ErrTimeout = errors.New("the disk does not respond")
+
+// IsDescriptorShortage reports whether err is from a limit on open files, and so says nothing about the disk. It reads
+// the text, because the Raft library does not wrap its errors. The text of ENFILE starts with that of EMFILE.
+func IsDescriptorShortage(err error) bool {
+	return err != nil && strings.Contains(err.Error(), syscall.EMFILE.Error())
+}
 
 // Disk runs the operations on one directory, one at a time. Its callers survive an operation that hangs,
 // panics or faults in a memory mapping. It is safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,8 @@ const (
 	// checksum for a snapshot's metadata, and skips a snapshot whose metadata it cannot decode.
 	snapshotKey = "Snapshot"
 )
+
+var errSnapshotDeferred = errors.New("the snapshot waits for a file descriptor")
 
 // snapshot is immutable.
 type snapshot struct {
@@ -153,9 +156,13 @@ func (s *snapshotSink) Cancel() error {
 
 // Close saves the snapshot. The library calls it a second time.
 func (s *snapshotSink) Close() error {
-	if !s.isClosed {
-		s.isClosed = true
-		s.store.writeOrExit(s.snapshot, change{stableBucket, snapshotKey, s.snapshot.getFingerprint()})
+	if s.isClosed {
+		return nil
 	}
-	return nil
+	s.isClosed = true
+	err := s.store.write(s.snapshot, []change{{stableBucket, snapshotKey, s.snapshot.getFingerprint()}})
+	if err != nil && !errors.Is(err, errSnapshotDeferred) {
+		runtime.Goexit() // See the package comment.
+	}
+	return err
 }

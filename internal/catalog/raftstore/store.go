@@ -7,7 +7,8 @@
 //
 // hashicorp/raft panics on some storage errors, and goes on with a wrong last index after others. So a
 // failed write returns no error: it ends the calling goroutine, which thus never answers the request.
-// The owner then shuts the Raft instance down.
+// The owner then shuts the Raft instance down. Only a snapshot needs new file descriptors. If the process has none,
+// the library gets that error, keeps its log and repeats the snapshot later.
 //
 // A Store is safe for concurrent use, but Attach and Detach must not overlap with a Raft instance.
 package raftstore
@@ -228,8 +229,8 @@ func (s *Store) takeDeferredChanges() (changes []change) {
 }
 
 // writeOrExit is write for the goroutines of the Raft library; see the package comment.
-func (s *Store) writeOrExit(latest *snapshot, changes ...change) {
-	if s.write(latest, changes) != nil {
+func (s *Store) writeOrExit(changes ...change) {
+	if s.write(nil, changes) != nil {
 		runtime.Goexit()
 	}
 }
@@ -243,8 +244,13 @@ func (s *Store) write(latest *snapshot, changes []change) error {
 	}
 	if s.attachment != nil {
 		startedAt := time.Now()
+		if latest != nil {
+			if err := s.attachment.writeSnapshot(latest); err != nil {
+				return err
+			}
+		}
 		// After a failure, the next Attach writes the deferred changes with the rest of the memory.
-		if err := s.attachment.write(latest, append(s.takeDeferredChanges(), changes...)); err != nil {
+		if err := s.attachment.write(append(s.takeDeferredChanges(), changes...)); err != nil {
 			return err
 		}
 		s.recordWriteDuration(startedAt)
@@ -264,26 +270,37 @@ func (s *Store) write(latest *snapshot, changes []change) error {
 	return nil
 }
 
-func (a *attachment) write(latest *snapshot, changes []change) error {
+// writeSnapshot returns errSnapshotDeferred, and leaves the attachment usable, if the process has no file descriptor.
+func (a *attachment) writeSnapshot(latest *snapshot) error {
 	if a.err != nil {
 		return a.err
 	}
-	a.err = a.disk.Run(func() error {
-		if latest != nil {
-			if err := latest.writeFiles(filepath.Dir(a.file.path)); err != nil {
-				return err
-			}
-		}
+	err := a.disk.Run(func() error { return latest.writeFiles(filepath.Dir(a.file.path)) })
+	if IsDescriptorShortage(err) {
+		return fmt.Errorf("%w: %w", errSnapshotDeferred, err)
+	}
+	return a.recordResult(err)
+}
+
+func (a *attachment) write(changes []change) error {
+	if a.err != nil {
+		return a.err
+	}
+	return a.recordResult(a.disk.Run(func() error {
 		if err := a.file.write(changes); err != nil || len(changes) == 0 {
 			return err
 		}
 		return a.renameMarker()
-	})
-	if a.err != nil {
+	}))
+}
+
+// recordResult ends the attachment unless err is nil, and returns err.
+func (a *attachment) recordResult(err error) error {
+	if a.err = err; err != nil {
 		a.file.close()
-		a.handleFailure(a.err)
+		a.handleFailure(err)
 	}
-	return a.err
+	return err
 }
 
 func (s *Store) getValue(bucketName, key string) []byte {
@@ -310,7 +327,7 @@ func (s *Store) GetUint64(key []byte) (uint64, error) {
 
 // Set implements raft.StableStore.
 func (s *Store) Set(key, value []byte) error {
-	s.writeOrExit(nil, change{stableBucket, string(key), append([]byte{}, value...)})
+	s.writeOrExit(change{stableBucket, string(key), append([]byte{}, value...)})
 	return nil
 }
 
@@ -390,13 +407,13 @@ func (s *Store) StoreLogs(entries []*raft.Log) error {
 	if _, lastIndex := s.getIndexRange(); len(entries) > 0 && entries[0].Index > lastIndex+1 {
 		changes = append(s.listDeletions(0, lastIndex), changes...)
 	}
-	s.writeOrExit(nil, changes...)
+	s.writeOrExit(changes...)
 	return nil
 }
 
 // DeleteRange implements raft.LogStore.
 func (s *Store) DeleteRange(firstIndex, lastIndex uint64) error {
-	s.writeOrExit(nil, s.listDeletions(firstIndex, lastIndex)...)
+	s.writeOrExit(s.listDeletions(firstIndex, lastIndex)...)
 	return nil
 }
 

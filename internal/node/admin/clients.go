@@ -89,6 +89,8 @@ type Clients struct {
 	ListMembers func(ctx context.Context, request GroupsRequest) (*ClientList, error)
 	// ListSessions reads the shards that this node leads.
 	ListSessions func(ctx context.Context, request ClientsRequest) (*ClientList, error)
+	// ListLinkedGateways returns the gateways that have a link to this node, if it is a broker.
+	ListLinkedGateways func(ctx context.Context) ([]wire.NodeInfo, error)
 }
 
 // AddPeerRoutes serves the other nodes.
@@ -98,6 +100,7 @@ func (c *Clients) AddPeerRoutes(mux *http.ServeMux) {
 	mux.Handle("POST "+sessionsPath, newRequestHandler(c.ListSessions))
 	mux.Handle("POST "+DisconnectPath, newRequestHandler(c.Disconnect))
 	mux.Handle("POST "+GroupsPath, newRequestHandler(c.ListMembers))
+	mux.Handle("POST "+linkedGatewaysPath, newJSONHandler(c.ListLinkedGateways))
 }
 
 func (c *Clients) addAdminRoutes(mux *http.ServeMux) {

@@ -229,11 +229,12 @@ func NewOverviewSource(topology *Topology, getStatusFromBrokers func(context.Con
 		if wasPaused {
 			answers = sampleNodes(ctx, status)
 		}
-		// Brokers notice a gateway's hang sooner than its sample times out, and the health must show that.
-		isHungGateway := func(node control.NodeStatus) bool {
-			return node.Reachable && !node.HasRole(wire.RoleBroker) && answers[node.Name].Error != ""
+		// Brokers notice a gateway's hang sooner than its sample times out, and its return sooner than its sample ends.
+		isChangedGateway := func(node control.NodeStatus) bool {
+			answer, wasSampled := answers[node.Name]
+			return wasSampled && !node.HasRole(wire.RoleBroker) && node.Reachable != (answer.Error == "")
 		}
-		if wasPaused || slices.ContainsFunc(status.Nodes, isHungGateway) {
+		if wasPaused || slices.ContainsFunc(status.Nodes, isChangedGateway) {
 			if status, err = getStatus(ctx); err != nil {
 				return nil, err
 			}
@@ -265,6 +266,15 @@ func (t *Topology) GetHealth(ctx context.Context) (*problem.Summary, error) {
 }
 
 func buildOverview(status *control.Status, readActivity func(*control.NodeStatus, *Activity) error) *Overview {
+	var runningNames []string
+	for _, node := range status.Nodes {
+		if !node.Reachable && !node.HasRole(wire.RoleBroker) && readActivity(&node, &Activity{}) == nil {
+			runningNames = append(runningNames, node.Name)
+		}
+	}
+	if len(runningNames) > 0 {
+		status = status.WithRunningGateways(runningNames)
+	}
 	overview := &Overview{
 		Summary: problem.NewSummary(status.ListBySeverity()...), ShardCount: status.ShardCount, Events: status.Events,
 		UnderReplicatedShardCount: status.UnderReplicatedShardCount, UnavailableShardCount: status.UnavailableShardCount,

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/catalog/control"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -51,5 +50,12 @@ func TestOverviewCallsNoGatewayDownThatHasAnswered(t *testing.T) {
 	history.CompleteStatus(time.Now(), status, reports)
 	overview := buildOverview(status, func(*control.NodeStatus, *Activity) error { return nil })
 	problems := strings.Join(overview.Problems, "; ")
-	knownbug.Expect(t, "WEB-7b", strings.Contains(problems, "gateway-0 is down"), "the problems are %q", problems)
+	if strings.Contains(problems, "gateway-0 is down") || !strings.Contains(problems, "gateway-0 is running, but") ||
+		overview.Nodes[3].State != control.NodePartitioned {
+		t.Errorf("the gateway is %s with the problems %q, expected a partition", overview.Nodes[3].State, problems)
+	}
+	overview = buildOverview(status, func(*control.NodeStatus, *Activity) error { return errNoAnswer })
+	if problems := strings.Join(overview.Problems, "; "); !strings.Contains(problems, "gateway-0 is down") {
+		t.Errorf("without an answer, the problems are %q, expected a gateway that is down", problems)
+	}
 }

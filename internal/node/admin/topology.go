@@ -313,11 +313,23 @@ func callGateways[Response any](ctx context.Context, topology *Topology, path st
 	servesClients := func(node control.NodeStatus) bool {
 		return node.HasRole(wire.RoleIngress) || node.HasRole(wire.RoleEgress)
 	}
-	responses, unansweredNames = collectAnswers[Response](ctx, topology, status, servesClients, newNodeCall(path, request, clientsTimeout))
+	call := newNodeCall(path, request, clientsTimeout)
+	var unlistedResponses []Response
+	var unlistedNames []string
+	var search sync.WaitGroup
+	search.Go(func() {
+		unlisted := &control.Status{Nodes: topology.listUnlistedGateways(ctx, status)}
+		unlistedResponses, unlistedNames = collectAnswers[Response](ctx, topology, unlisted, servesClients, call)
+	})
+	responses, unansweredNames = collectAnswers[Response](ctx, topology, status, servesClients, call)
+	search.Wait()
 	// A node that neither the catalog nor this call reaches is taken for dead, and so for one without connections.
-	return responses, slices.DeleteFunc(unansweredNames, func(name string) bool {
-		return slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool { return node.Name == name && !node.Reachable })
-	}), nil
+	unansweredNames = slices.DeleteFunc(unansweredNames, func(name string) bool {
+		return slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool {
+			return node.Name == name && !node.Reachable
+		})
+	})
+	return append(responses, unlistedResponses...), append(unansweredNames, unlistedNames...), nil
 }
 
 // mayLead leaves out a dead machine, which refuses no connection, and so would delay every call for as long as it is listed.
