@@ -25,6 +25,9 @@ const (
 	maxKeepalive         = time.Hour
 	// requestsPerTurn bounds one read's subscribes and other slow requests to about 200 µs.
 	requestsPerTurn = 256
+	// resultsPerRequest results of group members count as one request. The gateway sends any number of deliveries per
+	// iteration, so in long iterations a worker's results would otherwise fall further and further behind.
+	resultsPerRequest = 16
 )
 
 // connection is one client of the native protocol.
@@ -75,7 +78,7 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 	c.NoteData(c.subscriber.CountSubscriptions())
 	c.stall.recordInput(c.gateway.Clock.Now)
 	var lookahead shardLookahead
-	for requestCount := 0; c.CanRead() && consumedBytes < len(data); {
+	for requestCount, resultCount := 0, 0; c.CanRead() && consumedBytes < len(data); {
 		frameType, body, frameBytes, err := c.splitFrame(data[consumedBytes:])
 		switch {
 		case err != nil:
@@ -87,11 +90,15 @@ func (c *connection) HandleData(data []byte) (consumedBytes int) {
 			return consumedBytes
 		case frameType == wire.TypePublish:
 			err = c.handlePublish(lookahead.takeShard(c.gateway, data[consumedBytes:]), body)
-		case requestCount == requestsPerTurn:
+		case requestCount+resultCount/resultsPerRequest == requestsPerTurn:
 			c.Yield()
 			return consumedBytes
 		default:
-			requestCount++
+			if frameType == wire.TypeGroupResult {
+				resultCount++
+			} else {
+				requestCount++
+			}
 			err = c.handleRequest(frameType, body)
 			c.UpdateUsage()
 		}
