@@ -9,6 +9,7 @@ import (
 	"github.com/hivelane/hivelane/internal/base/fairshare"
 	"github.com/hivelane/hivelane/internal/base/fifo"
 	"github.com/hivelane/hivelane/internal/base/invariant"
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/peer/link"
@@ -102,8 +103,26 @@ func (b *Broker) registerFilterHandlers() {
 
 func (f *filterFeed) countBytes() int64 { return int64(filterFeedBytes + 2*len(f.filter)) }
 
-// findFilterShard returns nil if shards has no entry for id.
-func findFilterShard(shards []filterShard, id wire.ShardID) *filterShard {
+// estimateFilterShardIndex needs at least one entry.
+func estimateFilterShardIndex(shards []filterShard, id wire.ShardID, shardCount int) int {
+	return min(int(id)*len(shards)/shardCount, len(shards)-1)
+}
+
+// findFilterShard returns nil if shards has no entry for id. The IDs are spread evenly below shardCount, so a search
+// that starts at the expected index reads a few adjacent cache lines, and a binary search one for each step.
+func findFilterShard(shards []filterShard, id wire.ShardID, shardCount int) *filterShard {
+	if len(shards) == 0 {
+		return nil
+	}
+	start := estimateFilterShardIndex(shards, id, shardCount)
+	end := start + 1
+	for step := 1; start > 0 && shards[start].id > id; step *= 2 {
+		start, end = max(start-step, 0), start
+	}
+	for step := 1; end < len(shards) && shards[end-1].id < id; step *= 2 {
+		start, end = end, min(end+step, len(shards))
+	}
+	shards = shards[start:end]
 	index := sort.Search(len(shards), func(index int) bool { return shards[index].id >= id })
 	if index < len(shards) && shards[index].id == id {
 		return &shards[index]
@@ -139,7 +158,12 @@ func (s *shard) sendToFilters(message *topic.Message) {
 	b := s.broker
 	b.filters.matches = b.filters.trie.AppendMatches(b.filters.matches[:0], message.Topic)
 	for _, f := range b.filters.matches {
-		entry := findFilterShard(f.shards, s.id)
+		if len(f.shards) > 0 {
+			prefetch.Value(&f.shards[estimateFilterShardIndex(f.shards, s.id, len(b.shards))])
+		}
+	}
+	for _, f := range b.filters.matches {
+		entry := findFilterShard(f.shards, s.id, len(b.shards))
 		if !b.filters.isOpen(entry) {
 			continue
 		}
@@ -180,7 +204,7 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	f := b.filters.byKey[key]
 	if f != nil {
 		for span := range request.Removed.All() {
-			b.removeFilterShard(findFilterShard(f.shards, span.Shard))
+			b.removeFilterShard(findFilterShard(f.shards, span.Shard, len(b.shards)))
 		}
 		b.compactFilterFeed(f)
 	}

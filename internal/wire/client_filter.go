@@ -227,6 +227,12 @@ func (f *FilterMessage) Decode(body []byte) error {
 	return r.Finish("filter message frame")
 }
 
+// PeekFilterMessage returns the ID and the shard in the body of a FilterMessage, which it does not validate.
+func PeekFilterMessage(body []byte) (id uint32, shard ShardID) {
+	r := NewReader(body)
+	return r.ReadUint32(), r.readSpan().Shard
+}
+
 // ProgressKind is the kind of a FilterProgress.
 type ProgressKind uint8
 

@@ -115,6 +115,8 @@ type Feeds struct {
 	command []byte
 
 	statistics Statistics
+	// upcoming is the scratch space of prefetchMessages.
+	upcoming []upcomingMessage
 }
 
 // New returns a Feeds and registers its frame handlers.
@@ -137,6 +139,7 @@ func New(config Config) *Feeds {
 	t.catchUpJob = stream.Job{Class: stream.CatchUp, RunStep: t.runCatchUpStep}
 	t.sharedReads = make(map[string]*sharedRead)
 	t.readJob = stream.Job{Class: stream.FanOut, RunStep: t.runReadStep}
+	config.Links.AddPrefetcher(t.prefetchMessages)
 	config.Links.Handle(wire.TypeFilterMessage, t.handleMessage)
 	config.Links.Handle(wire.TypeFilterProgress, t.handleProgress)
 	config.Links.Handle(wire.TypeFilterRefusal, t.handleRefusal)

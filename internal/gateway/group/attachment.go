@@ -46,7 +46,7 @@ type attachment struct {
 	ownedCount int
 	// recentLetterCount is the sum over their recentDeadLetters.
 	recentLetterCount int
-	// strands has those of the owned shards' topics.
+	// strands has those of the owned shards with isIndexed.
 	strands map[wire.GroupCall]*strand
 	// dueStarts activate the strands that have no delay left.
 	dueStarts []func()
@@ -110,7 +110,7 @@ func (a *attachment) listShards(yield func(*ownedShard) bool) {
 }
 
 func (a *attachment) listStrands(yield func(*strand) bool) {
-	if len(a.strands) == 0 {
+	if a.member.topicStrandCount == 0 {
 		return // Each shard would cost a cache miss.
 	}
 	for o := range a.listShards {

@@ -258,6 +258,7 @@ func (m *Member) buildFailureReport(result *wire.GroupResult) *failureReport {
 }
 
 func (m *Member) resolveDeliveries(firstSequence, lastSequence uint64, state deliveryState, report *failureReport) {
+	m.prefetchStrands(firstSequence, lastSequence)
 	for sequence := firstSequence; ; sequence++ {
 		sequence = max(sequence, m.retiredCount+1)
 		if sequence > min(lastSequence, m.getLastSequence()) {

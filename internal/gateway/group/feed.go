@@ -26,6 +26,11 @@ func (k *feedSink) checkCapacity() bool {
 	return !k.isFeedBlocked
 }
 
+// PrefetchShard implements filterfeed.ShardPrefetcher.
+func (k *feedSink) PrefetchShard(stage int, shard wire.ShardID) {
+	k.coordination.prefetchReader(stage, shard)
+}
+
 // HandleFilterMessage implements filterfeed.Sink.
 func (k *feedSink) HandleFilterMessage(received wire.FilterMessage) bool {
 	message := &k.tier.receivedMessage

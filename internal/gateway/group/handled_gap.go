@@ -33,7 +33,7 @@ func (o *ownedShard) mayBeHandled(heads []wire.RemovedHead) bool {
 func (o *ownedShard) leaveGapToRereads(heads []wire.RemovedHead, end wire.ShardCursor) {
 	var behind []*strand
 	for _, head := range heads {
-		s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: head.Key}]
+		s := o.findStrand(head.Key)
 		if s == nil {
 			s = o.startStrand(head.Key, end)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/prefetch"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	minHomeOutage = 2500 * time.Millisecond
 	// shardReportBytes estimates an encoded wire.ShardReport besides its lists.
 	shardReportBytes = 50
+	// reportPrefetchDistance is the number of reports that take as long as a shard's cache miss.
+	reportPrefetchDistance = 4
 	// maxCursorAge limits the time between two reports of a shard that has no message for the group.
 	maxCursorAge = time.Hour
 )
@@ -238,7 +241,13 @@ func (a *attachment) addShardReports(command *wire.GroupCommand, sent *sentHeart
 	command.Shards = make([]wire.ShardReport, 0, len(a.changedShards))
 	sent.shards = make([]reportedShard, 0, len(a.changedShards))
 	pageBytes := 0
+	for _, o := range a.changedShards[:min(reportPrefetchDistance, len(a.changedShards))] {
+		prefetch.Value(o)
+	}
 	for index, o := range a.changedShards {
+		if ahead := index + reportPrefetchDistance; ahead < len(a.changedShards) {
+			prefetch.Value(a.changedShards[ahead])
+		}
 		report := o.buildReport(false)
 		pageBytes += shardReportBytes + len(report.Topics) + len(report.Digests)
 		if index > 0 && pageBytes > wire.GroupPageBytes {

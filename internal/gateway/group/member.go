@@ -157,6 +157,8 @@ type coordination interface {
 	mayFindGap() bool
 	// findReader returns nil unless the shard's feed is open.
 	findReader(shard wire.ShardID) shardReader
+	// prefetchReader is filterfeed.ShardPrefetcher.PrefetchShard.
+	prefetchReader(stage int, shard wire.ShardID)
 	// listStrands and listCursors are iterators. A cursor precedes a shard's unfinished messages.
 	listStrands(yield func(*strand) bool)
 	listCursors(yield func(wire.ShardID, wire.ShardCursor) bool)

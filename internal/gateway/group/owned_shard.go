@@ -14,6 +14,8 @@ const (
 	maxFailingStrandCount = 64 << 10
 	minShardFailingCount  = 64
 	maxSpareStrandCount   = 4096
+	// A search of up to maxUnindexedCount strands is cheaper than the cache misses of a map, and most shards have one.
+	maxUnindexedCount = 4
 )
 
 // topicState is the part of a strand that only an ownedShard uses.
@@ -75,6 +77,8 @@ type ownedShard struct {
 	finalReport *wire.ShardReport
 	// isReleaseDue is set while a release waits for the result of the notice.
 	wasOffered, isReleaseDue, isReleased bool
+	// isIndexed means that attachment.strands has the shard's strands. It lasts until the shard has none.
+	isIndexed bool
 }
 
 // addShard overwrites o, to which nothing may refer.
@@ -160,7 +164,7 @@ func (o *ownedShard) isKeyHeld(key wire.TopicKey) bool {
 // applyResult changes only strands that have not started, as those of the result's calls are.
 func (o *ownedShard) applyResult(result *wire.CallResult) {
 	for topic := range result.Topics.All {
-		s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: topic.Key}]
+		s := o.findStrand(topic.Key)
 		if s != nil && s.state == strandDelayed && topic.Cursor.Compare(s.cursor) >= 0 {
 			s.cursor, s.failure = topic.Cursor, decodeFailure(topic.Failure)
 			if f := s.failure; f != nil && selectLater(f.retryEnd, f.interrupted.end).Compare(o.front) > 0 {
@@ -216,9 +220,28 @@ func (o *ownedShard) newStrand(key wire.TopicKey, cursor wire.ShardCursor) *stra
 func (o *ownedShard) addStrand(key wire.TopicKey, cursor wire.ShardCursor) *strand {
 	s := o.newStrand(key, cursor)
 	s.index, o.strands = int32(len(o.strands)), append(o.strands, s)
-	o.attachment.strands[s.getCall()] = s
+	if o.isIndexed {
+		o.attachment.strands[s.getCall()] = s
+	} else if o.isIndexed = len(o.strands) > maxUnindexedCount; o.isIndexed {
+		for _, other := range o.strands {
+			o.attachment.strands[other.getCall()] = other
+		}
+	}
 	s.member.topicStrandCount++
 	return s
+}
+
+// findStrand returns nil if the topic with key has none.
+func (o *ownedShard) findStrand(key wire.TopicKey) *strand {
+	if o.isIndexed {
+		return o.attachment.strands[wire.GroupCall{Shard: o.id, Key: key}]
+	}
+	for _, s := range o.strands {
+		if s.key == key {
+			return s
+		}
+	}
+	return nil
 }
 
 // removeStrand takes one that has no unfinished message.
@@ -229,7 +252,10 @@ func (o *ownedShard) removeStrand(s *strand) {
 	last.index, o.strands[s.index] = s.index, last
 	o.strands[len(o.strands)-1] = nil
 	o.strands = o.strands[:len(o.strands)-1]
-	delete(o.attachment.strands, s.getCall())
+	if o.isIndexed {
+		delete(o.attachment.strands, s.getCall())
+		o.isIndexed = len(o.strands) > 0
+	}
 	s.member.topicStrandCount--
 	o.handleQueueChange(s)
 	if m := s.member; len(m.spareStrands) < maxSpareStrandCount {
@@ -325,7 +351,7 @@ func (o *ownedShard) release(borrowerRank int) {
 	}
 	a.member.topicStrandCount -= len(o.strands)
 	a.member.failingStrandCount -= int(o.failingCount)
-	o.strands, o.notice, o.late, o.heldKeys = nil, nil, nil, nil
+	o.strands, o.notice, o.late, o.heldKeys, o.isIndexed = nil, nil, nil, nil, false
 	a.ownedCount--
 	a.recordAssignmentChange(o.id, wire.Position{})
 	a.requestHeartbeat()

@@ -30,7 +30,7 @@ func (t *Groups) applyPurges() {
 	t.purges = nil
 	for _, id := range slices.Sorted(maps.Keys(t.links)) {
 		for a := range t.links[id].listAttachments {
-			for index := 0; index < len(purges) && len(a.strands) > 0; index++ {
+			for index := 0; index < len(purges) && a.member.topicStrandCount > 0; index++ {
 				a.applyPurge(&purges[index])
 			}
 		}

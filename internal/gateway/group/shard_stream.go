@@ -145,7 +145,7 @@ func (o *ownedShard) skipTo(end wire.ShardCursor) { o.front = selectLater(o.fron
 // receiveMessage implements shardReader.
 func (o *ownedShard) receiveMessage(message *wire.FilterMessage) {
 	m, end, key := o.attachment.member, message.Span.GetEnd(), wire.ComputeTopicKey(message.Topic)
-	s := o.attachment.strands[wire.GroupCall{Shard: o.id, Key: key}]
+	s := o.findStrand(key)
 	switch {
 	case s != nil:
 		o.updateReceivedEnd(s)
