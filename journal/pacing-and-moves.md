@@ -42,7 +42,26 @@ The wait is two heartbeat periods and two ticks: 0.2 to 1.2 s. A fixed 0.8 s add
 Spreading a full gateway's services over 1 s, and keeping the rest once its loop has spare time, would avoid overloading a single other gateway. It shortened the pause after a host's return in two of 20 seeds, from 2.5 and 4.8 s to 1.2 and 1.6 s.
 But the slow host's tests then paused for 2.1 to 2.6 s in four of 20 runs, and otherwise in none, so it is left out. A gateway that is the only full one still moves all its services at once.
 
-The two flags need peer protocol 7, and add two bytes to a heartbeat while one is set. A gateway that lacks CPU time is full too, but not of its own work, so it is degraded as before.
+The flags need peer protocol 7, and add two bytes to a heartbeat while one is set. A gateway that lacks CPU time is full too, but not of its own work, so it is degraded as before.
+
+## Moving one service
+
+After a host's return, a survivor with three of four workers stayed at 100% while the returned host was at 30%. Either nothing moved, or the survivor became degraded and sent all three workers to one other gateway.
+Now heartbeats also say whose loop is underused, and an overloaded gateway moves one service, waits, and moves another only if it is still overloaded.
+
+| Question | Choice | Evidence |
+|---|---|---|
+| What is an overload? | For 2 s, a full loop with waits or iterations of 10 ms, whose clients are also delayed: throttled, queued for 100 ms, waiting for scans, or lagging by 1 s | The busy share alone is no sign: a gateway at 97% had a median latency of 3 ms. The round trips to brokers showed no queue on a simulated gateway that was 10 s behind. Long iterations alone moved two workers from a gateway that delivered within 0.3 s, and those moves paused them for 6 and 13 s |
+| What is underused? | Under 75% busy for 1 s | With 50%, the returned host never took a second worker, since it was 59 to 67% busy with one |
+| Which service? | The one with the most messages since the overload began, if it has between 1/16 and half of all, and has been connected for 20 s | One that fills a gateway by itself would fill the next too. A count over 1 s chose badly in 2 of 6 seeds, since an overloaded gateway serves its clients in bursts. Without the 20 s, the receiver passed workers on while it read their backlog |
+| Where to? | A full gateway rejects each service once while others are underused | GoAway names no address, and a released SDK takes its servers in turn. A client with one address is admitted at its second attempt |
+| How often? | After 10 s, and then twice as long each time, up to 10 minutes | With 4 s, a second worker moved in all of 6 seeds, mostly when the first gateway had nearly caught up |
+| And the move of all services? | It waits for 4 s after the others have ceased to be full, and for 14 s after a single move | The report that ends "the others are full" also permits the verdict, which would then come first |
+
+In the simulator, one of three gateways is lost for 8 s, and another then has 110% of its capacity. In 20 seeds that overloaded it, deliveries were under 2 s again within 6 s of the return in 13, after one move, and within 18 s in six more, after two.
+One had not recovered after 40 s and three moves. At 120%, two of six had not, against all six without the moves. A gateway whose live messages take 80% of its time reads a backlog slowly, since it gets each message twice meanwhile.
+
+The move of all services stays for a gateway that becomes slow while the others have spare time. In its first 2 s, it cannot tell a slow CPU from too many clients.
 
 ## Which phones a degraded gateway keeps
 

@@ -117,6 +117,7 @@ type Gateway struct {
 	pacer      clientPacer
 	linger     lingerMeter
 	mover      mover
+	shedder    shedder
 	statistics Statistics
 }
 
@@ -158,6 +159,7 @@ func (g *Gateway) Poll() time.Duration {
 		g.yielded.Pop().resumeReads(pausedToYield)
 	}
 	g.linger.recordWait(g.Clock.Now, g.Clock.ClientReads.Wait+g.Clock.DeliveryWrites.Wait)
+	g.shedder.recordIteration(g.Clock.Now)
 	pacingDeadline, moveDeadline := g.paceClients(), g.moveClients()
 	g.checkDeadlines()
 	g.announceWallClock()

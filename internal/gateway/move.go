@@ -245,7 +245,7 @@ func (c *Client) AdmitProducer(producer uint64, heartbeatInterval time.Duration)
 		c.rejectConnection()
 		return false
 	}
-	return true
+	return !c.isService || c.admitService(producer)
 }
 
 // ShouldRefuseResume reports whether a degraded gateway refuses the MQTT session with the hash session, so that its

@@ -116,6 +116,7 @@ func (g *Gateway) paceClients() time.Duration {
 		elapsed := now - p.tickAt
 		p.measureDemand(now)
 		p.adaptInterval(g.sampleQueues(elapsed), len(g.clients))
+		g.shedLoad(elapsed)
 		if g.Ingress != nil {
 			g.Ingress.SetClientsSaturating(p.isSaturated)
 		}

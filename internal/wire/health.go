@@ -24,9 +24,37 @@ type HealthReport struct {
 	// MedianRoundTripMillis is the median of the sender's current round trips to other machines.
 	MedianRoundTripMillis uint16
 	// IsLoopFull is set if the sender's event loop has little spare time. AreOtherGatewaysFull is set if that holds for
-	// at least half of the gateways that the sender knows, apart from the receiver. Both need Version7, and end the
-	// Heartbeat if either is set.
+	// at least half of the gateways that the sender knows, apart from the receiver.
 	IsLoopFull, AreOtherGatewaysFull bool
+	// IsLoopBusy is set if the sender is a gateway without the spare time for further clients. AreOtherGatewaysUnderused
+	// is set if the receiver is full, and a quarter or more of the gateways that could take its clients are not busy.
+	// All four flags need Version7. They are optional in the Heartbeat, so an idle cluster sends none.
+	IsLoopBusy, AreOtherGatewaysUnderused bool
+}
+
+func (h *HealthReport) hasLoadFlags() bool {
+	return h.IsLoopFull || h.AreOtherGatewaysFull || h.IsLoopBusy || h.AreOtherGatewaysUnderused
+}
+
+// appendLoadFlags appends one byte for the sender, and one for the other gateways.
+func (h *HealthReport) appendLoadFlags(buffer []byte) []byte {
+	return append(buffer,
+		packFlags(h.IsLoopFull, h.IsLoopBusy), packFlags(h.AreOtherGatewaysFull, h.AreOtherGatewaysUnderused))
+}
+
+func (h *HealthReport) setLoadFlags(ownBits, otherBits uint8) {
+	h.IsLoopFull, h.IsLoopBusy = ownBits&1 != 0, ownBits&2 != 0
+	h.AreOtherGatewaysFull, h.AreOtherGatewaysUnderused = otherBits&1 != 0, otherBits&2 != 0
+}
+
+func packFlags(first, second bool) (bits uint8) {
+	if first {
+		bits |= 1
+	}
+	if second {
+		bits |= 2
+	}
+	return bits
 }
 
 func (h *HealthReport) append(buffer []byte) []byte {

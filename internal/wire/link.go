@@ -105,8 +105,8 @@ func (f *Heartbeat) Append(buffer []byte) []byte {
 		buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), uint64(f.WallClockOffset))
 		buffer = AppendBool(AppendBool(AppendBool(buffer, f.AllowsSlowRate), f.HasSlowRate), f.AllowsIdle)
 		hasCorrection := f.CorrectionState != clustertime.CorrectionUnknown || f.ClusterTime.Correction != 0
-		if f.Health.IsLoopFull || f.Health.AreOtherGatewaysFull || hasCorrection {
-			buffer = AppendBool(AppendBool(buffer, f.Health.IsLoopFull), f.Health.AreOtherGatewaysFull)
+		if f.Health.hasLoadFlags() || hasCorrection {
+			buffer = f.Health.appendLoadFlags(buffer)
 		}
 		if hasCorrection {
 			buffer = AppendUint64(append(buffer, byte(f.CorrectionState)), uint64(f.ClusterTime.Correction))
@@ -123,12 +123,12 @@ func (f *Heartbeat) Decode(body []byte) error {
 	f.Health.read(&r)
 	f.ClusterTime, f.WallClockOffset, f.CorrectionState = r.ReadClusterTime(), 0, clustertime.CorrectionUnknown
 	f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = false, false, false
-	f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = false, false
+	f.Health.setLoadFlags(0, 0)
 	if !f.ClusterTime.IsZero() {
 		f.WallClockOffset = time.Duration(r.ReadUint64())
 		f.AllowsSlowRate, f.HasSlowRate, f.AllowsIdle = r.ReadBool(), r.ReadBool(), r.ReadBool()
 		if r.HasMore() {
-			f.Health.IsLoopFull, f.Health.AreOtherGatewaysFull = r.ReadBool(), r.ReadBool()
+			f.Health.setLoadFlags(r.ReadUint8(), r.ReadUint8())
 		}
 		if r.HasMore() {
 			f.CorrectionState, f.ClusterTime.Correction = clustertime.CorrectionState(r.ReadUint8()), r.readCorrection()

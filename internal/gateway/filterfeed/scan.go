@@ -27,7 +27,7 @@ const (
 	// minResultBytes is charged for a scan that is expected to match nothing.
 	minResultBytes = 256
 	// Bytes that a scan is expected to skip count at 1/skippedCostDivisor, since they take no room on the link.
-	skippedCostDivisor = 16
+	skippedCostDivisor = 64
 	// maxBrokerScanBytes bounds how long this node's scans can delay a broker's live messages.
 	maxBrokerScanBytes = 4 * maxScanCostBytes
 
@@ -221,6 +221,9 @@ func (feeds *Feeds) sendScans(queue *scanQueue) {
 		s.scheduleScan()
 	}
 }
+
+// HasUnsentScans reports whether the subscriptions are further behind than one round trip to the brokers can repair.
+func (feeds *Feeds) HasUnsentScans() bool { return feeds.unsentScanCount > 0 }
 
 // clearUnsent follows the removal of a scan from its scanQueue, whether it was sent or not.
 func (feeds *Feeds) clearUnsent(sc *scan) {

@@ -95,6 +95,8 @@ type Monitor struct {
 	observers []func(Status)
 	// isolatedAt is the time from which the current lack of leaders counts as isolation, or stream.Never.
 	isolatedAt time.Duration
+	// overloadExcusedUntil is the latest deadline of ExcuseOverload.
+	overloadExcusedUntil time.Duration
 }
 
 // New returns the Monitor of a healthy node.
@@ -114,6 +116,12 @@ func (m *Monitor) Observe(observer func(Status)) { m.observers = append(m.observ
 
 // StartDraining makes the state Draining.
 func (m *Monitor) StartDraining() { m.setStatus(Status{Draining, ReasonShutdown}) }
+
+// ExcuseOverload keeps a loop that is full of its own work from degrading the node before deadline. The move of one
+// client meanwhile may make those of all others needless.
+func (m *Monitor) ExcuseOverload(deadline time.Duration) {
+	m.overloadExcusedUntil = max(m.overloadExcusedUntil, deadline)
+}
 
 // RecordAdmission is link.Manager.RecordAdmission.
 func (m *Monitor) RecordAdmission(counts link.AdmissionCounts) {
@@ -161,6 +169,7 @@ func (m *Monitor) findDegradation() Status {
 	switch links := m.config.Links; {
 	case m.config.Routes != nil && links.MayShareOverload():
 		// The clients' own load makes this gateway slow, and their reconnects would add to that of the others.
+	case m.config.Clock.Now < m.overloadExcusedUntil && links.IsFullOfWork():
 	case links.IsStarved():
 		return Status{Degraded, ReasonStarved}
 	case links.IsOutlier():

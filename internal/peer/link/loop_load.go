@@ -9,7 +9,7 @@ import (
 
 // A gateway with a full event loop looks slow to the brokers, but its clients gain nothing on gateways that are as
 // full. Gateways have no links to each other. So each tells the brokers whether its loop is full, and they tell each
-// gateway whether the others are (journal/pacing-and-moves.md).
+// gateway whether the others are. The same holds for underused loops (journal/pacing-and-moves.md).
 
 const (
 	// loadMemory is the time constant of a loop's shares.
@@ -19,6 +19,10 @@ const (
 	minWorkShare = 0.7
 	// fullDuration is how long both last after their last tick. It outlasts the verdicts that a full loop has caused.
 	fullDuration = failover.MaxPause
+	// A loop is underused once it has stayed below maxUnderusedShare for minUnderusedDuration. Its spare capacity is
+	// more than the rest, since its reads and writes grow with its load.
+	maxUnderusedShare    = 0.75
+	minUnderusedDuration = time.Second
 )
 
 // loadMeter measures how this node's event loop has recently spent its time.
@@ -29,15 +33,35 @@ type loadMeter struct {
 	measuredAt, busyTime, preemptedTime time.Duration
 	// fullSince is the start of the period that ends at fullUntil.
 	fullSince, fullUntil, fullOfWorkUntil time.Duration
+	// busyUntil is minUnderusedDuration after the latest tick with a busyShare of maxUnderusedShare or more.
+	busyUntil time.Duration
 	// gateways is that of the last complete tick, and includes this node.
 	gateways gatewayCounts
 }
 
 // gatewayCounts counts the nodes that serve clients.
-type gatewayCounts struct{ count, fullCount int }
+type gatewayCounts struct {
+	count, fullCount int
+	ingress, egress  roleCounts
+}
+
+// roleCounts counts the gateways with one role.
+type roleCounts struct{ count, underusedCount int }
+
+func (c *roleCounts) add(isUnderused bool, weight int) {
+	c.count += weight
+	if isUnderused {
+		c.underusedCount += weight
+	}
+}
+
+// areManyUnderused reports whether a client that tries the gateways in turn soon reaches an underused one.
+func (c *roleCounts) areManyUnderused() bool {
+	return c.underusedCount > 0 && 4*c.underusedCount >= c.count
+}
 
 // add counts a node with roles weight times, if it serves clients.
-func (c *gatewayCounts) add(roles wire.Roles, isFull bool, weight int) {
+func (c *gatewayCounts) add(roles wire.Roles, isFull, isUnderused bool, weight int) {
 	if !roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		return
 	}
@@ -45,6 +69,19 @@ func (c *gatewayCounts) add(roles wire.Roles, isFull bool, weight int) {
 	if isFull {
 		c.fullCount += weight
 	}
+	if roles.Has(wire.RoleIngress) {
+		c.ingress.add(isUnderused, weight)
+	}
+	if roles.Has(wire.RoleEgress) {
+		c.egress.add(isUnderused, weight)
+	}
+}
+
+// addPeer is add for the latest report of peer. The previous release reports no load, and so is never underused.
+func (c *gatewayCounts) addPeer(peer *Peer, weight int) {
+	report := &peer.liveness.report
+	isUnderused := peer.hasReport() && peer.GetVersion() >= wire.Version7 && !report.IsLoopBusy
+	c.add(peer.Info.Roles, report.IsLoopFull, isUnderused, weight)
 }
 
 // HasSpareTime reports whether this node's event loop is not full at present.
@@ -71,6 +108,23 @@ func (m *Manager) AreOtherGatewaysFull() bool {
 	return m.isMajority(func(h *host) bool { return h.opinion.areOtherGatewaysFull })
 }
 
+// AreOtherGatewaysUnderused reports whether another machine finds a quarter or more of the other gateways underused,
+// for each role of this node. One machine suffices, since a full one's reports are late. After the loss of a broker,
+// they may count its host.
+func (m *Manager) AreOtherGatewaysUnderused() bool {
+	if m.clock.Now < m.assessment.lostBrokerContactAt+failover.MaxPause {
+		return false
+	}
+	_, yesCount := m.countVotes(func(h *host) bool { return h.opinion.areOtherGatewaysUnderused })
+	return yesCount > 0
+}
+
+// isLoopBusy reports whether this node is a gateway that is not underused.
+func (m *Manager) isLoopBusy() bool {
+	isGateway := m.config.Self.Roles.Has(wire.RoleIngress | wire.RoleEgress)
+	return isGateway && (m.clock.Now < m.load.busyUntil || m.isLoopFull())
+}
+
 func (m *Manager) isLoopFull() bool { return m.clock.Now < m.load.fullUntil }
 
 // measureLoad runs once per tick, after the sessions have been measured.
@@ -93,8 +147,11 @@ func (m *Manager) measureLoad() {
 			l.fullOfWorkUntil = l.fullUntil
 		}
 	}
+	if l.busyShare >= maxUnderusedShare {
+		l.busyUntil = clock.Now + minUnderusedDuration
+	}
 	l.gateways = m.tick.totals.gateways
-	l.gateways.add(m.config.Self.Roles, m.isLoopFull(), 1)
+	l.gateways.add(m.config.Self.Roles, m.isLoopFull(), !m.isLoopBusy(), 1)
 }
 
 // reportLoad completes the report for receiver.
@@ -102,8 +159,11 @@ func (m *Manager) reportLoad(receiver *Peer, report *wire.HealthReport) {
 	if receiver.state != sessionEstablished || receiver.GetVersion() < wire.Version7 {
 		return
 	}
-	others := m.load.gateways
-	others.add(receiver.Info.Roles, receiver.liveness.report.IsLoopFull, -1)
-	report.IsLoopFull = m.isLoopFull()
+	others, roles := m.load.gateways, receiver.Info.Roles
+	others.addPeer(receiver, -1)
+	report.IsLoopFull, report.IsLoopBusy = m.isLoopFull(), m.isLoopBusy()
+	report.AreOtherGatewaysUnderused = receiver.liveness.report.IsLoopFull &&
+		(!roles.Has(wire.RoleIngress) || others.ingress.areManyUnderused()) &&
+		(!roles.Has(wire.RoleEgress) || others.egress.areManyUnderused())
 	report.AreOtherGatewaysFull = others.fullCount > 0 && 2*others.fullCount >= others.count
 }

@@ -149,6 +149,7 @@ func (p *Peer) exceedsPeersLimit() bool {
 type hostOpinion struct {
 	isLimitExceeded, isReportingSlow, isReportingOutlier bool
 	isLoopFull, areOtherGatewaysFull                     bool
+	areOtherGatewaysUnderused                            bool
 	pausedTime, preemptedTime                            time.Duration
 }
 
@@ -222,6 +223,7 @@ func (m *Manager) collectReport(peer *Peer) {
 	opinion.isReportingSlow = opinion.isReportingSlow || state.report.IsReceiverSlow
 	opinion.isLoopFull = opinion.isLoopFull || state.report.IsLoopFull
 	opinion.areOtherGatewaysFull = opinion.areOtherGatewaysFull || state.report.AreOtherGatewaysFull
+	opinion.areOtherGatewaysUnderused = opinion.areOtherGatewaysUnderused || state.report.AreOtherGatewaysUnderused
 	opinion.pausedTime = max(opinion.pausedTime, convertFromMillis(state.report.PausedMillis))
 	opinion.preemptedTime = max(opinion.preemptedTime, convertFromMillis(state.report.PreemptedMillis))
 	counts.maxCountOfAnyAge = max(counts.maxCountOfAnyAge, reportedCount)

@@ -169,7 +169,7 @@ func (m *Manager) measureSession(peer *Peer) {
 		m.tick.totals.silences.add(peer)
 	}
 	m.addGoodput(&peer.liveness.report)
-	m.tick.totals.gateways.add(peer.Info.Roles, peer.liveness.report.IsLoopFull, 1)
+	m.tick.totals.gateways.addPeer(peer, 1)
 	m.collectOpinion(peer)
 	m.collectReport(peer)
 }

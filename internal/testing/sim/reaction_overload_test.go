@@ -82,33 +82,51 @@ func TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit(t *testing.T) {
 	expectNoPause(t, searchPause(t, maxLoadSeed, loss.measureLongestDelivery))
 }
 
-// startGroupWorker joins the group of each of filters, and acknowledges every message at once.
-func (s *Simulation) startGroupWorker(filters []string) {
-	var worker *client
+// manyGroupsWorker describes a member of one group for each of filters.
+type manyGroupsWorker struct {
+	namePrefix string
+	filters    []string
+	gateways   []*node
+	// batchSize is 0 for a worker that grants no credit.
+	batchSize int
+	// handleMessage may be nil.
+	handleMessage func(*wire.GroupMessage)
+}
+
+// startGroupWorker acknowledges every message at once.
+func (s *Simulation) startGroupWorker(w manyGroupsWorker) (worker *client) {
 	var batch clientcore.GroupBatch
-	members := make([]*clientcore.Subscription, len(filters))
+	members := make([]*clientcore.Subscription, len(w.filters))
 	worker = s.newUncheckedClient(func(event clientcore.Event) {
 		if event.Kind != clientcore.EventGroupMessage {
 			return
 		}
 		worker.process.Call(func() {
 			now, member := worker.process.Clock.Now, members[event.Context.(int)]
-			for worker.core.TakeBatch(now, member, 1, &batch) {
+			for worker.core.TakeBatch(now, member, max(w.batchSize, 1), &batch) {
+				for index := 0; w.handleMessage != nil && index < len(batch.Messages); index++ {
+					w.handleMessage(&batch.Messages[index])
+				}
 				worker.core.FinishBatch(now, member, &batch, wire.GroupAcknowledged, 0)
 			}
+			worker.core.FlushResults(member)
 		})
-	}, s.selectNodes(wire.RoleEgress)...)
+	}, w.gateways...)
 	worker.process.Call(func() {
-		for index, filter := range filters {
+		for index, filter := range w.filters {
 			request := wire.JoinGroup{
-				Filter: filter, Name: fmt.Sprint(index), TimeoutMillis: 60_000, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+				Filter: filter, Name: fmt.Sprint(w.namePrefix, index), TimeoutMillis: 60_000,
+				MaxAttemptCount: wire.DefaultMaxAttemptCount,
 			}
 			var err error
 			if members[index], err = worker.core.JoinGroup(request, index); err != nil {
 				s.failf("join group %d: %v", index, err)
+			} else if w.batchSize > 0 {
+				worker.core.GrantCredit(members[index], w.batchSize, 1)
 			}
 		}
 	})
+	return worker
 }
 
 // measureHostReturn returns the longest delivery to a service after the return of one of three hosts. It returns 0
@@ -130,7 +148,7 @@ func measureHostReturn(t *testing.T, seed uint64, minKibibyteCost time.Duration)
 			filters = append(filters, string(topics[index/len(g.clients)%len(topics)]))
 		}
 		for range workerCount {
-			s.startGroupWorker(filters)
+			s.startGroupWorker(manyGroupsWorker{filters: filters, gateways: s.selectNodes(wire.RoleEgress)})
 		}
 		s.runFor(3 * time.Second)
 		g.publishesPerSecond = 300
