@@ -63,6 +63,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI7-3b](bugs/bug-CLI7-3b-close-follows-the-expiry-late.md) | open | A throttled connection closes up to 10 s after its token's expiry | `TestThrottledConnectionWithoutARefreshClosesAtItsExpiry` |
 | [CLI7-4](bugs/bug-CLI7-4-successors-use-up-the-rate.md) | fixed | A publisher above its rate limit gets only a part of that rate | `TestSuccessorOfARefusedPublishUsesNoRate` |
 | [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
+| [CLI9-3](bugs/bug-CLI9-3-large-publish-refuses-its-successors.md) | fixed | On a slow link, one large publish gets the rest of a burst refused | `TestUnsentPublishWaitsForTheAnswerToALargeOne` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |

@@ -58,6 +58,13 @@ func (p *Producer) restartTimeout(entry *publish) {
 	}
 }
 
+// mayRestartTimeout reports whether entry waits for the answer to a large attempt, which would restart its timeout.
+// That attempt's upload can take most of the timeout.
+func (p *Producer) mayRestartTimeout(now time.Duration, entry *publish) bool {
+	isUploading := p.window.readCost < p.window.largeAttemptOffset
+	return isUploading && entry.attempt == 0 && entry.topic.failureCount == 0 && now < entry.deadline
+}
+
 // measureBacklog takes an acknowledged publish.
 func (p *Producer) measureBacklog(now time.Duration, entry *publish) {
 	b := &p.backlog

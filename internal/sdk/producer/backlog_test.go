@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/driver/stream"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -118,5 +119,47 @@ func TestOtherTopicsDoNotProlongTheTimeoutOfAFailingOne(t *testing.T) {
 	}
 	if count := h.CountUnresolved(); count > 1 {
 		t.Errorf("%d publishes are unresolved after the timeout, expected at most the latest one", count)
+	}
+}
+
+func TestUnsentPublishWaitsForTheAnswerToALargeOne(t *testing.T) {
+	const step, publishCount, timeout = 100 * time.Millisecond, 1000, 10 * time.Second
+	for _, test := range []struct {
+		name                   string
+		answerAt, disconnectAt time.Duration
+		resolvedBy             time.Duration
+		expected               [Unknown + 1]int
+	}{
+		{"slow upload", timeout * 9 / 10, stream.Never, 2 * timeout, [...]int{publishCount + 1, 0, 0}},
+		{"no answer", stream.Never, stream.Never, timeout + 2*step, [...]int{0, publishCount, 1}},
+		{"no connection", stream.Never, step, timeout/2 + 2*step, [...]int{0, publishCount, 0}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			var outcomeCounts [Unknown + 1]int
+			h := &harness{Producer: New(Config{
+				IsRemote: true, Timeout: timeout, HandleOutcome: func(outcome Outcome) { outcomeCounts[outcome.Kind]++ },
+			})}
+			if _, err := h.Add(0, &Request{Topic: []byte("t"), Payload: make([]byte, 1<<20)}); err != nil {
+				t.Fatal(err)
+			}
+			for range publishCount {
+				h.addPublishes(t, "t")
+			}
+			var unread []attempt
+			for ; h.now <= test.resolvedBy; h.now += step {
+				if h.now == test.disconnectAt {
+					h.HandleDisconnect()
+				}
+				for ; h.now >= test.answerAt && len(unread) > 0; unread = unread[1:] {
+					h.answerAttempt(unread[0], wire.StatusAcknowledged)
+				}
+				if h.Poll(h.now); h.now < test.disconnectAt {
+					unread = append(unread, h.takeAttempts()...)
+				}
+			}
+			if outcomeCounts != test.expected {
+				t.Errorf("acknowledged, refused and unknown publishes = %v, expected %v", outcomeCounts, test.expected)
+			}
+		})
 	}
 }

@@ -377,7 +377,7 @@ func (p *Producer) expirePublishes(now time.Duration) {
 	for link := p.unresolved.head; link != nil; {
 		entry := link.owner
 		link = link.next
-		if p.restartTimeout(entry); p.isExpired(now, entry) {
+		if p.restartTimeout(entry); p.isExpired(now, entry) && !p.mayRestartTimeout(now, entry) {
 			p.resolveWithError(now, entry, ErrTimeout)
 		} else {
 			earliestDeadline = min(earliestDeadline, p.getSendDeadline(entry))

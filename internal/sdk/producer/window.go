@@ -34,6 +34,8 @@ const (
 type attemptWindow struct {
 	// sentCost is the running total of all attempts. The gateway has read those up to readCost.
 	sentCost, readCost int64
+	// largeAttemptOffset is sentCost after the latest attempt that fills a batch by itself.
+	largeAttemptOffset int64
 	// answeredCost belongs to the period since periodStartedAt. previousCost is the decaying maximum of the earlier
 	// ones with an answer, so that one stall does not close the window.
 	answeredCost, previousCost int64
@@ -88,6 +90,9 @@ func (w *attemptWindow) addAttempt(entry *publish) {
 	w.nextBatchAt = 0
 	w.sentCost += entry.getCost()
 	entry.windowOffset = w.sentCost
+	if entry.getCost() >= fullBatchCost {
+		w.largeAttemptOffset = w.sentCost
+	}
 }
 
 // releaseAttempts frees the window up to entry's latest attempt.
