@@ -68,40 +68,29 @@ func (s *Store) ListRedeliverable(groupID string, through wire.Position, now tim
 	})
 }
 
-// findRedelivered returns nil unless the group has a dead letter with digest that is not waiting.
-func (s *Store) findRedelivered(groupID string, digest uint64) *wire.DeadLetter {
-	if g := s.groups[groupID]; g != nil {
-		return g.byDigest[digest].letter
-	}
-	return nil
-}
-
-// WasRedelivered reports whether the group of letter has a dead letter of the same message that is not waiting.
-func (s *Store) WasRedelivered(letter *wire.DeadLetter) bool {
-	return s.findRedelivered(letter.Group.ID, computeDigest(letter)) != nil
-}
-
 // Settle removes the dead letter whose copy with digest the group has acknowledged, if there is one.
 func (s *Store) Settle(groupID string, digest uint64) {
-	letter := s.findRedelivered(groupID, digest)
-	if letter == nil {
-		return
+	if g := s.groups[groupID]; g != nil && g.byDigest[digest].letter != nil {
+		s.removeLetter(g.byDigest[digest].letter)
 	}
-	index := s.findIndexAfter(groupID, letter.ID) - 1
+}
+
+func (s *Store) removeLetter(letter *wire.DeadLetter) {
+	index := s.findIndexAfter(letter.Group.ID, letter.ID) - 1
 	s.releaseLetter(letter)
 	s.letters = slices.Delete(s.letters, index, index+1)
 	s.finishRemoval()
 }
 
-// Reopen takes a letter for which WasRedelivered holds, and makes the stored one wait again under a new ID. It needs no
-// room, and so cannot fail.
+// Reopen takes a letter for which Contains holds, and makes the stored one wait under a new ID, which no earlier
+// removal covers. It needs no room, and so cannot fail.
 func (s *Store) Reopen(letter *wire.DeadLetter, expiresAt time.Duration) {
-	digest := computeDigest(letter)
-	reopened := *s.findRedelivered(letter.Group.ID, digest)
+	stored := s.groups[letter.Group.ID].messages[makeMessageKey(letter)]
+	reopened := *stored
 	reopened.AttemptCount, reopened.GivenUpUnixMicro = letter.AttemptCount, letter.GivenUpUnixMicro
 	if s.byteCount+int64(len(letter.Reason)-len(reopened.Reason)) <= MaxShardBytes {
 		reopened.Reason = letter.Reason
 	}
-	s.Settle(letter.Group.ID, digest)
+	s.removeLetter(stored)
 	s.appendLetter(reopened, expiresAt)
 }

@@ -60,7 +60,7 @@ type group struct {
 	// expiresAt is a log time until which the group is known to last.
 	expiresAt time.Duration
 	byteCount int64
-	messages  map[messageKey]struct{}
+	messages  map[messageKey]*wire.DeadLetter
 	redeliveries
 }
 
@@ -135,12 +135,12 @@ func (s *Store) insertLetter(letter wire.DeadLetter, expiresAt time.Duration) *w
 		if s.groups == nil {
 			s.groups = make(map[string]*group)
 		}
-		g = &group{expiresAt: expiresAt, messages: make(map[messageKey]struct{})}
+		g = &group{expiresAt: expiresAt, messages: make(map[messageKey]*wire.DeadLetter)}
 		s.groups[letter.Group.ID] = g
 		s.deadline = min(s.deadline, expiresAt)
 	}
 	s.letters = slices.Insert(s.letters, s.findIndexAfter(letter.Group.ID, letter.ID), &letter)
-	g.messages[makeMessageKey(&letter)] = struct{}{}
+	g.messages[makeMessageKey(&letter)] = &letter
 	s.chargeLetter(g, &letter, 1)
 	s.ExtendGroup(letter.Group.ID, expiresAt)
 	return &letter

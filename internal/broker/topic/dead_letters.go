@@ -114,7 +114,8 @@ func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 		return wire.StatusMemoryLimit
 	}
 	status := wire.StatusAcknowledged
-	if s.deadLetters.WasRedelivered(letter) {
+	if s.deadLetters.Contains(letter) {
+		// The stored one may be that of a deleted group with the same ID, whose discard is still to come.
 		s.deadLetters.Reopen(letter, expiresAt)
 	} else {
 		status = s.deadLetters.Add(*letter, expiresAt)
@@ -131,8 +132,7 @@ func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 // needsDeadLetter is false for a repetition, and for a message that was purged while its member had it.
 func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
 	key := producerKey{producer: command.Request}
-	isWaiting := s.deadLetters.Contains(&command.Letter) && !s.deadLetters.WasRedelivered(&command.Letter)
-	if isWaiting || s.producers.find(key, key.hash()) != nil {
+	if (s.version < wire.Version7 && s.deadLetters.Contains(&command.Letter)) || s.producers.find(key, key.hash()) != nil {
 		return false
 	}
 	for _, rule := range s.removals.rules {
@@ -208,7 +208,7 @@ func (s *Shard) estimateDeadLetterDemand(encoded []byte) Demand {
 	case command.Operation == wire.DeadLetterRedeliver && s.version >= wire.Version7:
 		return s.estimateRedeliveryDemand(&command)
 	case command.Operation != wire.DeadLetterAdd:
-	case s.needsDeadLetter(&command) && !s.deadLetters.WasRedelivered(&command.Letter):
+	case s.needsDeadLetter(&command) && !s.deadLetters.Contains(&command.Letter):
 		return Demand{
 			Principal: fairshare.DecodePrincipal([]byte(command.Letter.Principal)),
 			ByteCount: deadletter.CountLetterBytes(&command.Letter) + producerChargeBytes,

@@ -48,3 +48,27 @@ func TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit(t *testing.T) {
 		})
 	}
 }
+
+// The new group gives up the same message, while the dead letter of its predecessor is still stored.
+func TestDelayedDiscardOfADeletedGroupKeepsTheDeadLetterOfItsSuccessor(t *testing.T) {
+	h := newHarness(t, 0, 0)
+	operator, w := h.addGateway(), h.startFailingWorker()
+	h.causeDeadLetter()
+	w.closeMember(group.Left)
+	operator.process.Call(func() { operator.gateway.Groups.Delete(workGroupID, func(error) {}) })
+	h.world.RunUntil(time.Second, func() bool { return h.countCoordinatedGroups() == 0 })
+	h.world.Block("other-1", "broker")
+	h.runFor(10 * time.Second)
+	w = h.startFailingWorker()
+	for _, message := range w.takeBatch() {
+		w.finishBatch(wire.GroupFailed, message)
+	}
+	for range 10 {
+		h.publish(1, "valid")
+		h.runFor(500 * time.Millisecond)
+	}
+	h.checkEqual("messages given up by both groups", h.gateway.Groups.GetStatistics().DeadLetterCount, 2)
+	h.world.Unblock("other-1", "broker")
+	h.runFor(time.Minute)
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
+}
