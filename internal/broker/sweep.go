@@ -123,6 +123,7 @@ func (s *shard) maintain() {
 	s.proposeRetentionPolicy()
 	s.proposeOverdueExpiry()
 	s.evictAbandonedGroups()
+	s.announceIdleGroups()
 	s.cancelBannedWills()
 	s.endLostHolds()
 	s.proposeComparison()

@@ -134,7 +134,7 @@ type BlockedTopic struct {
 	// Cursor precedes its first unfinished message. It has none between LastEnd and the shard's cursor.
 	Cursor, LastEnd ShardCursor
 	Idle            IdleRange
-	// Failure is the history of that message's attempts, which only gateways decode. It may be empty.
+	// Failure is the history of that message's attempts, which only gateways decode whole. It may be empty.
 	Failure []byte
 }
 
@@ -257,6 +257,9 @@ const (
 	// GroupFollowsOutage means that the sender has been unable to reach the coordinator for longer than a failover. Log
 	// time does not show that, since it stops without a leader. A shard ignores the flag before Version7.
 	GroupFollowsOutage
+	// GroupIsPlaceholder means that the member has no worker, so its command is no use of the group. A shard ignores the
+	// flag before Version7.
+	GroupIsPlaceholder
 )
 
 // GroupCommand is one input of a group's coordinator.

@@ -56,6 +56,8 @@ type Config struct {
 	Filters *filterfeed.Feeds
 	// MaxDrainDuration is the time from the start of a shutdown to InterruptMembers, or 0 if that is unknown.
 	MaxDrainDuration time.Duration
+	// ListRetentionRules is that of a JoinRequest.
+	ListRetentionRules func() []wire.RetentionRule
 }
 
 // Statistics are the counters of a Groups.
@@ -75,8 +77,10 @@ type Groups struct {
 	retention  time.Duration
 	// links has the groups with a member on this node, by ID.
 	links map[string]*coordinatorLink
-	// vacancyChecks is indexed by the ID of a group.
+	// vacancyChecks is indexed by the ID of a group. So is idleGroups, which has the wire.IdleGroup.UsedAt for which the
+	// checks have started.
 	vacancyChecks map[string]*vacancyCheck
+	idleGroups    map[string]time.Duration
 	// purges wait for applyPurges.
 	purges []wire.Purged
 	// timers has nil for each of immediateTasks.
@@ -102,7 +106,8 @@ func New(config Config) *Groups {
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, links: make(map[string]*coordinatorLink),
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
 		retention: config.Routes.GetCluster().Retention, vacancyChecks: make(map[string]*vacancyCheck),
-		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+		idleGroups: make(map[string]time.Duration),
+		phase:      time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
 

@@ -184,6 +184,7 @@ func (a *attachment) buildHeartbeat(hasReports bool) (*wire.GroupCommand, *sentH
 	}
 	setFlag(wire.GroupIsLeaving, a.wasLeaving)
 	setFlag(wire.GroupFollowsOutage, m.tier.getTime() >= a.outageAt)
+	setFlag(wire.GroupIsPlaceholder, m.request.isPlaceholder)
 	setFlag(wire.GroupHasRenewed, a.hasRenewed)
 	setFlag(wire.GroupHasDeadLetters, m.hasStoredDeadLetter)
 	sent := &sentHeartbeat{sequence: a.sequence, validUntil: m.tier.getTime() + command.Timeout, hasRenewed: a.hasRenewed}

@@ -92,7 +92,7 @@ func (a *attachment) addShard(o *ownedShard, grant *wire.ShardGrant, token wire.
 	a.ownedCount++
 	a.recordAssignmentChange(o.id, wire.Position{Epoch: token.Epoch, Sequence: grant.Tenure})
 	for topic := range grant.Topics.All {
-		if IsRecentDeadLetter(&topic) {
+		if topic.IsRecentDeadLetter() {
 			o.restoreRecentDeadLetter(&topic)
 			continue
 		}

@@ -18,7 +18,7 @@ const (
 	deadLetterSaveDelay     = 20 * time.Second
 	deadLetterCheckInterval = 5 * time.Second
 	// These keep the reports of one shard and of one member within the coordinator's limits. At either, the next dead
-	// letter waits, and tries again after deadLetterRoomDelay.
+	// letter waits, and tries again after deadLetterRoomDelay. One whose message would expire meanwhile is not listed.
 	maxShardRecentCount  = 2048
 	maxMemberRecentCount = 32 << 10
 	deadLetterRoomDelay  = time.Second
@@ -49,10 +49,6 @@ type recentDeadLetters struct {
 	isCheckingLetters bool
 }
 
-// IsRecentDeadLetter reports whether an element of wire.ShardProgress.Topics lists a dead letter, and no blocked topic.
-// Its key is then even, which that of no topic is.
-func IsRecentDeadLetter(topic *wire.BlockedTopic) bool { return topic.Key&1 == 0 }
-
 func (o *ownedShard) reportRecentDeadLetters(report *wire.ShardReport) {
 	var fields []byte
 	for _, letter := range o.recentLetters {
@@ -80,11 +76,20 @@ func (o *ownedShard) hasRoomForDeadLetter() bool {
 	return len(o.recentLetters) < maxShardRecentCount && o.attachment.recentLetterCount < maxMemberRecentCount
 }
 
+// canAwaitRoom reports whether the first queued message outlasts the listed dead letters, and a further reread.
+func (s *strand) canAwaitRoom() bool {
+	remaining := s.retention - s.measureStoredAge(s.readHeadTimestamp())
+	return !s.failure.hasReachedGiveUpAge || remaining > deadLetterSaveDelay+maxGiveUpMargin
+}
+
 // recordDeadLetter precedes the pass of the first queued message of s.
 func (o *ownedShard) recordDeadLetter(s *strand, givenUp givenUpMessage, generation wire.Generation) {
 	t, head := s.member.tier, s.queue.getHead()
 	if t.config.Routes.GetFinalizedVersion() < wire.Version7 {
 		return // A gateway of the previous release would take the element for a topic.
+	}
+	if !o.hasRoomForDeadLetter() && !s.canAwaitRoom() {
+		return
 	}
 	o.addRecentDeadLetter(&recentDeadLetter{
 		givenUpMessage: givenUp, key: s.key, generation: generation, savedAt: t.getTime() + deadLetterSaveDelay,

@@ -40,13 +40,18 @@ func (r *JoinRequest) selectRetentionRules() (rules []wire.RetentionRule) {
 	return rules
 }
 
+func (t *Groups) findShortestRetention(rules []wire.RetentionRule) time.Duration {
+	retention := t.retention
+	for _, rule := range rules {
+		retention = min(retention, rule.Retention)
+	}
+	return retention
+}
+
 // updateRetentionRules applies a change of the rules to the member's strands.
 func (m *Member) updateRetentionRules() {
 	rules := m.request.selectRetentionRules()
-	m.shortestRetention = m.tier.retention
-	for _, rule := range rules {
-		m.shortestRetention = min(m.shortestRetention, rule.Retention)
-	}
+	m.shortestRetention = m.tier.findShortestRetention(rules)
 	if slices.Equal(rules, m.retentionRules) {
 		return
 	}

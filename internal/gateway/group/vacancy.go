@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/peer/link"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -14,6 +15,9 @@ import (
 // moment with a placeholder, a member that takes no delivery. The placeholder passes on the failures that remain like
 // any other member, which schedules the next check. A check is repeated until it has a result: the group is gone, it
 // has a member, or a placeholder has received its failures.
+//
+// That gateway can restart, and that member can be dead. So the group's home also announces an idle group with failed
+// messages to some gateway, which then starts the same checks.
 
 // placeholderLifetime is also the least time between two placeholders of a gateway. It is below memberExitTimeout, so
 // an operator's command outwaits one.
@@ -46,15 +50,46 @@ func (s *strand) scheduleVacancyCheck() {
 	if delay == stream.Never {
 		return
 	}
-	r, dueAt := &m.request, t.getTime()+delay
-	t.addVacancyCheck(m.group.id, vacancyCheck{
-		dueAt: dueAt, endsAt: dueAt + t.retention, retentionRules: m.retentionRules,
+	t.addVacancyCheck(m.group.id, t.buildVacancyCheck(&m.request, delay, m.retentionRules))
+}
+
+func (t *Groups) buildVacancyCheck(r *JoinRequest, delay time.Duration, rules []wire.RetentionRule) vacancyCheck {
+	dueAt := t.getTime() + delay
+	return vacancyCheck{
+		dueAt: dueAt, endsAt: dueAt + t.retention, retentionRules: rules,
 		request: JoinRequest{
 			Filter: r.Filter, Name: r.Name, Principal: r.Principal, Label: "(dead letters of a group without workers)",
 			Timeout: r.Timeout, MaxAttemptCount: r.MaxAttemptCount, ListRetentionRules: r.ListRetentionRules,
 			isPlaceholder: true,
 		},
+	}
+}
+
+// HandleIdleGroup is the link.FrameHandler of a wire.IdleGroup. It starts the checks once the oldest failed message is
+// half as old as its retention may be, so most workers return before any placeholder.
+func (t *Groups) HandleIdleGroup(_ link.Session, body []byte) error {
+	var idle wire.IdleGroup
+	if err := idle.Decode(body); err != nil {
+		return err
+	}
+	// A placeholder makes no attempt, so it needs no time for one.
+	id, request := ComputeID(idle.Filter, idle.Name), JoinRequest{
+		Filter: idle.Filter, Name: idle.Name, Principal: idle.Principal, Timeout: placeholderLifetime,
+		MaxAttemptCount: wire.MaxMaxAttemptCount, ListRetentionRules: t.config.ListRetentionRules,
+	}
+	rules := request.selectRetentionRules()
+	isEarly := idle.FailedUnixMicro != 0 && t.measureAge(idle.FailedUnixMicro) < t.findShortestRetention(rules)/2
+	if usedAt, found := t.idleGroups[id]; isEarly || (found && usedAt == idle.UsedAt) {
+		return nil
+	}
+	t.idleGroups[id] = idle.UsedAt
+	t.schedule(2*t.retention, func() {
+		if t.idleGroups[id] == idle.UsedAt {
+			delete(t.idleGroups, id)
+		}
 	})
+	t.addVacancyCheck(id, t.buildVacancyCheck(&request, 0, rules))
+	return nil
 }
 
 // addVacancyCheck keeps the earlier one of check and the group's next.
@@ -90,6 +125,8 @@ func (t *Groups) joinIfVacant(id string, check vacancyCheck) {
 	o := t.startOperation(id, func(err error) {
 		if errors.Is(err, errStalled) {
 			repeatCheck()
+		} else if err != nil {
+			delete(t.idleGroups, id) // If the member is dead, the home keeps announcing the group.
 		}
 	})
 	o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupInspect}, func(outcome error) {
@@ -103,12 +140,22 @@ func (t *Groups) joinIfVacant(id string, check vacancyCheck) {
 			return
 		}
 		t.schedule(placeholderLifetime, func() {
-			if c := m.coordination; !c.isListed() || c.countShards() == 0 || c.mayFindGap() {
+			if c := m.coordination; !c.isListed() || c.countShards() == 0 || c.mayFindGap() || m.hasReread() {
 				repeatCheck() // The placeholder may not have seen every failure.
 			}
 			m.Close(Left, nil)
 		})
 	})
+}
+
+// hasReread is also true while a shard loads its files, and only the reread tells its downtime from a message's age.
+func (m *Member) hasReread() bool {
+	for s := range m.coordination.listStrands {
+		if s.reread != nil && s.failure != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // placeholderSink is always full.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -54,15 +53,71 @@ func TestFailedBatchOfAGroupWithoutMembersBecomesDeadLetters(t *testing.T) {
 }
 
 func TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway(t *testing.T) {
+	for _, hasLeft := range []bool{true, false} {
+		t.Run(fmt.Sprint("the member has left ", hasLeft), func(t *testing.T) {
+			h := newHarness(t, vacancyRetention, 0)
+			other := h.addGateway()
+			w := other.joinTopicWorker(1)
+			w.failMessage(findTopic(0))
+			if h.runFor(time.Second); hasLeft {
+				w.closeMember(group.Left)
+			}
+			other.process.Kill()
+			h.runFor(vacancyRetention * 3 / 4)
+			h.checkEqual("dead letters while a worker could return", h.countStoredDeadLetters(), 0)
+			// This gateway knows by now when the message is due.
+			h.process.Kill()
+			h.config.Self.ID += 10
+			h.startNode()
+			h.runFor(2 * vacancyRetention)
+			h.checkEqual("dead letters", h.countStoredDeadLetters(), 1)
+			w = h.joinTopicWorker(2)
+			h.runFor(time.Second)
+			w.expectBatch("")
+		})
+	}
+}
+
+// The home keeps a placeholder whose leave is lost, so the next check finds a member.
+func TestVacancyCheckOutlastsAnOutageOfTheHomeDuringAPlaceholder(t *testing.T) {
+	const retention = 5 * time.Minute
+	for outage := 2 * time.Second; outage < 24*time.Second; outage += 500 * time.Millisecond {
+		t.Run(outage.String(), func(t *testing.T) {
+			h := newHarness(t, retention, 0)
+			w := h.joinTopicWorker(1)
+			for _, topic := range findTopics(0, 2) {
+				h.runFor(12 * time.Second)
+				w.publishWithTimestamp(topic, "failing")
+				w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+			}
+			w.closeMember(group.Left)
+			hasDeadLetter := func() bool { return h.gateway.Groups.GetStatistics().DeadLetterCount > 0 }
+			h.checkEqual("a placeholder has given up a message", h.world.RunUntil(retention, hasDeadLetter), true)
+			h.world.Block("gateway", "broker")
+			h.runFor(outage)
+			h.world.Unblock("gateway", "broker")
+			h.runFor(retention)
+			h.checkEqual("dead letters", h.countStoredDeadLetters(), 2)
+		})
+	}
+}
+
+func TestFailedMessagesBeyondTheRoomOfAShardBecomeDeadLettersBeforeTheyExpire(t *testing.T) {
+	const topicCount = 4000
 	h := newHarness(t, vacancyRetention, 0)
-	other := h.addGateway()
-	w := other.joinTopicWorker(1)
-	w.failMessage(findTopic(0))
+	w := h.startFailingWorker()
+	content := wire.Content{UnixMicro: h.world.GetUnixMicro()}
+	for topics := range slices.Chunk(findTopics(0, topicCount), 100) {
+		h.runOnGateway(func() {
+			for _, topic := range topics {
+				h.proposePublish(topic, content)
+			}
+		})
+	}
+	h.runFor(vacancyRetention / 2)
 	w.closeMember(group.Left)
-	other.process.Kill()
-	h.runFor(2 * vacancyRetention)
-	count := h.countStoredDeadLetters()
-	knownbug.Expect(t, "GRP7-6d", count == 0, "%d dead letters", count)
+	h.runFor(vacancyRetention)
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), topicCount)
 }
 
 func TestGroupWithoutMembersEndsItsChecksOnceAFailedMessageIsGone(t *testing.T) {

@@ -90,7 +90,7 @@ func EncodeProgressSummary(
 		}
 		var topics []wire.BlockedTopic
 		for topic := range progress.Topics.All {
-			if group.IsRecentDeadLetter(&topic) {
+			if topic.IsRecentDeadLetter() {
 				continue
 			}
 			if cursor := finishedCursors[topic.Key]; cursor.Compare(topic.Cursor) > 0 {

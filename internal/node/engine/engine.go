@@ -120,8 +120,9 @@ func New(config Config) *Engine {
 		e.Filters = filterfeed.New(filterfeed.Config{Clock: clock, Links: e.Links, Routes: e.Routes, Network: config.Network, Ingress: proposer})
 		e.Groups = group.New(group.Config{
 			Self: config.Self.ID, Clock: clock, Random: config.Random, Logger: logger, Routes: e.Routes, Ingress: proposer, Egress: e.Egress, Filters: e.Filters,
-			MaxDrainDuration: config.MaxDrainDuration,
+			MaxDrainDuration: config.MaxDrainDuration, ListRetentionRules: config.ListRetentionRules,
 		})
+		e.Links.Handle(wire.TypeIdleGroup, e.Groups.HandleIdleGroup)
 		e.Links.Handle(wire.TypePurged, func(peer link.Session, body []byte) error {
 			return cmp.Or(e.Filters.HandlePurged(body), e.Groups.HandlePurged(peer, body))
 		})

@@ -90,3 +90,30 @@ func testFailureAroundShutdown(t *testing.T, failsBefore bool) {
 		g.checkPoisonAttempts("during the delay", 1)
 	})
 }
+
+func TestFailedMessageBecomesADeadLetterIfNoWorkerReturnsAfterAShutdown(t *testing.T) {
+	const retention = 100 * time.Second
+	configure := func(config *Config) {
+		configureSaves(broker.SaveState)(config)
+		config.ShardCount, config.Retention = 4, retention
+	}
+	testScenario(t, configure, func(s *Simulation) {
+		g := newGroupService(s)
+		g.poisonTopic, g.handler = "job/poison", groupHandler{requestsRetry: true, retryDelay: time.Hour}
+		s.world.Schedule(time.Second, g.startConfirmedWorker().stop)
+		g.publish(g.poisonTopic)
+		s.runFor(2 * time.Second)
+		s.shutDown()
+		s.runFor(2 * retention)
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			n.disk.slowDownLoad(10 * time.Second)
+		}
+		s.startAndWait()
+		if s.runFor(retention / 2); g.isDeadLetter(g.acknowledged[0]) {
+			s.abortf("the message is a dead letter at half of its retention")
+		}
+		if s.runFor(retention); !g.isDeadLetter(g.acknowledged[0]) {
+			s.abortf("the message is no dead letter at the end of its retention")
+		}
+	})
+}
