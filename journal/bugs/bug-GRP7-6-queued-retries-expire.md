@@ -9,4 +9,4 @@ An independent model tester let two serial batch members fail every call of 3 s,
 
 **Fix.** When such a retry is due, its strand recalls it. A call that has started still finishes, and its success counts. All 3,000 became dead letters in three runs.
 
-**What stands.** MQTT cannot take back a delivery, so the wait in an MQTT client counts as a part of the call.
+MQTT cannot take back a delivery; [GRP7-6e](bug-GRP7-6e-failed-messages-outlast-their-gateway.md) has that case.

@@ -1,18 +1,15 @@
-# GRP7-6d: a failed message can still expire without a dead letter
+# GRP7-6d: under a retention rule, a failed message can still expire without a dead letter
 
 - **State:** open
-- **Test:** `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway` in `internal/gateway/group`
-- **Known issue:** A failed message can expire with a gap notice, and no dead letter, if its group has no member then and the last one's gateway has restarted, if its retry is queued inside an MQTT client, if a new retention rule leaves no time, or if a shard needs over 2,048 dead letters per 20 s until the expiry. Under a rule or after a loss beyond f, so can one whose timestamp was older than its retention at its first failure.
+- **Test:** `TestFailedMessageBecomesADeadLetterIfItsGatewayLearnsOfARuleLate` in `internal/gateway/group`
+- **Known issue:** A failed message can expire with a gap notice, and no dead letter, if a new retention rule of a few seconds removes it before its gateway has learned of the rule and read it. Under a rule or after a loss beyond f, so can one whose timestamp is from a wrong clock.
 
-What remains of [GRP7-6b](bug-GRP7-6b-group-without-members.md). The test runs the first case; the others follow from `retention.go`.
+What remains of [GRP7-6b](bug-GRP7-6b-group-without-members.md) after [GRP7-6e](bug-GRP7-6e-failed-messages-outlast-their-gateway.md). The test runs the first case.
 
-| Case | Cause |
-|---|---|
-| No member and no gateway | The time of the check is only in that gateway's memory. |
-| An MQTT client's queue | MQTT has no recall, so `hasExpiringDelivery` skips such a member. |
-| A new rule | A dead letter needs a reread, which finds nothing once the rule has removed the message. |
-| Too many at once | `hasRoomForDeadLetter` keeps a shard's report within the coordinator's limit. |
-| An old timestamp | [GRP7-6c](bug-GRP7-6c-old-timestamp-of-a-failed-message.md) fixed it for the window. A rule, and the archive of a loss, count outages, so log time gives no age for them. |
+**A new rule: each fix is worse.** A dead letter needs a reread, and the message lasts for the rule's time from the moment at which its shard has the rule.
+A shard that waited for the groups' gateways would keep messages beyond a rule for as long as one is cut off, and an operator sets such a rule to free memory or to erase data.
+A hidden copy at each first failure costs a reread and two log entries per message during a dependency's outage, and fills the dead letters' quota with messages that later succeed.
 
-**Left to try.** For the first case, the coordinator could store the time and the request of the check, and its leader could ask any gateway to run it.
-For the others, the owner could read a message at its first failure, and store it as a hidden dead letter that appears at its expiry unless a success has removed it. GRP7-6b has the cost of that.
+**A wrong timestamp.** A rule, and the archive of a loss, count outages, so log time gives no age for them, and no other clock is stored with a message.
+If the timestamp is older than the retention at the first failure, the age now counts from that failure. That is in time unless the message had waited for longer than the margin before it.
+Giving such a message up at once would be certain, but would turn every failure into a dead letter while one gateway's clock is behind.

@@ -42,6 +42,8 @@ type delivery struct {
 	strand *strand
 	// report is set in deliveryFailed, and may be in deliveryInterrupted.
 	report *failureReport
+	// kept may be a copy of a retry (kept_retry.go).
+	kept *wire.FilterMessage
 	// end is the cursor after the message, and unixMicro its timestamp.
 	end       wire.ShardCursor
 	unixMicro int64
@@ -86,9 +88,9 @@ type deliveries struct {
 	sent         fifo.Queue[delivery]
 	retiredCount uint64
 	credit       credit
-	// These count the deliveries in deliveryPending.
-	pendingCount, pendingBytes      int
-	acknowledgedCount, expiredCount uint64
+	// These count the deliveries in deliveryPending. keptBytes is the part of pendingBytes that has a copy.
+	pendingCount, pendingBytes, keptBytes int
+	acknowledgedCount, expiredCount       uint64
 	// lastSuccessSequence is the highest sequence of an acknowledged message.
 	lastSuccessSequence uint64
 	// busyStrandCount counts the strands with a delivery in flight.
@@ -109,7 +111,7 @@ type deliveries struct {
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
 func (m *Member) CountBufferedBytes() int {
-	return m.queuedBytes + m.spareQueues.byteCount + m.sent.Len()*deliveryBytes +
+	return m.queuedBytes + m.keptBytes + m.spareQueues.byteCount + m.sent.Len()*deliveryBytes +
 		(m.topicStrandCount+len(m.spareStrands))*strandBytes
 }
 
@@ -167,6 +169,9 @@ func (m *Member) deliver(message *wire.GroupMessage, record delivery) Outcome {
 func (m *Member) countPending(counted *delivery, sign int) {
 	m.pendingCount += sign
 	m.pendingBytes += sign * int(counted.contentBytes)
+	if counted.kept != nil {
+		m.keptBytes += sign * int(counted.contentBytes)
+	}
 	switch counted.lane {
 	case laneLimited:
 		m.pendingWeight += sign * int(counted.weight)
@@ -197,7 +202,7 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 		record.weight = m.computeWeight(record.batchLimit)
 	}
 	if s.isRetry(next.end) {
-		record.evidence = s.assessAttempt()
+		record.evidence, record.kept = s.assessAttempt(), s.keepRetry(next, topic, content)
 		message.Attempt += s.failure.countAttempts(next.end)
 	}
 	outcome := m.deliver(message, record)
@@ -312,6 +317,10 @@ func (s *strand) applyResults() {
 }
 
 func (s *strand) applyResult(oldest *delivery) {
+	if oldest.kept != nil {
+		s.giveUpKeptRetry(oldest)
+		oldest.kept = nil
+	}
 	if s.isCursorHeld {
 		if oldest.state == deliveryFailed && s.failure != nil {
 			s.extendFailure(oldest.end)

@@ -12,8 +12,8 @@
 // (reread.go, reserve.go), and repeats it so that the message at fault shows (retry.go). Repeated failures lead to
 // another member (offer.go). With evidence against an outage, or before the message expires (retention.go), they lead
 // to a dead letter (dead_letter.go), which its shard stores until an operator redelivers or discards it
-// (dead_letter_operations.go). That needs no worker (vacancy.go). A gap gives a notice (notice.go), unless its messages
-// were handled (handled_gap.go).
+// (dead_letter_operations.go). That needs no worker (vacancy.go), and no reread of a retry that an MQTT client has
+// kept (kept_retry.go). A gap gives a notice (notice.go), unless its messages were handled (handled_gap.go).
 //
 // The package is sans-I/O and runs on the driver's goroutine.
 package group

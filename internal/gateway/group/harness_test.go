@@ -33,6 +33,7 @@ type harness struct {
 	gateway       *engine.Engine
 	broker        *broker.Broker
 	brokerProcess *simnet.Process
+	table         assignment.Table
 	// config is that of gateway.
 	config engine.Config
 	// lastID names the next producer or worker.
@@ -65,7 +66,7 @@ func newHarnessWithMemoryLimit(t *testing.T, retention time.Duration, finalizedV
 		}
 		h.startNode()
 		if info.ID == brokerInfo.ID {
-			h.broker, h.brokerProcess = h.gateway.Broker, h.process
+			h.broker, h.brokerProcess, h.table = h.gateway.Broker, h.process, table
 			h.process.Call(func() { h.broker.ApplyTable(&table) })
 		}
 	}

@@ -129,8 +129,9 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 	case !s.isExpiryKnown:
 		retention = m.shortestRetention
 	case s.appendedAfter == 0 && f.startUnixMicro-unixMicro >= retention.Microseconds():
-		// The message was stored at an estimated age beyond its retention, so that estimate is useless.
-		return stream.Never
+		// The message was stored at an estimated age beyond its retention, so its timestamp is wrong. It is at least as
+		// old as its first failure.
+		unixMicro = f.startUnixMicro
 	}
 	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + computeGiveUpMargin(retention)
 	return max(retention-margin-s.measureStoredAge(unixMicro), 0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -150,4 +151,43 @@ func TestExpiringRetryIsRecalledFromItsWorker(t *testing.T) {
 	h.checkDeadLetterCount("after the results", 1)
 	h.publishWithTimestamp(topics[0], "next")
 	w.expectBatch("next#1")
+}
+
+// setRule gives the broker and the workers of joinWithRules the same rule.
+func (h *harness) setRule(rules *[]wire.RetentionRule, retention time.Duration) {
+	*rules = []wire.RetentionRule{{Filter: "job/+", Retention: retention}}
+	table := h.table
+	table.Version, table.RetentionPolicy = 2, wire.RetentionPolicy{Version: 2, Rules: *rules}
+	h.brokerProcess.Call(func() { h.broker.ApplyTable(&table) })
+}
+
+func TestMessageWithAnOldTimestampUnderARuleIsGivenUpByTheTimeOfItsFirstFailure(t *testing.T) {
+	const retention = time.Minute
+	var rules []wire.RetentionRule
+	h := newHarness(t, 0, 0)
+	h.setRule(&rules, retention)
+	w := h.joinWithRules(&rules)
+	timestamp := h.world.GetUnixMicro() - time.Hour.Microseconds()
+	h.publishContents(findTopic(0), wire.Content{UnixMicro: timestamp, Payload: []byte("failing")})
+	w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+	h.runFor(retention / 2)
+	h.checkDeadLetterCount("at half of the retention", 0)
+	h.runFor(retention / 2)
+	h.checkDeadLetterCount("at the expiry", 1)
+}
+
+func TestFailedMessageBecomesADeadLetterIfItsGatewayLearnsOfARuleLate(t *testing.T) {
+	var rules []wire.RetentionRule
+	h := newHarness(t, 0, 0)
+	w := h.joinWithRules(&rules)
+	h.publishWithTimestamp(findTopic(0), "failing")
+	w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+	h.runFor(5 * time.Minute)
+	var brokerRules []wire.RetentionRule
+	h.setRule(&brokerRules, 5*time.Second)
+	h.runFor(7 * time.Second)
+	rules = brokerRules
+	h.runFor(time.Minute)
+	count := h.countStoredDeadLetters()
+	knownbug.Expect(t, "GRP7-6d", count == 0, "%d dead letters", count)
 }
