@@ -31,12 +31,14 @@ func (s *shard) announceIdleGroups() {
 	s.idleGroupsDueAt = b.clock.Now + idleGroupInterval
 	for index := range groups.CountGroups() {
 		info := groups.DescribeGroup(index)
-		if s.group.GetLogTime()-info.UsedAt < minGroupIdleTime || s.getArchiveClock()-info.UsedAt > s.getCursorLifetime() {
+		isActive := s.group.GetLogTime()-info.UsedAt < minGroupIdleTime
+		if isActive || s.getArchiveClock()-info.UsedAt > s.getCursorLifetime() {
 			continue
 		}
 		if unixMicro, found := findOldestFailure(groups, info.ID); found {
 			b.sendToGroupGateway(info.ID, &wire.IdleGroup{
-				Name: info.Name, Filter: info.Filter, Principal: info.Principal, UsedAt: info.UsedAt, FailedUnixMicro: unixMicro,
+				Name: info.Name, Filter: info.Filter, Principal: info.Principal, UsedAt: info.UsedAt,
+				FailedUnixMicro: unixMicro,
 			})
 		}
 	}
@@ -45,7 +47,8 @@ func (s *shard) announceIdleGroups() {
 func findOldestFailure(groups *coordinator.Store, id string) (oldestUnixMicro int64, found bool) {
 	for _, progress := range groups.ListProgress(id) {
 		for topic := range progress.Topics.All {
-			if unixMicro, hasFailed := topic.FindFailedTimestamp(); hasFailed && (!found || unixMicro < oldestUnixMicro) {
+			unixMicro, hasFailed := topic.FindFailedTimestamp()
+			if hasFailed && (!found || unixMicro < oldestUnixMicro) {
 				oldestUnixMicro, found = unixMicro, true
 			}
 		}

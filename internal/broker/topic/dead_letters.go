@@ -132,7 +132,8 @@ func (s *Shard) addDeadLetter(command *wire.DeadLetterCommand) wire.Status {
 // needsDeadLetter is false for a repetition, and for a message that was purged while its member had it.
 func (s *Shard) needsDeadLetter(command *wire.DeadLetterCommand) bool {
 	key := producerKey{producer: command.Request}
-	if (s.version < wire.Version7 && s.deadLetters.Contains(&command.Letter)) || s.producers.find(key, key.hash()) != nil {
+	keepsStored := s.version < wire.Version7 && s.deadLetters.Contains(&command.Letter)
+	if keepsStored || s.producers.find(key, key.hash()) != nil {
 		return false
 	}
 	for _, rule := range s.removals.rules {

@@ -6,7 +6,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-// A worker that lacks a recall can keep a retry in its queue until the message has expired, and no reread finds it then.
+// A worker that lacks a recall can keep a retry in its queue until the message has expired, and no reread finds it.
 // So the delivery of such a retry keeps a copy, which maxPendingBytes bounds. If it ends that late without a success,
 // the copy becomes the dead letter. The strand continues as usual, so it can also report a gap for the message.
 
@@ -34,7 +34,8 @@ func (s *strand) giveUpKeptRetry(ended *delivery) {
 	}
 	t.config.Logger.Warn("a group gives up a message that has waited in its worker",
 		"group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String())
-	givenUp := givenUpMessage{s.computeDeadLetterRequest(message), reasonFailed, s.failure.count, t.config.Clock.UnixMicro}
+	request := s.computeDeadLetterRequest(message)
+	givenUp := givenUpMessage{request, reasonFailed, s.failure.count, t.config.Clock.UnixMicro}
 	addition, notification := m.buildDeadLetter(message, givenUp), s.buildNotification(message, reasonFailed)
 	m.hasStoredDeadLetter = true
 	// An operation outlasts the member, whose close may be what has ended the delivery.
@@ -44,6 +45,7 @@ func (s *strand) giveUpKeptRetry(ended *delivery) {
 			o.finish(nil)
 			return
 		}
-		o.propose(t.config.Routes.FindShard(notification.Topic), notification.Append(nil), func(result) { o.finish(nil) })
+		shard := t.config.Routes.FindShard(notification.Topic)
+		o.propose(shard, notification.Append(nil), func(result) { o.finish(nil) })
 	})
 }
