@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"flag"
 	"os"
 	"path/filepath"
@@ -33,6 +34,14 @@ func (fixtureDisk) ListFiles() (names []string, err error) {
 
 func (fixtureDisk) ReadFile(name string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(savedFixtureDirectory, name))
+}
+
+func (d fixtureDisk) ReadFileAt(name string, buffer []byte, offset int64) (int, error) {
+	data, err := d.ReadFile(name)
+	if err != nil {
+		return 0, err
+	}
+	return bytes.NewReader(data).ReadAt(buffer, offset)
 }
 
 func (fixtureDisk) WriteFile(name string, parts [][]byte) error {

@@ -13,6 +13,8 @@ type Disk interface {
 	// ListFiles returns the sorted names of the files.
 	ListFiles() ([]string, error)
 	ReadFile(name string) ([]byte, error)
+	// ReadFileAt is io.ReaderAt for a file. A pass from its start to its end reads the device, and no cache.
+	ReadFileAt(name string, buffer []byte, offset int64) (byteCount int, err error)
 	// WriteFile creates a file durably. After an error or a crash, the file is absent or complete. It does not
 	// retain parts.
 	WriteFile(name string, parts [][]byte) error

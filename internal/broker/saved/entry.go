@@ -26,7 +26,7 @@ type Entry struct {
 	// MessageEnd is the offset from which the caller appends messages. A failed write moves it back.
 	MessageEnd uint64
 	// appendedEnd is the end of the last appended range, savedEnd that of the last durable one, and removedEnd that of
-	// the last one that a full disk has given up, or whose file has disappeared.
+	// the last one that a full disk has given up, or whose file has disappeared or is damaged.
 	appendedEnd, savedEnd, removedEnd uint64
 	// expiredEnd is the highest argument of ExpireBefore.
 	expiredEnd uint64
@@ -102,16 +102,25 @@ type file struct {
 	isRestoreMark    bool
 	hasOutdatedState bool
 	hasLatestAges    bool
+	// written describes the file as this process has written it, or first read it. Its next comparison with that is at
+	// verifyAt, unless that is 0. hasReadError is the outcome of the last one.
+	written      fingerprint
+	verifyAt     time.Duration
+	hasReadError bool
 }
 
 func (f *file) isNeeded() bool {
 	return f.isUnread || f.hasLatestAges || f.currentCount > 0 || slices.ContainsFunc(f.ranges, messageRange.isNeeded)
 }
 
-func (f *file) giveUpRanges() {
+func (f *file) markRangesLost() {
 	for _, r := range f.ranges {
 		r.entry.removedEnd = max(r.entry.removedEnd, r.endOffset)
 	}
+}
+
+func (f *file) giveUpRanges() {
+	f.markRangesLost()
 	f.ranges = nil
 }
 

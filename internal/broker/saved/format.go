@@ -180,6 +180,7 @@ type content struct {
 	messages     []Messages
 	ages         []byte
 	damagedBytes int
+	fingerprint  fingerprint
 }
 
 // decodeFile continues at the next marker after a damaged record. It fails only for the format of a later release.

@@ -43,7 +43,7 @@ func Open(config Config, restore func(state *State) error) *Store {
 		case restoreSuffix:
 			s.files, f.isRestoreMark, isRestored = append(s.files, f), true, true
 		case stateSuffix:
-			if decoded, err := s.readFile(name); s.noteDamage(name, &decoded, err) {
+			if decoded, err := s.readFile(name); s.noteDamage(f, &decoded, err) {
 				for index := range decoded.states {
 					decoded.states[index].IsRestored = isRestored
 				}
@@ -68,12 +68,18 @@ func (s *Store) readFile(name string) (content, error) {
 	if err != nil {
 		return content{}, err
 	}
-	return decodeFile(s.config.Cluster.ID, data)
+	decoded, err := decodeFile(s.config.Cluster.ID, data)
+	decoded.fingerprint.add(data)
+	return decoded, err
 }
 
 // noteDamage takes the results of readFile. The store never removes a file that is not readable, since the cause can be
 // as harmless as its owner.
-func (s *Store) noteDamage(name string, decoded *content, err error) (isReadable bool) {
+func (s *Store) noteDamage(f *file, decoded *content, err error) (isReadable bool) {
+	name := f.name
+	if err == nil {
+		f.written, f.verifyAt = decoded.fingerprint, s.config.Clock.Now+verificationInterval
+	}
 	switch {
 	case err != nil:
 		s.ReportDamage(fmt.Errorf("read %s: %w", name, err))
@@ -152,7 +158,7 @@ func (s *Store) startRead() {
 		l.isReading, l.unread = false, unread[len(results):]
 		for index, read := range results {
 			f := unread[index]
-			f.isUnread = !s.noteDamage(f.name, &read.content, read.err)
+			f.isUnread = !s.noteDamage(f, &read.content, read.err)
 			for _, messages := range read.messages {
 				if entry := s.FindEntry(messages.Key); entry != nil {
 					f.addRange(entry, messages.Offset+uint64(len(messages.Data)))

@@ -71,9 +71,10 @@ type Store struct {
 	// IsFinishing writes each batch at once, and gives up no message for a full disk.
 	IsFinishing bool
 
-	ages   ages
-	loader loader
-	damage damage
+	ages     ages
+	loader   loader
+	damage   damage
+	verifier verifier
 }
 
 // FindEntry returns nil if the store has nothing of the replica.
@@ -169,8 +170,13 @@ func (s *Store) GetErrorSince(start time.Duration) error {
 // CountWrittenBytes returns the size of all files that the store has written.
 func (s *Store) CountWrittenBytes() uint64 { return s.writtenBytes }
 
-// Poll starts the next write if it is due. It needs no wake-up besides the link's ticks.
+// Poll starts the next write or verification if it is due. It needs no wake-up besides the link's ticks.
 func (s *Store) Poll() {
+	s.continueWriting()
+	s.continueVerification()
+}
+
+func (s *Store) continueWriting() {
 	now, queuedBytes := s.config.Clock.Now, s.states.byteCount+s.messages.byteCount+s.ages.queued.byteCount
 	isDue := now >= s.lastWriteAt+s.config.FlushInterval || queuedBytes >= batchBytes || (s.IsFinishing && queuedBytes > 0)
 	if s.isWriting || !isDue {
@@ -225,6 +231,7 @@ func (s *Store) startWrite(removed []*file) {
 		b.byteCount = 0
 		for _, part := range parts {
 			b.byteCount += len(part)
+			b.written.add(part)
 		}
 		return disk.WriteFile(b.name, parts)
 	}
@@ -263,6 +270,7 @@ func (s *Store) startWrite(removed []*file) {
 
 func (s *Store) addFile(written *batch) *file {
 	f := new(written.file)
+	f.verifyAt = s.config.Clock.Now + firstVerificationDelay
 	if len(written.records) > 0 {
 		s.files, s.writtenBytes = append(s.files, f), s.writtenBytes+uint64(written.byteCount)
 	}

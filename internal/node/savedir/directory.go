@@ -100,6 +100,22 @@ func (d *Directory) ReadFile(name string) ([]byte, error) {
 	return os.ReadFile(filepath.Join(d.path, name))
 }
 
+// ReadFileAt implements saved.Disk.
+func (d *Directory) ReadFileAt(name string, buffer []byte, offset int64) (byteCount int, err error) {
+	file, err := os.Open(filepath.Join(d.path, name))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }() // Nothing was written.
+	if offset == 0 {
+		dropCachedPages(file)
+	}
+	if byteCount, err = file.ReadAt(buffer, offset); err != nil {
+		dropCachedPages(file)
+	}
+	return byteCount, err
+}
+
 // MeasureSpace returns the bytes that files may still take, and the device of their file system.
 func (d *Directory) MeasureSpace() (freeBytes int64, device string, err error) {
 	path := d.path

@@ -43,6 +43,22 @@ func (d *disk) ListFiles() ([]string, error) { return slices.Sorted(maps.Keys(d.
 
 // ReadFile implements saved.Disk.
 func (d *disk) ReadFile(name string) ([]byte, error) {
+	data, err := d.openFile(name)
+	d.transferredBytes += len(data)
+	return bytes.Clone(data), err
+}
+
+// ReadFileAt implements saved.Disk.
+func (d *disk) ReadFileAt(name string, buffer []byte, offset int64) (byteCount int, err error) {
+	data, err := d.openFile(name)
+	if err == nil {
+		byteCount, err = bytes.NewReader(data).ReadAt(buffer, offset)
+	}
+	d.transferredBytes += byteCount
+	return byteCount, err
+}
+
+func (d *disk) openFile(name string) ([]byte, error) {
 	data, found := d.files[name]
 	switch {
 	case d.isFailing:
@@ -50,8 +66,7 @@ func (d *disk) ReadFile(name string) ([]byte, error) {
 	case !found:
 		return nil, fs.ErrNotExist
 	}
-	d.transferredBytes += len(data)
-	return bytes.Clone(data), nil
+	return data, nil
 }
 
 func (d *disk) countBytes() (byteCount int) {
