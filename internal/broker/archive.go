@@ -147,10 +147,14 @@ func (s *shard) releaseInheritedState() (isDone bool) {
 		return false
 	}
 	for _, archived := range s.broker.archives[s.id] {
-		archived.commitIndex = 0
-		archived.state.ReleaseInheritance()
+		archived.releaseInheritance()
 	}
 	return true
+}
+
+func (a *archive) releaseInheritance() {
+	a.commitIndex = 0
+	a.state.ReleaseInheritance()
 }
 
 // findState returns the current or archived state of a shard's generation, or nil.

@@ -195,6 +195,21 @@ func (b *Broker) resolvePending(id wire.ShardID, record *assignment.Shard) {
 		}
 		return true
 	})
+	for _, pending := range b.loading.pending[id] {
+		if pending.commitIndex > 0 && pending.isMemberOf(record) {
+			pending.releaseEarlierInheritance()
+		}
+	}
+}
+
+// releaseEarlierInheritance repeats releaseInheritedState for a pending state that the catalog accepts as a copy. It
+// was saved only after its inheritance, but the files of the archives have the same data until their own next save.
+func (a *archive) releaseEarlierInheritance() {
+	for _, earlier := range a.broker.archives[a.id] {
+		if earlier.generation < a.generation && earlier.commitIndex > 0 {
+			earlier.releaseInheritance()
+		}
+	}
 }
 
 func (b *Broker) adoptPending(a *archive, record *assignment.Shard) {

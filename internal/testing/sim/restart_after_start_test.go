@@ -6,12 +6,11 @@ import (
 
 	"github.com/hivelane/hivelane/internal/broker"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 func TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes(t *testing.T) {
-	testScenarioSeeds(t, 1, 1, configureSmallBrokers(broker.SaveState), func(s *Simulation) {
+	testScenarioSeeds(t, 1, 4, configureSmallBrokers(broker.SaveState), func(s *Simulation) {
 		s.fillBrokers(66, 300, wire.PublishRetain)
 		s.shutDown()
 		s.startAndWait()
@@ -21,10 +20,14 @@ func TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes(t *testing.T) {
 		n.crash(false)
 		n.start()
 		for range 1000 {
-			s.runFor(5 * time.Millisecond)
-			peakPercent = max(peakPercent, s.measureMemoryPercent())
+			// Until its first table, the broker has no replica, and its memory decides on no publish.
+			if s.runFor(5 * time.Millisecond); n.engine.Broker.GetStatistics().ReplicaCount > 0 {
+				peakPercent = max(peakPercent, s.measureMemoryPercent())
+			}
 		}
-		isShown := initialPercent < assignment.RefusalPercent && peakPercent >= assignment.RefusalPercent
-		knownbug.Expect(t, "ARC7-5", isShown, "the memory went from %d%% to %d%%", initialPercent, peakPercent)
+		if peakPercent == 0 || peakPercent >= assignment.RefusalPercent {
+			s.abortf("the memory went from %d%% to %d%%, expected less than %d%%",
+				initialPercent, peakPercent, assignment.RefusalPercent)
+		}
 	})
 }
