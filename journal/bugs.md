@@ -54,7 +54,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [ARC7-2](bugs/bug-ARC7-2-finalize-overfills-brokers.md) | fixed | The copies of archives that `finalize` starts overfill the brokers | `TestCopiesOfArchivesAtTheFinalizationRefuseNoPublish` |
 | [ARC7-3](bugs/bug-ARC7-3-stopping-hosts-wait-for-each-other.md) | fixed | Hosts that got SIGTERM during their start waited for each other | `TestStopWaitsForTheVerdictOfABrokerThatLoadsItsFiles`, `TestHostsThatAreTerminatedDuringTheirStartStopInTurn`, `TestStopThatHasBecomeUnsafeDuringTheDrainWaits` |
 | [ARC7-4](bugs/bug-ARC7-4-new-generation-on-exiting-brokers.md) | fixed | SIGTERM during the start after a shutdown turned it into a loss | `TestShardsAreNotRecreatedOnAMajorityOfStoppingBrokers`, `TestStopCheckIncludesAChangeThatIsBeingCommitted` |
-| [ARC7-5](bugs/bug-ARC7-5-restart-just-after-a-start.md) | open | A restart in the first seconds after a start makes a broker refuse publishes | `TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes` |
+| [ARC7-5](bugs/bug-ARC7-5-restart-just-after-a-start.md) | fixed | A restart in the first seconds after a start made a broker refuse publishes | `TestRestartJustAfterAStartStaysBelowTheRefusalOfPublishes` |
 | [CAT-1](bugs/bug-CAT-1-catch-up-competes-with-its-feed.md) | open | A filter's catch-up competes with its own feed | `TestFilterCatchesUpWithAFeedOfHalfItsLink` |
 | [CLI7-1](bugs/bug-CLI7-1-refused-publish-misroutes-an-alias.md) | fixed | A refused publish misrouted a topic alias | `TestRefusedPublishMisroutesNoTopicAlias`, `TestTopicAliasZeroGetsADisconnectWithoutAPuback` |
 | [CLI7-2](bugs/bug-CLI7-2-attempts-restart-the-expiry.md) | fixed | Each attempt restarts a message's expiry | `TestWaitForTheRateLimitCountsTowardTheExpiry` |
@@ -88,6 +88,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [COG-8](bugs/bug-COG-8-power-cut-drops-dead-letters.md) | fixed | After a power cut, a saved message is neither delivered nor a dead letter | `TestPowerCutLeavesEachSavedMessageDeliveredOrADeadLetter` |
 | [COG-9](bugs/bug-COG-9-failed-delete-discards-dead-letters.md) | fixed | A `group delete` that fails has discarded the dead letters | `TestFailedDeletionKeepsTheDeadLetters` |
 | [COG-9b](bugs/bug-COG-9b-deletion-leaves-dead-letters.md) | fixed | A shard's failure after a group's deletion leaves dead letters | `TestDeletionLeavesNoDeadLettersIfAShardStallsAfterItsCommit` |
+| [COG-9c](bugs/bug-COG-9c-delayed-discard-of-a-deleted-group.md) | fixed | The delayed discard of a deleted group removed a dead letter of its successor | `TestDelayedDiscardOfADeletedGroupKeepsTheDeadLetterOfItsSuccessor` |
 | [COG-10](bugs/bug-COG-10-short-calls-time-out.md) | fixed | Calls within the timeout timed out | `TestCallsWithinTheTimeoutDoNotTimeOut` |
 | [COG-11](bugs/bug-COG-11-seek-after-a-shutdown.md) | fixed | A seek after a shutdown repeats the whole archive, with a false notice | `TestSeekAfterShutdownsStartsInTheArchive`, `TestSeekOnRepairedReplicasRepeatsNoOlderMessage` |
 | [COG-12](bugs/bug-COG-12-result-beyond-a-dropped-report.md) | fixed | A call's result beyond a dropped report makes the next owner panic | `TestResultBeyondTheStoredProgressIsDeliveredAgain` |
@@ -201,7 +202,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP7-6](bugs/bug-GRP7-6-queued-retries-expire.md) | fixed | Failed messages expired while their retry waited behind other calls | `TestExpiringRetryIsRecalledFromItsWorker` |
 | [GRP7-6b](bugs/bug-GRP7-6b-group-without-members.md) | fixed | A failed message of a group without members expires without a dead letter | `TestFailedMessageOfAGroupWithoutMembersBecomesADeadLetter`, `TestFailedBatchOfAGroupWithoutMembersBecomesDeadLetters` |
 | [GRP7-6c](bugs/bug-GRP7-6c-old-timestamp-of-a-failed-message.md) | fixed | An old timestamp made a failed message a dead letter early, or let it expire | `TestOldTimestampDoesNotDecideWhenAFailedMessageIsGivenUp` |
-| [GRP7-6d](bugs/bug-GRP7-6d-failed-messages-still-expire.md) | open | A failed message can still expire without a dead letter | `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway` |
+| [GRP7-6d](bugs/bug-GRP7-6d-failed-messages-still-expire.md) | open | Under a retention rule, a failed message can still expire without a dead letter | `TestFailedMessageBecomesADeadLetterIfItsGatewayLearnsOfARuleLate` |
+| [GRP7-6e](bugs/bug-GRP7-6e-failed-messages-outlast-their-gateway.md) | fixed | Failed messages expired after a gateway's restart, in an MQTT client's queue, or in large numbers | `TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway`, `TestVacancyCheckOutlastsAnOutageOfTheHomeDuringAPlaceholder`, `TestRetryThatExpiresInAWorkerWithoutRecallBecomesADeadLetter`, `TestFailedMessagesBeyondTheRoomOfAShardBecomeDeadLettersBeforeTheyExpire`, `TestMessageWithAnOldTimestampUnderARuleIsGivenUpByTheTimeOfItsFirstFailure`, `TestFailedMessageBecomesADeadLetterIfNoWorkerReturnsAfterAShutdown` |
 | [GRP7-7](bugs/bug-GRP7-7-new-group-is-not-found.md) | fixed | `group delete` said that a new group did not exist | `TestReadBarrierWaitsForEntriesThatFollowersHaveAcknowledged` |
 | [GRP8-1](bugs/bug-GRP8-1-vacancy-check-is-dropped.md) | fixed | A group without members drops its check, and failed messages expire | `TestVacancyCheckContinuesUntilTheShardHasRoomForMoreDeadLetters`, `TestVacancyCheckOutlastsAnIsolationOfItsGateway`, `TestVacancyCheckFollowsANewRetentionRule` |
 | [GRP8-2](bugs/bug-GRP8-2-purge-of-notifications-fails.md) | fixed | The purge of notifications makes a valid purge fail | `TestPurgeOmitsTheNotificationsThatShardsCannotAccept` |
@@ -433,7 +435,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [PAU-13b](bugs/bug-PAU-13b-connect-before-the-last-link-times-out.md) | fixed | A CONNECT waits 3 s on an isolated gateway whose last link has not timed out | `TestConnectBeforeTheLastLinkOfAnIsolatedGatewayTimesOut` |
 | [PAU-14](bugs/bug-PAU-14-leave-through-a-silent-gateway.md) | fixed | A member's leave was lost with its silent gateway (also RCK-5, RCK-6, U1 and U3) | `TestMemberLeavesWhileItsGatewayIsSilent` |
 | [PAU-15](bugs/bug-PAU-15-late-report-and-a-home-without-a-leader.md) | fixed | Topics stopped after a late report while the home had no leader | `TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments` |
-| [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestBusyTopicContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
+| [PAU-15b](bugs/bug-PAU-15b-digests-before-a-missing-position.md) | open | A topic with an older digest waits while the home has no leader | `TestRetryContinuesWithoutItsHomeAfterTheReportOfARemovedWorker` |
 | [PAU-16](bugs/bug-PAU-16-late-reports-with-many-tokens.md) | fixed | Late reports with many tokens stopped a gateway | `TestDigestsWithDistinctTokensCauseFewEvictions`, `TestRepeatedDigestAddsOneTopic` |
 | [PAU-17](bugs/bug-PAU-17-links-return-late-after-rejections.md) | fixed | Links return late after a firewall's rejections | `TestGatewayLinksAgainAfterAFirewallHasRejectedIt` |
 | [PER-1](bugs/bug-PER-1-refresh-dropped-at-a-key-rotation.md) | fixed | A token refresh is dropped at a key rotation | `TestRequestsAfterARefreshWaitForTheFetchOfItsKey`, `TestLatestRefreshAppliesAfterAnOutageOfTheKeys` |
@@ -668,7 +670,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-40](bugs/bug-UNL-40-admin-restart-closes-phones.md) | fixed | Two crashes of the admin process outlasted the balancer's timeout | `TestAdminProcessRestartsWithinTheBalancersTimeout` |
 | [UNL-40b](bugs/bug-UNL-40b-checker-alone-decides.md) | open | The balancer follows its checker's last answer, whatever else it knows | `TestBalancerKeepsTheConnectionsOfHostsThatStallTogether` |
 | [UNL-41](bugs/bug-UNL-41-failing-messages-expire.md) | fixed | Failing messages expired before they became dead letters | `TestFailedMessageBecomesADeadLetterBeforeItExpires` |
-| [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | open | Damage in a saved file shows only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart` |
+| [UNL-42](bugs/bug-UNL-42-damage-shows-only-at-a-start.md) | fixed | Damage in a saved file showed only at the next start | `TestDamageInASavedFileIsFoundBeforeTheNextStart`, `TestDamagedStateFileIsReplacedBeforeAPowerCut` |
 | [UNL-42b](bugs/bug-UNL-42b-descriptor-shortage-is-a-failed-disk.md) | fixed | A broker without file descriptors loses its vote and reports a failed disk | `TestSnapshotWithoutDescriptorsIsNoDiskFailure` |
 | [UNL-43](bugs/bug-UNL-43-phones-wait-for-their-handshakes.md) | open | A dead gateway's phones pause for more than 2 s | `TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries` |
 | [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | None; its file names a benchmark |

@@ -46,6 +46,7 @@ type lateDigests struct {
 	// evictionCount counts the scans of makeRoom since the last check, and searchCount the misses of
 	// removeEarlierDigests.
 	evictionCount, searchCount int
+	digestBound
 }
 
 type lateSuccess struct {
@@ -126,7 +127,7 @@ func (l *lateDigests) addDigest(digest uint64, key wire.TopicKey, token wire.Pos
 func (l *lateDigests) filterDigests(isKept func(lateSuccess) bool) lateDigests {
 	kept, needsAllEntries := *newLateDigests(), false
 	kept.reportCount, kept.unkeyedDropVersion, kept.evictionCount = l.reportCount, l.unkeyedDropVersion, l.evictionCount
-	kept.searchCount = l.searchCount
+	kept.searchCount, kept.digestBound = l.searchCount, l.digestBound
 	for digest, success := range l.unread {
 		if !isKept(success) {
 			continue
@@ -216,6 +217,7 @@ func (o *ownedShard) restoreDigests(encoded []byte) {
 	}
 	o.late = decodeLateDigests(encoded)
 	o.scheduleDigestCheck(o.late)
+	o.findDigestBound(o.late)
 }
 
 // ListStoredDigests returns the digests in a wire.ShardProgress.Digests.
@@ -266,6 +268,7 @@ func (o *ownedShard) addDigests(result *wire.CallResult, interrupted []*strand) 
 	for _, s := range interrupted {
 		o.late.addTopic(s.key)
 	}
+	o.findDigestBound(o.late)
 	o.markDigestsChanged()
 }
 
@@ -387,6 +390,8 @@ func (o *ownedShard) prepareDelivery(s *strand, head *entry, topic []byte) {
 	switch {
 	case len(l.unread) == 0:
 		o.late = nil
+	case l.followsAllDigests(head.end):
+		// Invariant 3 does not apply.
 	case l.digestCounts[s.key]+l.digestCounts[listedTopicKey] > 0:
 		o.storeBeforeDelivery(s)
 	case l.tracksAllTopics() && (l.unkeyedDropVersion == 0 || l.unkeyedDropVersion > o.storedVersion):

@@ -52,19 +52,45 @@ func TestGroupContinuesWithoutItsHomeAfterLateAcknowledgments(t *testing.T) {
 }
 
 func TestGroupContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
-	testGroupWithoutItsHome(t, func(s *Simulation, g *groupService) { g.reportAfterRemoval(0) })
+	testGroupWithoutItsHome(t, func(s *Simulation, g *groupService) { g.reportAfterRemoval(0, nil) })
 }
 
 func TestBusyTopicContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
+	testGroupWithoutItsHome(t, func(_ *Simulation, g *groupService) { g.reportAfterRemoval(1100, nil) })
+}
+
+// The message precedes the report, and its retry is due 3 s after the start of the outage.
+func TestRetryContinuesWithoutItsHomeAfterTheReportOfARemovedWorker(t *testing.T) {
 	t.Parallel()
-	expectKnownPause(t, "PAU-15b", measureDelayWithoutHome(t, func(_ *Simulation, g *groupService) {
-		g.reportAfterRemoval(1100)
-	}))
+	const retryDelay = 6 * time.Second
+	stopped := wire.ShardID(0)
+	delay := measureDelayWithoutHome(t, func(s *Simulation, g *groupService) {
+		paused := s.catalog.state.Shards[stopped].Members[:2]
+		stopped++
+		g.reportAfterRemoval(1100, func() {
+			w := g.workers[1]
+			w.requestsRetry, w.retryDelay, g.isDependencyDown = true, retryDelay, true
+			for index := range 4 {
+				if topic := fmt.Sprint("job/", index); s.keepsMajority(topic, paused) {
+					g.publish(topic)
+				}
+			}
+			s.runFor(50 * time.Millisecond)
+			g.isDependencyDown = false
+		})
+	})
+	expectKnownPause(t, "PAU-15b", delay-retryDelay)
+}
+
+// keepsMajority reports whether the shard of topic works without the two members' brokers.
+func (s *Simulation) keepsMajority(topic string, paused []wire.Member) bool {
+	members := s.catalog.state.Shards[wire.HashToShard([]byte(topic), s.config.ShardCount)].Members
+	return !hasMemberOn(members, paused[0].Node) || !hasMemberOn(members, paused[1].Node)
 }
 
 // reportAfterRemoval lets a worker report each topic's first message after another member has handled that and the next
-// one, and laterCount more of four topics.
-func (g *groupService) reportAfterRemoval(laterCount int) {
+// one, and laterCount more of four topics. beforeReport may be nil, and otherwise leaves unfinished messages.
+func (g *groupService) reportAfterRemoval(laterCount int, beforeReport func()) {
 	s, paused := g.sim, g.workers[0]
 	g.permitsOverlaps = true
 	for index := range 2 * groupTopicCount {
@@ -82,10 +108,15 @@ func (g *groupService) reportAfterRemoval(laterCount int) {
 		}
 		maxDelay = g.finish()
 	}
+	if beforeReport != nil {
+		g.acknowledged = nil
+		beforeReport()
+	}
 	paused.process.Resume()
-	s.runFor(2 * time.Second)
-	g.expect(maxDelay, 2*groupTopicCount)
-	g.acknowledged = nil
+	if s.runFor(2 * time.Second); beforeReport == nil {
+		g.expect(maxDelay, 2*groupTopicCount)
+		g.acknowledged = nil
+	}
 }
 
 func testGroupWithoutItsHome(t *testing.T, prepare func(s *Simulation, g *groupService)) {
@@ -115,9 +146,7 @@ func measureDelayWithoutHome(t *testing.T, prepare func(s *Simulation, g *groupS
 			}
 			s.runFor(outage / 2)
 			for index := range 40 {
-				topic := fmt.Sprint("job/", index)
-				members := s.catalog.state.Shards[wire.HashToShard([]byte(topic), s.config.ShardCount)].Members
-				if !hasMemberOn(members, paused[0].Node) || !hasMemberOn(members, paused[1].Node) {
+				if topic := fmt.Sprint("job/", index); s.keepsMajority(topic, paused) {
 					g.publish(topic)
 				}
 			}
