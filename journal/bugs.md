@@ -363,7 +363,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT7-1](bugs/bug-MQT7-1-long-round-trip-starves-a-subscriber.md) | fixed | The send window starved a subscriber with a round trip of 0.9 s or more | `TestFeedKeepsUpOnARoundTripAboveASecond`, `TestSendWindowKeepsUpWithAFeedOnAnyPath` |
 | [MQT7-2](bugs/bug-MQT7-2-unrelated-removals-end-latest-only-sessions.md) | fixed | Removals on unrelated topics ended latest-only sessions | `TestForgottenRemovalsOfOtherTopicsAreNoGapForLatestOnly` |
 | [MQT7-2b](bugs/bug-MQT7-2b-removals-of-similar-topics.md) | fixed | Forgotten removals of similar topics end a latest-only session | `TestForgottenRemovalsOfSimilarTopicsAreNoGapForLatestOnly`, `TestForgottenRemovalIsAGapForLatestOnly` |
-| [MQT7-2c](bugs/bug-MQT7-2c-removals-without-a-pin.md) | open | Forgotten removals of similar topics are a gap without a record or a pin | `TestForgottenRemovalsOfSimilarTopicsAreNoGapWithoutARecord` |
+| [MQT7-2c](bugs/bug-MQT7-2c-removals-without-a-pin.md) | open | Forgotten removals of similar topics are a gap without a record or a pin | `TestForgottenRemovalsOfSimilarTopicsAreNoGapWithoutARecord`, `TestForgottenRemovalsStayExactAcrossShutdowns` |
 | [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
 | [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |

@@ -15,7 +15,12 @@ No gateway has read that phone's CONNECT when the delay ends, or its takeover ha
 | The phone waits elsewhere than for a handshake's first step. On CPUs shared with other programs, CONNECTs were about 3 s old for 20 s, and that gateway's checks found no backlog | One traced run. Where they waited was not measured |
 | The gateway accepts a CONNECT, and the phone times out before it has read the CONNACK. That cancels the postponed will, and the new connection's will has the plain delay | The same run |
 
-A fix needs a signal of the whole cluster that the wills' shards act on, which is a new command. The age of CONNECTs would be a broader signal than the queue, but any slow client could raise it.
+## Why each fix is worse
 
-That signal was considered again with the [exit proof](../exit-proof.md), and not built. On a fleet, some starved gateway nearly always has a backlog, so the wills of phones that are really absent would always be late.
-A shard also lacks the session's expiry, by which a will is due. Postponing only the wills of an exited gateway would cover the first case, but a scheduled will does not name its gateway, and each planned restart is an exit too.
+Take two histories with the same backlog at the end of the delay: the phone is in it, or the phone is gone and another client is. A queued handshake has no client ID, so every node has the same state in both.
+In the second the will is due, and MQTT requires it then (MQTT-3.1.2-8). So whatever spares the first makes the second late, and only the reach of that trade can be chosen.
+
+Today one gateway's backlog postpones its own wills. With a signal of the whole cluster, any one gateway's backlog would postpone all wills, for up to 5 minutes. On a fleet some starved gateway nearly always has one, and a flood of handshakes needs no token.
+The age of CONNECTs is no better, since any slow client can raise it. Postponing only the wills of an [exited](../exit-proof.md) gateway would cover the first case, but each planned restart is an exit too.
+
+A needless will is corrected by the phone's next `online`, while a late one leaves an absent driver available for offers. So the signal was not built, and a longer Will Delay Interval lets each application choose.

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestPurgeRemovesAPayloadFromTheMessageFiles` in `internal/testing/sim`
-- **Known issue:** With `--save all`, or for one window after a shutdown, message files keep a purged message's bytes for up to a window. They never serve it.
+- **Known issue:** Message files, as with `--save all`, can keep a purged message's bytes for up to a window. They never serve it.
 
 What remains of [UNL-31](bug-UNL-31-copies-outlive-a-purge.md). No client gets a wrong answer from it, since a load applies the purge before it serves a message.
 

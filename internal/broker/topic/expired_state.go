@@ -141,14 +141,13 @@ func (s *Shard) applyLatestStateRead(command wire.LatestStateCommand) (wire.Stat
 	var list wire.RetainedList
 	name, tombstones := command.Topic, &s.retained.tombstones
 	message, removal := s.retained.find(name), tombstones.byTopic[string(name)]
-	_, record := s.topics.find(name)
-	hasKnownHead := record != nil && record.chain.Sequence > 0 && !s.endsWithForgottenRemoval(record)
+	mayBeRemoved := message == nil && s.mayEndWithForgottenRemoval(name)
 	switch {
 	case message != nil && s.isCurrentState(message):
 		list.Messages = append(list.Messages, message.RetainedMessage)
 	case removal != nil && s.isCurrentTombstone(removal):
 		list.Messages = append(list.Messages, removal.RetainedMessage)
-	case message == nil && !hasKnownHead && command.After.Epoch <= tombstones.forgotten.findBound(name).epoch:
+	case mayBeRemoved && command.After.Epoch <= tombstones.forgotten.findBound(name).epoch:
 		list.Messages = append(list.Messages, wire.MakeSuccessorGap(name, command.After, wire.GapExpired))
 	}
 	return s.retained.encodeResult(wire.Position{}, &list)

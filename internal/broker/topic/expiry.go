@@ -125,8 +125,8 @@ func (s *Shard) expireTopic(slot int) {
 			s.raisePinScopes(s.topics.getName(slot, record), record.chain.GetHeadOffset()+1, pinScopeCount)
 		}
 	}
-	if earlierHead, found := s.restarts.topicHeads[slot]; found && s.version >= wire.Version7 {
-		s.recordForgottenSuccessors(s.topics.getName(slot, record), earlierHead)
+	if head, found := s.restarts.topicHeads[slot]; found && s.version >= wire.Version7 {
+		s.recordForgottenSuccessors(s.topics.getName(slot, record), head.getPosition())
 	}
 	s.chargeRecord(fairshare.Principal{Key: record.principal}, -countTopicBytes(int(record.nameBytes)))
 	s.topics.delete(s.config.Pool, slot)

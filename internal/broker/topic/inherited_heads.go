@@ -19,10 +19,26 @@ import (
 // inheritedHeadBytes is the charge for an inheritedHead: the record and its part of a half-full hash index.
 const inheritedHeadBytes = int64(unsafe.Sizeof(inheritedHead{}) + 2*unsafe.Sizeof(bucket{}))
 
+// earlierHead is the position of a topic's last message in the ended generations, with forgottenRemovalFlag.
+type earlierHead wire.Position
+
+// forgottenRemovalFlag marks the sequence of a removal whose tombstone is gone (removal_heads.go).
+const forgottenRemovalFlag = 1 << 63
+
+func (h earlierHead) getPosition() wire.Position {
+	return wire.Position{Epoch: h.Epoch, Sequence: h.Sequence &^ forgottenRemovalFlag}
+}
+
+func (h earlierHead) isForgottenRemoval() bool { return h.Sequence&forgottenRemovalFlag != 0 }
+
+func (h earlierHead) markForgottenRemoval() earlierHead {
+	return earlierHead{Epoch: h.Epoch, Sequence: h.Sequence | forgottenRemovalFlag}
+}
+
 type inheritedHead struct {
 	// nameHash is the hashMarkedKey of the topic's name, so that no client can choose a name that takes another's head.
 	nameHash uint64
-	position wire.Position
+	position earlierHead
 	// expirySeconds is a log time, rounded up.
 	expirySeconds uint32
 	principal     fairshare.Key
@@ -63,7 +79,7 @@ func (t *inheritedHeadTable) findTopicSlot(name []byte) int {
 
 // findEarlierHead returns the position of a topic's last message in the ended generations. Its sequence is 0 if the
 // topic had a record and no message.
-func (s *Shard) findEarlierHead(name []byte) (head wire.Position, isKnown bool) {
+func (s *Shard) findEarlierHead(name []byte) (head earlierHead, isKnown bool) {
 	if slot, record := s.topics.find(name); record != nil {
 		head, isKnown = s.restarts.topicHeads[slot]
 		return head, isKnown
@@ -74,13 +90,22 @@ func (s *Shard) findEarlierHead(name []byte) (head wire.Position, isKnown bool) 
 	return head, false
 }
 
+// setEarlierHead takes a topic for which findEarlierHead knows one.
+func (s *Shard) setEarlierHead(name []byte, head earlierHead) {
+	if slot, record := s.topics.find(name); record != nil {
+		s.restarts.topicHeads[slot] = head
+	} else {
+		s.earlierHeads.get(s.earlierHeads.findTopicSlot(name)).position = head
+	}
+}
+
 // inheritHead keeps the later position and the later expiry if the hash has a head already.
 func (s *Shard) inheritHead(added inheritedHead) {
 	heads := &s.earlierHeads
 	if slot := heads.findSlot(added.nameHash); slot != noSlot {
 		stored := heads.get(slot)
 		stored.expirySeconds = max(stored.expirySeconds, added.expirySeconds)
-		if stored.position.Before(added.position) {
+		if stored.position.getPosition().Before(added.position.getPosition()) {
 			stored.position = added.position
 		}
 	} else if !heads.isFull() {
@@ -162,12 +187,13 @@ func (s *Shard) sampleInheritedHead(slot int) UsageSample {
 
 // append appends the head with its expiry relative to now.
 func (h *inheritedHead) append(buffer []byte, now time.Duration) []byte {
-	buffer = wire.AppendPosition(wire.AppendUint64(buffer, h.nameHash), h.position)
+	buffer = wire.AppendPosition(wire.AppendUint64(buffer, h.nameHash), wire.Position(h.position))
 	return appendPrincipal(appendTime(buffer, h.getExpiry()-now), h.principal)
 }
 
 func readInheritedHead(r *wire.Reader, now time.Duration) inheritedHead {
-	return inheritedHead{r.ReadUint64(), r.ReadPosition(), convertToExpirySeconds(now + readTime(r)), readPrincipal(r)}
+	nameHash, position := r.ReadUint64(), earlierHead(r.ReadPosition())
+	return inheritedHead{nameHash, position, convertToExpirySeconds(now + readTime(r)), readPrincipal(r)}
 }
 
 var inheritedHeadSnapshotSection = snapshotSection{

@@ -14,6 +14,8 @@ import (
 //
 //   - In tombstoneSet.heads, while the topic has its record.
 //   - Afterwards in the offsets of the matching pins, as if the topic had never been latest-only.
+//
+// One of a stopped generation is in the ends of those pins, and in the flag of its topic's earlierHead.
 
 // maxRemovalHeadVisitCount bounds the work of one scan to about 0.5 ms. Beyond it, forgottenRemovals decides.
 const maxRemovalHeadVisitCount = maxRemovalVisitCount / 4
@@ -60,12 +62,41 @@ func (s *Shard) forgetOldestTombstone() {
 	t.remove(oldest)
 	switch slot, record := s.topics.find(oldest.Topic); {
 	case end.Generation != s.config.Generation:
+		s.forgetEarlierRemoval(oldest, end)
 	case record == nil || record.chain.Sequence == 0:
 		s.raisePinScopes(oldest.Topic, end.Offset, pinScopeCount)
 	case record.chain.GetHeadOffset() == oldest.start.Offset:
 		t.heads = append(t.heads, removalHead{oldest.start.Offset, uint32(slot)})
 		s.dropStaleRemovalHeads()
 	}
+}
+
+func (s *Shard) forgetEarlierRemoval(removal *tombstone, end wire.ShardCursor) {
+	if !s.isCurrentTombstone(removal) {
+		return
+	}
+	s.raiseMatchEnds(removal.Topic, pinScopeCount, end)
+	if head, isKnown := s.findEarlierHead(removal.Topic); isKnown && head.Sequence > 0 {
+		s.setEarlierHead(removal.Topic, head.markForgottenRemoval())
+	}
+}
+
+// mayEndWithForgottenRemoval is false only if the shard knows the last message of the topic name.
+func (s *Shard) mayEndWithForgottenRemoval(name []byte) bool {
+	if _, record := s.topics.find(name); record != nil && record.chain.Sequence > 0 {
+		return s.endsWithForgottenRemoval(record)
+	}
+	head, _ := s.findEarlierHead(name)
+	return head.Sequence == 0 || head.isForgottenRemoval()
+}
+
+// mayLackEarlierRemoval is mayLackForgottenRemoval for the generations before this one, of which start is a cursor.
+func (s *Shard) mayLackEarlierRemoval(pattern []byte, start wire.ShardCursor) bool {
+	wasStopped := slices.ContainsFunc(s.restarts.generations, func(ended endedGeneration) bool {
+		return ended.end.Generation == start.Generation
+	})
+	ends := s.findMatchEnd(s.pins.findSlot(filter.ComputePinKey(pattern)))
+	return !wasStopped || start.Compare(ends[ordinaryTopics]) < 0
 }
 
 // endsWithForgottenRemoval takes a record that has a message.
@@ -81,8 +112,14 @@ func (s *Shard) mayLackForgottenRemoval(scanned *ScannedRange, latestOnly filter
 	if start.Compare(t.forgotten.findCommonBound(scanned.Filter, latestOnly).end) >= 0 {
 		return false
 	}
+	if start.Generation != s.config.Generation {
+		if s.mayLackEarlierRemoval(scanned.Filter, start) {
+			return true
+		}
+		start = s.makeCursor(0)
+	}
 	firstIndex, _ := t.heads.search(start.Offset)
-	if start.Generation != s.config.Generation || len(t.heads)-firstIndex > maxRemovalHeadVisitCount ||
+	if len(t.heads)-firstIndex > maxRemovalHeadVisitCount ||
 		s.mayHaveForgottenMatch(Selector{Filter: scanned.Filter, Excluded: latestOnly}, start.Offset) {
 		return true
 	}

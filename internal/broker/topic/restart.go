@@ -46,7 +46,7 @@ type restartHistory struct {
 	// lossAge is the time from that loss to the start of this generation, or stream.Never.
 	lossAge time.Duration
 	// topicHeads has, by slot, the position of the topic's last message in those generations.
-	topicHeads map[int]wire.Position
+	topicHeads map[int]earlierHead
 	// pinEnds has, by slot, a cursor from which they had no match of the pin.
 	pinEnds map[int]pinEnd
 	// redeliveries accounts for all their topics.
@@ -144,8 +144,8 @@ func (s *Shard) explainGap(generation, missedGeneration wire.Generation) wire.Ga
 
 // ExplainTopicGap returns the reason of the gap from a position of an earlier generation to the start of this one.
 func (s *Shard) ExplainTopicGap(name []byte, after wire.Position) wire.GapReason {
-	head, isKnown := s.findEarlierHead(name)
-	generation := wire.GetGeneration(after)
+	earlier, isKnown := s.findEarlierHead(name)
+	head, generation := earlier.getPosition(), wire.GetGeneration(after)
 	startsAtOldest := generation == wire.FirstGeneration
 	if head.Sequence > 0 && after.Before(head) {
 		return s.explainGap(generation, wire.GetGeneration(head))
@@ -241,7 +241,7 @@ func readRestartHeader(r *wire.Reader) restartHistory {
 		h.generations = append(h.generations, endedGeneration{readCursor(r), readTime(r)})
 	}
 	if len(h.generations) > 0 {
-		h.topicHeads, h.pinEnds = map[int]wire.Position{}, map[int]pinEnd{}
+		h.topicHeads, h.pinEnds = map[int]earlierHead{}, map[int]pinEnd{}
 	}
 	return h
 }
@@ -306,16 +306,18 @@ func (s *Shard) appendInheritedPin(buffer []byte, pin pinRecord) []byte {
 
 func (s *Shard) appendInheritedTopic(buffer []byte, slot int) []byte {
 	record := s.topics.get(slot)
-	head, endOffset := s.getHead(record), uint64(0)
-	if earlierHead, found := s.restarts.topicHeads[slot]; record.chain.Sequence > 0 {
-		endOffset = record.chain.GetHeadOffset() + 1
-	} else if found {
-		head = earlierHead
-	}
 	name := s.topics.getName(slot, record)
+	head, endOffset, scopeCount := earlierHead(s.getHead(record)), uint64(0), s.countScopes(name)
+	if earlier, found := s.restarts.topicHeads[slot]; record.chain.Sequence > 0 {
+		if endOffset = record.chain.GetHeadOffset() + 1; s.endsWithForgottenRemoval(record) {
+			head, scopeCount = head.markForgottenRemoval(), pinScopeCount
+		}
+	} else if found {
+		head = earlier
+	}
 	// The next generation may apply this entry before it has the rules.
-	buffer = append(wire.AppendBytes16(append(buffer, inheritedTopic), name), byte(s.countScopes(name)))
-	buffer = appendCursor(wire.AppendPosition(buffer, head), s.extendEnd(wire.ShardCursor{}, endOffset))
+	buffer = append(wire.AppendBytes16(append(buffer, inheritedTopic), name), byte(scopeCount))
+	buffer = appendCursor(wire.AppendPosition(buffer, wire.Position(head)), s.extendEnd(wire.ShardCursor{}, endOffset))
 	return appendPrincipal(appendTime(buffer, s.getRecordExpiry(slot)-s.now), record.principal)
 }
 
@@ -343,7 +345,7 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 		}
 	default:
 		name, scopeCount := r.ReadBytes16(), min(pinScope(r.ReadUint8()), pinScopeCount)
-		head, end := r.ReadPosition(), readCursor(r)
+		head, end := earlierHead(r.ReadPosition()), readCursor(r)
 		lifetime, principal := readTime(r), readPrincipal(r)
 		switch {
 		case isTruncated(r) || !isValidName(name):
@@ -351,13 +353,13 @@ func (s *Shard) inheritRestartEntry(r *wire.Reader, kind byte) (isValid bool) {
 			s.inheritTopic(name, head, s.now+lifetime, principal)
 			s.raiseMatchEnds(name, scopeCount, end)
 		case s.version >= wire.Version7:
-			s.recordForgottenSuccessors(name, head)
+			s.recordForgottenSuccessors(name, head.getPosition())
 		}
 	}
 	return !isTruncated(r)
 }
 
-func (s *Shard) inheritTopic(name []byte, head wire.Position, expiresAt time.Duration, principal fairshare.Key) {
+func (s *Shard) inheritTopic(name []byte, head earlierHead, expiresAt time.Duration, principal fairshare.Key) {
 	if s.version >= wire.Version7 {
 		s.inheritHead(inheritedHead{hashMarkedKey(name), head, convertToExpirySeconds(expiresAt), principal})
 	} else if slot, record := s.findOrCreateTopic(name, fairshare.Principal{Key: principal}); record != nil {
@@ -433,10 +435,10 @@ var topicHeadSnapshotSection = snapshotSection{
 	readHeader: readEntryCount,
 	findEntry:  func(s *Shard, index int) int { return findKey(s.restarts.topicHeads, index, s.topics.used.Limit()) },
 	appendEntry: func(s *Shard, buffer []byte, slot int) []byte {
-		return wire.AppendPosition(wire.AppendUint32(buffer, uint32(slot)), s.restarts.topicHeads[slot])
+		return wire.AppendPosition(wire.AppendUint32(buffer, uint32(slot)), wire.Position(s.restarts.topicHeads[slot]))
 	},
 	readEntry: func(s *Shard, r *wire.Reader) error {
-		slot, head := int(r.ReadUint32()), r.ReadPosition()
+		slot, head := int(r.ReadUint32()), earlierHead(r.ReadPosition())
 		if isTruncated(r) || !s.followsRestart() || !s.topics.used.Contains(slot) {
 			return newSnapshotError("slot %d has the head of a topic, but no topic or no restart", slot)
 		}

@@ -74,7 +74,7 @@ func (s *Shard) getFirstCompleteGeneration() wire.Generation {
 // knows of none, and before wire.Version7.
 func (s *Shard) findArchivedHead(name []byte) wire.Position {
 	if head, _ := s.findEarlierHead(name); head.Sequence > 0 && s.version >= wire.Version7 {
-		return head
+		return head.getPosition()
 	}
 	return wire.Position{}
 }
@@ -102,9 +102,9 @@ func (s *Shard) recordForgottenSuccessors(name []byte, head wire.Position) {
 // recordForgottenHead is recordForgottenSuccessors for a head, which has only the hash of the topic's name.
 func (s *Shard) recordForgottenHead(head *inheritedHead) {
 	if retained := s.retained.findByNameHash(head.nameHash); retained != nil {
-		s.recordForgottenSuccessors(retained.Topic, head.position)
+		s.recordForgottenSuccessors(retained.Topic, head.position.getPosition())
 	} else if removal := s.retained.tombstones.findByNameHash(head.nameHash); removal != nil {
-		s.recordForgottenSuccessors(removal.Topic, head.position)
+		s.recordForgottenSuccessors(removal.Topic, head.position.getPosition())
 	}
 }
 
@@ -205,7 +205,7 @@ func (s *Shard) LimitToSuccessors(request *wire.Fetch, result *ReadResult) wire.
 	name, end := request.Topic, request.End
 	isEndOfEpoch := result.Gap == wire.GapExpired && result.Cursor.Sequence == 0
 	if isEndOfEpoch && request.HasNoForgottenSuccessor {
-		if head, _ := s.findEarlierHead(name); head.Sequence == 0 || !request.After.Before(head) {
+		if head, _ := s.findEarlierHead(name); head.Sequence == 0 || !request.After.Before(head.getPosition()) {
 			result.Gap = wire.GapNone
 		}
 	}
