@@ -43,7 +43,7 @@ The cap of 100 ms gave 85, 98 and 80% in `full-window`, and was expected to queu
 ## Many filters that move
 
 The first guess was the brokers' scans. In the profile, a gateway's socket writes took several times as long as its catch-up job: subscriptions alternated after each scan, so each empty result was one write to a client.
-A scan that matched nothing was also charged 64 KiB, so a broker had four in flight. Now skipped bytes count at a sixteenth, and a subscription's turn starts up to 128 scans.
+A scan that matched nothing was also charged 64 KiB, so a broker had four in flight. Skipped bytes then counted at a sixteenth ([now 1/64](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md)), and a subscription's turn starts up to 128 scans.
 
 Without a limit on all turns, 1,333 filters queued so many scans that a route change took 0.8 s to search them, and any other subscription would have waited behind them. Above 16,384, a turn has one scan again.
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
-- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, its return adds work and takes no clients back. Deliveries took up to 12 s during the return, and in 1 of 3 runs still 44 s afterwards.
+- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 11 s, and up to 27 s in the first 25 s after its return.
 
 Found by an independent model tester, on real processes. Three hosts of one core had 800 groups and 9,000 phones, and delays grew to 33 and 43 s in 3 of 7 runs.
 
@@ -21,7 +21,7 @@ Found by an independent model tester, on real processes. Three hosts of one core
 `TestReturnOfAHostKeepsThePauseLimitOfBusySurvivors` passes with 1.3 to 1.6 ms of CPU time per KiB, at which the release paused for up to 16 s. Both tests now count every run, and not only those with a degraded survivor.
 
 **What remains.** The expected failure has 2.1 to 2.4 ms per KiB, at which the survivors are 97 to 100% busy before the return. With every verdict turned off it still pauses for 4 to 16 s: the joint configurations and the transfers of leaderships are work too.
-Between the two loads, one gateway can have all clients. It is then the only full one, and moves them all at once.
+Between the two loads, one gateway can have all clients. It is then the only full one, and moves them all at once if it is overloaded so suddenly that it looks slow.
 
 ## On real processes
 
@@ -49,10 +49,28 @@ The table has the longest delivery to a group from 25 s after the return, in eve
 
 **Wrong guess.** The window of joins seemed the likely limit. It matters only once members have been removed or have moved.
 
-**What remains there.** The killed host's worker, which has 600 members, reconnects to either survivor. One of those already has two of the four workers, and is 90% busy before the kill.
-With a third it lacks the capacity for good: it stays at 100% while the returned host is at 30%, and its members still time out. The last run's CPU times look like that case, but it kept no logs.
-A fix must move one connection to the idle gateway, and not all of them. Nothing does so, and [spreading the moves](../pacing-and-moves.md#full-gateways) has failed once.
-With two workers each, the survivors are just at their capacity. Deliveries then take up to 11 s before the return, and up to 12 s during it.
+**Three workers on one survivor.** The killed host's worker, which has 600 members, reconnects to either survivor. One of those already has two of the four workers, and is 90% busy before the kill.
+With a third it stayed at 100% while the returned host was at 30%. A copy of the script that forces this layout showed four more causes.
+
+| Cause | Evidence | Fix and test |
+|---|---|---|
+| A connection got 256 requests per iteration, including a worker's results | In iterations of 20 ms that is under half of what a worker sends. Members lagged by 29 s and the gateway held 741 MB, while the median delivery took 40 ms | 16 results count as one request (`TestOneTurnTakesTheResultsOfALongIteration`) |
+| Nothing moved one connection | | An overloaded gateway [moves one service at a time](../pacing-and-moves.md#moving-one-service) (`TestOverloadedGatewayMovesSingleWorkersToAHostThatReturns`, `TestOverloadedGatewayRarelyMovesWorkersThatComeBack`) |
+| Each message waited for its member's state of its shard | Cache misses and the map of strands took about a quarter of the CPU time | A shard with up to four topics needs no map, and the rest is prefetched. Passing a message to its member fell from 30% of a profile to 25%, and the other savings were not measured alone |
+| A moved worker needs 50,000 scans, of which a broker got 64 per round trip | Computed, and not measured alone | Skipped bytes count at 1/64 instead of 1/16. This has no test |
+
+The unchanged script then passed six runs in a row, and its control too.
+
+| The longest delivery to a group | Runs |
+|---|---|
+| While the host was down | 5.0, 8.6, 9.0, 11.0, 9.7 and 4.1 s |
+| In the 25 s after its return | 0.6, 5.3, 0.6, 16.7, 27.0 and 0.6 s |
+| **Afterwards** | 0.18, 0.07, 0.39, 0.35, 0.05 and 0.42 s |
+
+**What remains there.** The survivors are at their capacity, so they read the backlog of the kill slowly. A move adds to it, since the worker joins 600 groups and scans their shards again: one paused its members for 6 s, and another for 13 s.
+In the simulator, a gateway whose live messages take 80% of its time can stay behind for 40 s or more. The likely cause, which was not traced, is that a scan's result waits for its turn, while the live messages that follow it are discarded and scanned again.
 
 **Cost.** A lost heartbeat delays its reports by two intervals instead of one. Heartbeats can exceed the limits of a link's queue and of a leader's uncommitted entries, by 16 unanswered ones per member.
 An iteration of over 2 ms becomes longer while clients' sockets wait. The script of [REG-1](bug-REG-1-handshake-share-feeds-itself.md), which such a share once broke, paused for 0.4 s in one run.
+One turn of a worker's connection can be 16 times as long. A broker can have four times as many scans that are expected to match nothing. A full gateway beside underused ones costs a connecting service one more handshake.
+A service that can reach no other gateway may be reconnected in vain, at intervals that double from 10 s to 10 minutes.
