@@ -27,7 +27,7 @@ type HealthReport struct {
 	// at least half of the gateways that the sender knows, apart from the receiver.
 	IsLoopFull, AreOtherGatewaysFull bool
 	// IsLoopBusy is set if the sender is a gateway without the spare time for further clients. AreOtherGatewaysUnderused
-	// is set if the receiver is full, and a quarter or more of the gateways that could take its clients are not busy.
+	// is set for a full gateway, if a quarter or more of the gateways that could take its clients are not busy.
 	// All four flags need Version7. They are optional in the Heartbeat, so an idle cluster sends none.
 	IsLoopBusy, AreOtherGatewaysUnderused bool
 }

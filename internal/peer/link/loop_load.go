@@ -162,7 +162,8 @@ func (m *Manager) reportLoad(receiver *Peer, report *wire.HealthReport) {
 	others, roles := m.load.gateways, receiver.Info.Roles
 	others.addPeer(receiver, -1)
 	report.IsLoopFull, report.IsLoopBusy = m.isLoopFull(), m.isLoopBusy()
-	report.AreOtherGatewaysUnderused = receiver.liveness.report.IsLoopFull &&
+	isFullGateway := roles.Has(wire.RoleIngress|wire.RoleEgress) && receiver.liveness.report.IsLoopFull
+	report.AreOtherGatewaysUnderused = isFullGateway &&
 		(!roles.Has(wire.RoleIngress) || others.ingress.areManyUnderused()) &&
 		(!roles.Has(wire.RoleEgress) || others.egress.areManyUnderused())
 	report.AreOtherGatewaysFull = others.fullCount > 0 && 2*others.fullCount >= others.count
