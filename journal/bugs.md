@@ -129,7 +129,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | fixed | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
-| [DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md) | fixed | A zone's return can overload capped links | `TestPartlyRepairedZoneReturnsOnCappedLinks` |
+| [DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md) | open | A zone's return can overload capped links | `TestZoneReturnsOnNearlyFullLinks` |
 | [DSN-1c](bugs/bug-DSN-1c-paced-repair-leaves-two-voters.md) | fixed | A paced repair leaves shards with two voters for too long | `TestHostPausesSoonAfterTheReturnOfAnotherZonesBrokers` |
 | [DSN-1d](bugs/bug-DSN-1d-proxies-overload-the-survivors.md) | fixed | Proxies for a slow survivor overload the others | `TestSlowLeaderHasAProxyOnlyWithAFastMajority` |
 | [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | fixed | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |

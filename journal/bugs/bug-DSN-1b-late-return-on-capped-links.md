@@ -1,13 +1,13 @@
 # DSN-1b: a zone's return can overload capped links
 
-- **State:** fixed
-- **Test:** `TestPartlyRepairedZoneReturnsOnCappedLinks` in `internal/testing/sim`
-- **Change:** A backfill backs off from a source that replies late, and a returned zone gets its leaderships first, in steps that do not grow while its sources are full.
+- **State:** open
+- **Test:** `TestZoneReturnsOnNearlyFullLinks` in `internal/testing/sim`
+- **Known issue:** If a broker's link is about 85% full or more, a lost zone's return can overload it. Deliveries then pause for 2 to 20 s, and publishes can be refused. On real processes whose fullest link was 82 to 100% full, 3 of 10 runs paused for over 2 s.
 
 This remained of [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md). A sweep of seeds in the simulator found it, with links that the load fills to three quarters. At bd582c56, 11 of 12 seeds paused for 2.4 to 15 s, and 8 failed publishes.
 On real processes, DSN-1's scenario paused for 4.0 and 6.7 s in 2 of 13 runs. After the fix of [DSN-1d](bug-DSN-1d-proxies-overload-the-survivors.md), it paused for 2.2 s in 1 of 15.
 
-**Causes.** The survivors' output is the source of every copy.
+**Causes that are fixed.** The survivors' output is the source of every copy.
 
 - A window cannot shrink below one request. With 20 kB/s spare, each receiver's 4 KiB is a queue of 200 ms at the source, and those queues add up.
 - Each refilled shard adds a follower to a survivor that still leads the returned zone's shards. The refill went in the order of the shards' IDs, so that work came before most of the relief.
@@ -15,10 +15,20 @@ On real processes, DSN-1's scenario paused for 4.0 and 6.7 s in 2 of 13 runs. Af
 
 A survivor was then quarantined. Its leaderships filled the next one's link, and the cluster did not recover under the load.
 
-**Fix and cost:** [repair-pacing.md](../repair-pacing.md#sources-that-are-nearly-full). `TestReturnedZoneGetsItsLeadershipsFirst` covers the order, `TestStepsOfARefillDoNotGrowWhileItsSourcesAreFull` the steps, and `TestRefillOfAZoneEndsUnderALoadOnCappedLinks` that the copies still end.
+**Partial fix and cost:** [repair-pacing.md](../repair-pacing.md#sources-that-are-nearly-full). `TestPartlyRepairedZoneReturnsOnCappedLinks` now keeps the limit in its 12 seeds. `TestReturnedZoneGetsItsLeadershipsFirst` covers the order, `TestStepsOfARefillDoNotGrowWhileItsSourcesAreFull` the steps, and `TestRefillOfAZoneEndsUnderALoadOnCappedLinks` that the copies still end.
 
 **Failed attempt.** Steps of the refill every 10 s instead of 3 while brokers queue left 2 of 8 runs, and keep shards at two replicas for longer.
 
-**The real scenario can exceed a link before its fault.** It draws 300 topics for 144 shards anew in each run, and the survivors' links are about 80% full on average, with headers. The fullest is at 90 to 100%.
-One traced run paused for 2.08 s with this fix. Its fullest broker was at the cap from the first second and was quarantined 4 s before the zone died, after which its shards needed it for a majority.
-Those shards then go at that broker's speed, as [held-back-followers.md](../held-back-followers.md#a-survivor-that-quorums-need) describes.
+**What remains.** DSN-1's scenario on real processes caps only the survivors' input, which the copies hardly use, so the fix did not change it.
+One cluster at a time on a saturated machine, it paused for 0.2 to 1.5 s in seven runs, and for 2.9, 4.3 and 9.5 s in three. The last refused 1,251 publishes.
+
+- It draws 300 topics for 144 shards anew in each run. With headers, the links are 78% full on average, and the fullest is at 82 to 100% before any fault.
+- The return adds about 12% to every survivor's input for 8 to 15 s, with and without the fix. Its packets rise from 900 to 1,200 per second.
+- With a cap 4% lower, the four of ten traced runs that paused for over 2 s each had a link at about 94% or more before the kill. Two of those four were of bd582c56.
+
+A survivor above its cap is quarantined, and the proxies, elections and catch-ups for it fill the next link. The simulator does the same with links 10% slower than those above, which is the expected failure.
+
+**Failed attempt.** A follower offered no proxy for a leader that it suspected too. Four real runs with a cap 11% lower still proxied 1.1 to 2.4 MB each, against 0.2 to 1.1, and all paused for over 2 s.
+A likely reason is that a follower with a full link of its own has a high baseline, and so suspects nobody.
+
+**Not tried.** A limit on the leaderships that move to a broker whose link already queues, and fewer changes of the catalog during a refill.

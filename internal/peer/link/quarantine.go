@@ -114,6 +114,18 @@ func (m *Manager) updateQuarantine(h *host, isSlow bool, tickInterval time.Durat
 // as a host without work does. The limit keeps a series of faults from filling the quarantine with healthy hosts.
 func (t *hostTable) getQuarantineLimit() int { return max((len(t.hosts)+1)/4, 1) }
 
+// wouldReplaceAnother reports whether the quarantine is full without h. The work of the hosts in it can then lengthen
+// h's loop iterations until they pass for pauses.
+func (t *hostTable) wouldReplaceAnother(h *host) bool {
+	quarantinedCount := 0
+	for _, other := range t.hosts {
+		if other.isQuarantined {
+			quarantinedCount++
+		}
+	}
+	return !h.isQuarantined && quarantinedCount >= t.getQuarantineLimit()
+}
+
 // countLaterSlowHosts returns the number of quarantined hosts that were slow more recently than h.
 func (t *hostTable) countLaterSlowHosts(h *host) (count int) {
 	for _, other := range t.hosts {

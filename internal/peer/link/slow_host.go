@@ -226,7 +226,7 @@ func (m *Manager) compareHosts() {
 		if !m.wasMeasured(h) || h.isIdle || h.isSaturated(now, table.medianBytes) {
 			roundTrip = 0
 		}
-		if areMostFull && h.opinion.isLoopFull && !h.isStarved && !m.IsCongested() {
+		if areMostFull && h.opinion.isLoopFull && !m.IsCongested() && (!h.isStarved || table.wouldReplaceAnother(h)) {
 			// Its own work delays it, and would delay any host that took it over, such as one that has just returned.
 			roundTrip = max(roundTrip-congestionAllowance, 0)
 		}

@@ -184,6 +184,15 @@ func TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved(t *testing.T) {
 	}
 }
 
+// At this seed, a host that has taken over the starved one's work has loop iterations that pass for pauses.
+func TestFullHostDoesNotReplaceAStarvedOneInTheQuarantine(t *testing.T) {
+	t.Parallel()
+	c := loadCase{seed: 71, layout: threeHosts, fault: starvedHost, loadPercent: 90}
+	if goodput := c.measureGoodput(t); goodput < minRecoveredGoodput {
+		t.Errorf("the goodput is %d/s, expected at least %d/s", goodput, minRecoveredGoodput)
+	}
+}
+
 // measureZoneOutage kills the brokers of a zone for downDuration. They have stored 20 s of messages by then, which the
 // repair and the return copy. limitCapacity sets the load and the hosts' budgets.
 func measureZoneOutage(
@@ -226,12 +235,23 @@ func TestZoneOfBrokersIsLostAndReturnsWithoutAPause(t *testing.T) {
 	}
 }
 
-// The load takes about three quarters of each link.
-func capBrokerLinks(g *loadGenerator) {
+// capBrokerLinks sets a load that takes about three quarters of each link.
+func capBrokerLinks(g *loadGenerator) { g.loadCappedBrokers(165_000) }
+
+func (g *loadGenerator) loadCappedBrokers(bytesPerSecond int) {
 	g.publishesPerSecond = faultLoadRate
 	for _, n := range g.sim.selectNodes(wire.RoleBroker) {
-		g.sim.world.SetBudget(n.info.Machine, simnet.Budget{BytesPerSecond: 165_000})
+		g.sim.world.SetBudget(n.info.Machine, simnet.Budget{BytesPerSecond: bytesPerSecond})
 	}
+}
+
+func TestZoneReturnsOnNearlyFullLinks(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 12
+	expectKnownPause(t, "DSN-1b", searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
+		longest, _ := measureZoneOutage(t, seed, 12*time.Second, func(g *loadGenerator) { g.loadCappedBrokers(148_000) })
+		return longest
+	}))
 }
 
 func TestPartlyRepairedZoneReturnsOnCappedLinks(t *testing.T) {
