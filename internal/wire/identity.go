@@ -74,8 +74,16 @@ type NodeInfo struct {
 	Zone         string `json:"zone"`
 }
 
-// Directory lists the current incarnation of every broker. A higher Version replaces a lower one.
+// Directory lists the current incarnation of every broker. A higher Version replaces a lower one, unless a restore
+// of the catalog has abandoned it (peer/link).
 type Directory struct {
 	Version uint64     `json:"version"`
 	Brokers []NodeInfo `json:"brokers"`
+}
+
+// IsCopyOf reports, in constant time, whether d has the Version of other and shares its Brokers. Version alone does
+// not identify a directory, because a restored catalog issues it again.
+func (d *Directory) IsCopyOf(other Directory) bool {
+	return d.Version == other.Version && len(d.Brokers) == len(other.Brokers) &&
+		(len(d.Brokers) == 0 || &d.Brokers[0] == &other.Brokers[0])
 }

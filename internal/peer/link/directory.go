@@ -8,14 +8,19 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
+// A catalog that is restored from volume snapshots issues its versions again, so a gateway that has kept running can
+// hold an abandoned directory with a higher version. Such a directory lists only processes that have ended. So a
+// directory is live if it lists this node or a broker with a session. A live one replaces one that is not, and
+// otherwise the higher version wins.
+
 const directoryRequestInterval = 500 * time.Millisecond
 
 // GetDirectory returns the latest known directory, which the caller must not modify.
 func (m *Manager) GetDirectory() wire.Directory { return m.directory }
 
-// SetDirectory adopts directory if it is newer, and dials the new brokers.
+// SetDirectory adopts directory if it supersedes the current one, and dials the new brokers.
 func (m *Manager) SetDirectory(directory wire.Directory) {
-	if directory.Version <= m.directory.Version {
+	if !m.isSupersededBy(directory) {
 		return
 	}
 	m.adoptDirectory(directory)
@@ -27,6 +32,20 @@ func (m *Manager) SetDirectory(directory wire.Directory) {
 	for _, peer := range m.sessions {
 		peer.liveness.isAnnouncementDue = !peer.rate.isSlow && !peer.IsIdle()
 	}
+}
+
+func (m *Manager) isSupersededBy(directory wire.Directory) bool {
+	isLive := slices.ContainsFunc(directory.Brokers, func(broker wire.NodeInfo) bool {
+		return broker.ID == m.config.Self.ID || m.peers[broker.ID] != nil
+	})
+	if isLive != m.hasLiveDirectory() {
+		return isLive
+	}
+	return directory.Version > m.directory.Version
+}
+
+func (m *Manager) hasLiveDirectory() bool {
+	return len(m.ListUnlinkedBrokers()) < len(m.directory.Brokers)
 }
 
 // ListUnlinkedBrokers returns the other brokers of the directory with which this node has no session, in the
@@ -44,10 +63,13 @@ func (m *Manager) ListUnlinkedBrokers() []wire.NodeID {
 }
 
 func (m *Manager) adoptDirectory(directory wire.Directory) {
-	m.directory, m.hasUnlinkedBrokersCached = directory, false
-	for _, target := range m.targets {
-		target.isListed = false
+	// The brokers of a higher version may only be unreachable, so their addresses stay until the next directory.
+	if directory.Version > m.directory.Version {
+		for _, target := range m.targets {
+			target.isListed = false
+		}
 	}
+	m.directory, m.hasUnlinkedBrokersCached = directory, false
 	self := m.config.Self
 	for _, broker := range directory.Brokers {
 		// Of two brokers, the one with the lower NodeID dials.
@@ -61,7 +83,9 @@ func (m *Manager) adoptDirectory(directory wire.Directory) {
 }
 
 func (m *Manager) noteDirectoryVersion(peer *Peer, version uint64) {
-	if version > m.directory.Version && m.clock.Now-m.directoryRequestedAt >= directoryRequestInterval {
+	hasOwnDirectory := version > 0 && peer.Info.Roles.Has(wire.RoleBroker)
+	maySupersede := version > m.directory.Version || (hasOwnDirectory && !m.hasLiveDirectory())
+	if maySupersede && m.clock.Now-m.directoryRequestedAt >= directoryRequestInterval {
 		m.directoryRequestedAt = m.clock.Now
 		peer.Commit(wire.AppendEmptyFrame(peer.Buffer(0), wire.TypeDirectoryRequest), stream.Immediate)
 	}
@@ -77,7 +101,10 @@ func (m *Manager) handleDirectory(_ *Peer, body []byte) error {
 	if err := directory.Decode(body); err != nil {
 		return err
 	}
-	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.SetDirectory(directory)
+	// An answer that leaves the reason for the request in effect must not cause a request at each heartbeat.
+	if directory.Version <= m.directory.Version && m.hasLiveDirectory() {
+		m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
+	}
 	return nil
 }

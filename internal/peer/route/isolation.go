@@ -8,9 +8,9 @@ import (
 
 // machineReach counts the machines with brokers, since a count of brokers would let a large host outvote the others.
 type machineReach struct {
-	// isValid is cleared when a session starts or ends. directoryVersion is that of the counts.
+	// isValid is cleared when a session starts or ends. directory is that of the counts.
 	isValid                   bool
-	directoryVersion          uint64
+	directory                 wire.Directory
 	machineCount, linkedCount int
 }
 
@@ -20,7 +20,7 @@ func (t *Table) IsIsolated() bool {
 	if 2*t.leaderlessCount <= len(t.leaders) {
 		return false
 	}
-	if !t.reach.isValid || t.reach.directoryVersion != t.links.GetDirectory().Version {
+	if !t.reach.isValid || !t.reach.directory.IsCopyOf(t.links.GetDirectory()) {
 		t.countLinkedMachines()
 	}
 	return 2*t.reach.linkedCount <= t.reach.machineCount
@@ -37,7 +37,9 @@ func (t *Table) countLinkedMachines() {
 			linkedMachines[broker.Machine] = true
 		}
 	}
-	t.reach = machineReach{isValid: true, directoryVersion: directory.Version, machineCount: len(machines), linkedCount: len(linkedMachines)}
+	t.reach = machineReach{
+		isValid: true, directory: directory, machineCount: len(machines), linkedCount: len(linkedMachines),
+	}
 }
 
 // HasUnreachableShard reports whether a shard has no reachable leader, and no linked replica on another machine.

@@ -35,7 +35,7 @@ func (t *Table) IsAnsweredLocally(shard wire.ShardID) bool {
 
 // updateLanes chooses every shard's sessions again when this host gains or loses its other brokers.
 func (t *Table) updateLanes() {
-	if t.directoryVersion == t.links.GetDirectory().Version {
+	if t.directory.IsCopyOf(t.links.GetDirectory()) {
 		return
 	}
 	wasSharingHost := t.sharesHost
@@ -50,7 +50,7 @@ func (t *Table) updateLanes() {
 
 func (t *Table) readLaneState() {
 	self, directory := t.links.GetSelf(), t.links.GetDirectory()
-	t.directoryVersion = directory.Version
+	t.directory = directory
 	// An earlier incarnation of this node has another ID and the same name.
 	t.sharesHost = slices.ContainsFunc(directory.Brokers, func(broker wire.NodeInfo) bool {
 		return broker.Machine == self.Machine && broker.Name != self.Name

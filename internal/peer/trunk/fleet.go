@@ -36,9 +36,9 @@ func (m *machine) countOwners() int {
 
 // fleet is the brokers of the directory, this node, and the gateways that it has sessions with.
 type fleet struct {
-	directoryVersion uint64
-	machines         map[string]*machine
-	brokers          map[wire.NodeID]*wire.NodeInfo
+	directory wire.Directory
+	machines  map[string]*machine
+	brokers   map[wire.NodeID]*wire.NodeInfo
 	// brokerMachines is sorted.
 	brokerMachines []string
 	nodeCount      int
@@ -65,7 +65,7 @@ func (f *fleet) addNode(node *wire.NodeInfo) {
 
 // getFleet has the current directory, and the gateways of the last plan.
 func (t *Trunks) getFleet() *fleet {
-	if f := t.planner.fleet; f == nil || f.directoryVersion != t.links.GetDirectory().Version {
+	if f := t.planner.fleet; f == nil || !f.directory.IsCopyOf(t.links.GetDirectory()) {
 		t.updateFleet()
 	}
 	return t.planner.fleet
@@ -73,7 +73,7 @@ func (t *Trunks) getFleet() *fleet {
 
 func (t *Trunks) updateFleet() {
 	directory := t.links.GetDirectory()
-	f := &fleet{directoryVersion: directory.Version, machines: map[string]*machine{}, brokers: map[wire.NodeID]*wire.NodeInfo{}}
+	f := &fleet{directory: directory, machines: map[string]*machine{}, brokers: map[wire.NodeID]*wire.NodeInfo{}}
 	for index := range directory.Brokers {
 		f.addNode(&directory.Brokers[index])
 	}
