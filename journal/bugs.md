@@ -327,7 +327,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LEAD-4](bugs/bug-LEAD-4-wills-wait-for-a-rolling-restart.md) | fixed | A dead gateway's wills waited for a rolling restart | `TestChangesOfTheLeaderPostponeNoWill` |
 | [LEAD-5](bugs/bug-LEAD-5-repetition-behind-a-dead-letter.md) | fixed | A gateway's death just after a dead letter repeats the messages behind it | `TestSuccessBehindADeadLetterIsNotRepeatedAfterAGatewaysDeath` |
 | [LEAD-6](bugs/bug-LEAD-6-session-absent-after-its-suback.md) | fixed | A session was absent after its SUBACK | `TestSubscribeAfterTheConnackConfirmsASessionWithAPipelinedPublish` |
-| [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | open | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed` |
+| [LEAD-8](bugs/bug-LEAD-8-running-gateway-hides-new-brokers.md) | fixed | After a restore, a gateway that kept running isolates the brokers that join | `TestBrokerThatJoinsAfterARestoreIsDialed`, `TestLowerDirectoryKeepsTheAddressesOfTheHigher` |
 | [LED-1](bugs/bug-LED-1-will-follows-a-disconnect-after-a-pause.md) | fixed | A will followed a DISCONNECT after a short pause | `TestTakeoverLeavesAWillToItsPausedGateway`, `TestWillOfADeadGatewayPrecedesTheNextPublish` |
 | [LIM8-1](bugs/bug-LIM8-1-passing-delay-stops-a-repair.md) | fixed | A passing delay stopped a zone's repair for 10 minutes | `TestCapacityFromBeforeALossStopsNoRepair` |
 | [LIM8-2](bugs/bug-LIM8-2-starved-node-keeps-its-clients.md) | fixed | A starved node beside idle siblings kept its clients | `TestOnlyANodeThatIsStarvedAloneLosesItsClients` |
