@@ -53,13 +53,20 @@ Now heartbeats also say whose loop is underused, and an overloaded gateway moves
 |---|---|---|
 | What is an overload? | For 2 s, a full loop with waits or iterations of 10 ms, whose clients are also delayed: throttled, queued for 100 ms, waiting for scans, or lagging by 1 s | The busy share alone is no sign: a gateway at 97% had a median latency of 3 ms. The round trips to brokers showed no queue on a simulated gateway that was 10 s behind. Long iterations alone moved two workers from a gateway that delivered within 0.3 s, and those moves paused them for 6 and 13 s |
 | What is underused? | Under 75% busy for 1 s | With 50%, the returned host never took a second worker, since it was 59 to 67% busy with one |
-| Which service? | The one with the most messages since the overload began, if it has between 1/16 and half of all, and has been connected for 20 s | One that fills a gateway by itself would fill the next too. A count over 1 s chose badly in 2 of 6 seeds, since an overloaded gateway serves its clients in bursts. Without the 20 s, the receiver passed workers on while it read their backlog |
+| Which service? | The one with the most messages since the overload began, if it has between 1/16 and half of all, and has been connected for 20 s. None moves while a newer one has twice as many | One that fills a gateway by itself would fill the next too. A count over 1 s chose badly in 2 of 6 seeds, since an overloaded gateway serves its clients in bursts. Without the 20 s, the receiver passed workers on while it read their backlog |
 | Where to? | A full gateway rejects each service once while others are underused | GoAway names no address, and a released SDK takes its servers in turn. A client with one address is admitted at its second attempt |
 | How often? | After 10 s, and then twice as long each time, up to 10 minutes | With 4 s, a second worker moved in all of 6 seeds, mostly when the first gateway had nearly caught up |
 | And the move of all services? | It waits for 4 s after the others have ceased to be full, and for 14 s after a single move | The report that ends "the others are full" also permits the verdict, which would then come first |
 
-In the simulator, one of three gateways is lost for 8 s, and another then has 110% of its capacity. In 20 seeds that overloaded it, deliveries were under 2 s again within 6 s of the return in 13, after one move, and within 18 s in six more, after two.
-One had not recovered after 40 s and three moves. At 120%, two of six had not, against all six without the moves. A gateway whose live messages take 80% of its time reads a backlog slowly, since it gets each message twice meanwhile.
+In the simulator, one of three gateways is lost for 8 s, and another gets its worker. The table has the time from the return until deliveries take under 2 s again, in those of 24 seeds that overloaded the gateway.
+
+| That gateway's load, before and after one move | Within 12 s | Within 34 s | Later, or not in 45 s |
+|---|---|---|---|
+| 118% and 65%, as in the test | 17 | 6 | 0 |
+| 118% and 82% | 11 | 6 | 5 |
+
+Without the moves, none of six seeds recovered at 120%. The second row is not solved: a gateway whose live messages take most of its time can stay behind, and a further move only passes the backlog on.
+Applying a scan's result before the live messages that follow it did not help there (2 of 21 seeds took 38 s or more), and was left out.
 
 The move of all services stays for a gateway that becomes slow while the others have spare time. In its first 2 s, it cannot tell a slow CPU from too many clients.
 

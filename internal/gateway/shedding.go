@@ -149,14 +149,21 @@ func (g *Gateway) sampleServices() {
 // findServiceToMove returns nil if each sampled service is too light to help, or too heavy for another gateway.
 func (g *Gateway) findServiceToMove() (heaviest *Client) {
 	totalCount := g.countMessages() - g.shedder.sampledCount
-	highestCount := totalCount / maxShedDivisor
+	highestCount, highestNewCount := totalCount/maxShedDivisor, uint64(0)
 	for _, sample := range g.shedder.samples {
 		c := sample.client
 		count := c.countMessages() - sample.messageCount
-		canMove := !c.isClosed && !c.isMoving && g.Clock.Now-c.connectedAt >= minShedConnectionAge
-		if canMove && count > highestCount && count <= totalCount/2 {
+		switch {
+		case c.isClosed || c.isMoving || count > totalCount/2:
+		case g.Clock.Now-c.connectedAt < minShedConnectionAge:
+			highestNewCount = max(highestNewCount, count)
+		case count > highestCount:
 			heaviest, highestCount = c, count
 		}
+	}
+	// The move of a light service would only delay that of a heavy one, which will soon have the age for it.
+	if highestCount < highestNewCount/2 {
+		return nil
 	}
 	return heaviest
 }

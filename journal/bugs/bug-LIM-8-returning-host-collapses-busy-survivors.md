@@ -68,7 +68,7 @@ The unchanged script then passed six runs in a row, and its control too.
 | **Afterwards** | 0.18, 0.07, 0.39, 0.35, 0.05 and 0.42 s |
 
 **What remains there.** The survivors are at their capacity, so they read the backlog of the kill slowly. A move adds to it, since the worker joins 600 groups and scans their shards again: one paused its members for 6 s, and another for 13 s.
-In the simulator, a gateway whose live messages take 80% of its time can stay behind for 40 s or more. The likely cause, which was not traced, is that a scan's result waits for its turn, while the live messages that follow it are discarded and scanned again.
+In the simulator, a gateway whose live messages take 80% of its time can stay behind for 40 s or more. The cause was not traced, and [one guess](../pacing-and-moves.md#moving-one-service) was wrong.
 
 **Cost.** A lost heartbeat delays its reports by two intervals instead of one. Heartbeats can exceed the limits of a link's queue and of a leader's uncommitted entries, by 16 unanswered ones per member.
 An iteration of over 2 ms becomes longer while clients' sockets wait. The script of [REG-1](bug-REG-1-handshake-share-feeds-itself.md), which such a share once broke, paused for 0.4 s in one run.

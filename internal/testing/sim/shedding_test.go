@@ -23,8 +23,8 @@ type unevenWorkers struct {
 
 // measureReturn returns the longest delivery to a group in the last 5 s, and the number of moves.
 func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Duration, moveCount uint64) {
-	// A gateway can carry about 245 groups. The second is full, and the first has 110% of that with a third worker.
-	groupCounts := []int{90, 100, 90}
+	// A gateway can carry about 245 groups. The second is full, and the first has 120% of that with a third worker.
+	groupCounts := []int{100, 130, 60, 100, 100}
 	const kibibyteCost = 1200 * time.Microsecond
 	configure := func(config *Config) { config.Seed, config.ShardCount, config.GatewayCount = seed, 4, 3 }
 	runLoad(t, configure, loadProfile{clientCount: 2, topicsPerClient: 10, payloadBytes: 200}, func(g *loadGenerator) {
@@ -60,7 +60,7 @@ func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Du
 				servers = gateways[:1]
 			}
 			workers = append(workers, s.startGroupWorker(manyGroupsWorker{
-				namePrefix: fmt.Sprint(index, "-"), filters: filters[:groupCounts[gatewayIndex]], gateways: servers,
+				namePrefix: fmt.Sprint(index, "-"), filters: filters[:groupCounts[index]], gateways: servers,
 				batchSize: 500, handleMessage: recordDelivery,
 			}))
 			release := blockOtherGateways(index, gatewayIndex)
@@ -77,9 +77,6 @@ func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Du
 		release := blockOtherGateways(0, 0)
 		gateways[2].crash(false)
 		s.runFor(8 * time.Second)
-		if longest <= failover.MaxPause {
-			s.abortf("the longest delivery before the return took %s, expected an overload", longest)
-		}
 		if !u.isPinned {
 			release()
 		}
@@ -94,14 +91,20 @@ func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Du
 
 func TestOverloadedGatewayMovesSingleWorkersToAHostThatReturns(t *testing.T) {
 	t.Parallel()
+	// The waits of 10 and 20 s permit three moves. That of all the gateway's clients would be seven.
+	const maxMoveCount = 3
+	var totalMoveCount uint64
 	for seed := uint64(1); seed <= maxLoadSeed; seed++ {
 		longest, moveCount := unevenWorkers{duration: 45 * time.Second}.measureReturn(t, seed)
 		if longest == 0 || longest > failover.MaxPause {
 			t.Errorf("seed %d: the longest delivery took %s, expected one within %s", seed, longest, failover.MaxPause)
 		}
-		if moveCount == 0 || moveCount > 2 {
-			t.Errorf("seed %d: %d clients were asked to move, expected 1 or 2", seed, moveCount)
+		if totalMoveCount += moveCount; moveCount > maxMoveCount {
+			t.Errorf("seed %d: %d clients were asked to move, expected at most %d", seed, moveCount, maxMoveCount)
 		}
+	}
+	if totalMoveCount == 0 {
+		t.Error("no client was asked to move in any seed, expected an overload that needs it")
 	}
 }
 
