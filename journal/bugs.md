@@ -64,6 +64,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI7-4](bugs/bug-CLI7-4-successors-use-up-the-rate.md) | fixed | A publisher above its rate limit gets only a part of that rate | `TestSuccessorOfARefusedPublishUsesNoRate` |
 | [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
 | [CLI9-3](bugs/bug-CLI9-3-large-publish-refuses-its-successors.md) | fixed | On a slow link, one large publish gets the rest of a burst refused | `TestUnsentPublishWaitsForTheAnswerToALargeOne` |
+| [CLI9-5](bugs/bug-CLI9-5-qos2-session-ends-late.md) | fixed | A QoS 2 session with a gap ended only after 60 s | `TestSessionWithAnExpiredQoS2DeliveryEndsPromptly` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |
@@ -515,6 +516,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [REC7-1](bugs/bug-REC7-1-history-since-skips-after-an-outage.md) | fixed | After a short outage, a history with `since` omitted messages | `TestHistorySkipsNoMessageBeforeAHeldOne` |
 | [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestStagedRecoveryOfTheHomeRemovesNoMember` |
 | [REC7-3](bugs/bug-REC7-3-throttled-leader-prolongs-leases.md) | fixed | A throttled leader prolonged the leases of its shards | `TestThrottledLeaderProlongsNoLease` |
+| [REC9-1](bugs/bug-REC9-1-refusals-make-a-session-unsavable.md) | fixed | Refused publishes made a session unsavable at full brokers | `TestRefusedPublishesLeaveASessionAtFullBrokersItsDeliveries`, `TestNoPublishFollowsARefusalThatItsSessionCannotSave` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |

@@ -55,4 +55,4 @@ The brokers' CPU time for the padding under many QoS 2 sessions was not measured
 ## What remains
 
 A session that the previous release has stored gets its reservation at its first resume with free memory. Until then it has one delivery at a time,
-which full brokers can refuse ([FMQ-4c](bugs/bug-FMQ-4c-earlier-session-has-no-reservation.md)). The receipts of a client's own unreleased QoS 2 publishes use the same space; about 28 fill it.
+which full brokers can refuse ([FMQ-4c](bugs/bug-FMQ-4c-earlier-session-has-no-reservation.md)). New receipts of a client's own publishes give way to that space ([REC9-1](bugs/bug-REC9-1-refusals-make-a-session-unsavable.md)).

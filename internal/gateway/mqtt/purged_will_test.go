@@ -15,14 +15,7 @@ func TestPurgeOfAWillClosesItsConnectionAndKeepsItsSession(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
 	dispatch, phones := c.subscribeToWills(), c.connectPhones(2, 5)
 	phones[0].subscribe("offer/0")
-	for _, broker := range c.brokers {
-		broker.Call(func() {
-			for shard := range wire.ShardID(testShardCount) {
-				command := &wire.PurgeCommand{Filter: []byte("status/0")}
-				broker.engine.Broker.ProposePurge(shard, command, func(wire.Status, wire.PurgeResult) {})
-			}
-		})
-	}
+	c.purgeAllShards("status/0")
 	c.run(2*wire.HolderKeepaliveInterval + 500*time.Millisecond)
 	checkEqual(t, "isClosed with the purged will", phones[0].isClosed, true)
 	checkEqual(t, "isClosed with another will", phones[1].isClosed, false)

@@ -1,5 +1,7 @@
 package mqtt
 
+import "github.com/hivelane/hivelane/internal/wire"
+
 // A session's record has something of every part, so the connection assembles it, and distributes a stored one.
 
 // buildRecord implements recordSource.
@@ -33,7 +35,13 @@ func (c *connection) handleStoredRecord(settledCounter uint64, isReleased, hasWi
 	if hasWindowGrown && c.outbox.window.exactlyOnce != nil {
 		c.client.server.schedule(0, c.outbox.resumeDeliveries)
 	}
+	c.inbox.receipts.markStored()
 	c.inbox.receipts.settleRememberedTopics(settledCounter, isReleased)
+}
+
+// omitNewReceipts implements recordSource.
+func (c *connection) omitNewReceipts(status wire.Status) bool {
+	return c.inbox.receipts.omitUnsaved(status)
 }
 
 // reduceSubscriptions implements recordSource.

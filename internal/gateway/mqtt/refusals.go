@@ -49,7 +49,7 @@ func (i *inbox) saveRefusal(refused *pendingAck, topic []byte, digest uint64, is
 	}
 	added := &receipt{
 		packetID: refused.packetID, unixMicro: i.client.server.clock.GetClusterTime().UnixMicro(), digest: digest,
-		topicHash: xxhash.Sum64(topic), refusal: refused.refusal.Reason, isLocal: true,
+		topicHash: xxhash.Sum64(topic), refusal: refused.refusal.Reason, isLocal: true, storage: receiptUnsaved,
 	}
 	refusalCount := 0
 	hasSuccessor := i.own.hasUnresolved(topic) || i.named.hasUnresolved(topic)
@@ -64,7 +64,8 @@ func (i *inbox) saveRefusal(refused *pendingAck, topic []byte, digest uint64, is
 	if refusalCount > maxPendingAckCount {
 		i.receipts.remove(i.receipts.list[slices.IndexFunc(i.receipts.list, (*receipt).isRefused)])
 	}
-	if !isForbidden && (refused.qos == 2 || hasSuccessor) {
+	// After a failed save, the successors are refused anyway.
+	if !isForbidden && (refused.qos == 2 || hasSuccessor) && !i.receipts.hasSaveFailure() {
 		i.saveLocalRefusals()
 	}
 }
@@ -79,10 +80,11 @@ func (t *receiptTable) hasLocalRefusal(topic []byte) bool {
 
 // saveLocalRefusals precedes the attempts of a successor.
 func (i *inbox) saveLocalRefusals() {
-	if i.receipts == nil || !i.receipts.mayExpire {
+	needsSave := i.receipts.hasSaveFailure()
+	if !needsSave && (i.receipts == nil || !i.receipts.mayExpire) {
 		return
 	}
-	needsSave := false
+	i.receipts.saveFailure = wire.StatusAcknowledged
 	for _, next := range i.receipts.list {
 		needsSave, next.isLocal = needsSave || next.isLocal, false
 	}

@@ -34,6 +34,8 @@ type recordSource interface {
 	buildRecord(isReleased bool) *sessionRecord
 	// handleStoredRecord follows a successful write of a record with settledCounter.
 	handleStoredRecord(settledCounter uint64, isReleased, hasWindowGrown bool)
+	// omitNewReceipts follows a write that was too large, and reports whether the next one has fewer receipts.
+	omitNewReceipts(status wire.Status) bool
 	// reduceSubscriptions follows a write that was too large, and takes back what a SUBSCRIBE has added, if it can.
 	reduceSubscriptions(stored recordCapacity) (hasReduced, hasNewSubscriptions bool)
 	// abandonPublishes follows a close after which nothing keeps the publishes before those of the next connection.
@@ -283,7 +285,7 @@ func (s *session) swapAtLevel(
 			hasWindowGrown := s.capacity.recordStoredSize(sized)
 			s.source.handleStoredRecord(settledCounter, isReleased, hasWindowGrown)
 		case wire.StatusSubjectQuota, wire.StatusMemoryLimit:
-			if nextLevel, canRepeat := s.reduceGrowth(sized); canRepeat {
+			if nextLevel, canRepeat := s.reduceGrowth(sized, answer.status); canRepeat {
 				s.swapAtLevel(isReleased, nextLevel, server.proposeRecord, done)
 				return
 			}

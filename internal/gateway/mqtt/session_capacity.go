@@ -133,9 +133,9 @@ func (c *recordCapacity) recordStoredSize(stored sizedRecord) (hasWindowGrown bo
 }
 
 // reduceGrowth follows a write that was refused for its size, and returns the level at which to repeat it.
-func (s *session) reduceGrowth(refused sizedRecord) (level growthLevel, canRepeat bool) {
+func (s *session) reduceGrowth(refused sizedRecord, status wire.Status) (level growthLevel, canRepeat bool) {
 	s.capacity.firstLevel = growthReserved
-	if refused.isGrowthOptional {
+	if refused.isGrowthOptional || s.source.omitNewReceipts(status) {
 		return growthReserved, true
 	}
 	hasReduced, hasNewSubscriptions := s.source.reduceSubscriptions(s.capacity)

@@ -79,6 +79,10 @@ func (o *outbox) checkFinalDeliveries() {
 	if isCatchingUp {
 		loss.lastOrder, loss.endBytes = o.window.lastOrder, o.client.writtenBytes
 	}
+	if !isCatchingUp && !o.window.mayRepetitionsFollow() {
+		// No packet of the client would end a reserved QoS 2 delivery, whose message it may hold until the PUBREL.
+		o.window.freeReservations()
+	}
 	isComplete := !isCatchingUp && o.window.hasReceived(loss.lastOrder, loss.endBytes)
 	if isComplete || server.clock.Now >= o.session.getFinalDeadline() {
 		o.session.endAndDisconnect(loss.err)
