@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
-- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 11 s, and up to 27 s in the first 25 s after its return.
+- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 11 s, and up to 35 s in the first 25 s after its return. In 1 of 12 runs they still took 39 s afterwards.
 
 Found by an independent model tester, on real processes. Three hosts of one core had 800 groups and 9,000 phones, and delays grew to 33 and 43 s in 3 of 7 runs.
 
@@ -59,13 +59,16 @@ With a third it stayed at 100% while the returned host was at 30%. A copy of the
 | Each message waited for its member's state of its shard | Cache misses and the map of strands took about a quarter of the CPU time | A shard with up to four topics needs no map, and the rest is prefetched. Passing a message to its member fell from 30% of a profile to 25%, and the other savings were not measured alone |
 | A moved worker needs 50,000 scans, of which a broker got 64 per round trip | Computed, and not measured alone | Skipped bytes count at 1/64 instead of 1/16. This has no test |
 
-The unchanged script then passed six runs in a row, and its control too.
+The unchanged script then passed six runs in a row at 30350596, and its control one.
 
 | The longest delivery to a group | Runs |
 |---|---|
 | While the host was down | 5.0, 8.6, 9.0, 11.0, 9.7 and 4.1 s |
 | In the 25 s after its return | 0.6, 5.3, 0.6, 16.7, 27.0 and 0.6 s |
 | **Afterwards** | 0.18, 0.07, 0.39, 0.35, 0.05 and 0.42 s |
+
+Six more runs at 6e10b150 had **39 s**, and then 0.08, 0.27, 0.14, 0.21 and 0.37 s. In the failed one, publishes were refused from before the return on, 148,000 in all. It kept no logs.
+Its checker also counted 56 skipped messages of groups, such as counter 18 after 5, and none of other subscribers. **That was not traced, and may be a loss.** The check would also fire for a refusal that the checker has yet to record.
 
 **What remains there.** The survivors are at their capacity, so they read the backlog of the kill slowly. A move adds to it, since the worker joins 600 groups and scans their shards again: one paused its members for 6 s, and another for 13 s.
 In the simulator, a gateway whose live messages take 80% of its time can stay behind for 40 s or more. The cause was not traced, and [one guess](../pacing-and-moves.md#moving-one-service) was wrong.
