@@ -63,8 +63,10 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI7-3b](bugs/bug-CLI7-3b-close-follows-the-expiry-late.md) | open | A throttled connection closes up to 10 s after its token's expiry | `TestThrottledConnectionWithoutARefreshClosesAtItsExpiry` |
 | [CLI7-4](bugs/bug-CLI7-4-successors-use-up-the-rate.md) | fixed | A publisher above its rate limit gets only a part of that rate | `TestSuccessorOfARefusedPublishUsesNoRate` |
 | [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
+| [CLI9-1](bugs/bug-CLI9-1-leaving-member-cancels-the-check.md) | fixed | Failed messages expired beside a leaving member, or after the success of a part of their batch | `TestFailedMessagesBecomeDeadLettersBesideALeavingMember`, `TestRestOfAFailedBatchBecomesDeadLettersAfterTheSuccessOfItsFirstPart` |
 | [CLI9-3](bugs/bug-CLI9-3-large-publish-refuses-its-successors.md) | fixed | On a slow link, one large publish gets the rest of a burst refused | `TestUnsentPublishWaitsForTheAnswerToALargeOne` |
 | [CLI9-5](bugs/bug-CLI9-5-qos2-session-ends-late.md) | fixed | A QoS 2 session with a gap ended only after 60 s | `TestSessionWithAnExpiredQoS2DeliveryEndsPromptly` |
+| [CLI9-6](bugs/bug-CLI9-6-failure-at-the-edge-of-the-window.md) | fixed | After one failure at the edge of the window, a topic made no more dead letters | `TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |
@@ -401,6 +403,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS7-3](bugs/bug-OPS7-3-commands-reach-another-cluster.md) | fixed | Commands acted on whichever process had a listed node's address | `TestCallReachesOnlyTheListedNodeOfItsCluster` |
 | [OPS7-5](bugs/bug-OPS7-5-purge-fails-without-an-archive-holder.md) | fixed | After a shutdown, one absent host made every purge fail, and later served the purged messages | `TestPurgeIsRecordedForASilentArchiveHolder`, `TestRouteOmitsAnArchiveHolderThatMayHaveMissedAPurge` |
 | [OPS7-7](bugs/bug-OPS7-7-stop-is-checked-only-before-the-drain.md) | fixed | A host exited up to 75 s after the only check of its stop | `TestStopThatHasBecomeUnsafeDuringTheDrainWaits`, `TestHostThatWaitsForASafeStopExitsWithItsCluster` |
+| [OPS9-1](bugs/bug-OPS9-1-redelivery-after-a-power-cut.md) | fixed | After a power cut, `group redeliver` skipped the dead letters whose copies were lost | `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

@@ -257,8 +257,8 @@ const (
 	// GroupFollowsOutage means that the sender has been unable to reach the coordinator for longer than a failover. Log
 	// time does not show that, since it stops without a leader. A shard ignores the flag before Version7.
 	GroupFollowsOutage
-	// GroupIsPlaceholder means that the member has no worker, so its command is no use of the group. A shard ignores the
-	// flag before Version7.
+	// GroupIsPlaceholder means that the member has no worker, so its command is no use of the group. GroupInspect then
+	// ignores members that take no shards. A shard ignores the flag before Version7.
 	GroupIsPlaceholder
 )
 

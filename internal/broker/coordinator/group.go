@@ -154,15 +154,24 @@ func (g *group) removeOverdueMembers() {
 	}
 }
 
-func (g *group) applyCommand(now time.Duration, command *wire.GroupCommand, update *wire.GroupUpdate) wire.Status {
+// applyCommand takes whether wire.GroupIsPlaceholder applies.
+func (g *group) applyCommand(
+	now time.Duration, command *wire.GroupCommand, isPlaceholder bool, update *wire.GroupUpdate,
+) wire.Status {
 	if command.Operation == wire.GroupCreate {
 		return wire.StatusAcknowledged
 	}
 	if command.Operation >= wire.GroupInspect {
 		g.removeOverdueMembers()
+		isActive := func(m *member) bool { return m != nil && m.state == memberActive }
+		if isPlaceholder && command.Operation == wire.GroupInspect && !slices.ContainsFunc(g.members, isActive) {
+			return wire.StatusAcknowledged
+		}
 		return g.applyOperation(now, command, update)
 	}
-	g.usedAt = now
+	if !isPlaceholder {
+		g.usedAt = now
+	}
 	status := g.applyMemberCommand(command)
 	g.removeOverdueMembers()
 	if status != wire.StatusAcknowledged || command.Operation > wire.GroupHeartbeat {

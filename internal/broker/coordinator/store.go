@@ -102,11 +102,8 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 	if g.advanceClock(now); version >= wire.Version7 {
 		command = g.adjustTimeouts(command)
 	}
-	usedAt := g.usedAt
-	status := g.applyCommand(now, command, &update)
-	if command.Flags&wire.GroupIsPlaceholder != 0 && version >= wire.Version7 {
-		g.usedAt = usedAt
-	}
+	isPlaceholder := command.Flags&wire.GroupIsPlaceholder != 0 && version >= wire.Version7
+	status := g.applyCommand(now, command, isPlaceholder, &update)
 	g.collectChangedWorkers(command.Worker, &update)
 	s.updateCharge(g)
 	switch {

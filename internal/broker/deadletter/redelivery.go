@@ -12,7 +12,7 @@ import (
 //
 //	waiting      It has no copy. Add and Reopen lead here.
 //	redelivered  Its copy may be stored, so it is not redelivered again. Settle removes it, and Reopen replaces it.
-//	overdue      The copy has expired, so it can be redelivered again. A worker can still be handling that copy.
+//	overdue      The copy has expired or may be lost, so it can be redelivered again. A worker can still handle it.
 
 // redeliveries has the dead letters of one group that are not waiting.
 type redeliveries struct {
@@ -93,4 +93,13 @@ func (s *Store) Reopen(letter *wire.DeadLetter, expiresAt time.Duration) {
 	}
 	s.removeLetter(stored)
 	s.appendLetter(reopened, expiresAt)
+}
+
+// ForgetCopies makes each redelivered dead letter overdue from the log time now on.
+func (s *Store) ForgetCopies(now time.Duration) {
+	for _, g := range s.groups {
+		for digest, last := range g.byDigest {
+			g.byDigest[digest] = redelivery{last.letter, min(last.copyExpiresAt, now)}
+		}
+	}
 }

@@ -225,10 +225,14 @@ func TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance(t *testin
 	f.applyExpecting(buildDeadLetterRemoval(wire.DeadLetterRedeliver), wire.StatusAcknowledged)
 	checkEqual(t, "Restore error", f.Restore(f.AppendSnapshot(nil)), nil)
 
-	heir := newFixture(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true})
-	heir.applyAll(f.listInheritCommands(), wire.StatusAcknowledged)
-	heir.applyExpecting(buildSettlement(handled), wire.StatusAcknowledged)
-	heir.checkDeadLetters("expired")
+	afterLoss := newFixture(t, topic.Config{Generation: testGeneration + 1, Recreated: true, Inherits: true})
+	afterLoss.applyAll(f.listInheritCommands(), wire.StatusAcknowledged)
+	heir := f.restartWithoutArchiveStart(t)
+	for _, next := range []*fixture{afterLoss, heir} {
+		next.applyExpecting(buildSettlement(handled), wire.StatusAcknowledged)
+		next.checkDeadLetters("expired")
+	}
+	checkEqual(t, "redeliverable after a loss, which may have taken the copy", afterLoss.countRedeliverable(), 1)
 	checkEqual(t, "redeliverable within the window", heir.countRedeliverable(), 0)
 	heir.advance(2 * testRetention)
 	checkEqual(t, "redeliverable after it", heir.countRedeliverable(), 1)

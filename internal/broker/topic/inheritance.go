@@ -173,7 +173,9 @@ func (s *Shard) applyInherit(command []byte) wire.Status {
 		s.isInheriting = false
 		s.holdArchiveClock()
 		s.moveHeadsOfTouchedTopics()
-		s.markPossiblyStale()
+		if s.markPossiblyStale(); !s.followsRestart() {
+			s.deadLetters.ForgetCopies(s.now)
+		}
 		s.groups.DetachMembers()
 		s.records.extendWills(s.now + minInheritedWillLease)
 	}

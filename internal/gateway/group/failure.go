@@ -64,7 +64,8 @@ type failure struct {
 	// unreadCount is the number of messages after failedEnd that were in that failure too, whose cursors are not known
 	// yet (late_failures.go).
 	unreadCount uint32
-	// messageUnixMicro is the message's timestamp, which gives the lag while the strand is not read.
+	// messageUnixMicro is the message's timestamp, which gives the lag while the strand is not read. Until the
+	// message is read, it is that of its predecessor, which expires no later.
 	messageUnixMicro int64
 	// The next attempt waits for delay after lastUnixMicro, which is cluster time.
 	lastUnixMicro int64
@@ -332,7 +333,7 @@ func (s *strand) resetFailure(end wire.ShardCursor) {
 		return
 	}
 	next := failure{retryEnd: f.retryEnd, startUnixMicro: f.startUnixMicro, attemptDuration: f.attemptDuration}
-	next.unreadCount = f.unreadCount
+	next.unreadCount, next.messageUnixMicro = f.unreadCount, f.messageUnixMicro
 	if end.Compare(f.failedEnd) < 0 {
 		// The next message has shared all the failures.
 		next.count, next.crashCount, next.reportedCount = f.count, f.crashCount, f.reportedCount

@@ -73,7 +73,7 @@ func (m *Member) startReserveRereads() {
 		if f == nil || !s.isIdle() || s.receivedEnd.Compare(f.retryEnd) >= 0 {
 			continue
 		}
-		// Only a read gives the timestamp of a retry whose predecessor has been passed.
+		// The previous release stores no timestamp for a retry whose predecessor has been passed.
 		charged := reserveExpiring
 		if f.messageUnixMicro != 0 || f.attemptDuration == 0 {
 			charged = s.classifyRetry(f.messageUnixMicro)

@@ -128,9 +128,9 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 		return stream.Never
 	case !s.isExpiryKnown:
 		retention = m.shortestRetention
-	case s.appendedAfter == 0 && f.startUnixMicro-unixMicro >= retention.Microseconds():
-		// The message was stored at an estimated age beyond its retention, so its timestamp is wrong. It is at least as
-		// old as its first failure.
+	case s.appendedAfter == 0 && f.startUnixMicro-unixMicro >= (retention+retention/8).Microseconds():
+		// A message outlasts its retention by up to 10%, so this timestamp is wrong. The message is at least as old as
+		// its first failure.
 		unixMicro = f.startUnixMicro
 	}
 	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + computeGiveUpMargin(retention)

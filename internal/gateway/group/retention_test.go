@@ -191,3 +191,31 @@ func TestFailedMessageBecomesADeadLetterIfItsGatewayLearnsOfARuleLate(t *testing
 	count := h.countStoredDeadLetters()
 	knownbug.Expect(t, "GRP7-6d", count == 0, "%d dead letters", count)
 }
+
+// The oldest stored messages are slightly older than the window, and each would block the next until that is too.
+func TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters(t *testing.T) {
+	const retention, interval = time.Minute, 500 * time.Millisecond
+	h := newHarness(t, retention, 0)
+	h.startWorker().closeMember(group.Left)
+	publishFor := func(duration time.Duration) {
+		for range duration / interval {
+			h.publishWithTimestamp(findTopic(0), "failing")
+			h.runFor(interval - settleDuration)
+		}
+	}
+	publishFor(retention * 6 / 5)
+	w := h.startWorker()
+	w.isValid = func(payload string) bool { return payload == "" }
+	for _, message := range w.takeBatch() {
+		outcome := wire.GroupFailed
+		if message.Gap != wire.GapNone {
+			outcome = wire.GroupAcknowledged
+		}
+		w.finishBatch(outcome, message)
+	}
+	publishFor(2 * retention)
+	// These are the messages of one window before the worker's return, and of one after it.
+	if count, expected := h.countStoredDeadLetters(), int(2*retention/interval); count < expected {
+		t.Errorf("%d dead letters, expected at least %d", count, expected)
+	}
+}

@@ -14,7 +14,7 @@ import (
 // gateway that passes a failure on remembers when that is. If the group is vacant then, the gateway joins it for a
 // moment with a placeholder, a member that takes no delivery. The placeholder passes on the failures that remain like
 // any other member, which schedules the next check. A check is repeated until it has a result: the group is gone, it
-// has a member, or a placeholder has received its failures.
+// has an active member, or a placeholder has received its failures.
 //
 // That gateway can restart, and that member can be dead. So the group's home also announces an idle group with failed
 // messages to some gateway, which then starts the same checks.
@@ -129,7 +129,8 @@ func (t *Groups) joinIfVacant(id string, check vacancyCheck) {
 			delete(t.idleGroups, id) // If the member is dead, the home keeps announcing the group.
 		}
 	})
-	o.runWhenVacant(&wire.GroupCommand{Operation: wire.GroupInspect}, func(outcome error) {
+	inspection := &wire.GroupCommand{Operation: wire.GroupInspect, Flags: wire.GroupIsPlaceholder}
+	o.runWhenVacant(inspection, func(outcome error) {
 		if o.finish(nil); outcome != nil {
 			return
 		}

@@ -209,3 +209,45 @@ func TestVacancyCheckFollowsANewRetentionRule(t *testing.T) {
 	h.runFor(vacancyRetention/2 - 10*time.Second)
 	h.checkDeadLetterCount("before the expiry", 1)
 }
+
+// The member releases its shards at once, but stays in the group until its call ends, after the first expiry.
+func TestFailedMessagesBecomeDeadLettersBesideALeavingMember(t *testing.T) {
+	h := newHarness(t, vacancyRetention, 0)
+	w := h.joinTopicWorker(1)
+	for _, topic := range findTopics(0, 2) {
+		w.publishWithTimestamp(topic, "failing")
+		w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+		h.runFor(vacancyRetention / 4)
+	}
+	h.publishWithTimestamp(findTopic(1), "slow")
+	running := w.expectBatch("slow#1")
+	w.runOnGateway(func() { w.member.Drain(nil) })
+	h.runFor(vacancyRetention * 3 / 5)
+	h.checkEqual("dead letters during the call", h.countStoredDeadLetters() >= 1, true)
+	w.finishBatch(wire.GroupAcknowledged, running...)
+	h.runFor(vacancyRetention)
+	h.checkEqual("dead letters", h.countStoredDeadLetters(), 2)
+	w = h.joinTopicWorker(2)
+	h.runFor(time.Second)
+	w.expectBatch("")
+}
+
+func TestRestOfAFailedBatchBecomesDeadLettersAfterTheSuccessOfItsFirstPart(t *testing.T) {
+	// Before the finalization, only the member's gateway knows of the failure.
+	for _, finalizedVersion := range []int{wire.MinPeerProtocolVersion, wire.Version7} {
+		t.Run(fmt.Sprint("version ", finalizedVersion), func(t *testing.T) {
+			h := newHarness(t, vacancyRetention, finalizedVersion)
+			w := h.joinTopicWorker(1)
+			w.runOnGateway(func() { w.member.GrantCredit(3, 1) })
+			h.publishWithTimestamp(findTopic(0), "a", "b", "c")
+			w.finishBatch(wire.GroupFailed, w.expectBatch("a#1 b#1 c#1")...)
+			h.runFor(time.Second)
+			retries := w.takeBatch()
+			w.runOnGateway(func() { w.member.Drain(nil) })
+			w.finishBatch(wire.GroupAcknowledged, retries[0])
+			w.closeMember(group.Left)
+			h.runFor(2 * vacancyRetention)
+			h.checkEqual("dead letters", h.countStoredDeadLetters(), 2)
+		})
+	}
+}
