@@ -65,6 +65,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI7-5](bugs/bug-CLI7-5-publisher-forges-possibly-stale.md) | fixed | A publisher could forge `possibly_stale` | `TestPublisherCannotForgeThePossiblyStaleMark` |
 | [CLI9-1](bugs/bug-CLI9-1-leaving-member-cancels-the-check.md) | fixed | Failed messages expired beside a leaving member, or after the success of a part of their batch | `TestFailedMessagesBecomeDeadLettersBesideALeavingMember`, `TestRestOfAFailedBatchBecomesDeadLettersAfterTheSuccessOfItsFirstPart` |
 | [CLI9-3](bugs/bug-CLI9-3-large-publish-refuses-its-successors.md) | fixed | On a slow link, one large publish gets the rest of a burst refused | `TestUnsentPublishWaitsForTheAnswerToALargeOne` |
+| [CLI9-4](bugs/bug-CLI9-4-subscribe-at-qos2-omits-a-retained-message.md) | fixed | A repeated SUBSCRIBE at QoS 2 omitted a retained message | `TestRepeatedSubscribeSendsTheRetainedMessageOfAnUnreleasedDelivery` |
 | [CLI9-5](bugs/bug-CLI9-5-qos2-session-ends-late.md) | fixed | A QoS 2 session with a gap ended only after 60 s | `TestSessionWithAnExpiredQoS2DeliveryEndsPromptly` |
 | [CLI9-6](bugs/bug-CLI9-6-failure-at-the-edge-of-the-window.md) | fixed | After one failure at the edge of the window, a topic made no more dead letters | `TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |

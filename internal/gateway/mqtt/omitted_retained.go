@@ -3,6 +3,7 @@ package mqtt
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hivelane/hivelane/internal/gateway/filterfeed"
@@ -35,11 +36,14 @@ func (s *subscription) findOmittedMessages() {
 	if !s.hasRetainedScan {
 		return
 	}
+	hasUnrepeatedQoS2 := s.hasUnrepeatedQoS2()
 	for shard, cursor := range s.listCursors {
-		afterTopic := s.retainedProgress.getLastArrivedTopic(shard)
-		if cursor.Before(s.arrivedUntil[shard]) && afterTopic != wire.AfterAllTopics {
-			before := wire.ConvertToShardCursor(s.arrivedUntil[shard])
-			s.feed.FindOmittedMessages(shard, before, afterTopic, s.ensureOmittedMessages(shard))
+		afterTopic, end := s.retainedProgress.getLastArrivedTopic(shard), s.arrivedUntil[shard]
+		if hasUnrepeatedQoS2 {
+			end = wire.Position{Epoch: math.MaxUint32, Sequence: math.MaxUint64}
+		}
+		if cursor.Before(end) && afterTopic != wire.AfterAllTopics {
+			s.feed.FindOmittedMessages(shard, wire.ConvertToShardCursor(end), afterTopic, s.ensureOmittedMessages(shard))
 		}
 	}
 }
@@ -104,4 +108,33 @@ func (s *subscription) readOmittedMessages(r *wire.Reader) {
 		omitted := s.ensureOmittedMessages(wire.ShardID(r.ReadUint16()))
 		omitted[r.ReadPosition()] = wire.ShardCursor{}
 	}
+}
+
+// hasUnrepeatedQoS2 reports whether this connection's SUBSCRIBE may meet a QoS 2 delivery of an earlier connection.
+func (s *subscription) hasUnrepeatedQoS2() bool {
+	if s.retainedRequest != requestOwn {
+		return false // A new subscription has no set yet.
+	}
+	w := &s.set.outbox.window
+	return w.exactlyOnce != nil && slices.ContainsFunc(w.exactlyOnce.reservations, func(earlier reservation) bool {
+		return earlier.subscription == s && w.reservedIDs[earlier.key] == earlier.packetID
+	})
+}
+
+// needsRetainedCopy reports whether a live delivery repeats one at QoS 2 from before the SUBSCRIBE that has omitted its
+// retained message. The client discards that repetition if it has had the original.
+func (d *delivery) needsRetainedCopy() bool {
+	s := d.subscription
+	return d.replacesRetained && s.retainedRequest == requestOwn && s.set.outbox.window.isReservedAtQoS2(d)
+}
+
+// queueRetainedCopy directly follows the delivery d. The copy has the number 0, so no progress of the retained messages
+// is saved before its acknowledgment.
+func (d *delivery) queueRetainedCopy() {
+	o := d.subscription.set.outbox
+	o.queueDelivery(o.copyDelivery(delivery{
+		origin: origin{subscription: d.subscription, kind: kindRetained, cursorIndex: d.cursorIndex},
+		topic:  d.topic, position: d.position, content: d.content,
+	}))
+	o.client.server.schedule(0, o.resumeDeliveries)
 }

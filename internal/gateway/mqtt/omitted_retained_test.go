@@ -169,3 +169,45 @@ func TestFullSessionOmitsNoRequestedRetainedQoS0Message(t *testing.T) {
 		checkEqual(t, fmt.Sprint("omitted messages of ", topicCount), countOmittedRetainedMessages(t, topicCount), 0)
 	}
 }
+
+// A client discards the repetition of a QoS 2 delivery that it has had, so that cannot answer a later SUBSCRIBE.
+func TestRepeatedSubscribeSendsTheRetainedMessageOfAnUnreleasedDelivery(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"trip/#", "trip/42"} {
+		// With a Receive Maximum of 1, the repetition waits behind another delivery.
+		for _, receiveMaximum := range []uint16{100, 1} {
+			c := newCluster(t, 1, gateway.Config{})
+			rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+			request := packets.SubOptions{Topic: filter, QoS: 2}
+			rider.trySubscribe(nil, request)
+			driver.publish("trip/42", "earlier")
+			driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("state"), QoS: 2, PacketID: 9, Retain: true})
+			expect[*packets.Publish](rider)
+			heldID := expect[*packets.Publish](rider).PacketID
+			rider.closeSocket()
+			c.run(time.Second)
+			rider = c.dial(1)
+			rider.send(makeConnect("rider", withSession(600), withReceiveMaximum(receiveMaximum)))
+			rider.send(makeSubscribe(1, request))
+			c.run(time.Second)
+			var copies []string
+			unanswered := rider.received
+			rider.received = nil
+			rider.deliverAtRelease(map[uint16][]string{})
+			answer := rider.handlePacket
+			rider.handlePacket = func(received packets.Packet) {
+				if message, isPublish := received.(*packets.Publish); isPublish && message.QoS == 2 {
+					isRepeated := message.PacketID == heldID
+					copies = append(copies, fmt.Sprint("repeated=", isRepeated, " RETAIN=", message.Retain))
+				}
+				answer(received)
+			}
+			for _, received := range unanswered {
+				rider.handlePacket(received)
+			}
+			c.run(time.Second)
+			checkEqual(t, fmt.Sprintf("deliveries of %q with a Receive Maximum of %d", filter, receiveMaximum),
+				fmt.Sprint(copies), "[repeated=true RETAIN=false repeated=false RETAIN=true]")
+		}
+	}
+}

@@ -177,8 +177,12 @@ func (s *subscriptionSet) DeliverMessage(source *egress.Subscription, sequence u
 	}
 	omitted := target.omittedRetained
 	next.replacesRetained = omitted != nil && target.retainedRequest != requestNone && *omitted == position
+	needsRetainedCopy := next.needsRetainedCopy()
 	if !s.outbox.offerTopicMessage(&next) {
 		return false
+	}
+	if needsRetainedCopy {
+		next.queueRetainedCopy()
 	}
 	target.cursors[0] = position
 	s.session.countCursorChange()
@@ -281,8 +285,12 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 			next.recordLiveCopy()
 		}
 	}
+	needsRetainedCopy := next.needsRetainedCopy()
 	if isWithheld := next.kind == kindRetained && o.mergeWithheldDeliveries(&next); !isWithheld {
 		o.sendOrQueue(&next)
+	}
+	if needsRetainedCopy {
+		next.queueRetainedCopy()
 	}
 	s.advanceCursor(span)
 	s.set.session.countCursorChange()

@@ -70,8 +70,8 @@ func (o *outbox) mergeWithheldDeliveries(retained *delivery) bool {
 		switch {
 		case retained.position.Before(earlier.position):
 			continue
-		case retained.position != earlier.position:
-			// A gap has taken its live copy.
+		case retained.position != earlier.position, earlier.kind == kindLive && o.window.isReservedAtQoS2(earlier):
+			// A gap has taken its live copy, or the client may discard that as a repetition.
 			copied := o.copyDelivery(*retained)
 			withheld.deliveries = slices.Insert(withheld.deliveries, slices.Index(withheld.deliveries, earlier)+1, copied)
 			withheld.byTopic[topic] = slices.Insert(withheld.byTopic[topic], index+1, copied)
