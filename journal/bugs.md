@@ -405,6 +405,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS7-5](bugs/bug-OPS7-5-purge-fails-without-an-archive-holder.md) | fixed | After a shutdown, one absent host made every purge fail, and later served the purged messages | `TestPurgeIsRecordedForASilentArchiveHolder`, `TestRouteOmitsAnArchiveHolderThatMayHaveMissedAPurge` |
 | [OPS7-7](bugs/bug-OPS7-7-stop-is-checked-only-before-the-drain.md) | fixed | A host exited up to 75 s after the only check of its stop | `TestStopThatHasBecomeUnsafeDuringTheDrainWaits`, `TestHostThatWaitsForASafeStopExitsWithItsCluster` |
 | [OPS9-1](bugs/bug-OPS9-1-redelivery-after-a-power-cut.md) | fixed | After a power cut, `group redeliver` skipped the dead letters whose copies were lost | `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
+| [OPS9-2](bugs/bug-OPS9-2-repaired-host-paces-the-next-repair.md) | fixed | A repaired host makes the next crash a large loss | `TestRepairedHostDoesNotPaceTheNextRepair` |
+| [OPS9-6](bugs/bug-OPS9-6-start-paces-a-rebalance.md) | fixed | After a start, an idle cluster reports a lack of capacity | `TestRestartOfAllBrokersPacesNoRebalance` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

@@ -48,6 +48,7 @@ They ran again with [held-back followers](held-back-followers.md). All of those 
 | `TestHostHangsAfterAllRoundTripsHaveJumped` | 1 of 100: 6048 |
 | The last two | 0 of 100 each, which is too few to show a change |
 | `TestGoodputReturnsAfterAFaultAtAHighLoad` | 1 of 84, with `-first-scenario-seed 74`: 851 of 1,000 publishes/s after one of six hosts at 90% was starved. Not traced |
+| `TestRestartedHostCatchesUpWithASmallShareOfACappedNetwork` | 6 of seeds 1 to 32 at 1978922a, and 4 at bd582c56. Not traced |
 
 ## Traced without a find
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestZoneReturnsOnNearlyFullLinks` in `internal/testing/sim`
-- **Known issue:** If a broker's link is about 85% full or more, a lost zone's return can overload it. Deliveries then pause for 2 to 20 s, and publishes can be refused. On real processes whose fullest link was 82 to 100% full, 3 of 10 runs paused for over 2 s.
+- **Known issue:** If a broker's link is about 85% full or more, a lost zone's return can overload it. Deliveries then pause for 2 to 20 s, and publishes can be refused. On real processes whose fullest link was 82 to 100% full, 3 of 16 runs paused for over 2 s.
 
 This remained of [DSN-1](bug-DSN-1-repair-overloads-the-survivors.md). A sweep of seeds in the simulator found it, with links that the load fills to three quarters. At bd582c56, 11 of 12 seeds paused for 2.4 to 15 s, and 8 failed publishes.
 On real processes, DSN-1's scenario paused for 4.0 and 6.7 s in 2 of 13 runs. After the fix of [DSN-1d](bug-DSN-1d-proxies-overload-the-survivors.md), it paused for 2.2 s in 1 of 15.
@@ -20,7 +20,8 @@ A survivor was then quarantined. Its leaderships filled the next one's link, and
 **Failed attempt.** Steps of the refill every 10 s instead of 3 while brokers queue left 2 of 8 runs, and keep shards at two replicas for longer.
 
 **What remains.** DSN-1's scenario on real processes caps only the survivors' input, which the copies hardly use, so the fix did not change it.
-One cluster at a time on a saturated machine, it paused for 0.2 to 1.5 s in seven runs, and for 2.9, 4.3 and 9.5 s in three. The last refused 1,251 publishes.
+One cluster at a time on a saturated machine, it paused for 0.2 to 1.5 s in seven runs, and for 2.9, 4.3 and 9.5 s in three. The last refused 1,251 publishes. Builds or sweeps shared the CPUs in those three.
+At 1978922a, which has no further fix for it, six runs with the CPUs to themselves paused for 0.2 to 1.1 s.
 
 - It draws 300 topics for 144 shards anew in each run. With headers, the links are 78% full on average, and the fullest is at 82 to 100% before any fault.
 - The return adds about 12% to every survivor's input for 8 to 15 s, with and without the fix. Its packets rise from 900 to 1,200 per second.

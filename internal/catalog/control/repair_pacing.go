@@ -82,18 +82,31 @@ func (s *State) countSelectedMachines(isSelected []bool) int {
 	return len(machines)
 }
 
-// hasLargeLoss counts the brokers that are Down, absent with their zone, or restarted and not yet repaired.
+// isZoneDown reports whether most brokers of zone are Down.
+func (s *State) isZoneDown(zone string) bool {
+	brokerCount := countMatches(s.Brokers, func(broker Broker) bool { return broker.Info.Zone == zone })
+	downCount := countMatches(s.Brokers, func(broker Broker) bool { return broker.Info.Zone == zone && broker.Down })
+	return zone != "" && isMajority(downCount, brokerCount)
+}
+
+// hasLargeLoss counts the brokers whose replicas have yet to be copied: those that are Down, absent with their zone, or
+// restarted. A repaired broker starts no large loss. It stays part of its own, or of its zone's, to pace its return.
 func (c *Controller) hasLargeLoss(view *View) bool {
 	state := view.state
 	isAffected := make([]bool, len(state.Brokers))
 	for index, broker := range state.Brokers {
-		isAbsent := !view.IsLive(broker.Info.ID) && c.awaitsZone(&broker, c.getSilence(broker.Info.ID))
-		isAffected[index] = isAbsent || (broker.Down && !broker.Lost)
+		mayReturn := broker.Down && !broker.Lost && !broker.Draining
+		isAffected[index] = mayReturn && (c.pacer.hasLargeLoss || state.isZoneDown(broker.Info.Zone))
 	}
 	for id := range state.iterateShardIDs() {
+		// Neither a re-creation nor a repair that lacks the memory copies anything.
+		if c.noRoomShards[id] || view.isTerminated(id) {
+			continue
+		}
 		for _, member := range state.Shards[id].Members {
-			// A repair that lacks the memory copies nothing.
-			if broker := view.getBrokerOf(member); (broker.Info.ID != member.Node || broker.Down) && !c.noRoomShards[id] {
+			broker := view.getBrokerOf(member)
+			isAbsent := !view.IsLive(broker.Info.ID) && c.awaitsZone(broker, c.getSilence(broker.Info.ID))
+			if broker.Info.ID != member.Node || broker.Down || isAbsent {
 				isAffected[view.nodes[member.Node].brokerIndex] = true
 			}
 		}
@@ -198,6 +211,11 @@ type brokerCapacities struct {
 	areCurrentQueuesLocal bool
 }
 
+// isRecent reports whether a report at uptime still counts as a lack of capacity. An uptime of 0 stands for no report.
+func (c *Controller) isRecent(uptime time.Duration) bool {
+	return uptime > 0 && c.uptime-uptime < minFastLinksDuration
+}
+
 func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 	state := view.state
 	isQueueing, isCopying := make([]bool, len(state.Brokers)), make([]bool, len(state.Brokers))
@@ -211,8 +229,8 @@ func (c *Controller) measureCapacities(view *View) *brokerCapacities {
 			}
 			// A busy loop may still have room, since it makes smaller batches when it has time. So only a queue stops the
 			// repair of one machine.
-			isFull := c.pacer.hasLargeLoss && c.uptime-o.queues.fullUptime < minFastLinksDuration
-			isQueueing[index] = isFull || c.uptime-o.queues.queueUptime < minFastLinksDuration
+			isFull := c.pacer.hasLargeLoss && c.isRecent(o.queues.fullUptime)
+			isQueueing[index] = isFull || c.isRecent(o.queues.queueUptime)
 		}
 	}
 	for id := range state.iterateShardIDs() {
