@@ -105,6 +105,9 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	default:
 		err = packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
 	}
+	if isHandled && c.client.memberLimits.replay != replayImpossible {
+		c.trackReplay(request)
+	}
 	if c.inbox.hasCounterGap {
 		c.inbox.recordQueueEnd(request.Type)
 	}

@@ -280,15 +280,24 @@ func (o *outbox) handleAcknowledgment(request packet.Packet) *packet.Error {
 		return err
 	}
 	o.acknowledgedOrder, o.acknowledgedAt = sent.order, o.client.server.clock.Now
-	if !o.window.acknowledge(packetID, &sent, reason) {
-		return nil
+	if sent.kind == kindShared && sent.subscription.member.holdsPuback() {
+		sent.hasProvisionalPuback = true
+		o.window.inFlight[packetID] = sent
+	} else {
+		o.applyAcknowledgment(packetID, &sent, reason)
+	}
+	return nil
+}
+
+func (o *outbox) applyAcknowledgment(packetID uint16, sent *sentDelivery, reason packet.Reason) {
+	if !o.window.acknowledge(packetID, sent, reason) {
+		return
 	}
 	o.completeDelivery(sent.origin)
 	if sent.kind == kindShared {
 		sent.subscription.member.acknowledge(&sent.origin)
 	}
 	o.session.changeCount = max(o.session.changeCount, 1)
-	return nil
 }
 
 // hasArrivedAtMostOnce reports whether a previous connection is known to have delivered the message. A client with

@@ -18,6 +18,9 @@ import (
 // A session's first topics each own a range of identifiers, which the sequence number indexes, so any
 // gateway derives the same one. All other deliveries draw from a pool, and each save lists the ones in
 // flight. Only a pooled QoS 1 delivery after the last save of a dead gateway is repeated with a new identifier.
+//
+// So is each delivery of a shared subscription: the late PUBACK of a failed call must not acknowledge the repetition,
+// and the retry request before it may be lost. The earlier identifier stays reserved, under a key that no message has.
 const (
 	// The ranges follow the pool.
 	idRangeCount = 4
@@ -54,6 +57,8 @@ type sentDelivery struct {
 	stage     deliveryStage
 	// repetitionCount is the number of later connections that may have sent the PUBLISH of a QoS 2 delivery again.
 	repetitionCount uint8
+	// hasProvisionalPuback is described in publish_replay.go.
+	hasProvisionalPuback bool
 	// source is set at QoS 2 until the release.
 	source *deliverySource
 }
@@ -103,7 +108,11 @@ func getIDRangeBit(idBase uint16) uint8 {
 // addInFlight returns the packet identifier of a delivery at QoS 1 or 2, and whether an earlier connection sent it.
 func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
 	key := next.computeKey()
-	if packetID, isRepeated = w.reservedIDs[key]; isRepeated {
+	// A record of an earlier release has the message's key for a shared delivery too.
+	if next.kind != kindShared {
+		packetID, isRepeated = w.reservedIDs[key]
+	}
+	if isRepeated {
 		if w.inFlight[packetID].subscription != nil {
 			invariant.Panicf("reserved packetID=%d belongs to another delivery", packetID)
 		}
@@ -114,6 +123,9 @@ func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 		}
 		if packetID == 0 || w.isInFlight(packetID) {
 			packetID = w.drawPooledID()
+		}
+		if next.kind == kindShared {
+			key = deliveryKey(packetID)
 		}
 	}
 	if w.inFlight == nil {

@@ -19,7 +19,8 @@ const (
 type packetIDPool struct {
 	// lastID names the block, and the last identifier in it. inheritedID is that of the previous connection.
 	lastID, inheritedID uint16
-	isUsed              bool
+	// hasWrapped is set once the connection has drawn its whole block.
+	isUsed, hasWrapped bool
 }
 
 func advanceInBlock(packetID, count uint16) uint16 {
@@ -32,9 +33,19 @@ func continuePool(stored *sessionRecord, token uint64) packetIDPool {
 	if stored != nil {
 		inheritedID = stored.lastPooledID
 	}
-	return packetIDPool{
-		lastID: advanceInBlock((inheritedID+idBlockStride)&pooledIDCount, idOffsetStride), inheritedID: inheritedID,
-	}
+	return packetIDPool{lastID: computeStartID(inheritedID), inheritedID: inheritedID}
+}
+
+// computeStartID returns the identifier before the first one that a connection draws.
+func computeStartID(inheritedID uint16) uint16 {
+	return advanceInBlock((inheritedID+idBlockStride)&pooledIDCount, idOffsetStride)
+}
+
+// hasDrawn reports whether this connection has used packetID.
+func (p *packetIDPool) hasDrawn(packetID uint16) bool {
+	const mask = idBlockSize - 1
+	isRecent := (p.lastID-packetID)&mask < (p.lastID-computeStartID(p.inheritedID))&mask
+	return packetID&^mask == p.lastID&^mask && (isRecent || p.hasWrapped)
 }
 
 // getSavedID gives an unused block to the next connection, so that failed handshakes use up none.
@@ -51,6 +62,7 @@ func (w *window) drawPooledID() uint16 {
 	p.isUsed = true
 	for attemptCount := 1; ; attemptCount++ {
 		p.lastID = advanceInBlock(p.lastID, 1)
+		p.hasWrapped = p.hasWrapped || p.lastID == computeStartID(p.inheritedID)
 		if p.lastID != 0 && !w.isInFlight(p.lastID) {
 			return p.lastID
 		}

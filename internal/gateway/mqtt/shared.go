@@ -50,6 +50,8 @@ type sharedMember struct {
 	outbox       *outbox
 	// patternCheck is set while the SUBACK waits for it.
 	patternCheck *patternCheck
+	// replay is set while the member gets no delivery, and its PUBACKs are provisional.
+	replay *publishReplay
 	// bufferedBytes is the member's part of subscriptionSet.memberBytes.
 	bufferedBytes int32
 	// message is set while it is being delivered. isOversize means that it exceeds the client's packet size.
@@ -77,6 +79,9 @@ func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
 		s.client.memberLimits.hasJoined = true
+		if isResumed && !s.client.memberLimits.areRetriesDisabled {
+			s.client.memberLimits.replay = max(s.client.memberLimits.replay, replayAwaitsFirstPacket)
+		}
 		if s.client.memberLimits.areRetriesDisabled {
 			member.DisableRetries()
 		}
@@ -103,7 +108,7 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	source := origin{subscription: s, kind: kindShared, cursorBefore: wire.Position{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
-	case s.holdCount > 0 || s.handleConfirmation != nil || m.outbox.client.IsClosed():
+	case s.holdCount > 0 || s.handleConfirmation != nil || m.replay != nil || m.outbox.client.IsClosed():
 		return group.Refused
 	case !m.outbox.hasTurn(s, s.turn):
 		return m.block()
@@ -236,10 +241,13 @@ func (s *subscriptionSet) listMembers() (members []*group.Member) {
 }
 
 // findQueueProgress implements group.JoinRequest.FindQueueProgress. A worker that has acknowledged a later delivery
-// than the member's oldest has started that one too.
+// than the member's oldest has started that one too. The wait for the end of a replay is no call.
 func (m *sharedMember) findQueueProgress() time.Duration {
+	if m.replay != nil && !m.replay.awaitsPuback() {
+		return m.outbox.client.server.clock.Now
+	}
 	for _, sent := range m.outbox.window.inFlight {
-		if sent.subscription == m.subscription && sent.order < m.outbox.acknowledgedOrder {
+		if sent.subscription == m.subscription && sent.order < m.outbox.acknowledgedOrder && !sent.hasProvisionalPuback {
 			return 0
 		}
 	}

@@ -33,6 +33,7 @@ type memberLimits struct {
 	concurrency uint16
 	// areRetriesDisabled is set by disableRetriesText, and hasJoined by the first shared subscription.
 	areRetriesDisabled, hasJoined bool
+	replay                        replayStage
 }
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
@@ -87,12 +88,18 @@ func (s *subscriptionSet) handleRetryRequest(text string) *packet.Error {
 // the failed message.
 func (s *subscriptionSet) retryDelivery(text string) *packet.Error {
 	packetID, delay, isValid := parseRetryRequest(text)
-	switch sent := s.outbox.window.inFlight[packetID]; {
+	switch sent, isInFlight := s.outbox.window.inFlight[packetID]; {
 	case !isValid:
 		return packet.NewError(packet.ReasonImplementationError,
 			"the payload of %s is %.64q, expected %q, or a packet identifier and an optional delay of up to %s, "+
 				"such as \"17 5s\"",
 			retryTopic, text, disableRetriesText, wire.MaxGroupRetryDelay)
+	case !isInFlight && s.outbox.window.pool.hasDrawn(packetID):
+		s.client.ReportRefusal("a retry request that follows its PUBACK", fmt.Sprintf(
+			"has acknowledged a failed message, which is not repeated: publish to %s at QoS 0, before the PUBACK",
+			retryTopic))
+		return packet.NewError(packet.ReasonImplementationError,
+			"delivery %d cannot be repeated, because its PUBACK has preceded the request", packetID)
 	case sent.subscription == nil:
 		// The identifier is from the previous connection, whose deliveries are repeated anyway.
 	case sent.kind != kindShared:
