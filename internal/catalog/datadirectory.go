@@ -264,6 +264,6 @@ func (d *dataDirectory) writeFile(name string, value any) error {
 		if err := renameio.WriteFile(filepath.Join(d.path, name), append(content, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
 			return err
 		}
-		return raftstore.SyncPath(d.path)
+		return d.disk.SyncPath(d.path)
 	})
 }

@@ -30,11 +30,24 @@ type Disk struct {
 	turn chan struct{}
 	// isHung is set from an operation's timeout until the operation ends.
 	isHung atomic.Bool
+	// progressCount counts the calls of RecordProgress.
+	progressCount atomic.Uint64
 }
 
-// NewDisk returns a Disk that abandons an operation after timeout.
+// NewDisk returns a Disk that abandons an operation after timeout without progress.
 func NewDisk(timeout time.Duration) *Disk {
 	return &Disk{timeout: timeout, turn: make(chan struct{}, 1)}
+}
+
+// RecordProgress restarts the timeouts of the running operation and of those that wait for it. An operation calls it
+// between two durable writes, so that the timeout limits one write, and not the sum of many on a slow disk.
+func (d *Disk) RecordProgress() { d.progressCount.Add(1) }
+
+// SyncPath is the function SyncPath as a separate write of the running operation.
+func (d *Disk) SyncPath(path string) error {
+	d.RecordProgress()
+	defer d.RecordProgress()
+	return SyncPath(path)
 }
 
 // Run returns the operation's error, or ErrTimeout. After ErrTimeout the operation may still be running,
@@ -46,11 +59,15 @@ func (d *Disk) Run(operation func() error) error {
 	result, turn := make(chan error, 1), d.turn
 	ticker := time.NewTicker(d.timeout / timeoutStepCount)
 	defer ticker.Stop()
+	progressCount := d.progressCount.Load()
 	for stepCount := 0; stepCount < timeoutStepCount; {
 		select {
 		case turn <- struct{}{}:
 			turn = nil
 			d.isHung.Store(false)
+			d.RecordProgress()
+			stepCount, progressCount = 0, d.progressCount.Load()
+			ticker.Reset(d.timeout / timeoutStepCount)
 			go func() {
 				err := RunWithSecondProcessor(func() error { return convertPanic(operation) })
 				<-d.turn
@@ -59,7 +76,11 @@ func (d *Disk) Run(operation func() error) error {
 		case err := <-result:
 			return err
 		case <-ticker.C:
-			stepCount++
+			if latest := d.progressCount.Load(); latest != progressCount {
+				stepCount, progressCount = 0, latest
+			} else {
+				stepCount++
+			}
 		}
 	}
 	d.isHung.Store(true)

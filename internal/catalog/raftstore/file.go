@@ -85,7 +85,7 @@ type boltFile struct {
 }
 
 // create atomically replaces the file with one that holds changes.
-func (f *boltFile) create(changes []change) (err error) {
+func (f *boltFile) create(disk *Disk, changes []change) (err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	temporaryPath := f.path + ".new"
@@ -101,14 +101,22 @@ func (f *boltFile) create(changes []change) (err error) {
 	if f.db, err = bbolt.Open(temporaryPath, 0o600, &options); err != nil {
 		return err
 	}
+	disk.RecordProgress()
+	// Nothing reads the file before the rename, so one fsync replaces the two of a transaction.
+	f.db.NoSync = true
 	if err := f.commit(changes); err != nil {
+		return err
+	}
+	f.db.NoSync = false
+	disk.RecordProgress()
+	if err := f.db.Sync(); err != nil {
 		return err
 	}
 	if err := os.Rename(temporaryPath, f.path); err != nil {
 		return err
 	}
 	f.info, f.fileHash, err = f.inspectFile()
-	return errors.Join(err, SyncPath(filepath.Dir(f.path)))
+	return errors.Join(err, disk.SyncPath(filepath.Dir(f.path)))
 }
 
 // write makes changes durable in one transaction.

@@ -54,7 +54,7 @@ func (a *attachment) createMarker(directory string) error {
 	paths, err := listMarkers(directory)
 	for _, path := range paths {
 		// A power loss must not leave both an old marker and the new one.
-		err = errors.Join(err, os.Remove(path), SyncPath(directory))
+		err = errors.Join(err, os.Remove(path), a.disk.SyncPath(directory))
 	}
 	if err != nil {
 		return err

@@ -77,13 +77,15 @@ func readSnapshot(directory string) (*snapshot, error) {
 	return &snapshot{meta: *meta, data: data, transport: transport}, err
 }
 
-func (s *snapshot) writeFiles(directory string) error {
+func (s *snapshot) writeFiles(disk *Disk, directory string) error {
+	defer disk.RecordProgress()
 	files, err := raft.NewFileSnapshotStoreWithLogger(directory, retainedSnapshotCount, hclog.NewNullLogger())
 	if err != nil {
 		return err
 	}
 	sink, err := files.Create(s.meta.Version, s.meta.Index, s.meta.Term, s.meta.Configuration, s.meta.ConfigurationIndex, s.transport)
 	if err == nil {
+		disk.RecordProgress()
 		_, err = sink.Write(s.data)
 		if err == nil {
 			err = sink.Close()

@@ -169,11 +169,12 @@ func (s *Store) Attach(disk *Disk, directory string, handleFailure func(error)) 
 			return err
 		}
 		if latest != nil {
-			if err := latest.writeFiles(directory); err != nil {
+			if err := latest.writeFiles(disk, directory); err != nil {
 				return err
 			}
 		}
-		return errors.Join(file.create(changes), next.createMarker(directory), SyncPath(filepath.Dir(directory)))
+		return errors.Join(
+			file.create(disk, changes), next.createMarker(directory), disk.SyncPath(filepath.Dir(directory)))
 	})
 	s.attachment, next.err = next, err
 	if err != nil {
@@ -275,7 +276,7 @@ func (a *attachment) writeSnapshot(latest *snapshot) error {
 	if a.err != nil {
 		return a.err
 	}
-	err := a.disk.Run(func() error { return latest.writeFiles(filepath.Dir(a.file.path)) })
+	err := a.disk.Run(func() error { return latest.writeFiles(a.disk, filepath.Dir(a.file.path)) })
 	if IsDescriptorShortage(err) {
 		return fmt.Errorf("%w: %w", errSnapshotDeferred, err)
 	}
