@@ -93,6 +93,10 @@ func printShutdownWarnings(output io.Writer, report *admin.ShutdownReport) {
 		fmt.Fprintf(output, "Warning: the save is incomplete on %s, so their shards have fewer copies.\n",
 			problem.FormatNames(names))
 	}
+	if names := report.UnsealedBrokers; len(names) > 0 {
+		fmt.Fprintf(output, "Warning: the last writes are not confirmed on %s, so the next start there may not notice "+
+			"a missing file or too low a --memory-limit.\n", problem.FormatNames(names))
+	}
 	if names := report.UnreachableNodes; len(names) > 0 {
 		fmt.Fprintf(output, "Warning: no answer from %s. Stop them if they still run.\n", problem.FormatNames(names))
 	}

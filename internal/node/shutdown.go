@@ -24,6 +24,8 @@ type clusterShutdown struct {
 	exitContext             context.Context
 	isDrained               atomic.Bool
 	commands                *admin.Shutdown
+	// sealError is nil until savedir.Directory.Seal has returned. It is then the text of its error, or empty.
+	sealError atomic.Pointer[string]
 }
 
 func (n *node) newShutdown(lifetime context.Context, topology *admin.Topology) *admin.Shutdown {
@@ -58,6 +60,11 @@ func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRe
 		n.shutdown.startDrain()
 	case admin.ShutdownExit:
 		n.shutdown.requestExit()
+		if sealError := n.shutdown.sealError.Load(); sealError != nil {
+			result.SealError = *sealError
+		} else {
+			result.IsSealing = result.IsBroker
+		}
 	default:
 	}
 	if result.IsDrained = n.shutdown.isDrained.Load(); !result.IsBroker {
@@ -114,14 +121,20 @@ func (n *node) watchShutdown(ctx context.Context) {
 }
 
 func (n *node) finishShutdown(ctx context.Context) {
+	sealError := ""
 	if n.saveDirectory != nil {
 		var start broker.StartEstimate
 		// The call fails only once ctx has ended, and the next start then lacks a check.
 		_ = n.callEngine(ctx, func(e *engine.Engine) { start = e.Broker.EstimateStart() })
-		n.saveDirectory.Seal(savedir.StartMemory{
+		err := n.saveDirectory.Seal(savedir.StartMemory{
 			NeededBytes: start.MemoryBytes, MinLimitBytes: min(start.MinLimitBytes, n.config.Broker.MemoryLimitBytes),
-		})
+		}, exitSaveTimeout)
+		if err != nil {
+			sealError = err.Error()
+			n.logger.Warn("the next start cannot check its files and its memory limit", "error", err)
+		}
 	}
+	n.shutdown.sealError.Store(&sealError)
 	n.sendStopNotices(ctx)
 	if n.config.Supervision != nil {
 		n.config.Supervision.Table.IsShutDown.Store(true)

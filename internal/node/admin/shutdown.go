@@ -88,12 +88,15 @@ type NodeShutdown struct {
 	// it will then refuse every publish.
 	StartPercent     int  `json:"start_percent,omitempty"`
 	IsFullAfterStart bool `json:"full_after_start,omitempty"`
+	// ShutdownExit sets IsSealing until savedir.Directory.Seal has returned, and then SealError if that has failed.
+	IsSealing bool   `json:"sealing,omitempty"`
+	SealError string `json:"seal_error,omitempty"`
 }
 
 func (n *NodeShutdown) isSaved() bool { return !n.IsBroker || (n.HasStarted && n.PendingCount == 0) }
 
-// ExitLinger lets a node answer the call that ends it, and the operator's command if it runs that. It is also the time
-// that a disk has for savedir.Directory.Seal.
+// ExitLinger lets a node answer the call that ends it, and the operator's command if it runs that. It starts
+// after savedir.Directory.Seal, and exceeds shutdownPollInterval, so that the command gets the result of that too.
 const ExitLinger = 500 * time.Millisecond
 
 // ShutdownReport describes a shutdown, or what one would do.
@@ -108,6 +111,8 @@ type ShutdownReport struct {
 	// copies.
 	SaveOffBrokers []string `json:"save_off_brokers,omitempty"`
 	UnsavedBrokers []string `json:"unsaved_brokers,omitempty"`
+	// UnsealedBrokers have not confirmed the records by which their next start checks its files and its memory limit.
+	UnsealedBrokers []string `json:"unsealed_brokers,omitempty"`
 	// UnreachableNodes have not been told to exit.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 }
@@ -225,6 +230,7 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 	_ = s.Advance(ctx, control.ShutdownExiting)
 	c.callNodes(ctx, ShutdownExit)
 	// A backup may follow the command at once.
+	c.waitForSeals(ctx)
 	time.Sleep(ExitLinger)
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), nil
 	for _, node := range c.status.Nodes {
@@ -233,6 +239,36 @@ func (s *Shutdown) shutDownCluster(ctx context.Context, request ShutdownRequest)
 		}
 	}
 	return &c.report, nil
+}
+
+// waitForSeals repeats ShutdownExit on each broker that is sealing. Each one limits its own wait for the disk.
+func (c *clusterShutdown) waitForSeals(ctx context.Context) {
+	var calls sync.WaitGroup
+	isUnsealed := make([]bool, len(c.nodes))
+	// Separate loops keep a silent broker from delaying the poll of another one past its exit.
+	for index, node := range c.nodes {
+		calls.Go(func() { isUnsealed[index] = !c.waitForSeal(ctx, node) })
+	}
+	calls.Wait()
+	for index, node := range c.nodes {
+		if isUnsealed[index] {
+			c.report.UnsealedBrokers = append(c.report.UnsealedBrokers, node.Name)
+		}
+	}
+}
+
+func (c *clusterShutdown) waitForSeal(ctx context.Context, node NodeShutdown) (isSealed bool) {
+	call := newNodeCall(ShutdownPath, ShutdownStepRequest{ShutdownExit}, shutdownCallTimeout)
+	hasName := func(status control.NodeStatus) bool { return status.Name == node.Name }
+	for node.IsSealing {
+		time.Sleep(shutdownPollInterval)
+		answers, _ := collectAnswers[NodeShutdown](ctx, c.topology, c.status, hasName, call)
+		if len(answers) == 0 || answers[0].ID != node.ID {
+			return false
+		}
+		node = answers[0]
+	}
+	return node.SealError == ""
 }
 
 // addLateNodes extends the nodes of c by those that the catalog has listed since the check. A gateway serves clients

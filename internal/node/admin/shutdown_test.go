@@ -264,3 +264,38 @@ func TestShutdownReturnsAfterTheNodesHaveHadTheirTimeToSeal(t *testing.T) {
 		t.Errorf("the shutdown returned %v after %s, expected at least %s", err, time.Since(exitedAt), ExitLinger)
 	}
 }
+
+func TestShutdownWaitsForTheLastWritesOfABroker(t *testing.T) {
+	for sealError, expectedNames := range map[string][]string{"": nil, "the disk does not respond": {"broker"}} {
+		f := newShutdownFixture(t)
+		f.isSaving.Store(true)
+		f.Advance = func(context.Context, control.ShutdownPhase) error { return nil }
+		var exitCallCount atomic.Int32
+		const sealingCallCount = 4
+		runStep, mux := f.RunStep, http.NewServeMux()
+		f.RunStep = func(ctx context.Context, request ShutdownStepRequest) (*NodeShutdown, error) {
+			node, err := runStep(ctx, request)
+			if request.Step == ShutdownExit {
+				if node.IsSealing = exitCallCount.Add(1) <= sealingCallCount; !node.IsSealing {
+					node.SealError = sealError
+				}
+			}
+			return node, err
+		}
+		f.AddPeerRoutes(mux)
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		f.status.Nodes[0].Address = server.Listener.Addr().String()
+		report, err := f.shutDownCluster(t.Context(), ShutdownRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if count := exitCallCount.Load(); count <= sealingCallCount {
+			t.Errorf("the shutdown ended after %d exit calls, expected more than %d", count, sealingCallCount)
+		}
+		if !slices.Equal(report.UnsealedBrokers, expectedNames) {
+			t.Errorf("UnsealedBrokers = %q after the error %q, expected %q",
+				report.UnsealedBrokers, sealError, expectedNames)
+		}
+	}
+}

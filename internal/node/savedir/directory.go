@@ -35,8 +35,8 @@ type Directory struct {
 	path       string
 	operations chan func()
 	post       func(task func())
-	// sealRequests receives the argument of Seal.
-	sealRequests chan StartMemory
+	// sealRequests receives the operation of Seal, which is the last one.
+	sealRequests chan func()
 	// writer serves one file at a time.
 	writer *bufio.Writer
 }
@@ -45,7 +45,7 @@ type Directory struct {
 func New(dataDirectory string, post func(task func())) *Directory {
 	return &Directory{
 		path: filepath.Join(dataDirectory, Name), operations: make(chan func(), saved.MaxOperationCount), post: post,
-		sealRequests: make(chan StartMemory, 1), writer: bufio.NewWriterSize(nil, writeBufferBytes),
+		sealRequests: make(chan func(), 1), writer: bufio.NewWriterSize(nil, writeBufferBytes),
 	}
 }
 
@@ -59,10 +59,8 @@ func (d *Directory) Serve(ctx context.Context, cpus []int) {
 		select {
 		case operation := <-d.operations:
 			operation()
-		case memory := <-d.sealRequests:
-			// Without an inventory, the next start only lacks a warning.
-			_ = raftstore.RunWithSecondProcessor(d.writeInventory)
-			_ = raftstore.RunWithSecondProcessor(func() error { return d.writeStartMemory(memory) })
+		case seal := <-d.sealRequests:
+			seal()
 			return
 		case <-ctx.Done():
 			return

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -17,9 +18,21 @@ import (
 // the removal of that, and exists only while no process changes the files.
 const inventorySuffix = ".inventory"
 
-// Seal makes Serve write the inventory and memory, and run no further operation. It does not block, and may be called
-// once.
-func (d *Directory) Seal(memory StartMemory) { d.sealRequests <- memory }
+// Seal makes Serve write the inventory and memory, and run no further operation. It returns once they are durable, or
+// when a write has taken timeout. It may be called once.
+func (d *Directory) Seal(memory StartMemory, timeout time.Duration) error {
+	disk := raftstore.NewDisk(timeout)
+	return disk.Run(func() error {
+		result := make(chan error, 1)
+		d.sealRequests <- func() {
+			disk.RecordProgress()
+			err := d.writeInventory()
+			disk.RecordProgress()
+			result <- errors.Join(err, d.writeStartMemory(memory), disk.SyncPath(filepath.Dir(d.path)))
+		}
+		return <-result
+	})
+}
 
 func (d *Directory) writeInventory() error {
 	names, err := d.ListFiles()
