@@ -20,7 +20,7 @@ func newSafeToStopCommand() *cobra.Command {
 		Short: "Check whether nodes or hosts can be stopped together without loss",
 		Long: `Exit 0 if, without the given nodes or hosts, every shard keeps a majority of in-sync replicas and a complete copy
 of its stored messages, and the catalog keeps its majority. Otherwise print the reasons and exit 1.
-A broker that is shutting down counts as stopped.
+A broker that is shutting down counts as stopped. A node whose credentials would fail its next start is not safe.
 A warning says if the other brokers lack the memory to rebuild the replicas during a long stop.
 
 The answer reserves nothing: two callers can each be told that their node is safe to stop.`,
@@ -48,6 +48,7 @@ The answer reserves nothing: two callers can each be told that their node is saf
 			}
 			return "not safe to stop: " + strings.Join(verdict.Reasons, "; "), nil
 		}
+		refreshReports(command.Context(), admin)
 		unmetCondition, err := check(command.Context())
 		switch {
 		case err != nil:

@@ -48,6 +48,8 @@ type fileRead struct {
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
+	// previousErr is the err of the read before this one.
+	previousErr error
 }
 
 func (f *fileRead) isDone() bool {
@@ -84,7 +86,7 @@ func (r *reloadable[T]) startRead(maxAge time.Duration) (read *fileRead, isNew b
 	if !r.latest.isDone() || time.Since(r.latest.startedAt) < maxAge {
 		return r.latest, false
 	}
-	read = &fileRead{startedAt: time.Now(), done: make(chan struct{})}
+	read = &fileRead{startedAt: time.Now(), done: make(chan struct{}), previousErr: r.latest.err}
 	r.latest = read
 	go func() {
 		read.err = r.reloadAndLog()
@@ -112,14 +114,19 @@ func (r *reloadable[T]) reloadNow() error {
 	return read.err
 }
 
-// checkRead returns an error while a read is hung.
+// checkRead reads the files, and returns an error while they are invalid or their read is hung.
 func (r *reloadable[T]) checkRead() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.latest.isDone() || time.Since(r.latest.startedAt) < hungReadTimeout {
-		return nil
+	read, _ := r.startRead(0)
+	err := read.previousErr
+	if read.waitUntilDone(reloadWaitTimeout) {
+		err = read.err
+	} else if time.Since(read.startedAt) >= hungReadTimeout {
+		return r.newHungReadError()
 	}
-	return r.newHungReadError()
+	if err != nil {
+		return fmt.Errorf("the previous credentials stay in use until a restart, which needs valid files: %w", err)
+	}
+	return nil
 }
 
 func (r *reloadable[T]) newHungReadError() error {

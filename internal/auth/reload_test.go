@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -56,4 +57,27 @@ func TestRenewalSelectsTheCAOfItsKey(t *testing.T) {
 
 	requireNoError(t, set.writeFile(peerCAKeyPath, []byte(readSetFile(t, generateSet(t), peerCAKeyPath))))
 	expectError(t, "key of another CA", RenewCertificates(string(set), nil), "copy its key")
+}
+
+func TestInvalidFileIsReportedUntilItIsRepaired(t *testing.T) {
+	set := generateSet(t)
+	credentials := loadSet(t, set, Config{})
+	waitForResult := func(name string, isExpected func(error) bool) {
+		t.Helper()
+		for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
+			if err := credentials.CheckFiles(); isExpected(err) {
+				return
+			} else if time.Now().After(deadline) {
+				t.Fatalf("CheckFiles still returns %v after a change of %s", err, name)
+			}
+		}
+	}
+	for _, name := range []string{tokenKeysFile, serverKeyFile, peerKeyFile, adminTokenFile} {
+		path := set.getPath(filepath.Join(NodeDirectory, name))
+		content, err := os.ReadFile(path)
+		requireNoError(t, errors.Join(err, os.WriteFile(path, []byte("invalid\n"), 0o600)))
+		waitForResult(name, func(err error) bool { return err != nil && strings.Contains(err.Error(), name) })
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+		waitForResult(name, func(err error) bool { return err == nil })
+	}
 }

@@ -34,7 +34,8 @@ func (c *Credentials) Watch(ctx context.Context, handleKeyRemoval func()) {
 	}
 }
 
-// CheckFiles returns an error while the read of a credential file hangs. The zero Credentials has no files.
+// CheckFiles returns an error while a credential file is invalid or missing, or its read hangs. The zero Credentials
+// has no files.
 func (c *Credentials) CheckFiles() error {
 	if c.peer == nil {
 		return nil

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/problem"
 	"github.com/hivelane/hivelane/internal/base/wakeup"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -304,11 +306,31 @@ func (l *leader) answerQuery(q query) (any, error) {
 		if q.Node != 0 {
 			return l.reserveStop(view, q.Node, names), nil
 		}
-		return view.CheckStop(names), nil
+		return l.addRestartErrors(view.CheckStop(names)), nil
 	case operationRecover:
 		return l.declareLost(q, result.unresponsive)
 	}
 	return nil, fmt.Errorf("the catalog leader does not support the operation %q", q.Operation)
+}
+
+// addRestartErrors refuses an operator's stop of nodes that could not start again. A signal still ends them, since
+// their stop loses nothing.
+func (l *leader) addRestartErrors(verdict *control.StopVerdict) *control.StopVerdict {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	namesByError := map[string][]string{}
+	for _, current := range l.sessions {
+		report, name := current.nodeReport, current.info.Name
+		if report != nil && report.RestartError != "" && slices.Contains(verdict.Nodes, name) {
+			namesByError[report.RestartError] = append(namesByError[report.RestartError], name)
+		}
+	}
+	for _, text := range slices.Sorted(maps.Keys(namesByError)) {
+		names := problem.FormatNames(slices.Sorted(slices.Values(namesByError[text])))
+		verdict.Safe = false
+		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%s could not start again (%s)", names, text))
+	}
+	return verdict
 }
 
 // selectNodes returns the query's names and those of the nodes in its zone.

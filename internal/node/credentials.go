@@ -20,15 +20,21 @@ func (n *node) watchCredentials(ctx context.Context) {
 	})
 }
 
-// listCredentialProblems describes the certificates that are due for renewal, a hung file, and a failing identity provider.
-func (n *node) listCredentialProblems() (problems []problem.Problem) {
+// listCredentialProblems describes the certificates that are due for renewal, an unusable file, and a failing identity
+// provider. restartError is control.NodeReport.RestartError.
+func (n *node) listCredentialProblems() (problems []problem.Problem, restartError string) {
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
 		if text := expiry.DescribeProblem(time.Now()); text != "" {
 			problems = append(problems, problem.New(problem.Credentials, "%s", text))
+			if time.Now().After(expiry.ExpiresAt) {
+				restartError = text
+			}
 		}
 	}
 	if err := n.credentials.CheckFiles(); err != nil {
-		problems = append(problems, problem.New(problem.Credentials, "%s", err))
+		// The error of an expired certificate has the current time.
+		problems = append(problems, problem.New(problem.Credentials, "%s", err).WithMagnitude("files", 1))
+		restartError = err.Error()
 	}
 	if status := n.credentials.GetJWKSStatus(); status.Problem != "" {
 		// The text of the error can change with each fetch.
@@ -37,7 +43,7 @@ func (n *node) listCredentialProblems() (problems []problem.Problem) {
 	if n.credentials.CheckTokenKeys() != nil && n.config.servesClients() {
 		problems = append(problems, problem.New(problem.NoTokenKeys, "it has no key to verify tokens, so it refuses every client; check --jwks-url"))
 	}
-	return problems
+	return problems, restartError
 }
 
 // credentialCollector reads the metrics of a node's credentials, which exist before it has joined.

@@ -37,11 +37,12 @@ func (n *node) reportProblems(ctx context.Context) {
 func (n *node) updateReport(ctx context.Context) {
 	n.reportMutex.Lock()
 	defer n.reportMutex.Unlock()
+	problems, restartError := n.listCredentialProblems()
 	// An interrupted check must not pass for a stuck event loop.
-	if problems := n.listOwnProblems(ctx); ctx.Err() == nil {
+	if problems = append(problems, n.listOwnProblems(ctx)...); ctx.Err() == nil {
 		n.agent.SetNodeReport(&control.NodeReport{
 			Version: n.config.Version, StartedAt: n.startedAt, Problems: problems, IsStopping: n.isStopping.Load(),
-			StoppedGateways: n.agent.ListStoppedGateways(), LostGateways: n.gateways.lost,
+			StoppedGateways: n.agent.ListStoppedGateways(), LostGateways: n.gateways.lost, RestartError: restartError,
 		})
 	}
 }
@@ -70,7 +71,7 @@ func (n *node) sendStopNotices(ctx context.Context) {
 }
 
 func (n *node) listOwnProblems(ctx context.Context) []problem.Problem {
-	problems := slices.Concat(n.listCredentialProblems(), n.listSiblingProblems(), n.listLagProblems(), n.agent.ListProblems())
+	problems := slices.Concat(n.listSiblingProblems(), n.listLagProblems(), n.agent.ListProblems())
 	ctx, cancel := context.WithTimeout(ctx, stuckLoopTimeout)
 	defer cancel()
 	var tierProblems []problem.Problem

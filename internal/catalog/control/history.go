@@ -43,6 +43,8 @@ type NodeReport struct {
 	StoppedGateways []wire.NodeID
 	// LostGateways has the gateways whose link to this broker has ended lately, in ascending order.
 	LostGateways []wire.NodeID
+	// RestartError is the reason why the node's next process could not start, or empty.
+	RestartError string
 }
 
 // GatewayRecord is a node without the broker role that has had a session with the catalog.
