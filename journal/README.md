@@ -174,5 +174,6 @@ Each entry records one decision: the problem, the options with their measurement
 | [design-review](design-review.md) | Reviews by models that wrote none of the code |
 | [structure](structure.md) | The package layout and assertions |
 | [long-snapshots](long-snapshots.md) | Who serves a large shard while its leader encodes a snapshot, and resizing its indexes in steps |
+| [pending-files](pending-files.md) | Why a shard waits for a restarted broker that has stopped again with its files |
 | [suspended-stops](suspended-stops.md) | Why a host that waits after its drain withdraws its claim to stop |
 | [linearizability](linearizability.md) | Checking conditional publishes and reads with Porcupine |

@@ -396,6 +396,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPE-5](bugs/bug-OPE-5-crash-after-growth-blocks-readers.md) | fixed | After a shutdown and growth, one crash blocked readers for a minute | `TestCrashOfAHolderAfterAMoveDelaysNoReader` |
 | [OPE-6](bugs/bug-OPE-6-downtime-counts-toward-the-window.md) | fixed | `groups` counts a shutdown's downtime toward the window | `TestDowntimeCountsTowardTheLagButNotTowardTheWindow` |
 | [OPE-7](bugs/bug-OPE-7-only-broker-is-never-killed.md) | fixed | A host's only broker was never killed when it hung | `TestOnlyBrokerOfAHostIsKilledOnceThatIsSafe`, `TestKillOfABrokerNeedsARecentAdmission` |
+| [OPE-8](bugs/bug-OPE-8-invalid-credential-file-is-only-logged.md) | fixed | A host with an invalid credential file was safe to stop, and could not start again | `TestInvalidFileIsReportedUntilItIsRepaired`, `TestNodeThatCouldNotStartAgainIsNotSafeToStop` |
+| [OPE-9](bugs/bug-OPE-9-restore-on-fewer-machines.md) | fixed | A backup of three hosts stayed unavailable on two | `TestSummaryOfThreeMachinesResumesOnTwo` |
 | [OPR7-1](bugs/bug-OPR7-1-restarted-siblings-deny-a-shutdown.md) | fixed | The restarted brokers of one host told each other that no shutdown was running | `TestRestartedSiblingDoesNotDenyAShutdown` |
 | [OPR7-2](bugs/bug-OPR7-2-purge-omits-a-replaced-broker.md) | fixed | `purge` exited with 0 while a cut-off broker served the purged messages | `TestPurgeIsUnconfirmedByAnUnreachableBrokerWhoseReplicasWereRebuilt` |
 | [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
@@ -408,7 +410,10 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS7-7](bugs/bug-OPS7-7-stop-is-checked-only-before-the-drain.md) | fixed | A host exited up to 75 s after the only check of its stop | `TestStopThatHasBecomeUnsafeDuringTheDrainWaits`, `TestHostThatWaitsForASafeStopExitsWithItsCluster` |
 | [OPS9-1](bugs/bug-OPS9-1-redelivery-after-a-power-cut.md) | fixed | After a power cut, `group redeliver` skipped the dead letters whose copies were lost | `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [OPS9-2](bugs/bug-OPS9-2-repaired-host-paces-the-next-repair.md) | fixed | A repaired host makes the next crash a large loss | `TestRepairedHostDoesNotPaceTheNextRepair` |
+| [OPS9-3](bugs/bug-OPS9-3-slow-fsync-blocks-the-start.md) | fixed | With an fsync of 0.8 s, no voter could start | `TestAttachSucceedsWithAnFsyncOfOneSecond`, `TestWaitBehindOtherOperationsIsNoTimeout` |
+| [OPS9-5](bugs/bug-OPS9-5-shutdown-exits-before-its-last-writes.md) | fixed | `shutdown` exited with 0 before its last files were written | `TestSealWaitsForASlowDiskAndNotForAFrozenOne`, `TestShutdownWaitsForTheLastWritesOfABroker` |
 | [OPS9-6](bugs/bug-OPS9-6-start-paces-a-rebalance.md) | fixed | After a start, an idle cluster reports a lack of capacity | `TestRestartOfAllBrokersPacesNoRebalance` |
+| [OPS9-7](bugs/bug-OPS9-7-last-saved-copies-are-released.md) | fixed | Stops, a drain and a recovery released the last saved copies of waiting shards | `TestBrokerWithTheFilesOfAWaitingShardIsNotReleased`, `TestRecoveryKeepsTheFilesOfAStoppedBrokerThatItDoesNotName`, `TestRecreatedShardGetsNoMajorityOfExitedFounders` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |

@@ -239,6 +239,18 @@ func (b *Broker) discardPending(pending *archive) {
 	}
 }
 
+// CountAcceptedPendingStates counts the pending states that a catalog has let this broker keep. It is 0 before the
+// first table, when the broker has no part in any shard.
+func (b *Broker) CountAcceptedPendingStates() (stateCount int) {
+	if b.tableVersion == 0 {
+		return 0
+	}
+	for _, pending := range b.loading.pending {
+		stateCount += len(pending)
+	}
+	return stateCount
+}
+
 // listSavedShards returns assignment.Report.SavedShards.
 func (b *Broker) listSavedShards() (shards []assignment.SavedShard) {
 	for id, pending := range b.loading.pending {

@@ -199,8 +199,9 @@ func (n *node) canSkipSafeStop(ctx context.Context, refusal error) bool {
 	}
 	replicaCount := 0
 	err = n.callEngine(ctx, func(e *engine.Engine) {
-		// A re-created shard may still inherit from an archive.
-		replicaCount = e.Broker.GetStatistics().ReplicaCount + len(e.Broker.ListArchivedShards())
+		// A re-created shard may still inherit from an archive, or from a pending state.
+		replicaCount = e.Broker.GetStatistics().ReplicaCount + len(e.Broker.ListArchivedShards()) +
+			e.Broker.CountAcceptedPendingStates()
 	})
 	return err == nil && replicaCount == 0
 }

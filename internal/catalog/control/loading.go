@@ -52,8 +52,12 @@ func (c *Controller) findStalledBrokers(now time.Duration, state *State) (stalle
 	return stalled
 }
 
-// awaitsFiles reports whether a terminated shard waits for a successor that has yet to read its files.
+// awaitsFiles reports whether a terminated shard waits for a successor that has yet to read its files, or has stopped
+// with them.
 func (c *Controller) awaitsFiles(view *View, id wire.ShardID) bool {
+	if len(view.listAwaitedFileHolders(id)) > 0 {
+		return true
+	}
 	reportedCount, isAnyUnread := len(view.listRunningSurvivors(id)), false
 	hasState := reportedCount > 0 || view.hasSavedState(id)
 	for _, successor := range view.listSuccessors(id) {

@@ -29,7 +29,7 @@ func (v *View) describeStoppingBrokers(exceptNames []string) (sentences []string
 // CheckRestart is CheckStop for a routine restart, which also waits until no other broker is stopping and the other machines'
 // replicas are complete. Those on the named brokers' machines do not count: the restart may be what they need.
 func (v *View) CheckRestart(names ...string) *StopVerdict {
-	verdict := v.CheckStop(names)
+	verdict := v.checkStop(names, v.listLiveFileHolders)
 	if stopping := v.describeStoppingBrokers(names); verdict.Safe && len(stopping) > 0 {
 		verdict.Safe, verdict.Reasons = false, stopping
 	}
@@ -57,8 +57,8 @@ func (v *View) CheckRestart(names ...string) *StopVerdict {
 	return verdict
 }
 
-// HoldNothing reports whether the named brokers have no member on record and no archive that may be needed. A drained
-// broker may never return, so it must have no catalog vote either.
+// HoldNothing reports whether the named brokers have no member on record, and no archive or file that may be needed.
+// A drained broker may never return, so it must have no catalog vote either.
 func (v *View) HoldNothing(names []string) bool {
 	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
 	isHolding := func(broker Broker) bool {
@@ -66,7 +66,7 @@ func (v *View) HoldNothing(names []string) bool {
 		return isNamed(&broker) && (isDrainedVoter || len(v.nodes[broker.Info.ID].report.Archives) > 0)
 	}
 	for id := range v.state.iterateShardIDs() {
-		nodes := v.listNeededSurvivors(id)
+		nodes := append(v.listNeededSurvivors(id), v.listLiveFileHolders(id)...)
 		for _, member := range v.state.Shards[id].Members {
 			nodes = append(nodes, member.Node)
 		}

@@ -77,15 +77,20 @@ func (v *View) HasState(state *State) bool { return v.state == state }
 // CheckStop decides whether every shard keeps a quorum and a complete copy of its stored messages,
 // and the catalog its majority, without the named brokers and those that are stopping.
 func (v *View) CheckStop(names []string) *StopVerdict {
+	return v.checkStop(names, v.listNeededFileHolders)
+}
+
+func (v *View) checkStop(names []string, listFileHolders func(wire.ShardID) []wire.NodeID) *StopVerdict {
 	isNamed := func(broker *Broker) bool { return slices.Contains(names, broker.Info.Name) }
 	isStopped := func(broker *Broker) bool { return isNamed(broker) || v.nodes[broker.Info.ID].isStopping }
-	quorumLossCount, dataLossCount, inheritingCount := 0, 0, 0
+	quorumLossCount, dataLossCount, inheritingCount, pendingFileCount := 0, 0, 0, 0
 	for id := range v.state.iterateShardIDs() {
 		health := v.getShardHealth(id)
 		losesQuorum, losesData := health.view.checkShardStop(id, health.leader, isNamed, isStopped)
 		quorumLossCount += countIf(losesQuorum)
 		dataLossCount += countIf(losesData)
 		inheritingCount += countIf(v.hasNamedSurvivor(v.listNeededSurvivors(id), isNamed))
+		pendingFileCount += countIf(v.hasNamedSurvivor(listFileHolders(id), isNamed))
 	}
 	verdict := &StopVerdict{Nodes: names, Reasons: []string{}, Warnings: v.listStopWarnings(names)}
 	if quorumLossCount > 0 {
@@ -96,6 +101,10 @@ func (v *View) CheckStop(names []string) *StopVerdict {
 	}
 	if inheritingCount > 0 {
 		verdict.Reasons = append(verdict.Reasons, fmt.Sprintf("%d re-created shards have yet to copy retained messages and sessions from there", inheritingCount))
+	}
+	if pendingFileCount > 0 {
+		verdict.Reasons = append(verdict.Reasons,
+			fmt.Sprintf("%d shards have yet to resume from the saved files there", pendingFileCount))
 	}
 	verdict.Reasons = append(verdict.Reasons, v.ListArchiveReasons(names)...)
 	if liveCount := v.countLiveVoters(isStopped); len(v.voters) > 0 && !isMajority(liveCount, len(v.voters)) {
@@ -190,6 +199,12 @@ func (v *View) EstimateLossImpact(unregisteredFiles ...assignment.SavedShard) Lo
 			} else if replica := v.findReplica(id, member); replica != nil && !shard.Fenced {
 				hasElectable = hasElectable || hasQuorum(shard, replica, func(voter wire.Member) bool { return v.nodes[voter.Node].isLive })
 			}
+		}
+		if v.isStopped(id) && isMajority(goneCount, len(shard.Members)) {
+			blockingNames = nil // awaitsReturn ends after returnTimeout.
+		}
+		for _, holder := range v.listAwaitedFileHolders(id) {
+			blockingNames = append(blockingNames, v.state.Brokers[v.nodes[holder].brokerIndex].Info.Name)
 		}
 		hasCompleteCopy := slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
 		switch {

@@ -113,10 +113,7 @@ func (v *View) hasSavedState(id wire.ShardID) bool {
 
 // listSavedSurvivors returns the successors that have a file of the shard, or have stopped before they could tell.
 func (v *View) listSavedSurvivors(id wire.ShardID) []wire.NodeID {
-	return slices.DeleteFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {
-		hasNoFile := v.nodes[successor].report.ListsArchives && len(v.listSavedStates(id, successor)) == 0
-		return hasNoFile || v.isLoading(successor)
-	})
+	return slices.DeleteFunc(v.listFileHolders(id), v.isLoading)
 }
 
 // listStateOnlySurvivors returns assignment.Shard.StateOnlySurvivors for the generation after a terminated one.

@@ -140,12 +140,16 @@ func (v *View) BuildStatus() *Status {
 			status.recreationTimes = append(status.recreationTimes, int64(shard.Generation))
 		}
 		survivors := append(v.listNeededSurvivors(id), v.listLastArchiveHolders(id, func(broker *Broker) bool { return broker.Draining })...)
+		survivors = append(survivors, v.listNeededFileHolders(id)...)
 		slices.Sort(survivors)
 		for _, survivor := range slices.Compact(survivors) {
-			// An archive that is still needed counts as a replica, so that a drain waits for it.
+			// An archive or a file that is still needed counts as a replica, so that a drain waits for it.
 			isMember := slices.ContainsFunc(state.Shards[id].Members, func(member wire.Member) bool { return member.Node == survivor })
 			index := v.nodes[survivor].brokerIndex
 			status.Nodes[index].ReplicaCount += countIf(!isMember && state.Brokers[index].Info.ID == survivor)
+		}
+		for _, holder := range v.listAwaitedFileHolders(id) {
+			isBlocking[v.nodes[holder].brokerIndex] = true
 		}
 		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
