@@ -169,6 +169,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [promise-check](promise-check.md) | The independent check of the promises and the upgrade, and its failures |
 | [release-record](release-record.md) | The independent record of all client kinds under faults, before the sixth version |
 | [release-scripts](release-scripts.md) | The reproduction scripts of earlier reports, and why some do not pass |
+| [overload-scripts](overload-scripts.md) | The scripts of the overload bugs against the release, which precede a fleet run |
 | [manual](manual.md) | The manual's length, the reasons that it omits, and the check for leftovers |
 | [newcomer-test](newcomer-test.md) | A model's first deployment from the manual alone, and what failed |
 | [design-review](design-review.md) | Reviews by models that wrote none of the code |

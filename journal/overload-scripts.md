@@ -1,0 +1,27 @@
+# The scripts of the overload bugs, against the release
+
+A fleet with a million phones takes about 90 core-hours, so it follows only once the testers' scripts of the overload bugs pass three runs each, with their controls.
+Each candidate commit gets one such series, and every series is recorded here.
+
+## At 48f31669
+
+9bf675b9 and the candidate ran alternately on an otherwise idle machine of 32 cores. Up to six scripts ran at a time, each on its own CPUs. During the second pair, the hypervisor took CPU time.
+Cells have the longest pause in seconds unless they say otherwise, and a failed run is bold.
+
+| Scenario | 9bf675b9 | Candidate | Its control |
+|---|---|---|---|
+| A zone's loss and return on capped links (DSN-1) | **23.1; 8.1; 13.8** | 0.5; 0.2; 0.2 | 0.1; 0.1; 0.1 |
+| The same without a repair (DSN-4) | 0.6; **28.0; 12.2** | **3.1**; 0.1; 0.2 | The same |
+| Two slow hosts (DSN-2) | **18.6; 24.1; 25.0** | 1.0; **3.9**; 1.2 | 0.5; 0.6; 0.6 |
+| A host returns to busy survivors, from 25 s later (LIM-8) | 0.2; **43.8**; 0.03 | 0.05; 0.06; 0.03 | 0.06; 0.09; 0.05 |
+| A failover beside readers of histories (LIM-4) | 0.01; **8.6; 9.3** | 0.08; 0.10; 0.02 | 0.02; 0.01; 0.01 |
+| A large shard's snapshot (TOP-5) | **3.8; 3.9; 3.9** | 0.05; 0.08; 0.06 | 0.02; 0.02; 0.03 |
+| Phones that stay on a starved gateway (LIM-6) | **1,000; 1,000; 1,000** | 0; 0; 0 | 0; 0; 0 |
+| Clients that wait over 2 s in a silent zone (TOP-4) | **9; 12; 8** | 0; 0; 0 | 0; 0; 0 |
+| Shards that two brokers share after growth, of at most 25% (TOP-3) | Not run | 25; 25; 25% | 13; 13; 13% |
+| Refusals beside stalled readers (LIM-7) | Not run | 0; 0; 0 | 0; 0; 0 |
+
+The last two rows ran on a busy machine. Two scenarios failed once, so no fleet ran with this commit.
+
+Three runs show little of a tail. The zone's script also ran 24 times per commit, eight at a time: it paused for over 2 s in 3 runs at bd582c56 (2.7, 3.5 and 7.1 s) and in one at 16a4c01e (4.1 s).
+One run of each was incomplete. On a busy machine, it failed 3 of 16 runs of that day's commits, and LIM-8's failed 1 of 12.
