@@ -48,6 +48,8 @@ type archive struct {
 	wasAwaited bool
 	// hasSkippedRange is set if the load had no memory for a part of the messages.
 	hasSkippedRange bool
+	// hasSkippedRemoval is set if another archive's rule awaits the finalization (archive_removals.go).
+	hasSkippedRemoval bool
 }
 
 func (s *shard) buildArchive() *archive {

@@ -41,9 +41,13 @@ func (a *archive) sendRemovals(peer link.Session) {
 	peer.Send(&frame)
 }
 
-func (a *archive) mergeRemovals(other *wire.ArchiveRemovals) {
+func (a *archive) mergeRemovals(other *wire.ArchiveRemovals, mayBeRolledBack bool) {
 	a.missedLogTime = max(a.missedLogTime, other.EndLogTime-a.state.GetLastLogTime())
 	for _, removal := range other.Removals {
+		if mayBeRolledBack && a.state.ExceedsRuleLimit(removal) {
+			a.hasSkippedRemoval = true // The previous release would reject the archive's file.
+			continue
+		}
 		a.state.MergeRemoval(removal)
 	}
 }
@@ -57,7 +61,7 @@ func (b *Broker) handleArchiveRemovals(peer link.Session, body []byte) error {
 		if a.generation != frame.Generation || a.isHalted() {
 			continue
 		}
-		a.mergeRemovals(&frame)
+		a.mergeRemovals(&frame, b.links.GetFinalizedVersion() < wire.Version7)
 		a.expireMessages()
 		a.requestErasure()
 		if c := b.findCopy(a.id, a.generation); c != nil && a.state.IsStopped() {

@@ -29,11 +29,16 @@ func (b *Broker) updateSurvivors(id wire.ShardID, record *assignment.Shard) {
 
 // requestSummaries sends this archive's summary to the linked survivors whose own it lacks.
 func (a *archive) requestSummaries() {
+	// The removals precede each answer.
+	needsRemovals := a.hasSkippedRemoval && a.broker.links.GetFinalizedVersion() >= wire.Version7
+	if needsRemovals {
+		a.hasSkippedRemoval = false
+	}
 	for _, node := range a.survivors {
 		completeness, isKnown := a.completeness[node]
 		// A survivor that had no archive can get one later, and its request can be lost.
 		mayBeOutdated := completeness == 0 && a.completeness[a.broker.self] > 0
-		if peer := a.broker.links.GetPeer(node); (!isKnown || mayBeOutdated) && peer != nil {
+		if peer := a.broker.links.GetPeer(node); (!isKnown || mayBeOutdated || needsRemovals) && peer != nil {
 			a.sendSummary(peer, false)
 		}
 	}
@@ -42,7 +47,7 @@ func (a *archive) requestSummaries() {
 func (a *archive) sendSummary(peer link.Session, isReply bool) {
 	// A survivor without an archive is asked in each sweep, and has no use for the removals.
 	completeness, isKnown := a.completeness[peer.GetInfo().ID]
-	if a.broker.links.GetFinalizedVersion() >= wire.Version7 && !a.isHalted() && (!isKnown || completeness > 0) {
+	if peer.GetVersion() >= wire.Version7 && !a.isHalted() && (!isKnown || completeness > 0) {
 		a.sendRemovals(peer)
 	}
 	peer.Send(&wire.ArchiveSummary{

@@ -79,7 +79,7 @@ func (b *Broker) restoreAges() {
 		}
 		if pending := b.findPending(removals.Shard, removals.Generation); pending != nil {
 			pending.file.Age = max(pending.file.Age, age)
-			pending.mergeRemovals(&removals)
+			pending.mergeRemovals(&removals, false)
 		}
 	}
 }

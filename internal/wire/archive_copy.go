@@ -2,7 +2,8 @@ package wire
 
 import "time"
 
-// The frames with which a member copies an archive that a stop has ended. They need Version7.
+// The frames with which a member copies an archive that a stop has ended. They need Version7, and all but
+// TypeArchiveRemovals are sent only after its finalization.
 const (
 	TypeArchiveStateRequest Type = 192 + iota
 	TypeArchiveStateReply

@@ -32,6 +32,14 @@ func (s *Shard) ListRemovals() (removals []wire.Removal) {
 	return removals
 }
 
+// ExceedsRuleLimit reports whether MergeRemoval could add a rule beyond the number that a log can add.
+func (s *Shard) ExceedsRuleLimit(removal wire.Removal) bool {
+	if removal.Reason == wire.GapPurged {
+		return s.removals.countRules(wire.GapPurged) >= maxPurgeRuleCount
+	}
+	return s.IsAtRuleLimit() && s.removals.findRetentionRule(removal.Filter) == nil
+}
+
 // MergeRemoval adds an element of ListRemovals, from another archive of the generation, to an archived shard. The
 // retained messages stay, since an inheritance may be copying them.
 func (s *Shard) MergeRemoval(removal wire.Removal) {
