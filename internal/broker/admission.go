@@ -86,7 +86,7 @@ func (s *shard) admitSubscribe(request *wire.OpenFeed) refusal {
 	if len(request.Principal) == 0 {
 		return refusal{}
 	}
-	demand := topic.Demand{Principal: fairshare.DecodePrincipal(request.Principal), ByteCount: s.state.EstimateTouchBytes(request.Topic)}
+	demand := s.state.EstimateTouchDemand(request.Topic, fairshare.DecodePrincipal(request.Principal))
 	return s.broker.admitDemand(s.findFullestPool(), demand, s.estimateHeldBytes(demand.Principal), true)
 }
 
@@ -127,6 +127,9 @@ func (b *Broker) admitDemand(pool fairshare.Pool, demand topic.Demand, heldBytes
 	if demand.IsOptional && demand.ByteCount > 0 && !pool.AdmitsAnyone(demand.ByteCount) {
 		// The writer loses nothing by it, so this refusal is not reported.
 		return refusal{status: wire.StatusMemoryLimit}
+	}
+	if b.isReserveExhausted() {
+		demand.ByteCount += demand.RestoredBytes
 	}
 	reserveShareBytes := b.countFreeReserveBytes() / reserveShareDivisor
 	isWithinMargin := demand.IsConnectionState && pool.Capacity-pool.Used > pool.Capacity/connectionMarginDivisor

@@ -16,7 +16,8 @@ func TestArchiveMergesRulesBeyondThePreviousLimitOnlyAfterFinalize(t *testing.T)
 	f.publishTable()
 	source, target := f.brokers[0].broker.archives[0][0], f.brokers[1].broker.archives[0][0]
 	for index := range wire.MaxStoredRuleCount + 1 {
-		source.state.MergeRemoval(wire.Removal{Filter: fmt.Sprint("rule/", index), Reason: wire.GapExpired, EndOffset: 1})
+		removal := wire.Removal{Filter: fmt.Sprint("rule/", index), Reason: wire.GapExpired, EndOffset: 1}
+		source.state.MergeRemoval(removal)
 	}
 	delete(target.completeness, 1)
 	f.run(5 * time.Second)

@@ -53,6 +53,11 @@ type confirmations struct {
 
 func (s *shard) confirmFeed(peer link.Session, request *wire.OpenFeed) {
 	if refused := s.admitSubscribe(request); refused.status != wire.StatusAcknowledged {
+		if s.state.IsInheriting() {
+			// The topic may exist in a part that has yet to arrive, so egress opens the feed again.
+			feed{peer: peer, id: request.Feed}.sendClosed()
+			return
+		}
 		peer.Send(&wire.FeedClosed{Feed: request.Feed, Refusal: refused.status, Principal: request.Principal, Detail: string(refused.detail)})
 		return
 	}

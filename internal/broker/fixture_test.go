@@ -169,6 +169,8 @@ func describeFrame(frameType wire.Type, body []byte) string {
 		return fmt.Sprintf("opened after %d", opened.Cursor.Sequence)
 	case frameType == wire.TypeFeedMessage && message.Decode(body) == nil:
 		return fmt.Sprintf("message %d", message.Sequence)
+	case frameType == wire.TypeFeedClosed && closed.Decode(body) == nil && closed.Refusal != 0:
+		return "refused: " + closed.Refusal.String()
 	case frameType == wire.TypeFeedClosed && closed.Decode(body) == nil:
 		return fmt.Sprintf("closed relay=%s", closed.RelayAddress)
 	case frameType == wire.TypeFetchResult && fetched.Decode(body) == nil:

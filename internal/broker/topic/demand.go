@@ -27,6 +27,8 @@ type Demand struct {
 	ByteCount int64
 	// ExemptBytes is the growth of a record, or the size of a session, that ByteCount omits.
 	ExemptBytes int64
+	// RestoredBytes is the size of a record that replaces an inheritedHead. ByteCount omits it, since the topic exists.
+	RestoredBytes int64
 	// IsConnectionState means that the command adds a small MQTT session, will or fence, without which a client cannot go on.
 	IsConnectionState bool
 	// IsOptional means that the command has wire.RecordGrowsOptionally.
@@ -60,6 +62,14 @@ func (s *Shard) EstimateDemand(command []byte) Demand {
 		return s.estimateDeadLetterDemand(command)
 	}
 	return Demand{}
+}
+
+// EstimateTouchDemand examines a subscriber's touch of the topic name.
+func (s *Shard) EstimateTouchDemand(name []byte, principal fairshare.Principal) Demand {
+	if s.earlierHeads.findTopicSlot(name) != noSlot {
+		return Demand{Principal: principal, RestoredBytes: s.EstimateTouchBytes(name)}
+	}
+	return Demand{Principal: principal, ByteCount: s.EstimateTouchBytes(name)}
 }
 
 // EstimateTouchBytes returns the size of the record that a touch of the topic would create, or 0.
@@ -126,6 +136,9 @@ func (s *Shard) estimateRecordDemand(command *wire.RecordCommand) Demand {
 	if command.Operation == wire.RecordChangeCheckpoint {
 		return s.estimateCheckpointDemand(command)
 	}
+	if command.Operation == wire.RecordGetRetained {
+		return s.EstimateTouchDemand(command.Key, decodeOwner(command.Owner))
+	}
 	demand := Demand{Principal: decodeOwner(command.Owner), ByteCount: s.estimateRecordBytes(command)}
 	isWrite := command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap
 	if stored := s.records.byKey[string(command.Key)]; isWrite && stored != nil && demand.ByteCount == 0 {
@@ -160,16 +173,13 @@ func (s *Shard) isUnappliedVersion(version wire.RecordVersion) bool {
 }
 
 func (s *Shard) estimateRecordBytes(command *wire.RecordCommand) int64 {
-	switch command.Operation {
-	case wire.RecordPut, wire.RecordSwap:
+	if command.Operation == wire.RecordPut || command.Operation == wire.RecordSwap {
 		stored := s.records.byKey[string(command.Key)]
 		storedBytes := stored.getUsage().bytes
 		writtenBytes := int64(len(command.Key)+len(command.Owner)+len(command.Value)+len(command.WillTopic)) + entryOverheadBytes
 		if stored == nil || writtenBytes/recordGrowthStepBytes > storedBytes/recordGrowthStepBytes {
 			return writtenBytes - storedBytes
 		}
-	case wire.RecordGetRetained:
-		return s.EstimateTouchBytes(command.Key)
 	}
 	return 0
 }

@@ -172,8 +172,8 @@ func (s *Shard) moveHeadsOfTouchedTopics() {
 
 // restoreInheritedTopic creates the record of a topic that has an inheritedHead.
 func (s *Shard) restoreInheritedTopic(name []byte) {
-	if slot := s.earlierHeads.findTopicSlot(name); slot != noSlot {
-		s.findOrCreateTopic(name, fairshare.Principal{Key: s.earlierHeads.get(slot).principal})
+	if s.earlierHeads.findTopicSlot(name) != noSlot {
+		s.findOrCreateTopic(name, fairshare.Principal{})
 	}
 }
 

@@ -131,6 +131,10 @@ func (s *Shard) findOrCreateTopic(name []byte, principal fairshare.Principal) (s
 	if slot, record = s.topics.find(name); record != nil || s.topics.isFull() || s.creationCount == math.MaxUint32 {
 		return slot, record
 	}
+	// An inherited topic stays in the share of its creator, as a record does.
+	if headSlot := s.earlierHeads.findTopicSlot(name); headSlot != noSlot {
+		principal = fairshare.Principal{Key: s.earlierHeads.get(headSlot).principal}
+	}
 	s.creationCount++
 	slot = s.topics.used.FindFirstClear()
 	record = s.topics.add(s.config.Pool, slot, name)
