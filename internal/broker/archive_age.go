@@ -29,10 +29,16 @@ func (a *archive) updateAge() {
 	b := a.broker
 	own := b.describeArchiveAge(a.id, a.generation)
 	a.raiseAge(&own)
-	if !a.isAgeUnknown || b.clock.Now < a.nextAgeRequestAt {
+	if b.clock.Now < a.nextAgeRequestAt || (!a.isAgeUnknown && !a.awaitsLogTime()) {
 		return
 	}
 	a.nextAgeRequestAt = b.clock.Now + ageRequestInterval
+	if a.awaitsLogTime() {
+		a.requestSummaries()
+	}
+	if !a.isAgeUnknown {
+		return
+	}
 	b.shards[a.id].startArchives()
 	for _, node := range listHoldersAndMembers(&b.memory.absent.records[a.id]) {
 		if peer := b.links.GetPeer(node); peer != nil && node != b.self {

@@ -15,7 +15,7 @@ import (
 const (
 	// maxFrameRemovalCount removals take 65 KiB at most.
 	maxFrameRemovalCount = 64
-	// A loaded archive that lacks the stop waits for the other survivors' log times, but only for summaryTimeout.
+	// A loaded archive waits for the other survivors' log times and removals, but only for summaryTimeout.
 	summaryTimeout = 5 * time.Second
 )
 
@@ -71,13 +71,14 @@ func (b *Broker) handleArchiveRemovals(peer link.Session, body []byte) error {
 	return nil
 }
 
-// awaitsLogTime reports whether another survivor may yet tell that messages of this archive have expired.
+// awaitsLogTime reports whether another survivor may yet tell that messages of this archive have expired. A
+// stopped one lacks no log time, and waits only for the removals of the survivors that are linked.
 func (a *archive) awaitsLogTime() bool {
-	if a.state.IsStopped() || a.broker.clock.Now >= a.summariesDueAt {
+	if a.broker.clock.Now >= a.summariesDueAt {
 		return false
 	}
 	return slices.ContainsFunc(a.survivors, func(node wire.NodeID) bool {
 		_, hasAnswered := a.completeness[node]
-		return !hasAnswered
+		return !hasAnswered && (!a.state.IsStopped() || a.broker.links.GetPeer(node) != nil)
 	})
 }

@@ -32,3 +32,23 @@ func TestArchiveMergesRulesBeyondThePreviousLimitOnlyAfterFinalize(t *testing.T)
 		t.Fatalf("the archive has %d rules after finalize, expected %d", count, wire.MaxStoredRuleCount+1)
 	}
 }
+
+func TestLoadedStoppedArchiveWaitsForTheRemovalsOfLinkedSurvivors(t *testing.T) {
+	f := newStoppedFixture(t)
+	f.publishTable()
+	source, target := f.brokers[0].broker.archives[0][0], f.brokers[1].broker.archives[0][0]
+	endOffset := source.state.GetEndOffset()
+	source.state.MergeRemoval(wire.Removal{Filter: "trip", Reason: wire.GapExpired, EndOffset: endOffset})
+	info, _ := target.state.Lookup([]byte("trip"))
+	fetch := &wire.Fetch{Topic: []byte("trip"), After: wire.Position{Epoch: info.Head.Epoch}, MaxBytes: 1 << 10}
+	// The target has just been loaded. Broker 3 is down, and must not delay it.
+	f.brokers[2].Kill()
+	f.run(time.Second)
+	target.completeness = map[wire.NodeID]uint64{2: endOffset}
+	target.summariesDueAt = f.brokers[1].Clock.Now + summaryTimeout
+	f.send(f.gateway, 2, fetch)
+	f.expectEvents(fmt.Sprintf("fetched status=%d gap=%s after=0 count=0", wire.FetchUnavailable, wire.GapNone))
+	f.run(2 * sweepPeriod)
+	f.send(f.gateway, 2, fetch)
+	f.expectEvents(fmt.Sprintf("fetched status=%d gap=%s after=1 count=0", wire.FetchServed, wire.GapExpired))
+}
