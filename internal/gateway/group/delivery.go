@@ -76,6 +76,8 @@ type failureReport struct {
 	startedSequence uint64
 	// isSingle means that only one message can be the cause. isCrash means that the member has ended without a result.
 	isSingle, isCrash bool
+	// silence is the time between the last sign of life of a crashed TopicWorker and the end of its member.
+	silence time.Duration
 	// callSize is the number of messages in the failed call, or 0 if the worker would not obey a smaller limit.
 	callSize uint32
 	// hadOneIsolated means that the member had exactly one isolated delivery at its crash.
@@ -378,6 +380,9 @@ func (m *Member) abandonDeliveries(reason CloseReason) {
 	case Failed:
 		report := &failureReport{startedSequence: lastSequence, isSingle: m.pendingCount == 1, isCrash: true}
 		report.hadOneIsolated = m.pendingIsolatedCount == 1
+		if worker := m.request.TopicWorker; worker != nil {
+			report.silence = worker.MeasureSilence()
+		}
 		m.resolveDeliveries(1, lastSequence, deliveryFailed, report)
 	case Disconnected:
 		m.resolveDeliveries(1, m.retiredCount+1, deliveryInterrupted, nil)

@@ -249,7 +249,7 @@ func (s *strand) recordFailure(failed *delivery) {
 	f.hasBorrowerFailed = f.hasBorrowerFailed || s.source.isBorrowed()
 	similarCount := f.addSimilarFailure(failed, m.getRepetitionThreshold())
 	s.restrictRetries(report)
-	f.attemptDuration = max(m.tier.getTime()-failed.sentAt, time.Millisecond)
+	f.attemptDuration = s.measureAttempt(failed)
 	f.hasReachedGiveUpAge, f.hasTimedOut = false, report.hasTimedOut
 	hasTriedEnoughMembers := f.hasBorrowerFailed || m.coordination.countOtherMembers() == 0
 	isAtFault := similarCount >= m.request.MaxAttemptCount && report.isSingle && f.hasEvidence() &&

@@ -137,6 +137,16 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 	return max(retention-margin-s.measureStoredAge(unixMicro), 0)
 }
 
+// measureAttempt returns failure.attemptDuration, after the count of failed. A first crash is usually a pause or a loss
+// of the worker's machine, so a further attempt will not take the time for which that worker was silent.
+func (s *strand) measureAttempt(failed *delivery) time.Duration {
+	f, duration := s.failure, s.member.tier.getTime()-failed.sentAt
+	if failed.report.isCrash && f.crashCount == 1 {
+		duration = max(duration-failed.report.silence, f.attemptDuration)
+	}
+	return max(duration, time.Millisecond)
+}
+
 func computeGiveUpMargin(retention time.Duration) time.Duration {
 	return min(maxGiveUpMargin, retention/10)
 }

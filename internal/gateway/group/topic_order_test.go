@@ -18,13 +18,14 @@ type topicWorker struct {
 	recalledKeys     []wire.TopicKey
 	tenures          map[wire.ShardID]wire.Position
 	storedFrameCount uint64
+	silence          time.Duration
 }
 
 func (w *topicWorker) RecallTopics(keys []wire.TopicKey) {
 	w.recalledKeys = append(w.recalledKeys, keys...)
 }
 func (w *topicWorker) ConfirmResults(frameCount uint64) { w.storedFrameCount = frameCount }
-func (w *topicWorker) MeasureSilence() time.Duration    { return 0 }
+func (w *topicWorker) MeasureSilence() time.Duration    { return w.silence }
 
 func (w *topicWorker) ChangeAssignment(change *wire.GroupAssignment) {
 	for _, changed := range change.Shards {
