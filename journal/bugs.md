@@ -214,6 +214,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [GRP8-1](bugs/bug-GRP8-1-vacancy-check-is-dropped.md) | fixed | A group without members drops its check, and failed messages expire | `TestVacancyCheckContinuesUntilTheShardHasRoomForMoreDeadLetters`, `TestVacancyCheckOutlastsAnIsolationOfItsGateway`, `TestVacancyCheckFollowsANewRetentionRule` |
 | [GRP8-2](bugs/bug-GRP8-2-purge-of-notifications-fails.md) | fixed | The purge of notifications makes a valid purge fail | `TestPurgeOmitsTheNotificationsThatShardsCannotAccept` |
 | [GRP8-6](bugs/bug-GRP8-6-all-topics-blocked-at-the-limit.md) | fixed | At the limit of dead letters, valid messages expire if all topics are blocked | `TestMessageBehindAFailingOneOutlastsTheLimitIfAllTopicsAreBlocked` |
+| [GRP9-1](bugs/bug-GRP9-1-copies-of-a-deleted-group.md) | fixed | A re-created group received the redeliveries of the deleted one | `TestGroupGetsNoRedeliveryOfADeletedOneWithItsName` |
+| [GRP9-2](bugs/bug-GRP9-2-late-failure-survives-a-seek.md) | fixed | A call from before a seek or a deletion counted as a failed attempt | `TestFailureOfACallFromBeforeASeekOrADeletionIsNoAttempt` |
+| [GRP9-3](bugs/bug-GRP9-3-pause-counts-as-a-long-call.md) | fixed | A paused worker's crash made dead letters of valid messages under a short retention | `TestSilenceOfACrashedWorkerIsNoPartOfItsCall` |
 | [GRP-1](bugs/bug-GRP-1-late-puback.md) | fixed | After a reconnect, a worker's late PUBACK acknowledges another message | `TestLatePubackOfACleanSessionAcknowledgesNoOtherMessage`, `TestNextConnectionsNeverUseAnUnacknowledgedPacketID` |
 | [GRP-2](bugs/bug-GRP-2-dead-letter-after-seek.md) | fixed | A dead letter after a seek passed for a duplicate | `TestMessageThatIsGivenUpAgainAfterASeekIsANewDeadLetter` |
 | [GRP-3](bugs/bug-GRP-3-deletion-undone.md) | fixed | A paused gateway undoes `group delete` | `TestPausedGatewayDoesNotUndoADeletion`, `TestPausedJoinDoesNotUndoADeletion` |
@@ -411,6 +414,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS9-1](bugs/bug-OPS9-1-redelivery-after-a-power-cut.md) | fixed | After a power cut, `group redeliver` skipped the dead letters whose copies were lost | `TestRedeliveredDeadLetterKeepsItsStateInASnapshotAndAnInheritance` |
 | [OPS9-2](bugs/bug-OPS9-2-repaired-host-paces-the-next-repair.md) | fixed | A repaired host makes the next crash a large loss | `TestRepairedHostDoesNotPaceTheNextRepair` |
 | [OPS9-3](bugs/bug-OPS9-3-slow-fsync-blocks-the-start.md) | fixed | With an fsync of 0.8 s, no voter could start | `TestAttachSucceedsWithAnFsyncOfOneSecond`, `TestWaitBehindOtherOperationsIsNoTimeout` |
+| [OPS9-4](bugs/bug-OPS9-4-removed-rule-before-finalize.md) | fixed | Before finalize, a restart brought back the messages of a removed rule | `TestRestartBeforeFinalizeServesNothingThatAFormerRuleHasExpired` |
 | [OPS9-5](bugs/bug-OPS9-5-shutdown-exits-before-its-last-writes.md) | fixed | `shutdown` exited with 0 before its last files were written | `TestSealWaitsForASlowDiskAndNotForAFrozenOne`, `TestShutdownWaitsForTheLastWritesOfABroker` |
 | [OPS9-6](bugs/bug-OPS9-6-start-paces-a-rebalance.md) | fixed | After a start, an idle cluster reports a lack of capacity | `TestRestartOfAllBrokersPacesNoRebalance` |
 | [OPS9-7](bugs/bug-OPS9-7-last-saved-copies-are-released.md) | fixed | Stops, a drain and a recovery released the last saved copies of waiting shards | `TestBrokerWithTheFilesOfAWaitingShardIsNotReleased`, `TestRecoveryKeepsTheFilesOfAStoppedBrokerThatItDoesNotName`, `TestRecreatedShardGetsNoMajorityOfExitedFounders` |
@@ -530,6 +534,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [REC7-2](bugs/bug-REC7-2-recovery-removes-live-members.md) | fixed | The end of a long partition removed live members | `TestStagedRecoveryOfTheHomeRemovesNoMember` |
 | [REC7-3](bugs/bug-REC7-3-throttled-leader-prolongs-leases.md) | fixed | A throttled leader prolonged the leases of its shards | `TestThrottledLeaderProlongsNoLease` |
 | [REC9-1](bugs/bug-REC9-1-refusals-make-a-session-unsavable.md) | fixed | Refused publishes made a session unsavable at full brokers | `TestRefusedPublishesLeaveASessionAtFullBrokersItsDeliveries`, `TestNoPublishFollowsARefusalThatItsSessionCannotSave` |
+| [REC9-2](bugs/bug-REC9-2-inherited-topic-is-refused.md) | fixed | After a shutdown, a subject at its share was refused existing topics | `TestPrincipalAtItsShareReadsTheTopicsOfAStoppedGeneration` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |

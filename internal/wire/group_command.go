@@ -260,6 +260,8 @@ const (
 	// GroupIsPlaceholder means that the member has no worker, so its command is no use of the group. GroupInspect then
 	// ignores members that take no shards. A shard ignores the flag before Version7.
 	GroupIsPlaceholder
+	// GroupFollowsDeletion means that a GroupCreate has a RedeliveryStart. A shard ignores the flag before Version7.
+	GroupFollowsDeletion
 )
 
 // GroupCommand is one input of a group's coordinator.
@@ -283,6 +285,8 @@ type GroupCommand struct {
 	Fence Position
 	// Version5Membership is the version of the group's membership record, which has no members, or zero.
 	Version5Membership RecordVersion
+	// RedeliveryStart becomes that of each GroupUpdate.
+	RedeliveryStart int64
 }
 
 // Append appends the command with its kind.
@@ -296,7 +300,11 @@ func (c *GroupCommand) Append(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = AppendBytes16(AppendBytes16(AppendBytes16(buffer, c.Name), c.Filter), c.Principal)
-	return AppendPosition(AppendPosition(buffer, c.Fence), Position(c.Version5Membership))
+	buffer = AppendPosition(AppendPosition(buffer, c.Fence), Position(c.Version5Membership))
+	if c.Flags&GroupFollowsDeletion != 0 {
+		buffer = AppendUint64(buffer, uint64(c.RedeliveryStart))
+	}
+	return buffer
 }
 
 // Decode parses a command, including its kind. The byte slices alias command.
@@ -313,6 +321,9 @@ func (c *GroupCommand) Decode(command []byte) error {
 	if c.Operation == GroupCreate {
 		c.Name, c.Filter, c.Principal = r.ReadString(), r.ReadString(), r.ReadString()
 		c.Fence, c.Version5Membership = r.ReadPosition(), RecordVersion(r.ReadPosition())
+		if c.Flags&GroupFollowsDeletion != 0 && r.HasMore() {
+			c.RedeliveryStart = int64(r.ReadUint64())
+		}
 	}
 	if err := r.Finish("group command"); err != nil || len(c.GroupID) == GroupIDBytes {
 		return err
@@ -422,6 +433,9 @@ type GroupUpdate struct {
 	ChangedWorkers []uint64
 	// StartRevision precedes each token since the worker has last become a member.
 	StartRevision uint64
+	// RedeliveryStart, unless it is 0, is a Unix time in microseconds. A redelivery with an earlier timestamp is for a
+	// deleted group with the same ID. It is 0 before Version7.
+	RedeliveryStart int64
 }
 
 // Append appends the value.
@@ -430,14 +444,21 @@ func (u *GroupUpdate) Append(buffer []byte) []byte {
 	buffer = AppendUint64(appendList(AppendUint64(buffer, u.Sequence), u.Grants, (*ShardGrant).append), u.Revision)
 	buffer = AppendBool(AppendBool(AppendBool(buffer, u.HasMore), u.IsRenewalDue), u.HasDeadLetters)
 	buffer = appendList(AppendUint16(buffer, u.OtherMemberCount), u.ChangedWorkers, appendNumber)
-	return AppendUint64(buffer, u.StartRevision)
+	if buffer = AppendUint64(buffer, u.StartRevision); u.RedeliveryStart != 0 {
+		buffer = AppendUint64(buffer, uint64(u.RedeliveryStart))
+	}
+	return buffer
 }
 
 // DecodeGroupUpdate parses the value of a result. The byte slices alias value.
 func DecodeGroupUpdate(value []byte) GroupUpdate {
 	r := NewReader(value)
-	return GroupUpdate{
+	update := GroupUpdate{
 		r.ReadUint64(), readList(&r, (*Reader).readShardGrant), r.ReadUint64(), r.ReadBool(), r.ReadBool(), r.ReadBool(),
-		r.ReadUint16(), readList(&r, readNumber[uint64]), r.ReadUint64(),
+		r.ReadUint16(), readList(&r, readNumber[uint64]), r.ReadUint64(), 0,
 	}
+	if r.HasMore() {
+		update.RedeliveryStart = int64(r.ReadUint64())
+	}
+	return update
 }

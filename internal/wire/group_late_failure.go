@@ -1,6 +1,6 @@
 package wire
 
-const lateFailureBytes = 28
+const lateFailureBytes = 44
 
 // LateFailure is the GroupResult of a call that has failed after the end of its join, for the first message of one of
 // its topics.
@@ -13,6 +13,8 @@ type LateFailure struct {
 	CallSize, DelayMillis, DurationMillis uint32
 	// SuccessorCount is the number of the topic's further messages in the call.
 	SuccessorCount uint32
+	// Token is that of the GroupMessage.
+	Token Position
 }
 
 // LateFailures is an encoded list.
@@ -22,7 +24,7 @@ type LateFailures []byte
 func (l LateFailures) Add(failure LateFailure) LateFailures {
 	l = AppendUint16(AppendUint64(AppendUint16(l, uint16(failure.Shard)), failure.Digest), failure.Attempt)
 	l = AppendUint32(AppendUint32(AppendUint32(l, failure.CallSize), failure.DelayMillis), failure.DurationMillis)
-	return AppendUint32(l, failure.SuccessorCount)
+	return AppendPosition(AppendUint32(l, failure.SuccessorCount), failure.Token)
 }
 
 // All is an iterator. It ignores an incomplete last element.
@@ -31,7 +33,7 @@ func (l LateFailures) All(yield func(LateFailure) bool) {
 	for range len(l) / lateFailureBytes {
 		if !yield(LateFailure{
 			ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint16(), r.ReadUint32(), r.ReadUint32(), r.ReadUint32(),
-			r.ReadUint32(),
+			r.ReadUint32(), r.ReadPosition(),
 		}) {
 			return
 		}

@@ -14,6 +14,9 @@ import (
 // hasForgottenEvictionsFlag is set in the number of tombstones if a forgottenEvictions follows them.
 const hasForgottenEvictionsFlag = 1 << 15
 
+// hasRedeliveryStartFlag is set in the number of a group's members if its redeliveryStart precedes them.
+const hasRedeliveryStartFlag = 1 << 15
+
 // AppendHeader appends what ReadHeader reads.
 func (s *Store) AppendHeader(buffer []byte) []byte {
 	flaggedCount := uint16(len(s.tombstones))
@@ -67,7 +70,12 @@ func (s *Store) AppendEntry(buffer []byte, index int, now time.Duration) []byte 
 	body = appendDuration(wire.AppendBool(wire.AppendBytes16(body, g.principal), g.hasDeadLetters), g.clock)
 	body = appendDuration(appendDuration(appendDuration(body, g.commandAt-now), g.usedAt-now), g.renewalAt-now)
 	body = wire.AppendUint16(wire.AppendUint64(body, g.startRevision), uint16(g.firstShard))
-	body = wire.AppendUint16(body, uint16(len(g.members)))
+	if g.redeliveryStart == 0 {
+		body = wire.AppendUint16(body, uint16(len(g.members)))
+	} else {
+		body = wire.AppendUint16(body, uint16(len(g.members))|hasRedeliveryStartFlag)
+		body = wire.AppendUint64(body, uint64(g.redeliveryStart))
+	}
 	for _, m := range g.members {
 		if body = wire.AppendBool(body, m != nil); m != nil {
 			body = m.append(body)
@@ -135,7 +143,11 @@ func (s *Store) ReadEntry(reader *wire.Reader, now time.Duration) error {
 		usedAt: now + readDuration(&r), renewalAt: now + readDuration(&r), startRevision: r.ReadUint64(),
 		firstShard: wire.ShardID(r.ReadUint16()),
 	}
-	memberCount := int(r.ReadUint16())
+	flaggedCount := r.ReadUint16()
+	if flaggedCount&hasRedeliveryStartFlag != 0 {
+		g.redeliveryStart = int64(r.ReadUint64())
+	}
+	memberCount := int(flaggedCount &^ hasRedeliveryStartFlag)
 	isValid := memberCount <= wire.MaxGroupMemberCount && len(g.id) == wire.GroupIDBytes && !s.Contains(g.id)
 	for isValid && len(g.members) < memberCount {
 		if g.members = append(g.members, nil); r.ReadBool() {

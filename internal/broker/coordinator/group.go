@@ -67,6 +67,8 @@ type group struct {
 	// startRevision precedes every token since the creation or the last seek.
 	startRevision  uint64
 	hasDeadLetters bool
+	// redeliveryStart is that of a wire.GroupUpdate.
+	redeliveryStart int64
 	// detailBytes is the sum over shards.
 	detailBytes, chargedBytes int64
 }

@@ -118,11 +118,27 @@ func (g *group) applyReport(m *member, report *wire.ShardReport) {
 	}
 }
 
+// isOutdated reports whether token precedes the last seek or deletion, after which its messages are handled again.
+func (g *group) isOutdated(token wire.Position) bool {
+	return !wire.IsCoordinatedToken(token) || token.Sequence <= g.startRevision
+}
+
+// dropOutdatedFailures returns command, or a copy without the late failures for which isOutdated holds.
+func (g *group) dropOutdatedFailures(command *wire.GroupCommand) *wire.GroupCommand {
+	isDropped := func(result wire.CallResult) bool {
+		return len(result.Digests) == 0 && len(result.Keys) > 0 && g.isOutdated(result.Token)
+	}
+	if !slices.ContainsFunc(command.Results, isDropped) {
+		return command
+	}
+	filtered := *command
+	filtered.Results = slices.DeleteFunc(slices.Clone(command.Results), isDropped)
+	return &filtered
+}
+
 func (g *group) addResult(m *member, result *wire.CallResult) {
 	s := g.findShard(result.Shard)
-	// After a seek or a deletion, the messages of an earlier call are to be handled again.
-	isOutdated := !wire.IsCoordinatedToken(result.Token) || result.Token.Sequence <= g.startRevision
-	if s == nil || (len(result.Digests) > 0 && isOutdated) {
+	if s == nil || (len(result.Digests) > 0 && g.isOutdated(result.Token)) {
 		return
 	}
 	g.reviseShard(s)

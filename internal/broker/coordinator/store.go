@@ -89,7 +89,7 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 	case command.Operation > wire.GroupEvict || len(command.Calls) > wire.MaxGroupCallCount:
 		return wire.StatusInvalid, position, nil
 	case g == nil && command.Operation == wire.GroupCreate:
-		return s.createGroup(now, command), position, nil
+		return s.createGroup(now, version, command), position, nil
 	case g == nil:
 		cause := s.findTombstone(command.GroupID).cause
 		if command.Operation == wire.GroupDelete {
@@ -97,10 +97,10 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 		}
 		return wire.StatusUnknown, position, []byte{byte(cause)}
 	}
-	var update wire.GroupUpdate
+	update := wire.GroupUpdate{RedeliveryStart: g.redeliveryStart}
 	g.revision = &s.revision
 	if g.advanceClock(now); version >= wire.Version7 {
-		command = g.adjustTimeouts(command)
+		command = g.dropOutdatedFailures(g.adjustTimeouts(command))
 	}
 	isPlaceholder := command.Flags&wire.GroupIsPlaceholder != 0 && version >= wire.Version7
 	status := g.applyCommand(now, command, isPlaceholder, &update)
@@ -118,11 +118,14 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 	return status, position, update.Append(nil)
 }
 
-func (s *Store) createGroup(now time.Duration, command *wire.GroupCommand) wire.Status {
+func (s *Store) createGroup(now time.Duration, version int, command *wire.GroupCommand) wire.Status {
 	g := &group{
 		id: command.GroupID, name: command.Name, filter: command.Filter, principal: command.Principal,
 		shards: make([]shard, len(command.Shards)), usedAt: now, commandAt: now, startRevision: s.revision,
 		hasDeadLetters: command.Flags&wire.GroupHasDeadLetters != 0,
+	}
+	if version >= wire.Version7 {
+		g.redeliveryStart = command.RedeliveryStart
 	}
 	if len(command.Shards) > 0 {
 		g.firstShard = command.Shards[0].Shard

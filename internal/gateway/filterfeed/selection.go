@@ -17,6 +17,14 @@ func (feeds *Feeds) SubscribeSelected(sink Sink, principal, pattern string) (*Su
 // AcceptRedeliveries passes the redeliveries of a consumer group to the sink, under their original topics.
 func (s *Subscription) AcceptRedeliveries(groupID string) { s.groupID = groupID }
 
+// SkipRedeliveriesBefore takes a wire.GroupUpdate.RedeliveryStart.
+func (s *Subscription) SkipRedeliveriesBefore(unixMicro int64) { s.redeliveryStart = unixMicro }
+
+// isEarlierRedelivery follows restoreRedelivery.
+func isEarlierRedelivery(message *wire.FilterMessage, redeliveryStart int64) bool {
+	return message.IsRedelivery && redeliveryStart != 0 && wire.ReadTimestamp(message.Content) < redeliveryStart
+}
+
 // OpenShard starts a shard's messages after cursor, for which receipt is valid. No Sink method may call it.
 func (s *Subscription) OpenShard(shard wire.ShardID, cursor wire.ShardCursor, receipt wire.GapReceipt) {
 	s.remainingScanCount = len(s.cursors)

@@ -86,6 +86,8 @@ type Subscription struct {
 	principal string
 	// groupID is the consumer group whose redeliveries the sink gets, or empty.
 	groupID string
+	// redeliveryStart is the argument of SkipRedeliveriesBefore.
+	redeliveryStart int64
 	// cursors is indexed as feed.shards is.
 	cursors []shardCursor
 	start   wire.Start
@@ -369,7 +371,8 @@ func (s *Subscription) deliverMessage(index int, message *wire.FilterMessage) bo
 	}
 	statistics, cursor, delivered := &s.feed.tier.statistics, &s.cursors[index], *message
 	delivered.Span.StartOffset = cursor.offset
-	if groupID := restoreRedelivery(&delivered); groupID != nil && string(groupID) != s.groupID {
+	groupID := restoreRedelivery(&delivered)
+	if groupID != nil && (string(groupID) != s.groupID || isEarlierRedelivery(&delivered, s.redeliveryStart)) {
 		return s.deliverProgress(wire.FilterProgress{Spans: wire.Spans(nil).Add(delivered.Span)})
 	}
 	if !s.sink.HandleFilterMessage(delivered) {

@@ -27,6 +27,8 @@ type TopicPage struct {
 	// Range ends after the request's Cursor, and can end after its End.
 	Range  wire.Span
 	frames []byte
+	// redeliveryStart is that of the selection.
+	redeliveryStart int64
 }
 
 // ListMessages is an iterator over the topic's messages in Range. It reuses the message.
@@ -35,7 +37,7 @@ func (p *TopicPage) ListMessages(yield func(*wire.FilterMessage) bool) {
 	for frames := p.frames; len(frames) > 0; {
 		frames, _ = decodeNextMessage(frames, &message) // handleScanResult has validated them.
 		restoreRedelivery(&message)
-		if !yield(&message) {
+		if !isEarlierRedelivery(&message, p.redeliveryStart) && !yield(&message) {
 			return
 		}
 	}
@@ -114,6 +116,7 @@ func (r *TopicRead) handleFailedRound() (hasOpenFeed bool) {
 
 func (r *TopicRead) deliverPage(result *wire.ScanResult, hasGap bool) {
 	page := TopicPage{ArchivedAge: result.DeferredAge, Range: result.Range, frames: result.Messages}
+	page.redeliveryStart = r.selection.redeliveryStart
 	if hasGap {
 		page.Gap, page.Receipt, page.RemovedHeads = result.Gap, result.Check.GetReceipt(), result.RemovedHeads
 		r.scanner.feed.tier.statistics.GapCount++

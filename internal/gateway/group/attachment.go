@@ -136,6 +136,7 @@ func (a *attachment) applyUpdate(update *wire.GroupUpdate, generation wire.Gener
 	a.otherMemberCount, a.hasDeadLetters = int(update.OtherMemberCount), update.HasDeadLetters
 	if m.state == memberJoining {
 		m.membershipStart = wire.MakeFencingToken(generation, update.StartRevision+1)
+		m.subscription.SkipRedeliveriesBefore(update.RedeliveryStart)
 		m.activate()
 	}
 	if update.Revision <= a.knownRevision || m.state >= memberClosed {

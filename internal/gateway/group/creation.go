@@ -41,6 +41,9 @@ func (g *coordinatorLink) createGroup(m *Member, absence result) {
 		Operation: wire.GroupCreate, GroupID: g.id, Name: g.name, Filter: g.filter, Principal: c.principal,
 		Fence: absence.position, Shards: make([]wire.ShardReport, c.partition.CountShards(g.tier.shardCount)),
 	}
+	if c.absence == wire.GroupWasDeleted && g.tier.config.Routes.GetFinalizedVersion() >= wire.Version7 {
+		c.command.Flags, c.command.RedeliveryStart = wire.GroupFollowsDeletion, g.tier.config.Clock.UnixMicro
+	}
 	c.inspectHistory(func(hasExisted bool) {
 		c.command.Version5Membership = c.vacantVersion
 		c.readStarts(hasExisted, func() {

@@ -77,8 +77,10 @@ func (o *operation) removeCountedDeadLetters(
 		done()
 		return
 	}
+	// The group would skip a copy with an earlier timestamp, which a slower clock than its creator's could give.
+	unixMicro := max(o.tier.config.Clock.UnixMicro, o.redeliveryStart)
 	command := wire.DeadLetterCommand{
-		Operation: removal, GroupID: o.id, Bound: counted.LastID, UnixMicro: o.tier.config.Clock.UnixMicro,
+		Operation: removal, GroupID: o.id, Bound: counted.LastID, UnixMicro: unixMicro,
 		ClusterTime: o.tier.config.Clock.GetClusterTime(),
 	}
 	o.propose(shard, command.Append(nil), func(answer result) {

@@ -31,20 +31,41 @@ func (f *lateFailure) computeRemainingDelay(now time.Duration) (delayMillis uint
 // HandleLateFailures precedes the EndCalls of their calls. It does not retain failures.
 func (m *Member) HandleLateFailures(failures wire.LateFailures) {
 	a, isAttached := m.coordination.(*attachment)
-	if isAttached && a.hasDeclaredCalls() && m.state < memberClosed {
-		a.reportLateFailures(failures)
+	if !isAttached || !a.hasDeclaredCalls() || m.state >= memberClosed {
+		return
 	}
-}
-
-func (a *attachment) reportLateFailures(failures wire.LateFailures) {
-	failuresByShard := make(map[wire.ShardID]wire.LateFailures)
+	// From wire.Version7 on, the coordinator drops a failure from before a seek or a deletion. Until then, one from an
+	// earlier membership may be such.
+	isFinalized := m.tier.config.Routes.GetFinalizedVersion() >= wire.Version7
+	var current wire.LateFailures
 	for failed := range failures.All {
-		if int(failed.Shard) < a.member.tier.shardCount {
-			failuresByShard[failed.Shard] = failuresByShard[failed.Shard].Add(failed)
+		if isFinalized || failed.Token.Sequence >= m.membershipStart.Sequence {
+			current = current.Add(failed)
 		}
 	}
-	for _, shard := range slices.Sorted(maps.Keys(failuresByShard)) {
-		a.addLateReport(wire.CallResult{Shard: shard, Keys: failuresByShard[shard]})
+	a.reportLateFailures(current)
+}
+
+// reportLateFailures adds one result for each shard and token.
+func (a *attachment) reportLateFailures(failures wire.LateFailures) {
+	type resultKey struct {
+		shard wire.ShardID
+		token wire.Position
+	}
+	var keys []resultKey
+	failuresByKey := make(map[resultKey]wire.LateFailures)
+	for failed := range failures.All {
+		key := resultKey{failed.Shard, failed.Token}
+		if int(failed.Shard) >= a.member.tier.shardCount {
+			continue
+		}
+		if failuresByKey[key] == nil {
+			keys = append(keys, key)
+		}
+		failuresByKey[key] = failuresByKey[key].Add(failed)
+	}
+	for _, key := range keys {
+		a.addLateReport(wire.CallResult{Shard: key.shard, Token: key.token, Keys: failuresByKey[key]})
 	}
 }
 

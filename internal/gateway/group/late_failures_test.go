@@ -26,7 +26,7 @@ func (h *harness) reportLateFailure(retryDelay time.Duration, successors ...stri
 		w.member.HandleLateFailures(wire.LateFailures(nil).Add(wire.LateFailure{
 			Shard: message.Shard, Digest: wire.ComputeMessageDigest(message.Topic, message.Position),
 			Attempt: message.Attempt, CallSize: uint32(len(batch)), SuccessorCount: uint32(len(successors)),
-			DelayMillis: uint32(retryDelay.Milliseconds()), DurationMillis: 1000,
+			DelayMillis: uint32(retryDelay.Milliseconds()), DurationMillis: 1000, Token: message.Token,
 		}))
 		w.member.EndCalls([]wire.GroupCall{call})
 	})

@@ -42,6 +42,8 @@ type operation struct {
 	// changeShards visits the shards of partition, in the turns of principal.
 	partition wire.Partition
 	principal string
+	// redeliveryStart is that of the group that requireGroup has found.
+	redeliveryStart int64
 	// refusal is the answer that has ended the operation, if one has.
 	refusal result
 	// isAwaitingTurn is set while changeShards waits for the pacer, which is no stall.
@@ -156,6 +158,9 @@ func selectFound(first, second error) error {
 func (o *operation) requireGroup(done func()) {
 	inspection := wire.GroupCommand{Operation: wire.GroupInspect, GroupID: o.id}
 	o.propose(o.shard, inspection.Append(nil), func(answer result) {
+		if answer.status != wire.StatusUnknown {
+			o.redeliveryStart = wire.DecodeGroupUpdate(answer.value).RedeliveryStart
+		}
 		if answer.status != wire.StatusUnknown || answer.getAbsence() == wire.GroupWasEvicted {
 			done()
 		} else {

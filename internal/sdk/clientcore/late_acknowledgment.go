@@ -57,7 +57,7 @@ func (a *lateAcknowledgments) addFailure(batch *GroupBatch, duration, retryDelay
 			a.failures = append(a.failures, wire.LateFailure{
 				Shard: message.Shard, Digest: batch.describeSuccess(index).digest, Attempt: message.Attempt,
 				CallSize: uint32(len(batch.Messages)), DelayMillis: convertRetryDelay(retryDelay),
-				DurationMillis: uint32(duration.Milliseconds()),
+				DurationMillis: uint32(duration.Milliseconds()), Token: message.Token,
 			})
 		}
 	}
