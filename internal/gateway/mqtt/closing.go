@@ -63,6 +63,10 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 		})
 	}
 	c.client.Release()
+	if c.inbox.hasUnresolved() {
+		// No takeover notice is awaited, since it can meet the same failover as these publishes.
+		c.client.server.schedule(latePublishDelay, c.client.bindWeakly((*connection).saveLatePublishes))
+	}
 	// The close is the DISCONNECT's only acknowledgment, so a gateway's death after it must not publish the will.
 	if c.will.isBeingDiscarded() {
 		c.client.server.schedule(willLeaseSlack, c.client.bindWeakly(func(c *connection) { c.client.Conn.Close() }))
@@ -122,7 +126,31 @@ func (s *Server) closeReplacedConnection(token uint64) {
 		closeAfterTakeover()
 	}
 	// Its accepted publishes go on meanwhile: a client that reconnects at once expects none to be dropped.
-	s.schedule(releaseTimeout/2, c.inbox.abandonPublishes)
+	s.schedule(latePublishDelay, c.limitPublishesAfterTakeover)
+}
+
+// saveLatePublishes admits the unresolved publishes as late ones if it can, and names them in the session's record.
+func (c *connection) saveLatePublishes() {
+	if c.inbox.late == nil && !c.inbox.admitLatePublishes() {
+		return
+	}
+	if c.continueClosing(); c.client.closing != closingSession && !c.inbox.late.isInWrite {
+		c.saveDisconnect(func() {}) // The release waits for the will's shard.
+	}
+}
+
+// limitPublishesAfterTakeover abandons all but late publishes. Those outlast only a failover unless the next connection
+// has their fence, without which the session's producer can expire before them.
+func (c *connection) limitPublishesAfterTakeover() {
+	if c.saveLatePublishes(); c.inbox.late == nil {
+		c.inbox.abandonPublishes()
+		return
+	}
+	c.client.server.schedule(proposalTimeout, func() {
+		if late := c.inbox.late; late != nil && !late.isSaved {
+			c.inbox.abandonPublishes()
+		}
+	})
 }
 
 // HandleClose implements stream.Handler.

@@ -26,7 +26,10 @@ func (c *connection) buildRecord(isReleased bool) *sessionRecord {
 		c.session.recordClocks(record)
 	}
 	c.inbox.receipts.addToRecord(record)
-	record.nextCounterKey = c.inbox.getNextCounterKey()
+	record.nextCounterKey, record.predecessors = c.inbox.getNextCounterKey(), c.inbox.listPredecessors()
+	if late := c.inbox.late; late != nil {
+		late.isInWrite = true
+	}
 	return record
 }
 
@@ -34,6 +37,9 @@ func (c *connection) buildRecord(isReleased bool) *sessionRecord {
 func (c *connection) handleStoredRecord(settledCounter uint64, isReleased, hasWindowGrown bool) {
 	if hasWindowGrown && c.outbox.window.exactlyOnce != nil {
 		c.client.server.schedule(0, c.outbox.resumeDeliveries)
+	}
+	if late := c.inbox.late; late != nil {
+		late.isSaved = late.isInWrite
 	}
 	c.inbox.receipts.markStored()
 	c.inbox.receipts.settleRememberedTopics(settledCounter, isReleased)
@@ -66,6 +72,7 @@ func (c *connection) abandonPublishes() { c.inbox.abandonPublishes() }
 func (c *connection) adoptRecord(stored *sessionRecord, kept continuation) (subscriptionBytes int32) {
 	c.resetDeliveries()
 	c.inbox.adoptReceipts(stored, kept)
+	c.inbox.adoptPredecessors(stored)
 	if stored != nil {
 		c.inbox.nextCounterKey = stored.nextCounterKey
 	}

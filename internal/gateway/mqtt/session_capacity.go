@@ -147,7 +147,8 @@ func (s *session) reduceGrowth(refused sizedRecord, status wire.Status) (level g
 	return growthEssential, isSmaller && !hasNewSubscriptions
 }
 
-// recordDetail is a part of a record without which the next connection repeats more, but misses no message.
+// recordDetail is a part of a record without which the next connection repeats more, but misses no message. The
+// predecessors are one too: without them, only unacknowledged publishes can be dropped.
 type recordDetail struct {
 	countBytes func(r *sessionRecord) int
 	// remove frees at least excessBytes, or all of the detail.
@@ -174,6 +175,7 @@ var recordDetails = [...]recordDetail{
 	makeSubscriptionDetail(
 		func(saved *subscription) int { return len(saved.retainedProgress.encodeLastTopics()) },
 		func(saved *subscription) { saved.retainedProgress = nil }),
+	{countBytes: (*sessionRecord).countPredecessorBytes, remove: (*sessionRecord).removePredecessors},
 }
 
 func makeSubscriptionDetail(countBytes func(saved *subscription) int, remove func(saved *subscription)) recordDetail {

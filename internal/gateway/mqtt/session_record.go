@@ -51,6 +51,8 @@ type sessionRecord struct {
 	timestampLeadMicro, clusterEpoch int64
 	// earlierWills (extended) are the wills that the latest connection may not have settled.
 	earlierWills []willReference
+	// predecessors (version 6) are the late publishes that the next connection's must follow (late_order.go).
+	predecessors []predecessor
 	// willToken is 0 if no will is pending.
 	willToken uint64
 	willShard wire.ShardID
@@ -100,8 +102,7 @@ func (r *sessionRecord) encodeIn(buffer []byte) []byte {
 	listBytes := len(r.receipts)*savedReceiptBytes + len(r.packetIDs)*(savedPacketIDBytes+savedSourceBytes)
 	buffer = slices.Grow(buffer[:0], 256+int(r.subscriptionBytes)+16*len(r.subscriptions)+listBytes+r.paddingBytes)
 	if r.isVersion6 {
-		buffer = wire.AppendUint32(append(buffer, version6SessionFormat), uint32(r.paddingBytes))
-		buffer = appendPendingEntries(append(buffer, make([]byte, r.paddingBytes)...), r.pendingEntries)
+		buffer = appendPendingEntries(r.appendPadding(append(buffer, version6SessionFormat)), r.pendingEntries)
 		buffer = wire.AppendUint64(wire.AppendUint64(buffer, uint64(r.timestampLeadMicro)), uint64(r.clusterEpoch))
 		buffer = wire.AppendUint64(buffer, r.nextCounterKey)
 	} else {
@@ -228,7 +229,7 @@ func decodeSessionRecord(value []byte) *sessionRecord {
 	format := r.ReadUint8()
 	switch format {
 	case version6SessionFormat:
-		r.ReadBytes32() // The padding.
+		record.predecessors = readPredecessors(r.ReadBytes32())
 		record.isVersion6, record.pendingEntries = true, readPendingEntries(&r)
 		record.timestampLeadMicro, record.clusterEpoch = int64(r.ReadUint64()), int64(r.ReadUint64())
 		record.nextCounterKey = r.ReadUint64()

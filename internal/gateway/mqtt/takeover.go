@@ -127,7 +127,8 @@ func (h *handshake) prepareTakeover(current result, recordAge time.Duration) {
 		return
 	}
 	h.predecessor = stored.getConnectionID()
-	if h.needsRelease(stored) && !h.hasOwnerExited(stored) && h.awaitRelease(stored) {
+	// The owner may know what the record lacks: its cursors, its late publishes, or that a DISCONNECT has ended its will.
+	if stored.owner != 0 && !h.hasOwnerExited(stored) && h.awaitRelease(stored) {
 		return
 	}
 	h.session.shiftProvisionalCursors(stored)
@@ -163,13 +164,6 @@ func (h *handshake) readSession(readsAge bool) {
 		}
 		h.prepareTakeover(answer, recordAge)
 	})
-}
-
-// needsRelease reports whether the owner of stored knows something that the record may lack: its latest
-// cursors, the session's confirmation, or that it has received a DISCONNECT and must not have its will published.
-func (h *handshake) needsRelease(stored *sessionRecord) bool {
-	return stored.owner != 0 &&
-		(stored.willToken != 0 || (!h.client.hasCleanStart && (stored.isResumable || h.session.isPersistent())))
 }
 
 // hasOwnerExited reports whether the process of the owner of stored has provably ended. Until that is known, each call

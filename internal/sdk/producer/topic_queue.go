@@ -124,3 +124,12 @@ func (p *Producer) FindUnresolved(counter uint64) (topic []byte, flags wire.Publ
 	}
 	return entry.data[:entry.topicBytes], entry.flags, true
 }
+
+// ListLastCounters is an iterator over the xxhash of each topic with an unresolved publish, and its highest counter.
+func (p *Producer) ListLastCounters(yield func(topicHash, counter uint64) bool) {
+	for link := p.unresolved.head; link != nil; link = link.next {
+		if entry := link.owner; entry.inTopic.next == nil && !yield(entry.topic.byHash.key, entry.getCounter()) {
+			return
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package mqtt_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// publishAndLeave is one run of a loop of `mosquitto_pub -i`, which awaits no answer.
+func (c *willCluster) publishAndLeave(gatewayIndex int, message packets.Publish, options ...connectOption) {
+	c.t.Helper()
+	driver, _ := c.tryConnect(gatewayIndex, c.clientID, options...)
+	driver.send(&message)
+	driver.send(new(packets.Disconnect))
+}
+
+func TestPublishesBeforeADisconnectOutlastAReconnectInOrder(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		qos     byte
+		options []connectOption
+		// Each named publish has a counter of the client's own producer.
+		isNamed func(index int) bool
+	}{
+		"QoS 0":            {},
+		"QoS 1":            {qos: 1},
+		"QoS 2 in session": {qos: 2, options: []connectOption{withSession(600)}},
+		"will":             {qos: 1, options: []connectOption{withWill(findTopic("will/", 0), 0)}},
+		"counters":         {qos: 1, isNamed: func(int) bool { return true }},
+		"some counters":    {qos: 1, isNamed: func(index int) bool { return index%3 == 0 }},
+	} {
+		for _, outage := range []time.Duration{time.Second, 20 * time.Second} {
+			if test.qos == 0 && outage > time.Second {
+				continue // An open connection drops such a publish at once.
+			}
+			t.Run(fmt.Sprint(name, "/", outage), func(t *testing.T) {
+				c := newWillClusterWithRetention(t, 10*time.Minute)
+				c.dispatch.subscribe(findTopic("will/", 0))
+				payloads := c.dispatch.recordPayloads()
+				c.interruptWillShard(outage)
+				var expected []string
+				for index := range 60 {
+					expected = append(expected, fmt.Sprint(index))
+					message := packets.Publish{Topic: c.topic, Payload: []byte(expected[index]), QoS: test.qos}
+					message.PacketID = uint16(index + 1)
+					if test.isNamed != nil && test.isNamed(index) {
+						message.Properties = makeUser("producer_id", "meter", "counter", fmt.Sprint(index+1))
+					}
+					c.publishAndLeave(index/2%2, message, test.options...)
+					if c.run(time.Duration(index%3) * 5 * time.Millisecond); index%10 == 0 {
+						// A connection without a publish passes the predecessor on.
+						idle, _ := c.tryConnect(0, c.clientID, test.options...)
+						idle.send(new(packets.Disconnect))
+					}
+				}
+				c.run(outage + 10*time.Second)
+				checkEqual(t, "payloads", fmt.Sprint(*payloads), fmt.Sprint(expected))
+				for _, node := range c.gateways {
+					checkEqual(t, "closing connections", node.engine.MQTT.GetStatistics().ClosingCount, 0)
+				}
+			})
+		}
+	}
+}
+
+func TestLastPublishOnTheWillsTopicPrecedesTheNextConnection(t *testing.T) {
+	t.Parallel()
+	c := newWillCluster(t)
+	driver := c.connect(0, c.clientID, withWill(c.topic, 0))
+	c.interruptWillShard(2 * time.Second)
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("first"), QoS: 1, PacketID: 1})
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("last"), QoS: 1, PacketID: 2})
+	driver.send(new(packets.Disconnect))
+	driver = c.connect(1, c.clientID, withWill(c.topic, 0))
+	driver.publish(c.topic, "online")
+	driver.closeSocket()
+	c.dispatch.expectPayloads("first", "last", "online", "offline")
+}
+
+func TestLatePublishOfADeadGatewayDelaysOnlyItsTopic(t *testing.T) {
+	t.Parallel()
+	c := newWillCluster(t)
+	c.interruptWillShard(5 * time.Second)
+	c.run(4 * time.Second)
+	c.publishAndLeave(0, packets.Publish{Topic: c.topic, Payload: []byte("lost"), QoS: 1, PacketID: 1})
+	c.run(200 * time.Millisecond)
+	c.gateways[0].Kill()
+	driver := c.connect(1, c.clientID)
+	driver.send(&packets.Publish{Topic: findTopic("trip/", 0), QoS: 1, PacketID: 1})
+	driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("next"), QoS: 1, PacketID: 2})
+	c.run(50 * time.Millisecond)
+	checkEqual(t, "PUBACKs in the outage", len(driver.received), 1)
+	c.run(4 * time.Second)
+	checkEqual(t, "PUBACKs after the timeout", len(driver.received), 2)
+	c.dispatch.expectPayloads("next")
+}
+
+func TestFailedConditionOfALatePublishDropsNoOther(t *testing.T) {
+	c, otherTopic := newWillCluster(t), findTopic("trip/", 0)
+	c.connect(0, findClientID(0, "other")).retain(c.topic, "state")
+	c.dispatch.expectPayloads("state")
+	c.dispatch.subscribe(otherTopic)
+	driver := c.connect(0, c.clientID)
+	c.interruptWillShard(7 * time.Second)
+	c.interruptSessionShard(10 * time.Second)
+	c.run(5 * time.Second)
+	driver.send(&packets.Publish{
+		Topic: c.topic, Payload: []byte("first"), QoS: 1, PacketID: 1, Retain: true,
+		Properties: makeUser("expected_retained", "none"),
+	})
+	driver.send(&packets.Publish{Topic: otherTopic, Payload: []byte("second"), QoS: 1, PacketID: 2})
+	driver.send(new(packets.Disconnect))
+	c.dispatch.expectPayloads("second")
+}
