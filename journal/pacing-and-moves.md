@@ -65,8 +65,23 @@ In the simulator, one of three gateways is lost for 8 s, and another gets its wo
 | 118% and 65%, as in the test | 17 | 6 | 0 |
 | 118% and 82% | 11 | 6 | 5 |
 
-Without the moves, none of six seeds recovered at 120%. The second row is not solved: a gateway whose live messages take most of its time can stay behind, and a further move only passes the backlog on.
-Applying a scan's result before the live messages that follow it did not help there (2 of 21 seeds took 38 s or more), and was left out.
+Without the moves, none of six seeds recovered at 120%. Both rows precede the next section, which solves the second.
+
+In the first row, 5 of 24 seeds still need over 20 s. In the two that were traced, the first move took a light subscriber, since the workers were under 20 s old and a backlog had lowered their counts.
+Keeping the counts after a tick that moves nothing left 2 of 24. It has no test of its own yet, and is left out.
+
+## A gateway that blames the brokers
+
+At 82% after the move, 7 of 24 seeds had deliveries of 8 to 31 s at 20 to 25 s after the return. Counters for each second showed failed heartbeats and new scans that no join explained, and the log their cause.
+The gateway's own unread input made its round trips slow, most of all to the brokers that carried its feeds. It quarantined those, and its feeds moved. The old source's queue still arrived, while the new one's messages were discarded and scanned for.
+
+| Option | Verdict |
+|---|---|
+| Apply a scan's result before the live messages that follow it | A wrong guess: 2 of 21 seeds still took 38 s or more |
+| Any node that is over 80% busy gives each host 2 s more | All 32 seeds recovered. But at an ordinary high load, no node would find a slow host in time |
+| **A gateway without a broker does so while its own work takes 95% of its time, and not for a silence** | The same 32 seeds recovered with one or two moves (`TestOverloadedGatewayReadsItsBacklogAfterAMove`) |
+
+Such a gateway still follows the agreement of the other nodes. Only a link that is slow for it alone is now tolerated for up to 2 s more.
 
 The move of all services stays for a gateway that becomes slow while the others have spare time. In its first 2 s, it cannot tell a slow CPU from too many clients.
 

@@ -35,17 +35,27 @@ func (*acceptingSink) HandleFilterMessage(wire.FilterMessage) bool { return true
 
 // startCatchUp resumes a subscription that is backlogBytes behind in each shard.
 func startCatchUp(t *testing.T, content []byte) *queueingBroker {
+	request := wire.SubscribeFilter{Start: wire.StartEarliest, Filter: []byte("#"), Partition: wire.AllShards}
+	for shard := range wire.ShardID(queueingShardCount) {
+		request.Cursors = request.Cursors.Add(wire.Span{Shard: shard, Generation: routetest.Generation})
+	}
+	return startQueueingBroker(t, content, func(feeds *Feeds) *RequestError {
+		_, err := feeds.Subscribe(new(acceptingSink), "", &request)
+		return err
+	})
+}
+
+// startQueueingBroker reports a head of backlogBytes in each shard to the feed that subscribe opens.
+func startQueueingBroker(t *testing.T, content []byte, subscribe func(*Feeds) *RequestError) *queueingBroker {
 	f := newShardedFixture(t, queueingShardCount)
 	b := &queueingBroker{mockBroker: f.brokers[1], content: content, head: backlogBytes}
 	b.scanHandler = b.queueScan
-	request := wire.SubscribeFilter{Start: wire.StartEarliest, Filter: []byte("#"), Partition: wire.AllShards}
 	var heads wire.Spans
 	for shard := range wire.ShardID(queueingShardCount) {
-		request.Cursors = request.Cursors.Add(wire.Span{Shard: shard, Generation: routetest.Generation})
 		heads = heads.Add(wire.MakeEmptySpan(shard, wire.ShardCursor{Generation: routetest.Generation, Offset: b.head}))
 	}
 	f.RunOn(f.gateway.Process, func() {
-		if _, err := f.feeds.Subscribe(new(acceptingSink), "", &request); err != nil {
+		if err := subscribe(f.feeds); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -115,5 +125,25 @@ func TestSparseFilterScansManyShardsPerRoundTrip(t *testing.T) {
 	b.runFor(300*time.Millisecond, 0)
 	if b.answeredCount < queueingShardCount {
 		t.Errorf("10 round trips have answered %d scans, expected at least %d", b.answeredCount, queueingShardCount)
+	}
+}
+
+// A group's member has no first pass, in which any scan is cheap.
+func TestScansOfASparseSelectionShareOneRoundTrip(t *testing.T) {
+	b := startQueueingBroker(t, nil, func(feeds *Feeds) *RequestError {
+		s, err := feeds.SubscribeSelected(new(acceptingSink), "", "#")
+		for shard := wire.ShardID(0); err == nil && shard < queueingShardCount; shard++ {
+			s.OpenShard(shard, wire.ShardCursor{Generation: routetest.Generation}, 0)
+		}
+		return err
+	})
+	maxOutstandingCount := 0
+	for range 300 {
+		b.runFor(time.Millisecond, 0)
+		maxOutstandingCount = max(maxOutstandingCount, len(b.answers))
+	}
+	if maxOutstandingCount != queueingShardCount {
+		t.Errorf("at most %d scans were outstanding, expected one for each of the %d shards",
+			maxOutstandingCount, queueingShardCount)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// A loop is full above minFullShare. It is so by its own work if that exceeds minWorkShare without the preemptions.
 	minFullShare = 0.8
 	minWorkShare = 0.7
+	// A loop whose own work exceeds minSaturatedShare has no idle time, so its input can have a standing queue.
+	minSaturatedShare = 0.95
 	// fullDuration is how long both last after their last tick. It outlasts the verdicts that a full loop has caused.
 	fullDuration = failover.MaxPause
 	// A loop is underused once it has stayed below maxUnderusedShare for minUnderusedDuration. Its spare capacity is
@@ -89,6 +91,11 @@ func (m *Manager) HasSpareTime() bool { return m.load.busyShare <= minFullShare 
 
 // IsFullOfWork reports whether this node's own work, and no lack of CPU time, has recently filled its event loop.
 func (m *Manager) IsFullOfWork() bool { return m.clock.Now < m.load.fullOfWorkUntil }
+
+// isSaturatedGateway is false for a broker, since the brokers' verdicts decide for the gateways that have none.
+func (m *Manager) isSaturatedGateway() bool {
+	return !m.config.Self.Roles.Has(wire.RoleBroker) && m.load.workShare > minSaturatedShare
+}
 
 // MayShareOverload reports whether IsFullOfWork holds, and the other gateways are full too or cannot have said so yet.
 func (m *Manager) MayShareOverload() bool {

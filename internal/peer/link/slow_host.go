@@ -229,6 +229,10 @@ func (m *Manager) compareHosts() {
 		if areMostFull && h.opinion.isLoopFull && !m.IsCongested() && (!h.isStarved || table.wouldReplaceAnother(h)) {
 			// Its own work delays it, and would delay any host that took it over, such as one that has just returned.
 			roundTrip = max(roundTrip-congestionAllowance, 0)
+		} else if m.isSaturatedGateway() {
+			// The host's frames wait for this node's reads. Feeds that left it would bring the queued messages again.
+			// A silence is not excused, and neither is a host that the other nodes agree on.
+			roundTrip = max(roundTrip-min(h.roundTripBeforeSilence, congestionAllowance), 0)
 		}
 		hasQueue := m.isNetworkFast() && roundTrip-h.distance >= minStandingQueue+slowFactor*table.baseline
 		h.updateQueuedTime(hasQueue, tickInterval)

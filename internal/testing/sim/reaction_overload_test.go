@@ -90,7 +90,7 @@ type manyGroupsWorker struct {
 	// batchSize is 0 for a worker that grants no credit.
 	batchSize int
 	// handleMessage may be nil.
-	handleMessage func(*wire.GroupMessage)
+	handleMessage func(groupIndex int, message *wire.GroupMessage)
 }
 
 // startGroupWorker acknowledges every message at once.
@@ -105,7 +105,7 @@ func (s *Simulation) startGroupWorker(w manyGroupsWorker) (worker *client) {
 			now, member := worker.process.Clock.Now, members[event.Context.(int)]
 			for worker.core.TakeBatch(now, member, max(w.batchSize, 1), &batch) {
 				for index := 0; w.handleMessage != nil && index < len(batch.Messages); index++ {
-					w.handleMessage(&batch.Messages[index])
+					w.handleMessage(event.Context.(int), &batch.Messages[index])
 				}
 				worker.core.FinishBatch(now, member, &batch, wire.GroupAcknowledged, 0)
 			}

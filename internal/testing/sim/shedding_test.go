@@ -15,23 +15,27 @@ import (
 // unevenWorkers describes the loss and the return of the last of three gateways. Each of the others has two workers.
 // The lost gateway's worker reconnects to the first, which lacks the capacity for it.
 type unevenWorkers struct {
+	// groupCounts has those of the lost gateway's worker, of the first gateway's two and of the second's two.
+	// A gateway can carry about 245 groups.
+	groupCounts [5]int
 	// isPinned lets the first gateway's workers reach no other.
 	isPinned bool
 	// duration is the time from the return to the end of the measurement.
 	duration time.Duration
 }
 
+// heavyWorkerCounts loads the first gateway to 118%, and to 65% once its heaviest worker has moved.
+var heavyWorkerCounts = [5]int{100, 130, 60, 100, 100}
+
 // measureReturn returns the longest delivery to a group in the last 5 s, and the number of moves.
 func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Duration, moveCount uint64) {
-	// A gateway can carry about 245 groups. The second is full, and the first has 120% of that with a third worker.
-	groupCounts := []int{100, 130, 60, 100, 100}
 	const kibibyteCost = 1200 * time.Microsecond
 	configure := func(config *Config) { config.Seed, config.ShardCount, config.GatewayCount = seed, 4, 3 }
 	runLoad(t, configure, loadProfile{clientCount: 2, topicsPerClient: 10, payloadBytes: 200}, func(g *loadGenerator) {
 		s, gateways := g.sim, g.sim.selectNodes(wire.RoleIngress)
 		// The only publisher stays on the second gateway.
 		g.clients = g.clients[1:]
-		recordDelivery := func(message *wire.GroupMessage) {
+		recordDelivery := func(_ int, message *wire.GroupMessage) {
 			var content wire.Content
 			if err := content.Decode(message.Content); err != nil {
 				s.abortf("decode a group's message: %v", err)
@@ -39,7 +43,7 @@ func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Du
 			longest = max(longest, s.world.Now()-time.Duration(binary.LittleEndian.Uint64(content.Payload)))
 		}
 		var filters []string
-		for index := range slices.Max(groupCounts) {
+		for index := range slices.Max(u.groupCounts[:]) {
 			filters = append(filters, string(g.clients[0].topics[index%len(g.clients[0].topics)]))
 		}
 		var workers []*client
@@ -60,7 +64,7 @@ func (u unevenWorkers) measureReturn(t *testing.T, seed uint64) (longest time.Du
 				servers = gateways[:1]
 			}
 			workers = append(workers, s.startGroupWorker(manyGroupsWorker{
-				namePrefix: fmt.Sprint(index, "-"), filters: filters[:groupCounts[index]], gateways: servers,
+				namePrefix: fmt.Sprint(index, "-"), filters: filters[:u.groupCounts[index]], gateways: servers,
 				batchSize: 500, handleMessage: recordDelivery,
 			}))
 			release := blockOtherGateways(index, gatewayIndex)
@@ -95,7 +99,7 @@ func TestOverloadedGatewayMovesSingleWorkersToAHostThatReturns(t *testing.T) {
 	const maxMoveCount = 3
 	var totalMoveCount uint64
 	for seed := uint64(1); seed <= maxLoadSeed; seed++ {
-		longest, moveCount := unevenWorkers{duration: 45 * time.Second}.measureReturn(t, seed)
+		longest, moveCount := unevenWorkers{groupCounts: heavyWorkerCounts, duration: 45 * time.Second}.measureReturn(t, seed)
 		if longest == 0 || longest > failover.MaxPause {
 			t.Errorf("seed %d: the longest delivery took %s, expected one within %s", seed, longest, failover.MaxPause)
 		}
@@ -108,11 +112,26 @@ func TestOverloadedGatewayMovesSingleWorkersToAHostThatReturns(t *testing.T) {
 	}
 }
 
+// One move takes the gateway from 118% to 82%, which leaves it little time for its backlog.
+func TestOverloadedGatewayReadsItsBacklogAfterAMove(t *testing.T) {
+	t.Parallel()
+	scenario := unevenWorkers{groupCounts: [5]int{90, 100, 100, 100, 100}, duration: 25 * time.Second}
+	for seed := uint64(1); seed <= maxLoadSeed; seed++ {
+		longest, moveCount := scenario.measureReturn(t, seed)
+		if longest == 0 || longest > failover.MaxPause {
+			t.Errorf("seed %d: the longest delivery took %s, expected one within %s", seed, longest, failover.MaxPause)
+		}
+		if moveCount == 0 || moveCount > 2 {
+			t.Errorf("seed %d: %d clients were asked to move, expected 1 or 2", seed, moveCount)
+		}
+	}
+}
+
 func TestOverloadedGatewayRarelyMovesWorkersThatComeBack(t *testing.T) {
 	t.Parallel()
 	// The waits are at least 10, 20 and 40 s.
 	const maxMoveCount = 3
-	_, moveCount := unevenWorkers{isPinned: true, duration: 40 * time.Second}.measureReturn(t, 1)
+	_, moveCount := unevenWorkers{groupCounts: heavyWorkerCounts, isPinned: true, duration: 40 * time.Second}.measureReturn(t, 1)
 	if moveCount == 0 || moveCount > maxMoveCount {
 		t.Errorf("%d clients were asked to move, expected 1 to %d", moveCount, maxMoveCount)
 	}
