@@ -44,8 +44,13 @@ func TestLeaderWithFullLinksAppendsHeartbeats(t *testing.T) {
 	}
 	for propose(f.makeProposal("trip", make([]byte, 512<<10)).Command) == wire.StatusAcknowledged {
 	}
-	joinStatus, heartbeatStatus := propose(encodeCommand(wire.GroupJoin)), propose(encodeCommand(wire.GroupHeartbeat))
-	if joinStatus != wire.StatusBusy || heartbeatStatus != wire.StatusAcknowledged {
-		t.Errorf("the join got %q and the heartbeat %q, expected only the former to wait", joinStatus, heartbeatStatus)
+	for _, operation := range []wire.GroupOperation{wire.GroupInspect, wire.GroupJoin, wire.GroupHeartbeat} {
+		expected := wire.StatusAcknowledged
+		if operation == wire.GroupInspect {
+			expected = wire.StatusBusy
+		}
+		if status := propose(encodeCommand(operation)); status != expected {
+			t.Errorf("operation %d got %q, expected %q", operation, status, expected)
+		}
 	}
 }

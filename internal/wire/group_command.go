@@ -56,10 +56,12 @@ const (
 	GroupEvict
 )
 
-// IsGroupHeartbeat reports whether an encoded command of any kind is a GroupHeartbeat. Those are exempt from
-// backpressure: their senders limit them, and a member whose heartbeats wait is replaced, which costs far more.
+// IsGroupHeartbeat reports whether an encoded command of any kind is a GroupHeartbeat, or the GroupJoin that is an
+// attachment's first. Those are exempt from backpressure: their senders limit them, and a member whose heartbeats wait
+// is replaced, which costs far more.
 func IsGroupHeartbeat(command []byte) bool {
-	return len(command) > 1 && CommandKind(command[0]) == CommandGroup && GroupOperation(command[1]) == GroupHeartbeat
+	return len(command) > 1 && CommandKind(command[0]) == CommandGroup &&
+		(GroupOperation(command[1]) == GroupHeartbeat || GroupOperation(command[1]) == GroupJoin)
 }
 
 // TopicKey is a hash of a topic. Topics with the same key are ordered together, so a collision only costs time.

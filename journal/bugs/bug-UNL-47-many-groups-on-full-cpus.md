@@ -13,3 +13,5 @@ An independent model reviewer listed it from the measurements in [many-groups](.
 **Attempt, which fixed a part.** The members' feeds no longer wait for one turn each, and their ticks visit no shards ([figures](../readers-in-a-recovery.md#many-groups-after-a-kill)). Seven runs on three CPUs had 0.8 to 2.2 s, and four of 9bf675b9 1.3 to 3.1 s.
 What remains is the window of joins, which admits about 400 per second on a saturated gateway. A wider one was tried and rejected.
 The test charges its gateway for bytes, so it would also need a denser encoding of the grants, which was not built.
+
+Joins no longer wait with the publishes of an overloaded gateway ([LIM-8](bug-LIM-8-returning-host-collapses-busy-survivors.md#on-real-processes)). The window and the cost of a join are unchanged.

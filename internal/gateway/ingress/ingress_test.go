@@ -368,11 +368,11 @@ func TestGroupHeartbeatPassesTheProposalsThatWaitForAFullLink(t *testing.T) {
 		f.publish(publish)
 	}
 	f.RunFor(2 * stallTimeout)
-	for _, operation := range []wire.GroupOperation{wire.GroupJoin, wire.GroupHeartbeat} {
+	for _, operation := range []wire.GroupOperation{wire.GroupInspect, wire.GroupJoin, wire.GroupHeartbeat} {
 		command, heldBytes := (&wire.GroupCommand{Operation: operation}).Append(nil), f.ingress.GetStatistics().HeldBytes
 		f.RunOn(f.node.Process, func() { f.ingress.Propose(f, Tag{}, f.ingress.FindShard([]byte("trip/1")), command) })
-		if isHeld := f.ingress.GetStatistics().HeldBytes > heldBytes; isHeld != (operation == wire.GroupJoin) {
-			t.Errorf("isHeld = %t for operation %d, expected true only for a join", isHeld, operation)
+		if isHeld := f.ingress.GetStatistics().HeldBytes > heldBytes; isHeld != (operation == wire.GroupInspect) {
+			t.Errorf("isHeld = %t for operation %d, expected true only for an inspection", isHeld, operation)
 		}
 	}
 }
