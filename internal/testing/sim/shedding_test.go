@@ -99,7 +99,8 @@ func TestOverloadedGatewayMovesSingleWorkersToAHostThatReturns(t *testing.T) {
 	const maxMoveCount = 3
 	var totalMoveCount uint64
 	for seed := uint64(1); seed <= maxLoadSeed; seed++ {
-		longest, moveCount := unevenWorkers{groupCounts: heavyWorkerCounts, duration: 45 * time.Second}.measureReturn(t, seed)
+		scenario := unevenWorkers{groupCounts: heavyWorkerCounts, duration: 45 * time.Second}
+		longest, moveCount := scenario.measureReturn(t, seed)
 		if longest == 0 || longest > failover.MaxPause {
 			t.Errorf("seed %d: the longest delivery took %s, expected one within %s", seed, longest, failover.MaxPause)
 		}
@@ -131,7 +132,8 @@ func TestOverloadedGatewayRarelyMovesWorkersThatComeBack(t *testing.T) {
 	t.Parallel()
 	// The waits are at least 10, 20 and 40 s.
 	const maxMoveCount = 3
-	_, moveCount := unevenWorkers{groupCounts: heavyWorkerCounts, isPinned: true, duration: 40 * time.Second}.measureReturn(t, 1)
+	scenario := unevenWorkers{groupCounts: heavyWorkerCounts, isPinned: true, duration: 40 * time.Second}
+	_, moveCount := scenario.measureReturn(t, 1)
 	if moveCount == 0 || moveCount > maxMoveCount {
 		t.Errorf("%d clients were asked to move, expected 1 to %d", moveCount, maxMoveCount)
 	}
