@@ -45,7 +45,7 @@ func newSlowCluster(t *testing.T, founderCount int, handshakeCost time.Duration)
 	for range founderCount {
 		config, processor := credentials.PeerTLS().Clone(), make(chan struct{}, 1)
 		certificate := config.Certificates[0]
-		config.Certificates = nil
+		// Certificates stays, since the port derives its hello token from it. A dialer's server name selects this callback.
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			processor <- struct{}{}
 			defer func() { <-processor }()

@@ -13,3 +13,6 @@ An independent model reviewer found it among the limits that only the manual and
 
 **Cost.** Where nodes have different keys, a node's first handshake with a port shares the slots of the unknown dialers, and the bound is doubled until all are known. The generated credentials have one key.
 Whoever reads the nodes' traffic can copy the name. A flood of ClientHellos still takes CPU time.
+
+The doubled bound showed in `TestCatalogRequestPassesABurstOfLinkHandshakes`, which failed once on an overloaded machine. Its fixture had removed the port's key in order to slow the handshakes, so the port knew no dialer.
+A voter's dial behind the burst then took up to 380 ms instead of 145, in 12 runs each. The fixture now keeps the key, which restores the test's scenario with the same limits.
