@@ -28,6 +28,8 @@ const (
 	readDuration         = time.Second
 )
 
+const connectedTopic, connectedFilterName = "state/c", "a connected filter"
+
 var (
 	equivalenceTopics  = []string{"state/a/1", "state/a/2", "state/b/1", "state/b/2", "state/c"}
 	equivalenceFilters = []string{"state/#", "state/a/#", "state/b/1"}
@@ -48,6 +50,8 @@ type restartHistory struct {
 	filterCursors map[string]*cursors.FilterCursor
 	// lines describes the steps and what each read has received.
 	lines []string
+	// connectedReads last for the whole history.
+	connectedReads []namedRead
 }
 
 func configureRestartHistory(config *Config) {
@@ -81,7 +85,21 @@ func (h *restartHistory) restart() {
 	h.publishUntilAcknowledged(h.clients[0], "probe")
 }
 
+// waitForConnectedReads lets those reads return from a shutdown. A purge would otherwise remove messages that they have
+// received only in the run without one.
+func (h *restartHistory) waitForConnectedReads(topic string) {
+	isBehind := func(read namedRead) bool {
+		readsTopic := read.name == connectedFilterName+" of " || topic == connectedTopic
+		return readsTopic && len(read.transcript.byTopic[topic]) < len(h.positions[topic])
+	}
+	hasCaughtUp := func() bool { return !slices.ContainsFunc(h.connectedReads, isBehind) }
+	if !hasCaughtUp() && !h.pollUntil(5*time.Second, hasCaughtUp) {
+		h.abortf("a connected read lacks messages of %s after 5 s", topic)
+	}
+}
+
 func (h *restartHistory) purge(topic string) {
+	h.waitForConnectedReads(topic)
 	h.lines = append(h.lines, "purge "+topic)
 	h.purgeFilter(topic)
 	h.runFor(readDuration / 4)
@@ -212,11 +230,11 @@ func runRestartHistory(t *testing.T, seed uint64, hasShutdowns bool) (lines []st
 			}
 			s.catalog.commit(change)
 		}
-		connectedReads := []namedRead{
-			h.startRead("a connected topic", "state/c", func(r *sdkReader) error {
+		h.connectedReads = []namedRead{
+			h.startRead("a connected topic", connectedTopic, func(r *sdkReader) error {
 				return r.subscribeToTopic(wire.StartNext, wire.Position{})
 			}),
-			h.startRead("a connected filter", "", func(r *sdkReader) error {
+			h.startRead(connectedFilterName, "", func(r *sdkReader) error {
 				return r.subscribeToFilter("state/#", wire.StartRetained, "", nil)
 			}),
 		}
@@ -228,7 +246,7 @@ func runRestartHistory(t *testing.T, seed uint64, hasShutdowns bool) (lines []st
 			h.runPhase()
 		}
 		s.runFor(10 * time.Second)
-		h.finishReads(connectedReads)
+		h.finishReads(h.connectedReads)
 		lines = h.lines
 	})
 	if err != nil {
