@@ -3,8 +3,8 @@ package filterfeed
 import "github.com/hivelane/hivelane/internal/wire"
 
 // A page lists a retained message that follows the cursor once that message has left the stream. A latest-only scan
-// from that cursor returns the same message as expired state (expired_state.go). Neither read knows of the other, so the
-// subscription remembers the latest-only messages of a shard's pages until its cursor has passed them all.
+// from that cursor returns the same message as expired state (expired_state.go). Neither read knows of the other, so
+// the subscription remembers the latest-only messages of a shard's pages until its cursor has passed them all.
 
 // maxListedCount limits the remembered messages of a node to about 40 MiB. On overflow, one can arrive twice.
 const maxListedCount = 1 << 20
