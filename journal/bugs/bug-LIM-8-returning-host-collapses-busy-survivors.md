@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestReturnOfAHostKeepsThePauseLimitOfSaturatedSurvivors` in `internal/testing/sim`
-- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 11 s, and up to 35 s in the first 25 s after its return. In 1 of 12 runs they still took 39 s afterwards.
+- **Known issue:** If the survivors of a killed host lack the CPU time for its hundreds of groups, deliveries take up to 15 s, and up to 35 s in the first 25 s after its return. In 1 of 15 runs they still took 39 s afterwards.
 
 Found by an independent model tester, on real processes. Three hosts of one core had 800 groups and 9,000 phones, and delays grew to 33 and 43 s in 3 of 7 runs.
 
@@ -80,6 +80,9 @@ Joins are now exempt too, with the same two tests as heartbeats. The table has t
 
 The longest delivery while the host was down stayed at 9 to 10 s. It is that of the publishes, for which the survivors lack the capacity.
 The later runs at 7,000 also let four times as many small scans be outstanding. That showed no gain, and was left out.
+
+The unchanged script then passed three runs at c5ccc60b on a busy machine, and its control one. Groups took 15.0, 4.8 and 4.4 s while the host was down, 20.3, 5.7 and 8.5 s in the 25 s after its return, and 0.97, 0.09 and 0.05 s afterwards.
+Three runs cannot show that a collapse in one of twelve has become rarer.
 
 **What remains there.** The survivors are at their capacity, so they read the backlog of the kill slowly. A move adds to it, since the worker joins 600 groups and scans their shards again: one paused its members for 6 s, and another for 13 s.
 The profiles are flat: a group's message takes 30 to 40% of a survivor's time, and its report about 15%, since nearly each message changes another shard of its member.
