@@ -56,7 +56,10 @@ warning. Without --wait, the exit code is 0 whatever the health.`,
 				if nodeNames, nameError = expandHostNames(status, *names, false); nameError != nil {
 					return ""
 				}
-				return cmp.Or(describeAbsentNode(status, nodeNames), describeUnsettled(status))
+				if condition := cmp.Or(describeAbsentNode(status, nodeNames), describeUnsettled(status)); condition != "" {
+					return condition
+				}
+				return describeUnjoinedNode(command.Context(), admin)
 			})
 			if nameError != nil {
 				return nameError
@@ -159,6 +162,16 @@ func describeAbsentNode(status *control.Status, names []string) string {
 		if node := nodes[len(nodes)-1]; !node.Reachable || node.State == control.NodePartitioned {
 			return fmt.Sprintf("node %q is %s", name, node.State)
 		}
+	}
+	return ""
+}
+
+// describeUnjoinedNode returns "" unless the node behind flags has yet to join. Such a node passes on the catalog's
+// status, which omits it, while it resets the connections of clients.
+func describeUnjoinedNode(ctx context.Context, flags *adminFlags) string {
+	err := flags.call(ctx, http.MethodGet, "/readyz", nil, nil)
+	if err != nil && strings.Contains(err.Error(), admin.NotJoinedText) {
+		return err.Error()
 	}
 	return ""
 }

@@ -29,7 +29,7 @@ import (
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
-var errNotJoined = errors.New("the node has not joined a cluster yet")
+var errNotJoined = errors.New(admin.NotJoinedText)
 
 type node struct {
 	config Config

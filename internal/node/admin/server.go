@@ -34,6 +34,9 @@ const (
 	AcceptancePath = "/acceptz"
 )
 
+// NotJoinedText is part of a failed readiness probe's answer until the node, or each node of the host, has joined.
+const NotJoinedText = "the node has not joined a cluster yet"
+
 // probeTimeout limits each probe.
 const probeTimeout = 5 * time.Second
 
