@@ -74,10 +74,16 @@ func (s *shard) updateOffer() {
 	}
 }
 
+// isProxyFor reports whether gateway may have chosen this follower. Any other gateway has addressed it as the previous
+// leader, and repeats those proposals in the new term, so forwarding them would replicate each twice.
+func (s *shard) isProxyFor(gateway link.Session) bool {
+	return gateway.IsLocal() || s.offerHolders[gateway]
+}
+
 // forwardProposal passes a gateway's proposal to the leader, and returns StatusAcknowledged if it did.
 func (b *Broker) forwardProposal(gateway link.Session, propose *wire.Propose) wire.Status {
 	s := b.findShard(propose.Shard, propose.Generation)
-	if s == nil || s.group.IsLeader() {
+	if s == nil || s.group.IsLeader() || !s.isProxyFor(gateway) {
 		return wire.StatusNotLeader
 	}
 	leader := b.links.GetPeer(s.group.GetLeader().Node)

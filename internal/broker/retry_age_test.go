@@ -30,7 +30,9 @@ func TestRecreatedShardCountsTheTimeThatARetrySpentOnTheLinks(t *testing.T) {
 		command := wire.PublishCommand{Producer: 1, PublishHeader: header, Topic: []byte("trip"), Content: make([]byte, 10)}
 		receiver := f.routes[0].Leader
 		if test.isProxied {
+			unlinked := &wire.UnlinkedBrokers{Nodes: []wire.NodeID{receiver}}
 			receiver = receiver%3 + 1
+			f.send(f.gateway, receiver, unlinked)
 		}
 		address := fmt.Sprint("node-", uint64(receiver))
 		f.world.Block("node-100", address)
