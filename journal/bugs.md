@@ -136,11 +136,12 @@ An unmet one is a speed target that only a benchmark shows.
 | [DLV-1](bugs/bug-DLV-1-drain-repeats-qos0.md) | fixed | A drain repeated QoS 0 messages | `TestDrainRepeatsNoQoS0MessageWithADelayedAcknowledgment` |
 | [DLV-2](bugs/bug-DLV-2-waits-for-pins-add-up.md) | fixed | The waits of pipelined SUBSCRIBE packets for their pins added up | `TestPipelinedSubscribesShareOneWaitForTheirPins` |
 | [DSN-1](bugs/bug-DSN-1-repair-overloads-the-survivors.md) | fixed | The repair of a lost zone overloads the survivors | `TestRepairOfAZoneOverloadsNoSurvivor` |
-| [DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md) | open | A zone's return can overload capped links | `TestZoneReturnsOnNearlyFullLinks` |
+| [DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md) | open | A zone's return can overload capped links | `TestZoneReturnsOnFullLinks` |
 | [DSN-1c](bugs/bug-DSN-1c-paced-repair-leaves-two-voters.md) | fixed | A paced repair leaves shards with two voters for too long | `TestHostPausesSoonAfterTheReturnOfAnotherZonesBrokers` |
 | [DSN-1d](bugs/bug-DSN-1d-proxies-overload-the-survivors.md) | fixed | Proxies for a slow survivor overload the others | `TestSlowLeaderHasAProxyOnlyWithAFastMajority` |
 | [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | fixed | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
+| [DSN-3b](bugs/bug-DSN-3b-status-wait-before-the-join.md) | fixed | `status --wait` succeeds through a node that has not joined | `TestStatusWaitsUntilTheAskedNodeHasJoined` |
 | [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | fixed | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |
 | [DSN-L4](bugs/bug-DSN-L4-stalls-move-every-trunk.md) | fixed | Each stall of a node moves its trunks there and back | `TestStallsOfNoisyNodesCauseFewDials` |
 | [DSN-P1](bugs/bug-DSN-P1-three-busy-hosts-recover-late.md) | fixed | Three busy hosts recover late after one was starved | `TestGoodputReturnsAfterOneOfThreeBusyHostsWasStarved` |

@@ -222,7 +222,7 @@ func (b *Broker) advanceTask(task *backfillTask, missing wire.RetentionRange) bo
 		}
 		isLost = false
 		backoff := b.backfill.getRemainingBackoff(node, b.clock.Now)
-		if backoff > 0 && !b.hasLeastShare(int64(missing.Length)) {
+		if (backoff > 0 || b.isSourceQueueing(node)) && !b.hasLeastShare(int64(missing.Length)) {
 			continue
 		}
 		if peer := b.links.GetPeer(node); peer != nil && !slices.Contains(task.deferred, node) && slices.Contains(trusted, member) {

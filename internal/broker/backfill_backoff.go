@@ -55,6 +55,13 @@ func (f *backfill) getRemainingBackoff(source wire.NodeID, now time.Duration) ti
 	return max(backoff.startedAt+backoff.duration-now, 0)
 }
 
+// isSourceQueueing reports whether a request to source would add to a queue that live traffic waits in. A backoff knows
+// only the queues that earlier requests have met, and each step of a refill starts without one.
+func (b *Broker) isSourceQueueing(source wire.NodeID) bool {
+	peer := b.links.FindPeer(source)
+	return peer != nil && b.load.liveBytes > b.backfill.backoffs[source].liveBytes && peer.HasQueue()
+}
+
 // hasLeastShare reports whether a request of requestBytes is within the share that a backfill gets beside live
 // replication or in a congested network. No backoff delays that.
 func (b *Broker) hasLeastShare(requestBytes int64) bool {

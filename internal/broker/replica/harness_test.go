@@ -26,7 +26,8 @@ type testLink struct {
 	// isSlow and hasBacklog are the sender's opinion of the receiver.
 	isSlow, hasBacklog bool
 	// wasSlow is a quarantine without a suspicion.
-	wasSlow bool
+	wasSlow  bool
+	hasQueue bool
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -36,6 +37,7 @@ func (l *testLink) CountQueuedBytes() int                  { return len(l.queue)
 func (l *testLink) HasCatchUpCredit() bool                 { return true }
 func (l *testLink) RecordCatchUp(int)                      {}
 func (l *testLink) HasBacklog() bool                       { return l.hasBacklog }
+func (l *testLink) HasQueue() bool                         { return l.hasQueue }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow || l.wasSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }

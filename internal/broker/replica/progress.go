@@ -28,7 +28,8 @@ const (
 	// linkWarmUp keeps a broker that has just returned out of the chains while its other links, to
 	// followers and to gateways, are still being dialed.
 	linkWarmUp = 2 * time.Second
-	// maxUnprobedBytes limits the old entries that a new leader sends to a quarantined broker, which may have them.
+	// maxUnprobedBytes limits the old entries that a new leader sends to a broker that is quarantined or has a queue,
+	// since it may have them.
 	maxUnprobedBytes = 4 << 10
 	// snapshotRetryDelay spaces the snapshots for a follower that discards them for lack of memory.
 	snapshotRetryDelay = 5 * time.Second
@@ -146,7 +147,8 @@ func (g *Group) createFollower(member wire.Member) *follower {
 	}
 	switch {
 	case f.link == nil:
-	case f.link.IsQuarantined() && len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) > maxUnprobedBytes:
+	case (f.link.IsQuarantined() || f.link.HasQueue()) &&
+		len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) > maxUnprobedBytes:
 		g.sendProbe(f)
 	case l.sentIndex < l.noOpIndex && g.configurations.getLatest().isVoter(f.ID):
 		// After an election a voter nearly always has the log up to its base, and a probe would delay the

@@ -27,6 +27,8 @@ type Link interface {
 	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
+	// HasQueue reports whether frames wait longer on this link than on most others.
+	HasQueue() bool
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.

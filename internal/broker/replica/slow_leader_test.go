@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -182,5 +183,26 @@ func TestSlowLeaderIsReplacedIfAllMembersAreQuarantined(t *testing.T) {
 	c.setSlow(true, 1, 2, 3)
 	if c.run(failover.MaxPause / 2); c.findLeader() <= 1 {
 		t.Errorf("leader = member %d, expected member 2 or 3", c.findLeader())
+	}
+}
+
+// The leader crashes before any member has compacted the entry.
+func TestNewLeaderRepeatsNoLargeLogOnALinkWithAQueue(t *testing.T) {
+	for _, hasQueue := range []bool{false, true} {
+		c := newTestCluster(t, 1, 5)
+		command := strings.Repeat("a", 2*maxUnprobedBytes)
+		c.propose(1, command)
+		c.settle()
+		link := c.links[[2]int{2, 3}]
+		link.hasQueue, link.isStalled = hasQueue, true
+		c.crash(1)
+		c.run(failover.MaxCampaignTimeout)
+		c.expectLeader(2)
+		if isRepeated := len(link.queue) > len(command); isRepeated == hasQueue {
+			t.Errorf("hasQueue=%t: member 2 has sent %d bytes after an entry of %d", hasQueue, len(link.queue), len(command))
+		}
+		link.isStalled = false
+		c.run(time.Second)
+		c.expectApplied(command, 2, 3, 4, 5)
 	}
 }

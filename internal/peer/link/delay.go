@@ -76,6 +76,12 @@ func (p *Peer) GetRecentMinRoundTrip() time.Duration {
 	return slices.Min(p.liveness.delay.recentMinimums[:])
 }
 
+// HasQueue reports whether the session queues by minStandingQueue more than those with most other hosts. A delay that
+// lasts ends that within two times recentRoundTripPeriod, since it then counts as distance.
+func (p *Peer) HasQueue() bool {
+	return p.EstimateRoundTrip()-p.GetRecentMinRoundTrip() > minStandingQueue+p.manager.hostTable.commonRoundTrip
+}
+
 // estimateRoundTrip ignores a single late echo. The result grows while an echo is overdue, so a blocked link is slow
 // before its next heartbeat arrives. A clock waits for up to heartbeatPeriod to be sent, and again to be echoed.
 func (e *delayEstimator) estimateRoundTrip(runningTime, heartbeatPeriod time.Duration) time.Duration {

@@ -12,7 +12,8 @@ import (
 // makes them reach the same one. These are all effects of a node's verdict on a host's brokers:
 //
 //	suspected    replica  They get no leadership, and a voter supports a candidate that has lost them as its leader.
-//	             route    Followers become their proxies in shards with a fast majority, and pass on their results.
+//	             route    If a detour is faster (detour.go), followers pass on their results, and become their proxies
+//	                      in shards with a fast majority.
 //	             reader   Reads prefer other replicas.
 //	             link     Their reports and queues do not count as the cluster's.
 //	quarantined  replica  Followers challenge them as leaders, and they lose their positions in the chains.

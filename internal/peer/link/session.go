@@ -34,6 +34,9 @@ type Session interface {
 	HasBacklog() bool
 	CountSpareBytes() int
 
+	// HasQueue reports whether frames have recently begun to wait longer than on the sessions with most other hosts.
+	HasQueue() bool
+
 	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
 	GetMaxFrameAge() time.Duration
 	// HasMissedHeartbeat reports whether nothing had arrived for 1.5 heartbeat periods at the last tick.

@@ -92,6 +92,8 @@ type host struct {
 	quarantineDuration, quarantinedUntil time.Duration
 	// quarantinedAt is the start of the latest quarantine. One that resumes before quarantinedUntil keeps its start.
 	quarantinedAt time.Duration
+	// hasFasterDetour is set while the host is suspected or quarantined for a delay that its other links do not have.
+	hasFasterDetour bool
 	// wasReplaced is set if the host last left the quarantine because another one entered it.
 	wasReplaced bool
 	// Once outlierTime reaches failover.DegradationDelay, the host is told that it is an outlier, until outlierUntil.
@@ -239,7 +241,9 @@ func (m *Manager) compareHosts() {
 		hasStandingQueue := hasQueue && h.queuedTime >= standingQueueDuration
 		// Admission can limit the cluster to the pace of a starved host, whose round trip then stays short.
 		limitsCluster := mayOneHostLimit && h.isStarved && roundTrip > failover.SlowRoundTrip/2
-		m.updateQuarantine(h, roundTrip > table.slowRoundTrip || hasStandingQueue || limitsCluster, tickInterval)
+		isSlow := roundTrip > table.slowRoundTrip || hasStandingQueue || limitsCluster
+		m.updateQuarantine(h, isSlow, tickInterval)
+		h.updateDetour(now, isSlow)
 		h.agreement = agreement{}
 		table.hasSlowHost = table.hasSlowHost || h.isQuarantined || now < h.suspectedUntil
 		isOutlier := roundTrip > outlierFactor*table.slowRoundTrip

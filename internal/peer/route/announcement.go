@@ -32,7 +32,7 @@ type announcer struct {
 	// receivers has a restarted broker before the directory lists it.
 	receivers          []*receiver
 	receiversBySession map[link.Session]*receiver
-	// The versions count the changes of proxyTable.announced and proxyTable.slow.
+	// The versions count the changes of proxyTable.announced and proxyTable.bypassed.
 	unlinkedVersion, slowVersion int
 	hasStaleReceivers            bool
 	// nextIndex is the receiver whose turn is next.
@@ -57,7 +57,7 @@ func (p *proxyTable) updateReceiver(r *receiver) {
 		r.peer.Send(&wire.UnlinkedBrokers{Nodes: p.announced})
 	}
 	if r.slowVersion != p.slowVersion {
-		r.slowVersion, p.spentBytes = p.slowVersion, p.spentBytes+frameCostBytes+nodeIDBytes*len(p.slow)
+		r.slowVersion, p.spentBytes = p.slowVersion, p.spentBytes+frameCostBytes+nodeIDBytes*len(p.bypassed)
 		p.sendSlowBrokers(r.peer)
 	}
 }
@@ -90,10 +90,10 @@ func (t *Table) sendAnnouncements() {
 	p.hasStaleReceivers = slices.ContainsFunc(p.receivers, p.isStale)
 }
 
-// findAffectedBrokers returns the slow brokers, and the replicas of the shards that need a proxy.
+// findAffectedBrokers returns the bypassed brokers, and the replicas of the shards that need a proxy.
 func (t *Table) findAffectedBrokers() map[wire.NodeID]bool {
 	isSlow, isAffected := map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
-	for _, id := range t.proxies.slow {
+	for _, id := range t.proxies.bypassed {
 		isSlow[id], isAffected[id] = true, true
 	}
 	for shard := range t.routes {

@@ -18,8 +18,8 @@ type proxyTable struct {
 	offers [][]link.Session
 	// unlinked is the result of the last check, and announced the list that the brokers are told.
 	unlinked, announced []wire.NodeID
-	// slow is the list of slow brokers that the brokers are told.
-	slow                []wire.NodeID
+	// slow is the list of slow brokers, and bypassed the part of it that the brokers are told.
+	slow, bypassed      []wire.NodeID
 	isAnnouncementStale bool
 	// An idle node waits for both times.
 	nextCheckAt, nextIdleCheckAt time.Duration
@@ -71,7 +71,7 @@ func (t *Table) handleProxyRoute(follower link.Session, body []byte) error {
 	shard, current := next.Shard, &t.routes[next.Shard]
 	order := compareTerms(next, current)
 	hasLeadersRoute := order == 0 && t.links.GetPeer(current.Leader) != nil
-	if next.Leader == 0 || order < 0 || hasLeadersRoute && !slices.Contains(t.proxies.slow, current.Leader) {
+	if next.Leader == 0 || order < 0 || hasLeadersRoute && !slices.Contains(t.proxies.bypassed, current.Leader) {
 		if slices.Contains(t.proxies.offers[shard], follower) {
 			t.publishChange(Change{Shard: shard, IsInterruption: t.removeOffer(shard, follower)})
 		}
@@ -114,7 +114,7 @@ func (t *Table) removeOffer(shard wire.ShardID, follower link.Session) (wasProxy
 // slow replica anyway, and the proxy would receive every entry twice.
 func (t *Table) resolveLeader(shard wire.ShardID) link.Session {
 	p, leader := &t.proxies, t.links.GetPeer(t.routes[shard].Leader)
-	if leader != nil && !p.isSlow(leader) {
+	if leader != nil && !slices.Contains(p.bypassed, t.routes[shard].Leader) {
 		p.offers[shard] = nil
 	}
 	offers := p.offers[shard]

@@ -10,19 +10,24 @@ import (
 // A broker can be slow for this gateway alone, and then keeps its leaderships. The gateway announces it, and the
 // brokers respond as to a broken link: followers offer to be proxies, and pass on the slow broker's results.
 // A suspicion is enough, because a false one costs only a retry of the pending proposals and one more hop.
+// A broker that is as slow for the others is not announced, since no follower reaches it sooner.
 
-// announceSlowBrokers lists the suspected brokers, or else the quarantined ones. A quarantined broker that is
-// no longer suspected is thus a valid proxy and successor for the next slow one.
+// announceSlowBrokers lists the suspected brokers, or else the quarantined ones, and announces those with a faster
+// detour. A quarantined broker that is no longer suspected is thus a valid proxy and successor for the next slow one.
 func (t *Table) announceSlowBrokers() {
 	p := &t.proxies
 	slow := t.selectBrokers(link.Session.IsSuspected)
 	if len(slow) == 0 {
 		slow = t.selectBrokers(link.Session.IsQuarantined)
 	}
-	if slices.Equal(slow, p.slow) {
+	lacksDetour := func(id wire.NodeID) bool { return !t.links.FindPeer(id).HasFasterDetour() }
+	bypassed := slices.DeleteFunc(slices.Clone(slow), lacksDetour)
+	if !slices.Equal(bypassed, p.bypassed) {
+		p.slowVersion, p.hasStaleReceivers = p.slowVersion+1, true
+	} else if slices.Equal(slow, p.slow) {
 		return
 	}
-	p.slow, p.slowVersion, p.hasStaleReceivers = slow, p.slowVersion+1, true
+	p.slow, p.bypassed = slow, bypassed
 	for shard, offers := range p.offers {
 		if len(offers) > 0 {
 			t.publishChange(Change{Shard: wire.ShardID(shard)})
@@ -45,7 +50,7 @@ func (t *Table) selectBrokers(predicate func(link.Session) bool) (ids []wire.Nod
 }
 
 func (p *proxyTable) sendSlowBrokers(peer link.Session) {
-	peer.Send(&wire.SlowBrokers{UnlinkedBrokers: wire.UnlinkedBrokers{Nodes: p.slow}})
+	peer.Send(&wire.SlowBrokers{UnlinkedBrokers: wire.UnlinkedBrokers{Nodes: p.bypassed}})
 }
 
 func (p *proxyTable) isSlow(broker link.Session) bool {

@@ -245,28 +245,38 @@ func (g *loadGenerator) loadCappedBrokers(bytesPerSecond int) {
 	}
 }
 
-func TestZoneReturnsOnNearlyFullLinks(t *testing.T) {
-	t.Parallel()
-	const maxSeed = 12
-	expectKnownPause(t, "DSN-1b", searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
-		longest, _ := measureZoneOutage(t, seed, 12*time.Second, func(g *loadGenerator) { g.loadCappedBrokers(148_000) })
-		return longest
-	}))
-}
-
-func TestPartlyRepairedZoneReturnsOnCappedLinks(t *testing.T) {
+// testZoneReturn runs measureZoneOutage for many seeds, none of which may pause or fail a publish.
+func testZoneReturn(t *testing.T, downDuration time.Duration, limitCapacity func(g *loadGenerator)) {
 	t.Parallel()
 	const seedCount = 12
 	for seed := *firstScenarioSeed; seed < *firstScenarioSeed+seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			longest, failedCount := measureZoneOutage(t, seed, time.Minute, capBrokerLinks)
+			longest, failedCount := measureZoneOutage(t, seed, downDuration, limitCapacity)
 			if longest > failover.MaxPause || failedCount > 0 {
 				t.Errorf("%d publishes failed and a delivery took %s, expected none and at most %s",
 					failedCount, longest, failover.MaxPause)
 			}
 		})
 	}
+}
+
+func TestZoneReturnsOnNearlyFullLinks(t *testing.T) {
+	testZoneReturn(t, 12*time.Second, func(g *loadGenerator) { g.loadCappedBrokers(148_000) })
+}
+
+// The load alone takes about nine tenths of the mean link.
+func TestZoneReturnsOnFullLinks(t *testing.T) {
+	t.Parallel()
+	const maxSeed = 12
+	expectKnownPause(t, "DSN-1b", searchPause(t, maxSeed, func(t *testing.T, seed uint64) time.Duration {
+		longest, _ := measureZoneOutage(t, seed, 12*time.Second, func(g *loadGenerator) { g.loadCappedBrokers(138_000) })
+		return longest
+	}))
+}
+
+func TestPartlyRepairedZoneReturnsOnCappedLinks(t *testing.T) {
+	testZoneReturn(t, time.Minute, capBrokerLinks)
 }
 
 // Only a sixteenth of the live rate is copied whatever the delay, at which the refill would need over 6 minutes.
