@@ -42,7 +42,7 @@ type delivery struct {
 	strand *strand
 	// report is set in deliveryFailed, and may be in deliveryInterrupted.
 	report *failureReport
-	// kept may be a copy of a retry (kept_retry.go).
+	// kept may be a copy of the message (kept_retry.go).
 	kept *wire.FilterMessage
 	// end is the cursor after the message, and unixMicro its timestamp.
 	end       wire.ShardCursor
@@ -109,6 +109,8 @@ type deliveries struct {
 	// isSinkFull is set while an entry waits for the sink. A client at QoS 0 shows only by this that it is hung.
 	isSinkFull         bool
 	areRetriesDisabled bool
+	// keepsMessages gives every delivery a copy, like that of a retry.
+	keepsMessages bool
 }
 
 // CountBufferedBytes returns the memory of the member's unacknowledged messages.
@@ -206,6 +208,8 @@ func (s *strand) sendMessage(next *entry, topic, content []byte) Outcome {
 	if s.isRetry(next.end) {
 		record.evidence, record.kept = s.assessAttempt(), s.keepRetry(next, topic, content)
 		message.Attempt += s.failure.countAttempts(next.end)
+	} else if m.keepsMessages {
+		record.kept = s.keepRetry(next, topic, content)
 	}
 	outcome := m.deliver(message, record)
 	next.isOversize = outcome == TooLarge

@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -35,12 +36,21 @@ func (s *strand) giveUpKeptRetry(ended *delivery) {
 	t.config.Logger.Warn("a group gives up a message that has waited in its worker",
 		"group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String())
 	request := s.computeDeadLetterRequest(message)
-	givenUp := givenUpMessage{request, reasonFailed, s.failure.count, t.config.Clock.UnixMicro}
-	addition, notification := m.buildDeadLetter(message, givenUp), s.buildNotification(message, reasonFailed)
+	m.giveUpCopy(s.shard, message, givenUpMessage{request, reasonFailed, s.failure.count, t.config.Clock.UnixMicro})
+}
+
+func (m *Member) giveUpCopy(shard wire.ShardID, message *wire.FilterMessage, givenUp givenUpMessage) {
+	t := m.tier
+	addition, notification := m.buildDeadLetter(message, givenUp), m.buildNotification(message, givenUp)
 	m.hasStoredDeadLetter = true
 	// An operation outlasts the member, whose close may be what has ended the delivery.
-	o := t.startOperation(m.group.id, func(error) {})
-	o.propose(s.shard, addition.Append(nil), func(result) {
+	o := t.startOperation(m.group.id, func(err error) {
+		if err != nil {
+			t.config.Logger.Warn("a dead letter or its notification is not stored", "group", m.request.Name,
+				"topic", string(message.Topic), "position", message.Position.String(), "error", err)
+		}
+	})
+	o.propose(shard, addition.Append(nil), func(result) {
 		if isNotification(message.Topic) {
 			o.finish(nil)
 			return
@@ -48,4 +58,50 @@ func (s *strand) giveUpKeptRetry(ended *delivery) {
 		shard := t.config.Routes.FindShard(notification.Topic)
 		o.propose(shard, notification.Append(nil), func(result) { o.finish(nil) })
 	})
+}
+
+// KeptMessage is the copy of a delivery, which its sink may keep beyond the acknowledgment.
+type KeptMessage struct {
+	message      *wire.FilterMessage
+	shard        wire.ShardID
+	attemptCount uint16
+}
+
+// CountBytes returns the memory of the copy.
+func (k *KeptMessage) CountBytes() int {
+	return int(unsafe.Sizeof(*k)+unsafe.Sizeof(*k.message)) + len(k.message.Topic) + len(k.message.Content)
+}
+
+// SetKeepsMessages decides whether the following deliveries have a KeptMessage. It needs JoinRequest.LacksRecall.
+func (m *Member) SetKeepsMessages(keepsMessages bool) { m.keepsMessages = keepsMessages }
+
+// GetKeptMessage returns nil unless the delivery with sequence is pending and has a copy.
+func (m *Member) GetKeptMessage(sequence uint64) *KeptMessage {
+	if sequence <= m.retiredCount || sequence > m.getLastSequence() {
+		return nil
+	}
+	sent := m.getDelivery(sequence)
+	if sent.state != deliveryPending || sent.kept == nil {
+		return nil
+	}
+	kept := &KeptMessage{message: sent.kept, shard: sent.strand.shard, attemptCount: 1}
+	if sent.strand.isRetry(sent.end) {
+		kept.attemptCount += sent.strand.failure.countAttempts(sent.end)
+	}
+	return kept
+}
+
+// GiveUpAcknowledged makes a dead letter of a message whose call has failed, or with hasFailed = false may have,
+// although the member has acknowledged it.
+func (m *Member) GiveUpAcknowledged(kept *KeptMessage, hasFailed bool) {
+	t, message := m.tier, kept.message
+	givenUp := givenUpMessage{t.drawID(), reasonUnconfirmed, kept.attemptCount, t.config.Clock.UnixMicro}
+	if hasFailed {
+		givenUp.reason = reasonFailed
+	}
+	t.statistics.DeadLetterCount++
+	t.config.Logger.Warn("a group gives up a message that its worker has acknowledged before a retry request",
+		"group", m.request.Name, "topic", string(message.Topic), "position", message.Position.String(),
+		"reason", givenUp.reason)
+	m.giveUpCopy(kept.shard, message, givenUp)
 }

@@ -128,6 +128,9 @@ func (c *client) sendAnswer(answer *packet.Answer, detail string, urgency stream
 	if c.IsClosed() {
 		return // DelayClose keeps the socket open, but no packet may follow a DISCONNECT (MQTT-3.14.4-1).
 	}
+	if answer.Type == packet.TypePuback || answer.Type == packet.TypePubrec || answer.Type == packet.TypePubcomp {
+		c.memberLimits.answerCount++
+	}
 	const maxDetailBytes = 2 << 10
 	if detail != "" && (c.sendsDetails || answer.Type == packet.TypeConnack || answer.Type == packet.TypeDisconnect) {
 		answer.Properties = answer.Properties.AddBytes(packet.ReasonString,

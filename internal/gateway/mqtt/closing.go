@@ -37,7 +37,6 @@ func (c *connection) handleDisconnect(body []byte) (isHandled bool, err *packet.
 			"DISCONNECT has a session expiry of %d s, but that of the CONNECT was 0", expiry.Integer)
 	}
 	c.client.hasDisconnectedNormally = !reason.IsFailure()
-	c.endReplayAtDisconnect()
 	switch {
 	case reason != packet.ReasonSuccess || c.will.verdict != willStands:
 	case c.inbox.hasUnresolvedOnWillTopic():

@@ -91,12 +91,14 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	case request.Type == packet.TypePublish:
 		isHandled, err = c.handlePublish(request)
 	case request.Type == packet.TypePuback || request.Type == packet.TypePubrec || request.Type == packet.TypePubcomp:
-		err = c.outbox.handleAcknowledgment(request)
+		err = c.outbox.handleAcknowledgment(request, c.inbox.isAnswered())
 	case request.Type == packet.TypePubrel:
 		isHandled, err = c.inbox.handlePubrel(request.Body)
 	case request.Type == packet.TypeSubscribe || request.Type == packet.TypeUnsubscribe:
 		isHandled, err = c.requests.handleSubscribe(request)
 	case request.Type == packet.TypePingreq:
+		// A client that has only repeated a publish, and is idle since, must get no dead letters at its next close.
+		c.subscriptions.setReplaying(false)
 		err = c.decoder.handlePing(request.Body)
 	case request.Type == packet.TypeDisconnect:
 		isHandled, err = c.handleDisconnect(request.Body)
@@ -104,9 +106,6 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 		err = c.handleConnect(request.Body)
 	default:
 		err = packet.NewError(packet.ReasonProtocolError, "a packet of type %d is not allowed here", request.Type)
-	}
-	if isHandled && c.client.memberLimits.replay != replayImpossible {
-		c.trackReplay(request)
 	}
 	if c.inbox.hasCounterGap {
 		c.inbox.recordQueueEnd(request.Type)
@@ -191,6 +190,9 @@ func (c *connection) handlePublish(raw packet.Packet) (isHandled bool, err *pack
 	}
 	if err != nil && len(request.Topic) > 0 {
 		c.client.forgetInboundAliases()
+	}
+	if err == nil && c.client.memberLimits.hasJoined {
+		c.subscriptions.recordPublish(&request)
 	}
 	switch {
 	case err == errAliasZero || err == errAliasForgotten:

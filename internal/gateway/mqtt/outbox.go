@@ -272,32 +272,24 @@ func (o *outbox) completeDelivery(completed origin) {
 }
 
 // handleAcknowledgment ignores a PUBACK, PUBREC or PUBCOMP that its identifier does not await, which answers
-// a delivery of the previous connection.
-func (o *outbox) handleAcknowledgment(request packet.Packet) *packet.Error {
+// a delivery of the previous connection. isAnswered is inbox.isAnswered.
+func (o *outbox) handleAcknowledgment(request packet.Packet, isAnswered bool) *packet.Error {
 	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, o.client.version)
 	sent, found := o.window.inFlight[packetID]
 	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
 		return err
 	}
 	o.acknowledgedOrder, o.acknowledgedAt = sent.order, o.client.server.clock.Now
-	if sent.kind == kindShared && sent.subscription.member.holdsPuback() {
-		sent.hasProvisionalPuback = true
-		o.window.inFlight[packetID] = sent
-	} else {
-		o.applyAcknowledgment(packetID, &sent, reason)
-	}
-	return nil
-}
-
-func (o *outbox) applyAcknowledgment(packetID uint16, sent *sentDelivery, reason packet.Reason) {
-	if !o.window.acknowledge(packetID, sent, reason) {
-		return
+	if !o.window.acknowledge(packetID, &sent, reason) {
+		return nil
 	}
 	o.completeDelivery(sent.origin)
 	if sent.kind == kindShared {
+		sent.subscription.member.recordPuback(packetID, &sent, isAnswered)
 		sent.subscription.member.acknowledge(&sent.origin)
 	}
 	o.session.changeCount = max(o.session.changeCount, 1)
+	return nil
 }
 
 // hasArrivedAtMostOnce reports whether a previous connection is known to have delivered the message. A client with

@@ -57,8 +57,8 @@ type sentDelivery struct {
 	stage     deliveryStage
 	// repetitionCount is the number of later connections that may have sent the PUBLISH of a QoS 2 delivery again.
 	repetitionCount uint8
-	// hasProvisionalPuback is described in publish_replay.go.
-	hasProvisionalPuback bool
+	// answerCount is that of memberLimits at the PUBLISH.
+	answerCount uint8
 	// source is set at QoS 2 until the release.
 	source *deliverySource
 }
@@ -134,7 +134,7 @@ func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 	w.isInFlightMapSmall = w.isInFlightMapSmall && len(w.inFlight) < maxSmallMapEntryCount
 	w.lastOrder++
 	sent := sentDelivery{origin: next.origin, key: key, order: w.lastOrder, stage: stageAwaitsPuback}
-	sent.unixMicro = wire.ReadTimestamp(next.content)
+	sent.unixMicro, sent.answerCount = wire.ReadTimestamp(next.content), w.client.memberLimits.answerCount
 	if qos == 2 {
 		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
 		if isRepeated {

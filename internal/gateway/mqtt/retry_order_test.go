@@ -10,6 +10,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -73,155 +74,126 @@ func (c *client) publishResult(topic string, isDuplicate bool) {
 	expect[*packets.Puback](c)
 }
 
-// The order of the packets is that of MQTT.js, whose replay waits behind the deliveries before each answer.
-func TestRetryRequestThatWaitsForAReplayStillApplies(t *testing.T) {
+// recordDeadLetters returns the payload and the reason of each notification of the group "pricing".
+func (c *cluster) recordDeadLetters() func() string {
+	observer := c.connect(1, "observer")
+	observer.subscribe("dead-letter/pricing/#")
+	var letters []string
+	observer.handlePacket = func(received packets.Packet) {
+		message := received.(*packets.Publish)
+		letters = append(letters, string(message.Payload)+":"+getUser(message.Properties, "dead-letter-reason"))
+		observer.send(&packets.Puback{PacketID: message.PacketID})
+	}
+	return func() string {
+		c.run(time.Second)
+		return fmt.Sprint(slices.Sorted(slices.Values(letters)))
+	}
+}
+
+// The order of the packets is that of MQTT.js, which sends its next stored publish when it reads an answer.
+func TestRetryRequestThatWaitsForAReplayMakesADeadLetter(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		isDuplicate             bool
-		storedCount             int
-		callDuration, roundTrip time.Duration
-	}{
-		"repeated request":    {true, 1, 10 * time.Millisecond, time.Millisecond},
-		"request never sent":  {false, 3, 10 * time.Millisecond, 200 * time.Millisecond},
-		"calls near timeout":  {true, 1, wire.DefaultGroupTimeout - time.Second, time.Millisecond},
-		"replay of 6 seconds": {true, 20, 10 * time.Millisecond, 300 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, isDuplicate := range []bool{false, true} {
+		for _, stall := range []time.Duration{time.Millisecond, 5 * time.Second} {
 			c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
-			worker, calls := c.resumeMember(3)
-			worker.publishResult("result", test.isDuplicate)
-			for _, call := range calls {
-				c.run(test.callDuration)
-				worker.send(&packets.Puback{PacketID: call.PacketID})
+			getDeadLetters := c.recordDeadLetters()
+			worker, calls := c.resumeMember(1)
+			for index := range 20 {
+				worker.publishResult("result", isDuplicate)
+				worker.send(&packets.Puback{PacketID: calls[index].PacketID})
+				c.run(stall)
+				c.storeMessage("quote/0", wire.Content{Payload: fmt.Append(nil, index+1)})
+				calls = append(calls, expect[*packets.Publish](worker))
 			}
-			for range test.storedCount - 1 {
-				c.run(test.roundTrip)
-				worker.publishResult("result", test.isDuplicate)
+			// The first call after the replay can precede the queue too.
+			worker.send(&packets.Puback{PacketID: calls[20].PacketID})
+			for _, index := range []int{0, 7, 20} {
+				worker.send(makeRetryRequest(calls[index]))
 			}
-			c.run(test.roundTrip)
-			worker.send(makeRetryRequest(calls[1]))
-			if test.isDuplicate {
-				worker.expectPayloadsInAnyOrder("0", "1", "2")
-			} else {
-				worker.expectPayloads("1")
-			}
+			worker.expectPayloads()
 			worker.closeSocket()
-			c.resume(1, "worker", withSession(600)).expectPayloads()
-		})
+			checkEqual(t, "dead letters", getDeadLetters(), "[0:failed 20:failed 7:failed]")
+		}
 	}
 }
 
-func (c *client) expectPayloadsInAnyOrder(expected ...string) {
-	c.t.Helper()
-	var payloads []string
-	for range expected {
-		message := expect[*packets.Publish](c)
-		payloads = append(payloads, string(message.Payload))
-		c.send(&packets.Puback{PacketID: message.PacketID})
-	}
-	checkEqual(c.t, "payloads", fmt.Sprint(slices.Sorted(slices.Values(payloads))), fmt.Sprint(expected))
-	c.expectPayloads()
-}
-
-func TestReplayOnAStalledLinkAcknowledgesNothing(t *testing.T) {
+func TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged(t *testing.T) {
 	t.Parallel()
-	for name, first := range map[string]packets.Publish{
-		"repeated publish": {Topic: "result", Duplicate: true},
-		"earlier request":  {Topic: "$hivelane/retry", Payload: []byte("40000")},
+	repeated := packets.Publish{Topic: "result", Duplicate: true}
+	for name, test := range map[string]struct {
+		first    packets.Publish
+		last     packets.Packet
+		expected string
+	}{
+		"repeated publish":  {repeated, nil, "[0:unconfirmed]"},
+		"earlier request":   {packets.Publish{Topic: "$hivelane/retry", Payload: []byte("40000")}, nil, "[0:unconfirmed]"},
+		"new publish after": {repeated, &packets.Publish{Topic: "result"}, "[]"},
+		"ping after":        {repeated, new(packets.Pingreq), "[]"},
+		"DISCONNECT after":  {repeated, new(packets.Disconnect), "[]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, gateway.Config{})
-			worker, calls := c.resumeMember(1, withPositions)
-			first.QoS, first.PacketID = 1, 1
-			// The replay continues after the first stall.
-			failed := calls[0]
-			for range 2 {
-				worker.send(&first)
-				expect[*packets.Puback](worker)
-				worker.send(&packets.Puback{PacketID: failed.PacketID})
-				c.run(3 * time.Second)
-				failed = expect[*packets.Publish](worker)
-				checkEqual(t, "attempt", getUser(failed.Properties, "attempt"), "1")
+			getDeadLetters := c.recordDeadLetters()
+			worker, calls := c.resumeMember(1)
+			test.first.QoS, test.first.PacketID = 1, 1
+			worker.send(&test.first)
+			worker.send(&packets.Puback{PacketID: calls[0].PacketID})
+			if c.run(3 * time.Second); test.last != nil {
+				worker.send(test.last)
+				c.run(time.Second)
 			}
-			worker.send(makeRetryRequest(calls[0]))
-			worker.send(&packets.Puback{PacketID: failed.PacketID})
-			worker.expectPayloads()
-			checkEqual(t, "closed", worker.isClosed, false)
 			worker.closeSocket()
-			c.resume(1, "worker", withSession(600)).expectPayloads()
+			checkEqual(t, "dead letters", getDeadLetters(), test.expected)
 		})
 	}
 }
 
-func TestCloseInAReplayRepeatsTheAcknowledgedCall(t *testing.T) {
+// The gateway has the same packets from a handler that has published its result and succeeded.
+func TestRetryRequestThatItsClientDropsInAReplayIsHonored(t *testing.T) {
 	c := newCluster(t, 1, gateway.Config{})
+	getDeadLetters := c.recordDeadLetters()
 	worker, calls := c.resumeMember(1)
-	worker.publishResult("result", true)
+	worker.publishResult("metric", false)
 	worker.send(&packets.Puback{PacketID: calls[0].PacketID})
 	c.run(100 * time.Millisecond)
 	worker.closeSocket()
-	c.resume(1, "worker", withSession(600)).expectPayloads("0")
+	worker = c.resume(1, "worker", withSession(600))
+	letters := getDeadLetters()
+	knownbug.Expect(t, "CLI9-9b", letters == "[]" && len(worker.received) == 0,
+		"the dead letters are %s, and the deliveries %v", letters, worker.received)
 }
 
-func TestReplayWaitsForAnAnswerThroughAnOutage(t *testing.T) {
+func TestSlowCallOfAResumedMemberDelaysNoOtherTopic(t *testing.T) {
 	t.Parallel()
-	c := newWillCluster(t)
-	worker := c.connect(0, c.clientID, withSession(600))
-	topic := findTopic("quote/", 0)
-	worker.subscribe("$share/g/" + topic)
-	worker.closeSocket()
-	worker = c.resume(0, c.clientID, withSession(600))
-	c.dispatch.publish(topic, "first")
-	failed := expect[*packets.Publish](worker)
-	c.interruptWillShard(5 * time.Second)
-	worker.send(&packets.Publish{Topic: c.topic, QoS: 1, PacketID: 1, Duplicate: true})
-	worker.send(&packets.Puback{PacketID: failed.PacketID})
-	expect[*packets.Puback](worker)
-	worker.send(makeRetryRequest(failed))
-	worker.expectPayloads("first")
-}
-
-func TestMemberThatPublishesWithoutAReplayIsAcknowledged(t *testing.T) {
-	t.Parallel()
-	for name, work := range map[string]func(c *cluster, worker *client, calls []*packets.Publish){
-		"each call publishes": func(c *cluster, worker *client, calls []*packets.Publish) {
-			for _, call := range calls {
-				worker.publishResult("result", false)
-				worker.send(&packets.Puback{PacketID: call.PacketID})
-			}
-			c.run(10 * time.Millisecond)
-		},
-		"all repetitions at once": func(c *cluster, worker *client, calls []*packets.Publish) {
-			worker.publishResult("result", true)
-			worker.publishResult("result", true)
-			worker.send(&packets.Puback{PacketID: calls[0].PacketID})
-			worker.send(&packets.Puback{PacketID: calls[1].PacketID})
-			c.run(10 * time.Millisecond)
-		},
-		"one publish and a DISCONNECT": func(_ *cluster, worker *client, calls []*packets.Publish) {
-			worker.publishResult("result", false)
-			worker.send(&packets.Puback{PacketID: calls[0].PacketID})
-			worker.send(&packets.Puback{PacketID: calls[1].PacketID})
-			worker.send(new(packets.Disconnect))
-		},
-		"steady publishes": func(c *cluster, worker *client, calls []*packets.Publish) {
-			worker.publishResult("result", false)
-			worker.send(&packets.Puback{PacketID: calls[0].PacketID})
-			worker.send(&packets.Puback{PacketID: calls[1].PacketID})
-			for range 22 {
-				c.run(100 * time.Millisecond)
-				worker.publishResult("result", false)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, gateway.Config{})
-			worker, calls := c.resumeMember(2, withUserProperties("group_timeout", "300ms"))
-			work(c, worker, calls)
-			worker.closeSocket()
-			c.resume(1, "worker", withSession(600)).expectPayloads()
-		})
+	for _, isDuplicate := range []bool{false, true} {
+		c := newCluster(t, 1, gateway.Config{})
+		worker, calls := c.resumeMember(2, withUserProperties("group_concurrency", "2"))
+		worker.publishResult("result", isDuplicate)
+		worker.send(&packets.Puback{PacketID: calls[0].PacketID})
+		c.storeMessage("quote/0", wire.Content{Payload: []byte("next")})
+		c.run(20 * time.Millisecond)
+		checkEqual(t, "deliveries", len(worker.received), 1)
 	}
+}
+
+func TestCopiesOfAcknowledgedMessagesAreBoundedAndFreed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	worker, _ := c.resumeMember(0)
+	handleMessages := func(count int, publishesResult bool) (usedBytes int64) {
+		for index := range count {
+			c.storeMessage(fmt.Sprint("quote/", index), wire.Content{Payload: make([]byte, 200<<10)})
+			call := expect[*packets.Publish](worker)
+			if publishesResult {
+				worker.publishResult("result", false)
+			}
+			worker.send(&packets.Puback{PacketID: call.PacketID})
+		}
+		c.run(2 * time.Second)
+		return c.gateways[0].engine.Gateway.GetMemoryBytes()
+	}
+	checkEqual(t, "MiB of a member that publishes", (handleMessages(60, true)+512<<10)>>20, 4)
+	checkEqual(t, "MiB after it has stopped", handleMessages(2, false)>>20, 0)
 }
 
 func TestRetryRequestAfterItsPubackIsAnError(t *testing.T) {

@@ -65,8 +65,6 @@ type Server struct {
 	storm       stormDetector
 	// lateSaves has the closed connections whose final save waits for a leader of their shard.
 	lateSaves map[wire.ShardID][]*connection
-	// replays is indexed by the token of a connection at replayInProgress.
-	replays map[uint64]*publishReplay
 	// clockDeadlines has, by a session's key, the end of its handshakes' recent wait in awaitsClockReading.
 	clockDeadlines map[string]time.Duration
 	// reconnectLoops is indexed by a session's key.
@@ -103,7 +101,7 @@ func New(host *gateway.Gateway, random *rand.Rand) *Server {
 		gateway: host, clock: host.Clock, random: random, connections: make(map[uint64]*connection),
 		maxPacketBytes: host.GetMaxRequestBytes(), lateSaves: make(map[wire.ShardID][]*connection),
 		clockDeadlines: make(map[string]time.Duration), batches: batcher{open: make(map[wire.ShardID]*recordBatch)},
-		reconnectLoops: make(map[string]*reconnectLoop), replays: make(map[uint64]*publishReplay),
+		reconnectLoops: make(map[string]*reconnectLoop),
 	}
 	s.notices.initialize(s)
 	s.tasks.job = stream.Job{Class: stream.Handshake, RunStep: s.tasks.runNext}

@@ -50,8 +50,6 @@ type sharedMember struct {
 	outbox       *outbox
 	// patternCheck is set while the SUBACK waits for it.
 	patternCheck *patternCheck
-	// replay is set while the member gets no delivery, and its PUBACKs are provisional.
-	replay *publishReplay
 	// bufferedBytes is the member's part of subscriptionSet.memberBytes.
 	bufferedBytes int32
 	// message is set while it is being delivered. isOversize means that it exceeds the client's packet size.
@@ -63,6 +61,7 @@ type sharedMember struct {
 	sentSequence uint64
 	// isRefused is set by each refusal of a message.
 	isRefused bool
+	earlyPubacks
 }
 
 func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
@@ -79,9 +78,7 @@ func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
 	if refusal == nil {
 		sink.Member, joined.member = member, sink
 		s.client.memberLimits.hasJoined = true
-		if isResumed && !s.client.memberLimits.areRetriesDisabled {
-			s.client.memberLimits.replay = max(s.client.memberLimits.replay, replayAwaitsFirstPacket)
-		}
+		member.SetKeepsMessages(!s.client.memberLimits.areRetriesDisabled) // Until a PUBACK that is not early.
 		if s.client.memberLimits.areRetriesDisabled {
 			member.DisableRetries()
 		}
@@ -108,7 +105,7 @@ func (m *sharedMember) DeliverGroupMessage(message *wire.GroupMessage) group.Out
 	source := origin{subscription: s, kind: kindShared, cursorBefore: wire.Position{Sequence: message.Sequence}}
 	next := delivery{origin: source, topic: message.Topic, position: message.Position, content: message.Content}
 	switch {
-	case s.holdCount > 0 || s.handleConfirmation != nil || m.replay != nil || m.outbox.client.IsClosed():
+	case s.holdCount > 0 || s.handleConfirmation != nil || m.outbox.client.IsClosed():
 		return group.Refused
 	case !m.outbox.hasTurn(s, s.turn):
 		return m.block()
@@ -216,7 +213,7 @@ func (m *sharedMember) UpdateUsage() {
 		m.outbox.client.server.schedule(0, func() { m.Close(m.outbox.client.selectMemberCloseReason(), nil) })
 		return
 	}
-	m.setBufferedBytes(m.CountBufferedBytes())
+	m.setBufferedBytes(m.CountBufferedBytes() + m.earlyBytes)
 }
 
 func (m *sharedMember) setBufferedBytes(byteCount int) {
@@ -232,22 +229,17 @@ func (m *sharedMember) leave() {
 }
 
 func (s *subscriptionSet) listMembers() (members []*group.Member) {
-	for _, listed := range s.byID {
-		if listed != nil && listed.member != nil {
-			members = append(members, listed.member.Member)
-		}
+	for member := range s.listSharedMembers {
+		members = append(members, member.Member)
 	}
 	return members
 }
 
 // findQueueProgress implements group.JoinRequest.FindQueueProgress. A worker that has acknowledged a later delivery
-// than the member's oldest has started that one too. The wait for the end of a replay is no call.
+// than the member's oldest has started that one too.
 func (m *sharedMember) findQueueProgress() time.Duration {
-	if m.replay != nil && !m.replay.awaitsPuback() {
-		return m.outbox.client.server.clock.Now
-	}
 	for _, sent := range m.outbox.window.inFlight {
-		if sent.subscription == m.subscription && sent.order < m.outbox.acknowledgedOrder && !sent.hasProvisionalPuback {
+		if sent.subscription == m.subscription && sent.order < m.outbox.acknowledgedOrder {
 			return 0
 		}
 	}

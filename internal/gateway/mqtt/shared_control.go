@@ -33,7 +33,10 @@ type memberLimits struct {
 	concurrency uint16
 	// areRetriesDisabled is set by disableRetriesText, and hasJoined by the first shared subscription.
 	areRetriesDisabled, hasJoined bool
-	replay                        replayStage
+	// answerCount counts the answers to publishes, and wraps. isReplaying means that the client's last publish belongs to
+	// an earlier connection (late_retry.go).
+	answerCount uint8
+	isReplaying bool
 }
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
@@ -95,11 +98,7 @@ func (s *subscriptionSet) retryDelivery(text string) *packet.Error {
 				"such as \"17 5s\"",
 			retryTopic, text, disableRetriesText, wire.MaxGroupRetryDelay)
 	case !isInFlight && s.outbox.window.pool.hasDrawn(packetID):
-		s.client.ReportRefusal("a retry request that follows its PUBACK", fmt.Sprintf(
-			"has acknowledged a failed message, which is not repeated: publish to %s at QoS 0, before the PUBACK",
-			retryTopic))
-		return packet.NewError(packet.ReasonImplementationError,
-			"delivery %d cannot be repeated, because its PUBACK has preceded the request", packetID)
+		return s.giveUpAcknowledged(packetID)
 	case sent.subscription == nil:
 		// The identifier is from the previous connection, whose deliveries are repeated anyway.
 	case sent.kind != kindShared:

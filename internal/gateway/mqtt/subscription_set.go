@@ -154,6 +154,7 @@ func (s *subscriptionSet) stopAll() {
 		}
 		if stopped != nil && stopped.member != nil {
 			stopped.member.stopPatternCheck()
+			stopped.member.dropEarlyPubacks()
 			stopped.member.Close(s.client.selectMemberCloseReason(), nil)
 		}
 	}

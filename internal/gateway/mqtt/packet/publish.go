@@ -45,14 +45,6 @@ func (p *Publish) DecodePrefix(data []byte) (packetBytes, bodyBytes int) {
 	return 1 + lengthBytes + int(length), int(length)
 }
 
-// GetPublishFlags returns zero values unless the packet is a PUBLISH.
-func (p Packet) GetPublishFlags() (qos uint8, isDuplicate bool) {
-	if p.Type != TypePublish {
-		return 0, false
-	}
-	return p.Flags & publishQoS >> 1, p.Flags&publishDuplicate != 0
-}
-
 func (p *Publish) readPrefix(r *reader, flags uint8) {
 	p.QoS, p.Retain, p.Duplicate = flags&publishQoS>>1, flags&publishRetain != 0, flags&publishDuplicate != 0
 	p.PacketID, p.Topic = 0, r.readBinary()
