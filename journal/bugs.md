@@ -70,7 +70,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI9-6](bugs/bug-CLI9-6-failure-at-the-edge-of-the-window.md) | fixed | After one failure at the edge of the window, a topic made no more dead letters | `TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters` |
 | [CLI9-7](bugs/bug-CLI9-7-reconnect-drops-publishes-before-a-disconnect.md) | fixed | A reconnect in a failover dropped the publishes before a normal DISCONNECT | `TestPublishesBeforeADisconnectOutlastAReconnectInOrder`, `TestLastPublishOnTheWillsTopicPrecedesTheNextConnection`, `TestLatePublishOfADeadGatewayDelaysOnlyItsTopic`, `TestFailedConditionOfALatePublishDropsNoOther` |
 | [CLI9-8](bugs/bug-CLI9-8-late-puback-of-a-failed-call.md) | fixed | After a reconnect, the PUBACK of a failed call acknowledged its repetition | `TestPubackOfAFailedCallAcknowledgesNoRepetitionAfterAReconnect` |
-| [CLI9-9](bugs/bug-CLI9-9-retry-request-after-its-puback.md) | fixed | A retry request that followed its PUBACK was ignored | `TestRetryRequestThatWaitsForAReplayStillApplies`, `TestReplayOnAStalledLinkAcknowledgesNothing`, `TestCloseInAReplayRepeatsTheAcknowledgedCall`, `TestReplayWaitsForAnAnswerThroughAnOutage`, `TestMemberThatPublishesWithoutAReplayIsAcknowledged`, `TestRetryRequestAfterItsPubackIsAnError` |
+| [CLI9-9](bugs/bug-CLI9-9-retry-request-after-its-puback.md) | fixed | A retry request that followed its PUBACK was ignored | `TestRetryRequestThatWaitsForAReplayMakesADeadLetter`, `TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged`, `TestSlowCallOfAResumedMemberDelaysNoOtherTopic`, `TestCopiesOfAcknowledgedMessagesAreBoundedAndFreed`, `TestRetryRequestAfterItsPubackIsAnError` |
+| [CLI9-9b](bugs/bug-CLI9-9b-request-dropped-in-a-replay.md) | open | MQTT.js drops a queued retry request whose PUBACK it has sent | `TestRetryRequestThatItsClientDropsInAReplayIsHonored` |
 | [CLI-1](bugs/bug-CLI-1-will-after-session-expiry.md) | fixed | A will followed the next connection's messages if its delay equalled the session expiry | `TestWillPrecedesAConnectionRightAfterItsSessionsEnd` |
 | [CLI-2](bugs/bug-CLI-2-group-gap-before-save.md) | fixed | An MQTT member's gap is acknowledged for its group before anyone is told | `TestGroupKeepsItsGapUntilTheMembersSessionHasEnded` |
 | [CLI-3](bugs/bug-CLI-3-interrupted-creation.md) | fixed | After an interrupted MQTT creation, a group skips everything up to the next join | `TestCreationIsStoredWholeOrNotAtAll` |
@@ -377,6 +378,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT7-2c](bugs/bug-MQT7-2c-removals-without-a-pin.md) | open | Forgotten removals of similar topics are a gap without a record or a pin | `TestForgottenRemovalsOfSimilarTopicsAreNoGapWithoutARecord`, `TestForgottenRemovalsStayExactAcrossShutdowns` |
 | [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
 | [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
+| [MQT9-3](bugs/bug-MQT9-3-removal-after-unsaved-refusals.md) | fixed | At its share, a session could not remove a retained message after a refused update | `TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

@@ -13,7 +13,8 @@ import (
 // are thus still saved, and the deliveries keep their reserved space.
 //
 // Invariant: while receiptTable.saveFailure is set, no attempt is made that a local receipt must precede. Each further
-// such publish tries the save again.
+// such publish tries the save again. The exception is the removal of a retained message at QoS 1, which frees memory.
+// A client that repeats a refused publish also repeats that removal, and it is stored again, so it stays the last.
 
 // receiptStorage says whether the session's record has a receipt.
 type receiptStorage uint8
@@ -58,6 +59,9 @@ func (p *publisher) checkReceipts(attempt *wire.Publish) (status wire.Status, is
 	if !i.receipts.hasSaveFailure() || attempt.RetryAgeMillis == wire.LookupRetryAgeMillis {
 		return status, false
 	}
+	if p == i.own && isRemovalAtQoS1(attempt) {
+		return status, false
+	}
 	topicHash := xxhash.Sum64(attempt.Topic)
 	isLocalOnTopic := func(next *receipt) bool { return next.isLocal && next.topicHash == topicHash }
 	if p != i.named && !slices.ContainsFunc(i.receipts.list, isLocalOnTopic) {
@@ -69,4 +73,8 @@ func (p *publisher) checkReceipts(attempt *wire.Publish) (status wire.Status, is
 		i.saveLocalRefusals()
 	}
 	return status, true
+}
+
+func isRemovalAtQoS1(attempt *wire.Publish) bool {
+	return len(attempt.Payload) == 0 && attempt.Flags&wire.PublishRetain != 0 && getPublishedQoS(attempt.Flags) == 1
 }

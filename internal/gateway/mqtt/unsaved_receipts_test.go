@@ -97,6 +97,24 @@ func TestNoPublishFollowsARefusalThatItsSessionCannotSave(t *testing.T) {
 	reader.expectPayloads("first", "last")
 }
 
+func TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.config = gateway.Config{MaxPayloadBytes: 512 << 10} })
+	driver := c.connect(0, "driver", withSession(600))
+	driver.subscribe("offer")
+	driver.retain("trip", "state")
+	c.storeLargeSessions()
+	c.fillBrokers()
+	for range 100 {
+		driver.tryPublish(packets.Publish{Topic: "trip", Payload: make([]byte, 512<<10+1), Retain: true})
+	}
+	update := packets.Publish{Topic: "trip", Payload: []byte("small"), Retain: true}
+	checkEqual(t, "reason of an update", driver.tryPublish(update).ReasonCode, reasonQuotaExceeded)
+	driver.retain("trip", "")
+	driver.subscribe("trip")
+	driver.expectPayloads()
+}
+
 func TestSessionWithAnExpiredQoS2DeliveryEndsPromptly(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, gateway.Config{})
