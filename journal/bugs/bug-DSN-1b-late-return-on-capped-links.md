@@ -34,6 +34,7 @@ A likely reason is that a follower with a full link of its own has a high baseli
 
 **Second partial fix and cost:** [detours.md](../detours.md). A full link gets no needless proxies, relayed results, backfill or repeated entries. `TestZoneReturnsOnNearlyFullLinks` failed in 7 of its 12 seeds, and now passes.
 `TestOnlyADelayOfOneLinkHasAFasterDetour`, `TestOnlyANewDelayOfFewHostsIsAQueue`, `TestNewLeaderRepeatsNoLargeLogOnALinkWithAQueue` and `TestFollowerForwardsOnlyForAGatewayThatHasItsOffer` cover the parts.
+On a busy machine, DSN-1's scenario then paused for 0.20, 0.47 and 1.25 s, and for 0.13 to 0.23 s in three runs without a repair. None refused a publish.
 
 **What remains.** With links a further 7% slower, 3 of 6 seeds pause for 2.3 to 14 s, which is the expected failure.
 In the real runs that still paused, the gateway's proposals rose from 1.25 MB/s to 1.5 or more while the leaderships moved. Each move repeats the proposals in flight, and on a link with a queue those are many.
