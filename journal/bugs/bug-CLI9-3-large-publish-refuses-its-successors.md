@@ -11,3 +11,7 @@ An unsent publish now waits for its whole timeout while an attempt of 15 KiB or 
 Waiting behind any unanswered attempt was tried first. That also delayed the refusals of an overload, which `TestUnsentPublishIsRefusedAtHalfOfItsTimeout` excludes.
 
 Cost: if a connected gateway answers nothing, such a publish is refused after the whole timeout instead of half.
+
+**MQT9-6.** The next tester broke that with two large lines in a row, of 6 s each. The window admitted both, and only an unsent publish's timeout restarted, so those in the socket ended as unknown.
+A first attempt's timeout now restarts too, until it or a later attempt is answered, and for at most the 2 minutes in which it may be repeated (`TestPublishesInTheSocketWaitForThoseAheadOfThem`).
+An answer to a later attempt ends that, so other topics prolong no publish of a failed shard (`TestLaterAcknowledgmentsDoNotProlongAnUnansweredPublish`).

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/base/failover"
+	"github.com/hivelane/hivelane/internal/wire"
 )
 
 const (
@@ -46,10 +47,15 @@ func (b *backlogMeter) computeBytesIn(duration time.Duration) int {
 	return int(float64(b.bytesPerSecond) * duration.Seconds())
 }
 
-// restartTimeout keeps the timeout of an unsent publish from running while the publishes ahead of it are acknowledged.
-// The buffer accepts a burst before the link's rate is known, and a slow link would otherwise lose the end of it.
+// restartTimeout keeps the timeout of a publish from running while it waits, here or in the socket, behind others that
+// are acknowledged. The buffer and the window accept a burst before the link's rate is known, and a slow link would
+// otherwise lose the end of it.
 func (p *Producer) restartTimeout(entry *publish) {
-	if p.config.IsRemote && entry.attempt == 0 && !entry.isAmbiguous {
+	switch {
+	case !p.config.IsRemote || entry.isAmbiguous:
+	case entry.attempt == 1 && entry.windowOffset > p.window.readCost:
+		entry.deadline = max(entry.deadline, min(p.acknowledgedAt+p.config.Timeout, entry.firstSentAt+wire.MaxRetryAge))
+	case entry.attempt == 0:
 		progressedAt := p.acknowledgedAt
 		if entry.topic.failureCount > 0 {
 			progressedAt = entry.topic.progressedAt

@@ -2,6 +2,7 @@ package producer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,5 +162,53 @@ func TestUnsentPublishWaitsForTheAnswerToALargeOne(t *testing.T) {
 				t.Errorf("acknowledged, refused and unknown publishes = %v, expected %v", outcomeCounts, test.expected)
 			}
 		})
+	}
+}
+
+func TestPublishesInTheSocketWaitForThoseAheadOfThem(t *testing.T) {
+	const step, bytesPerStep, smallCount, timeout = 100 * time.Millisecond, 3000, 300, 10 * time.Second
+	for _, largeCount := range []int{2, 3, 8} {
+		var outcomeCounts [Unknown + 1]int
+		h := &harness{Producer: New(Config{
+			IsRemote: true, Timeout: timeout, HandleOutcome: func(outcome Outcome) { outcomeCounts[outcome.Kind]++ },
+		})}
+		// The upload of a large publish takes 6 s.
+		sizes := slices.Concat(slices.Repeat([]int{180_000}, largeCount), slices.Repeat([]int{500}, smallCount))
+		for _, size := range sizes {
+			if _, err := h.Add(0, &Request{Topic: []byte("t"), Payload: make([]byte, size)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var unread []attempt
+		for uploadedBytes := 0; h.now < 10*timeout; h.now += step {
+			h.Poll(h.now)
+			unread = append(unread, h.takeAttempts()...)
+			uploadedBytes += bytesPerStep
+			for ; len(unread) > 0 && uploadedBytes >= sizes[unread[0].Counter-1]; unread = unread[1:] {
+				uploadedBytes -= sizes[unread[0].Counter-1]
+				h.answerAttempt(unread[0], wire.StatusAcknowledged)
+			}
+		}
+		if expected := [...]int{len(sizes), 0, 0}; outcomeCounts != expected {
+			t.Errorf("largeCount = %d: acknowledged, refused and unknown publishes = %v, expected %v",
+				largeCount, outcomeCounts, expected)
+		}
+	}
+}
+
+func TestLaterAcknowledgmentsDoNotProlongAnUnansweredPublish(t *testing.T) {
+	const timeout = 10 * time.Second
+	h := newHarness(t, Config{IsRemote: true, Timeout: timeout})
+	h.addPublishes(t, "unanswered")
+	for ; h.now <= timeout+time.Second; h.now += 100 * time.Millisecond {
+		h.addPublishes(t, "working")
+		for _, next := range h.takeAttempts() {
+			if next.topic == "working" {
+				h.answerAttempt(next, wire.StatusAcknowledged)
+			}
+		}
+	}
+	if outcome, isResolved := h.outcomes[1]; !isResolved || outcome.Kind != Unknown {
+		t.Errorf("the first outcome is %+v, expected an unknown one after %s", outcome, timeout)
 	}
 }

@@ -60,8 +60,8 @@ type Config struct {
 	MaxBufferedBytes int
 	// IsRemote means that the attempts travel on a connection, which an overloaded gateway does not read. The Producer
 	// then limits its unanswered attempts, and refuses a publish that has no attempt with a possible effect at half
-	// of Timeout: a later attempt might not be answered in time. Until its first attempt, the timeout of a publish
-	// restarts at each acknowledgment, unless its own topic fails.
+	// of Timeout: a later attempt might not be answered in time. Until the gateway has read it, the timeout of a
+	// publish restarts at each acknowledgment, unless its own topic fails.
 	IsRemote bool
 	// HandleOutcome is called exactly once for each added publish. It must not call the Producer.
 	HandleOutcome func(outcome Outcome)
