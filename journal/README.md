@@ -17,6 +17,7 @@ Each entry records one decision: the problem, the options with their measurement
 | [slow-nodes](slow-nodes.md) | Nodes that are slow but not silent | slow-host-pauses: all nodes share the verdict |
 | [slow-host-pauses](slow-host-pauses.md) | The causes of pauses above 2 s; one verdict, one congestion state and one margin | |
 | [held-back-followers](held-back-followers.md) | Spending a slow broker's capacity on the shards that need it |
+| [second-slow-host](second-slow-host.md) | Where the pause of the shards on two slow hosts went | |
 | [detours](detours.md) | A slow host is bypassed only if a detour is faster, and gets no needless bytes | |
 | [partial-partitions](partial-partitions.md) | Publishing through a follower when the leader is unreachable | |
 | [replica-reader](replica-reader.md) | One mechanism by which topics and filters read from replicas | |

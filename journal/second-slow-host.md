@@ -1,0 +1,52 @@
+# A second slow host
+
+## Problem
+
+After [holding followers back](held-back-followers.md), [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md)'s script still failed its limit of 2 s in about a third of the runs.
+It caps the input of a first broker, and that of a second one 4 s later. The two share 16 shards with one fast broker, and only those paused for long.
+Eleven traced runs took 0.9 to 3.5 s, and four of them more than 2 s. They ran five or six at a time on four CPUs of a busy machine.
+
+## Where the time went
+
+| Seconds after the second cap | What happened |
+|---|---|
+| 0 to 0.5 | The second host's queue filled, and it was suspected. The first host's queue was full already, with catch-ups |
+| 0.5 to 1.2 | It still got all of its traffic, until the quarantine. Its links then had a backlog of 1 to 3 s, the gateway's the longest |
+| 0.9 to 2 | The fast broker was elected in the shards that the second host had led, with the first host's vote |
+| From the election | It probed the previous leader behind that backlog, and sent the first host all missed entries at once: 200 to 300 kB on one link of 300 kB/s |
+| Afterwards | The first follower to report became the only one, even with seconds of backlog. The other was held back |
+
+Two loops made the tail. The gateway's closes of its feeds waited in its backlog, so the slow host still reported readers, got entries for them, and kept that backlog from draining.
+And a burst of catch-up could queue for 2 s, which ended the session and caused a larger burst for the other host.
+
+## The design
+
+The shards wait for the shorter of the second host's queue and the first host's catch-up. `replica/hold_back.go` lists the rules. All of them apply only while a host is quarantined.
+The figures are the longest deliveries of the shared shards in 16 seeds of `TestSecondCappedHostKeepsThePauseLimitOfSharedShards`.
+
+| Rules | Median; longest, s |
+|---|---|
+| Before | 2.0; 2.3, and seven seeds above 2 s |
+| Holding back at the suspicion, and no probe of the previous leader | 1.4; 1.8 |
+| Also a paced catch-up | 1.3; 1.6 |
+| **Also both followers once a commit has waited, and no entries for stale readers** | 1.2; 1.8 |
+
+The last two rules are for TCP, which can starve one connection. The simulated cap has a single queue, and does not show their gain.
+Without the pacing and those two, 4 of 15 real runs of several variants collapsed for 4.6 to 17 s, so the first two rules alone are worse than none.
+
+| Rejected | Result |
+|---|---|
+| Keeping the slow leader while the other follower is slow too | 3.8 to 7.4 s in three real runs. The election only came later, with a larger catch-up |
+| Holding back only a secondary chain's follower at the suspicion | A median of 1.4 s against 1.25 s |
+| No spare traffic for 2 s after a second quarantine | No gain once the catch-up was paced |
+| A longer timeout for the results of such shards | No change in the simulator |
+
+**Wrong guess.** I first ruled out the stale readers, because my trace classified a catch-up after its index had advanced.
+
+## What remains
+
+The usual pause is about 1 s. The quarantine takes 0.9 s, and the gateway cannot recall the proposals that it has queued for the previous leader by then.
+The first host's catch-up grows with the time between the two faults, and then the second host's queue decides the pause.
+A reader that cannot leave the second host now waits for up to 1.5 s longer, unless the link has spare capacity.
+
+With the simulator's fair cap, which fixes a connection's share when a segment enters, this scenario took up to 44 s before the change. I suspect that model, and did not trace it.
