@@ -45,6 +45,10 @@ Without the pacing and those two, 4 of 15 real runs of several variants collapse
 
 ## What remains
 
+**The script still fails in some runs.** On a busy machine, ten of twelve took 0.6 to 1.6 s, one 2.2 s, and one 12.6 s without a failed publish. The code before never took more than 3.9 s, so these rules may cause that collapse.
+It was not traced. In those of earlier variants, a backlog of 2 s ended the leader's session with one slow host, since `NeedsBroker` counts the other as part of a quorum. The other's catch-up was then no longer paced, and ended its session in turn.
+Keeping such sessions, and pacing every catch-up of a quarantined host, have not been tried.
+
 The usual pause is about 1 s. The quarantine takes 0.9 s, and the gateway cannot recall the proposals that it has queued for the previous leader by then.
 The first host's catch-up grows with the time between the two faults, and then the second host's queue decides the pause.
 A reader that cannot leave the second host now waits for up to 1.5 s longer, unless the link has spare capacity.
