@@ -61,3 +61,6 @@ Probing always was rejected because it adds a round trip to each failover on a d
 - A link that is slow for one gateway is not bypassed below six times the broker's median round trip. That median's peak is remembered for a few seconds, up to 250 ms.
 - With the first two rules, the mean pause of 305 simulated runs with one slow broker or link went from 565 to 569 ms. On 30 seeds each, three bottlenecks in a row went from 560 to 511 ms, and a fair cap of 1 Mbit/s on an input from 703 to 734 ms, with a longest of 1.25 s instead of 1.01.
 - A failover takes one more round trip if every follower has a queue and the log is above 4 KiB.
+- **Not resolved:** the rules may lengthen [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md)'s pause on real processes. These runs preceded [its own later fix](second-slow-host.md), on five busy cores.
+  With three clusters, 1 of 4 runs paused for 16 s. With six, the median of nine runs was 1.85 s, and 1.13 s without the first, third and fourth rule.
+  With eight, 13 of 28 runs with the third or the fourth rule paused for over 5 s, and none of 4 without both. Removing those two made one seed of `TestZoneReturnsOnNearlyFullLinks` pause for 2.7 s, so they stay.
