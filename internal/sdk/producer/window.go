@@ -16,6 +16,9 @@ const (
 	minWindowCost     = 256
 	minLateWindowCost = 4
 	windowPeriod      = time.Second
+	// maxRetryBurstCount limits the topics that are repeated at once after "busy". It divides minWindowCost, so no
+	// topic waits longer than with one burst per period.
+	maxRetryBurstCount = 64
 
 	// While attempts are unanswered, batches are spaced by 1/batchesPerLatency of the latest publish latency. A packet
 	// costs a saturated gateway far more than its bytes. An interval below minBatchInterval is not worth a timer.
@@ -116,18 +119,22 @@ func (w *attemptWindow) recordAcknowledgment(now time.Duration, entry *publish) 
 	w.minLatency = min(cmp.Or(w.minLatency, w.latency), w.latency)
 }
 
-// getRetryTime returns the time from which a topic may be repeated after "busy": one window of them is, per period. A
-// topic's backoff alone would let a producer with many topics repeat all of them within maxBusyDelay.
+// getRetryTime returns the time from which a topic may be repeated after "busy". One window of them is per
+// windowPeriod, in evenly spaced bursts. A topic's backoff alone would let a producer with many topics repeat all of
+// them within maxBusyDelay.
 func (w *attemptWindow) getRetryTime() time.Duration {
-	if w.retryCount < w.getSize() {
+	if w.retryCount < w.getRetryBurstCount() {
 		return 0
 	}
 	return w.retryPeriodEndsAt
 }
 
+func (w *attemptWindow) getRetryBurstCount() int64 { return min(w.getSize(), maxRetryBurstCount) }
+
 func (w *attemptWindow) addRetry(now time.Duration) {
 	if now >= w.retryPeriodEndsAt {
-		w.retryCount, w.retryPeriodEndsAt = 0, now+windowPeriod
+		interval := windowPeriod * time.Duration(w.getRetryBurstCount()) / time.Duration(w.getSize())
+		w.retryCount, w.retryPeriodEndsAt = 0, now+interval
 	}
 	w.retryCount++
 }

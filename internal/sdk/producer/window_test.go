@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -62,15 +61,38 @@ func TestWindowDelaysOnlyRetriesAfterBusy(t *testing.T) {
 		}
 	}
 	h.now += maxBusyDelay
-	retries := h.expectAttempts(t, minWindowCost)
-	knownbug.Expect(t, "K61", len(retries) > 100, "%d retries at once, against 100", len(retries))
-	h.answerAttempt(retries[0], wire.StatusAcknowledged)
-	h.expectAttempts(t, 1)
-	if deadline := h.GetDeadline(); deadline != h.now+windowPeriod {
-		t.Fatalf("GetDeadline() = %s, expected %s", deadline, h.now+windowPeriod)
+	// An acknowledgment enlarges the window, which shortens the interval after the next burst.
+	for _, windowSize := range []time.Duration{minWindowCost, minWindowCost + 1, minWindowCost + 2} {
+		retries := h.expectAttempts(t, 64)
+		h.answerAttempt(retries[0], wire.StatusAcknowledged)
+		h.expectAttempts(t, 0)
+		expected := h.now + windowPeriod*64/windowSize
+		if h.now = h.GetDeadline(); h.now != expected {
+			t.Fatalf("GetDeadline() = %s, expected %s", h.now, expected)
+		}
 	}
-	h.now += windowPeriod
-	h.expectAttempts(t, minWindowCost+1)
+}
+
+// A limit of 100 retries per second would make these topics wait for 3 and 5 s.
+func TestSmallBurstsDelayNoRetryAfterBusy(t *testing.T) {
+	for topicCount, maxWait := range map[int]time.Duration{250: time.Second, 500: 2 * time.Second} {
+		h, attemptedAt := newHarness(t, Config{}), make(map[uint64]time.Duration)
+		h.addTopics(t, topicCount)
+		startedAt, attemptCount := h.now, 0
+		for ; h.now < startedAt+10*time.Second; h.now = h.GetDeadline() {
+			for _, sent := range h.takeAttempts() {
+				if previous, found := attemptedAt[sent.Counter]; found && h.now-previous > maxWait {
+					t.Fatalf("one of %d topics waited %s, expected at most %s", topicCount, h.now-previous, maxWait)
+				}
+				attemptedAt[sent.Counter] = h.now
+				attemptCount++
+				h.answerAttempt(sent, wire.StatusBusy)
+			}
+		}
+		if retryCount := attemptCount - topicCount; retryCount < 9*minWindowCost || retryCount > 11*minWindowCost {
+			t.Errorf("%d topics had %d retries in 10 s, expected about %d", topicCount, retryCount, 10*minWindowCost)
+		}
+	}
 }
 
 func TestWriteIntervalHoldsOnlySmallBatches(t *testing.T) {
