@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -127,10 +128,18 @@ const delayedOfferedRate = 300
 // testGoodputUnderDelay passes the publishes per second that are acknowledged in the 20 s from startTime after the start of delay. The
 // network has no limit, so the delay should only raise the latency.
 func testGoodputUnderDelay(t *testing.T, delay, jitter, startTime time.Duration, check func(s *Simulation, rate int)) {
+	t.Parallel()
+	runGoodputUnderDelay(t, 1, delay, jitter, startTime, check)
+}
+
+func runGoodputUnderDelay(
+	t *testing.T, seed uint64, delay, jitter, startTime time.Duration, check func(s *Simulation, rate int),
+) {
 	configure := func(config *Config) {
 		config.BrokerCount, config.CombinedCount, config.GatewayCount, config.ShardCount = 3, 3, 0, 12
+		config.Seed = cmp.Or(*replaySeed, seed)
 	}
-	testLoad(t, configure, loadProfile{clientCount: 3, topicsPerClient: 30, payloadBytes: 200}, func(g *loadGenerator) {
+	runLoad(t, configure, loadProfile{clientCount: 3, topicsPerClient: 30, payloadBytes: 200}, func(g *loadGenerator) {
 		const seconds = 20
 		s := g.sim
 		g.publishesPerSecond = delayedOfferedRate
@@ -158,13 +167,21 @@ func TestLongConstantDelayKeepsTheGoodput(t *testing.T) {
 	}
 }
 
+// About one seed in four reaches the goodput by chance.
 func TestRoundTripAboveTheProducersWindowKeepsTheGoodput(t *testing.T) {
-	testGoodputUnderDelay(t, 900*time.Millisecond, 0, 20*time.Second, func(s *Simulation, rate int) {
-		if minRate := delayedOfferedRate / 6; rate < minRate {
-			s.abortf("%d publishes/s were acknowledged, expected at least %d", rate, minRate)
-		}
-		knownbug.Expect(t, "WPA-1b", rate < delayedOfferedRate*9/10, "%d of %d publishes/s were acknowledged", rate, delayedOfferedRate)
-	})
+	t.Parallel()
+	const expectedRate = delayedOfferedRate * 9 / 10
+	lowest := delayedOfferedRate
+	for seed := uint64(1); seed <= maxLoadSeed && lowest >= expectedRate; seed++ {
+		runGoodputUnderDelay(t, seed, 900*time.Millisecond, 0, 20*time.Second, func(s *Simulation, rate int) {
+			if minRate := delayedOfferedRate / 6; rate < minRate {
+				s.abortf("%d publishes/s were acknowledged, expected at least %d", rate, minRate)
+			}
+			lowest = min(lowest, rate)
+		})
+	}
+	knownbug.Expect(t, "WPA-1b", lowest < expectedRate,
+		"%d of %d publishes/s were acknowledged", lowest, delayedOfferedRate)
 }
 
 // While TCP adapts to a new round trip of 1.1 s, it varies up to 2.5 s.
