@@ -316,7 +316,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [K58](bugs/bug-K58-exemptions-of-the-promise-check.md) | fixed | Two exemptions of the promise check had no second review | `TestRepeatedPublishGetsItsOriginalPositionAfterTwoRecreations`, `TestRepeatedPubrelSucceeds` |
 | [K59](bugs/bug-K59-lost-zone-test-permits-3-s.md) | fixed | The lost zone's test permitted 3 s | `TestLostZoneOnACongestedNetworkKeepsThePauseLimit` |
 | [K60](bugs/bug-K60-fairness-test-permits-300-ms.md) | fixed | The fairness test permitted a light client 300 ms | `TestOverloadSlowsSubjectsEquallyAndNotALightClient` |
-| [K61](bugs/bug-K61-weakened-tests.md) | open | Three tests checked less than before | `TestWindowDelaysOnlyRetriesAfterBusy` |
+| [K61](bugs/bug-K61-weakened-tests.md) | fixed | Three tests checked less than before | `TestWindowDelaysOnlyRetriesAfterBusy` |
 | [K62](bugs/bug-K62-idle-nodes-under-steal-time.md) | not reproduced | Admission can idle nodes under steal time | `TestAdmissionIdlesNoNodeUnderStealTime` |
 | [K63](bugs/bug-K63-tests-skip-without-programs.md) | fixed | Tests skip if a program or the Git history is missing | `TestTargets` |
 | [K64](bugs/bug-K64-missing-tests.md) | no bug | Some cases had no test | `TestLargeAppendsDelayNoElectionOfAnotherShard`, `TestPubrecCompletesEarlierQoS0DeliveriesWithTLSFraming` |
@@ -699,8 +699,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-43](bugs/bug-UNL-43-phones-wait-for-their-handshakes.md) | open | A dead gateway's phones pause for more than 2 s | `TestReconnectAfterAGatewaysPowerCutTakesFewLogEntries` |
 | [UNL-44](bugs/bug-UNL-44-services-wait-behind-their-own-phones.md) | unmet | Services pause in a storm of phones that share their process | None; its file names a benchmark |
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
-| [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersContinueOnABusyGatewayAfterAKill` |
-| [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestManyGroupsContinueOnABusyGatewayAfterAKill` |
+| [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersAtTheirLimitContinueAfterAKill` |
+| [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestThousandGroupsContinueOnABusyGatewayAfterAKill` |
 | [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut` |
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | fixed | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder`, `TestMemoryOutlivesTheDescriptorsOfAKilledProcess` |
 | [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |

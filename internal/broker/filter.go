@@ -42,6 +42,8 @@ type filterFeed struct {
 	// isWide means that no shard key confines the filter. wideCost is the feed's part of filterTable.wideCost.
 	isWide   bool
 	wideCost int
+	// isPacked is that of the feed's first request.
+	isPacked bool
 }
 
 // filterShard is one shard of a feed. It has no pointer, since a broker may have millions. It is in one of four
@@ -84,10 +86,10 @@ type filterTable struct {
 	// gatewayLossEndsAt is the end of wire.WideFilterLimit.HasLostGateway.
 	gatewayLossEndsAt time.Duration
 	// These are scratch space.
-	matches         []*filterFeed
-	entries         []filterShard
-	spans, restarts wire.Spans
-	frames          []byte
+	matches                        []*filterFeed
+	entries                        []filterShard
+	spans, restarts, unpackedSpans wire.Spans
+	frames                         []byte
 }
 
 func (b *Broker) registerFilterHandlers() {
@@ -137,7 +139,7 @@ func (t *filterTable) isOpen(entry *filterShard) bool {
 
 func (f *filterFeed) sendProgress(kind wire.ProgressKind, spans wire.Spans) {
 	if len(spans) > 0 {
-		frame := wire.FilterProgress{ID: f.id, Kind: kind, Spans: spans}
+		frame := wire.FilterProgress{ID: f.id, Kind: kind, Spans: spans, IsPacked: f.isPacked}
 		f.peer.Commit(frame.Append(f.peer.Buffer(len(spans))), stream.Immediate)
 	}
 }
@@ -184,7 +186,7 @@ func (s *shard) sendToFilters(message *topic.Message) {
 
 func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 	var request wire.UpdateFilterFeed
-	if err := request.Decode(body); err != nil {
+	if err := request.DecodeInto(body, &b.filters.unpackedSpans); err != nil {
 		return err
 	}
 	return b.updateFilterFeed(peer, &wire.ChargedFilterFeed{Update: request})
@@ -192,7 +194,7 @@ func (b *Broker) handleUpdateFilterFeed(peer link.Session, body []byte) error {
 
 func (b *Broker) handleChargedFilterFeed(peer link.Session, body []byte) error {
 	var request wire.ChargedFilterFeed
-	if err := request.Decode(body); err != nil {
+	if err := request.DecodeInto(body, &b.filters.unpackedSpans); err != nil {
 		return err
 	}
 	return b.updateFilterFeed(peer, &request)
@@ -214,7 +216,7 @@ func (b *Broker) updateFilterFeed(peer link.Session, charged *wire.ChargedFilter
 	if f == nil || len(f.shards) == 0 {
 		f = &filterFeed{filterFeedKey: key, filter: string(request.Filter), account: findFilterAccount(charged.Principal)}
 		_, isConfined := b.cluster.FindFilterShard(request.Filter)
-		f.isWide = !isConfined
+		f.isWide, f.isPacked = !isConfined, request.IsPacked
 		if refused := b.admitFilterFeed(f, charged); refused.status != wire.StatusAcknowledged {
 			peer.Send(&wire.FilterRefusal{ID: f.id, Status: refused.status, Principal: charged.Principal, Detail: string(refused.detail), Spans: request.Added})
 			return nil
@@ -241,6 +243,12 @@ func (b *Broker) addFilterShards(f *filterFeed, added wire.Spans, mayDefer bool)
 	hasRoom := !b.isReserveExhausted() && f.peer.CountQueuedBytes() <= b.backlog.gatewayLimitBytes/openBacklogDivisor
 	opened, refused, restarts := b.filters.spans[:0], wire.Spans(nil), b.filters.restarts[:0]
 	query := topic.NewFilterQuery([]byte(f.filter))
+	// Each shard's lookup would otherwise wait for its own cache misses, which is most of a wide feed's cost.
+	for span := range added.All() {
+		if s := b.shards[span.Shard]; s != nil && s.canServeFeeds() {
+			s.state.PrefetchQuietOffset(&query)
+		}
+	}
 	// Both lists ascend, so one pass merges them.
 	merged, unmerged := b.filters.entries[:0], f.shards
 	for span := range added.All() {

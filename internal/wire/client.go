@@ -98,6 +98,8 @@ type Welcome struct {
 	AcceptsLatestOnly bool
 	// AcceptsCurrentValues permits CurrentValuesRequestKey.
 	AcceptsCurrentValues bool
+	// AcceptsPackedCursors permits SubscribeFilter.IsPacked.
+	AcceptsPackedCursors bool
 }
 
 // Append appends the frame.
@@ -109,7 +111,8 @@ func (f *Welcome) Append(buffer []byte) []byte {
 	buffer = AppendBytes16(buffer, string(f.ShardKeys))
 	buffer = AppendUint64(AppendClusterTime(buffer, f.ClusterTime), f.Machine)
 	buffer = AppendBool(AppendBool(buffer, f.AcceptsRetainedReads), f.AcceptsLatestOnly)
-	return EndFrame(appendCorrection(AppendBool(buffer, f.AcceptsCurrentValues), f.ClusterTime), start)
+	buffer = AppendUint64(AppendBool(buffer, f.AcceptsCurrentValues), uint64(f.ClusterTime.Correction))
+	return EndFrame(AppendBool(buffer, f.AcceptsPackedCursors), start)
 }
 
 // Decode parses the frame's body.
@@ -130,6 +133,7 @@ func (f *Welcome) Decode(body []byte) error {
 	f.AcceptsLatestOnly = r.HasMore() && r.ReadBool()
 	f.AcceptsCurrentValues = r.HasMore() && r.ReadBool()
 	f.ClusterTime.Correction = r.readCorrection()
+	f.AcceptsPackedCursors = r.HasMore() && r.ReadBool()
 	return r.Finish("welcome frame")
 }
 

@@ -82,12 +82,15 @@ type Spans []byte
 // Add appends span.
 func (s Spans) Add(span Span) Spans {
 	s = slices.Grow(s, spanBytes)[:len(s)+spanBytes]
-	encoded := (*[spanBytes]byte)(s[len(s)-spanBytes:])
+	encodeSpan((*[spanBytes]byte)(s[len(s)-spanBytes:]), span)
+	return s
+}
+
+func encodeSpan(encoded *[spanBytes]byte, span Span) {
 	binary.LittleEndian.PutUint16(encoded[0:], uint16(span.Shard))
 	binary.LittleEndian.PutUint32(encoded[2:], uint32(span.Generation))
 	binary.LittleEndian.PutUint64(encoded[6:], span.StartOffset)
 	binary.LittleEndian.PutUint64(encoded[14:], span.EndOffset)
-	return s
 }
 
 // decodeSpan needs no Reader, whose checks would take a tenth of a wide filter's resume.
@@ -166,29 +169,34 @@ type SubscribeFilter struct {
 	Retained RetainedProgress
 	// Cursors are empty spans. Those of other partitions are ignored.
 	Cursors Spans
+	// IsPacked selects the short encoding of Cursors, which needs Welcome.AcceptsPackedCursors.
+	IsPacked bool
 }
 
 // Append appends the frame.
 func (f *SubscribeFilter) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeSubscribeFilter)
-	buffer = AppendUint32(AppendUint32(append(AppendUint32(buffer, f.ID), byte(f.Start)), f.Partition.Index), f.Partition.Count)
+	buffer = append(AppendUint32(buffer, f.ID), addPackedFlag(byte(f.Start), f.IsPacked))
+	buffer = AppendUint32(AppendUint32(buffer, f.Partition.Index), f.Partition.Count)
 	buffer = AppendBytes16(AppendBytes16(buffer, f.Filter), f.Checkpoint)
 	// A first request omits the field.
 	if f.Start == StartRetained && len(f.Retained)+len(f.Cursors) > 0 {
 		buffer = AppendBytes32(buffer, []byte(f.Retained))
 	}
-	return EndFrame(append(buffer, f.Cursors...), start)
+	return EndFrame(appendSpans(buffer, f.Cursors, f.IsPacked), start)
 }
 
 // Decode parses the frame's body.
 func (f *SubscribeFilter) Decode(body []byte) error {
 	r := NewReader(body)
-	f.ID, f.Start, f.Partition = r.ReadUint32(), Start(r.ReadUint8()), Partition{r.ReadUint32(), r.ReadUint32()}
+	f.ID = r.ReadUint32()
+	start, isPacked := r.readFlaggedByte()
+	f.Start, f.IsPacked, f.Partition = Start(start), isPacked, Partition{r.ReadUint32(), r.ReadUint32()}
 	f.Filter, f.Checkpoint, f.Retained = r.ReadBytes16(), r.ReadBytes16(), nil
 	if f.Start == StartRetained && r.HasMore() {
 		f.Retained = r.ReadBytes32()
 	}
-	f.Cursors = r.readSpans()
+	f.Cursors = r.readRemainingSpans(isPacked, new(Spans))
 	return r.Finish("subscribe filter frame")
 }
 
@@ -267,18 +275,27 @@ type FilterProgress struct {
 	Kind  ProgressKind
 	Gap   GapReason
 	Spans Spans
+	// IsPacked selects the short encoding of Spans. Only a feed whose UpdateFilterFeed has it gets such a frame.
+	IsPacked bool
 }
 
 // Append appends the frame.
 func (f *FilterProgress) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeFilterProgress)
-	return EndFrame(append(append(AppendUint32(buffer, f.ID), byte(f.Kind), byte(f.Gap)), f.Spans...), start)
+	buffer = append(AppendUint32(buffer, f.ID), addPackedFlag(byte(f.Kind), f.IsPacked), byte(f.Gap))
+	return EndFrame(appendSpans(buffer, f.Spans, f.IsPacked), start)
 }
 
 // Decode parses the frame's body.
-func (f *FilterProgress) Decode(body []byte) error {
+func (f *FilterProgress) Decode(body []byte) error { return f.DecodeInto(body, new(Spans)) }
+
+// DecodeInto is Decode whose Spans may overwrite and alias scratch.
+func (f *FilterProgress) DecodeInto(body []byte, scratch *Spans) error {
 	r := NewReader(body)
-	f.ID, f.Kind, f.Gap, f.Spans = r.ReadUint32(), ProgressKind(r.ReadUint8()), GapReason(r.ReadUint8()), r.readSpans()
+	f.ID, *scratch = r.ReadUint32(), (*scratch)[:0]
+	kind, isPacked := r.readFlaggedByte()
+	f.Kind, f.IsPacked, f.Gap = ProgressKind(kind), isPacked, GapReason(r.ReadUint8())
+	f.Spans = r.readRemainingSpans(isPacked, scratch)
 	return r.Finish("filter progress frame")
 }
 

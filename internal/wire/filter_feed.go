@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 )
@@ -25,19 +26,37 @@ type UpdateFilterFeed struct {
 	// Removals are applied first, and use only the Shard of a span. That ascends in Added, whose spans may also state
 	// a reader's cursor for a ProgressRestart.
 	Removed, Added Spans
+	// IsPacked selects the short encoding of those, and of the feed's FilterProgress frames. It needs Version7.
+	IsPacked bool
 }
 
 // Append appends the frame.
 func (f *UpdateFilterFeed) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeUpdateFilterFeed)
-	buffer = AppendBytes32(AppendBytes16(AppendUint32(buffer, f.ID), f.Filter), []byte(f.Removed))
-	return EndFrame(append(buffer, f.Added...), start)
+	buffer = AppendUint32(AppendBytes16(AppendUint32(buffer, f.ID), f.Filter), 0)
+	removedOffset := len(buffer)
+	buffer = appendSpans(buffer, f.Removed, f.IsPacked)
+	removedHeader := uint32(len(buffer) - removedOffset)
+	if f.IsPacked {
+		removedHeader |= packedCountFlag
+	}
+	binary.LittleEndian.PutUint32(buffer[removedOffset-4:], removedHeader)
+	return EndFrame(appendSpans(buffer, f.Added, f.IsPacked), start)
 }
 
 // Decode parses the frame's body.
-func (f *UpdateFilterFeed) Decode(body []byte) error {
+func (f *UpdateFilterFeed) Decode(body []byte) error { return f.DecodeInto(body, new(Spans)) }
+
+// DecodeInto is Decode whose spans may overwrite and alias scratch.
+func (f *UpdateFilterFeed) DecodeInto(body []byte, scratch *Spans) error {
 	r := NewReader(body)
-	f.ID, f.Filter, f.Removed, f.Added = r.ReadUint32(), r.ReadBytes16(), r.ReadBytes32(), r.readSpans()
+	f.ID, f.Filter, *scratch = r.ReadUint32(), r.ReadBytes16(), (*scratch)[:0]
+	removedHeader := r.ReadUint32()
+	f.Removed, f.IsPacked = r.ReadBytes(int(removedHeader&^packedCountFlag)), removedHeader&packedCountFlag != 0
+	if f.IsPacked {
+		f.Removed = r.unpackSpans(f.Removed, scratch)
+	}
+	f.Added = r.readRemainingSpans(f.IsPacked, scratch)
 	return r.Finish("update filter feed frame")
 }
 
@@ -57,11 +76,14 @@ func (f *ChargedFilterFeed) Append(buffer []byte) []byte {
 }
 
 // Decode parses the frame's body.
-func (f *ChargedFilterFeed) Decode(body []byte) error {
+func (f *ChargedFilterFeed) Decode(body []byte) error { return f.DecodeInto(body, new(Spans)) }
+
+// DecodeInto is Decode whose spans may overwrite and alias scratch.
+func (f *ChargedFilterFeed) DecodeInto(body []byte, scratch *Spans) error {
 	r := NewReader(body)
 	f.Principal, f.IsNew = r.ReadBytes16(), r.ReadBool()
 	r.ReadBytes(HeaderBytes)
-	return f.Update.Decode(r.ReadRest())
+	return f.Update.DecodeInto(r.ReadRest(), scratch)
 }
 
 // FilterRefusal answers a ChargedFilterFeed whose Principal may not take more of the broker's memory.

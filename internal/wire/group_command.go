@@ -396,22 +396,6 @@ func (r *Reader) ReadRevisedResult() RevisedResult {
 	return RevisedResult{r.ReadUint64(), r.ReadCallResult()}
 }
 
-// plainGrantBytes is the encoded size of a ShardGrant with empty lists.
-const plainGrantBytes = 57
-
-func (g *ShardGrant) append(buffer []byte) []byte {
-	buffer = AppendUint64(AppendUint64(AppendUint16(buffer, uint16(g.Shard)), g.Token), g.Tenure)
-	buffer = appendList(AppendBool(AppendBool(buffer, g.IsRevoked), g.IsBorrowed), g.HeldKeys, appendNumber)
-	return g.Append(appendList(buffer, g.Results, (*RevisedResult).Append))
-}
-
-func (r *Reader) readShardGrant() ShardGrant {
-	return ShardGrant{
-		ShardID(r.ReadUint16()), r.ReadUint64(), r.ReadUint64(), r.ReadBool(), r.ReadBool(),
-		readList(r, readNumber[TopicKey]), readList(r, (*Reader).ReadRevisedResult), r.ReadShardProgress(),
-	}
-}
-
 func appendNumber[Number ~uint64](number *Number, buffer []byte) []byte {
 	return AppendUint64(buffer, uint64(*number))
 }
@@ -423,10 +407,11 @@ type GroupUpdate struct {
 	// Sequence is the attachment's latest applied command. If that is not the answered one, the latter had no effect.
 	Sequence uint64
 	// Grants are the member's shards that have changed after KnownRevision and up to Revision. HasMore means that
-	// others have changed later.
-	Grants   []ShardGrant
-	Revision uint64
-	HasMore  bool
+	// others have changed later. Append takes them from EncodedGrants, and only the decoder sets Grants.
+	Grants        []ShardGrant
+	EncodedGrants GrantList
+	Revision      uint64
+	HasMore       bool
 	// IsRenewalDue asks the member to renew the group's pins, and its dead letters if HasDeadLetters.
 	IsRenewalDue, HasDeadLetters bool
 	// OtherMemberCount counts the other members that take shards.
@@ -440,10 +425,13 @@ type GroupUpdate struct {
 	RedeliveryStart int64
 }
 
+// fixedUpdateBytes is the encoded size of a GroupUpdate with empty lists and a RedeliveryStart.
+const fixedUpdateBytes = 45
+
 // Append appends the value.
 func (u *GroupUpdate) Append(buffer []byte) []byte {
-	buffer = slices.Grow(buffer, (len(u.Grants)+1)*plainGrantBytes)
-	buffer = AppendUint64(appendList(AppendUint64(buffer, u.Sequence), u.Grants, (*ShardGrant).append), u.Revision)
+	buffer = slices.Grow(buffer, fixedUpdateBytes+len(u.EncodedGrants.encoded))
+	buffer = AppendUint64(u.EncodedGrants.append(AppendUint64(buffer, u.Sequence)), u.Revision)
 	buffer = AppendBool(AppendBool(AppendBool(buffer, u.HasMore), u.IsRenewalDue), u.HasDeadLetters)
 	buffer = appendList(AppendUint16(buffer, u.OtherMemberCount), u.ChangedWorkers, appendNumber)
 	if buffer = AppendUint64(buffer, u.StartRevision); u.RedeliveryStart != 0 {
@@ -453,11 +441,15 @@ func (u *GroupUpdate) Append(buffer []byte) []byte {
 }
 
 // DecodeGroupUpdate parses the value of a result. The byte slices alias value.
-func DecodeGroupUpdate(value []byte) GroupUpdate {
+func DecodeGroupUpdate(value []byte) GroupUpdate { return DecodeGroupUpdateInto(value, nil) }
+
+// DecodeGroupUpdateInto is DecodeGroupUpdate whose Grants overwrite the array of scratch.
+func DecodeGroupUpdateInto(value []byte, scratch []ShardGrant) GroupUpdate {
 	r := NewReader(value)
 	update := GroupUpdate{
-		r.ReadUint64(), readList(&r, (*Reader).readShardGrant), r.ReadUint64(), r.ReadBool(), r.ReadBool(), r.ReadBool(),
-		r.ReadUint16(), readList(&r, readNumber[uint64]), r.ReadUint64(), 0,
+		Sequence: r.ReadUint64(), Grants: r.readGrants(scratch), Revision: r.ReadUint64(), HasMore: r.ReadBool(),
+		IsRenewalDue: r.ReadBool(), HasDeadLetters: r.ReadBool(), OtherMemberCount: r.ReadUint16(),
+		ChangedWorkers: readList(&r, readNumber[uint64]), StartRevision: r.ReadUint64(),
 	}
 	if r.HasMore() {
 		update.RedeliveryStart = int64(r.ReadUint64())

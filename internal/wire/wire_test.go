@@ -90,7 +90,13 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 			}
 			reflect.ValueOf(value).Elem().Set(fields)
 			if charged, isCharged := value.(*ChargedFilterFeed); isCharged {
-				charged.Update.Added = make([]byte, 2*spanBytes)
+				charged.Update.Added, charged.Update.Removed = make([]byte, 2*spanBytes), make([]byte, spanBytes)
+			}
+			if progress, isProgress := value.(*FilterProgress); isProgress {
+				progress.Kind &^= packedByteFlag
+			}
+			if request, isSubscribe := value.(*SubscribeFilter); isSubscribe {
+				request.Start &^= packedByteFlag
 			}
 			if message, isMessage := value.(*FilterMessage); isMessage {
 				message.IsRedelivery, message.IsExpiredState = false, false // They are not encoded.
@@ -100,7 +106,9 @@ func TestRandomValuesSurviveEncoding(t *testing.T) {
 			}
 			if request, isSubscribe := value.(*SubscribeFilter); isSubscribe && request.Start != StartRetained {
 				// Only this start has the field Retained.
-				checkRoundTrip(t, &SubscribeFilter{request.ID, StartRetained, request.Partition, request.Filter, request.Checkpoint, request.Retained, request.Cursors}, isFrame)
+				retained := *request
+				retained.Start = StartRetained
+				checkRoundTrip(t, &retained, isFrame)
 				request.Retained = nil
 			}
 			checkRoundTrip(t, value, isFrame)

@@ -158,7 +158,6 @@ func (g *group) buildUpdate(m *member, knownRevision uint64, update *wire.GroupU
 		}
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(g.shards[a].revision, g.shards[b].revision) })
-	update.Grants = make([]wire.ShardGrant, 0, len(indexes))
 	pageBytes := int64(0)
 	for rank, index := range indexes {
 		if pageBytes >= wire.GroupPageBytes {
@@ -171,7 +170,7 @@ func (g *group) buildUpdate(m *member, knownRevision uint64, update *wire.GroupU
 			IsRevoked: s.isRevoked(), IsBorrowed: s.isBorrowed,
 			HeldKeys: listHeldKeys(callers, g.getShardID(index)), Results: s.getResults(), ShardProgress: s.getProgress(),
 		}
-		update.Grants = append(update.Grants, grant)
+		update.EncodedGrants.Add(&grant)
 		pageBytes += s.details.countBytes() + int64(len(grant.HeldKeys))*callBytes
 	}
 }

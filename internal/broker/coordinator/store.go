@@ -98,6 +98,7 @@ func (s *Store) Apply(now time.Duration, version int, command *wire.GroupCommand
 		return wire.StatusUnknown, position, []byte{byte(cause)}
 	}
 	update := wire.GroupUpdate{RedeliveryStart: g.redeliveryStart}
+	update.EncodedGrants.IsPacked = version >= wire.Version7
 	g.revision = &s.revision
 	if g.advanceClock(now); version >= wire.Version7 {
 		command = g.dropOutdatedFailures(g.adjustTimeouts(command))

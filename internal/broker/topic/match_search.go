@@ -117,6 +117,12 @@ func (s *Shard) FindQuietOffset(query *FilterQuery) uint64 {
 	return offset
 }
 
+// PrefetchQuietOffset starts to load the hash buckets that FindQuietOffset reads.
+func (s *Shard) PrefetchQuietOffset(query *FilterQuery) {
+	s.topics.prefetchBucket(query.prefixHash)
+	s.topics.prefixes.firstSlots.prefetchBucket(uint32(query.prefixKey))
+}
+
 // MatchFinder skips the parts of a shard's stream in which a selector has no match. It is valid until the shard
 // changes.
 type MatchFinder struct {

@@ -213,7 +213,7 @@ func (feeds *Feeds) handleMessage(_ link.Session, body []byte) error {
 
 func (feeds *Feeds) handleProgress(peer link.Session, body []byte) error {
 	var progress wire.FilterProgress
-	if err := progress.Decode(body); err != nil {
+	if err := progress.DecodeInto(body, &feeds.unpackedSpans); err != nil {
 		return err
 	}
 	f := feeds.feedsByID[progress.ID]

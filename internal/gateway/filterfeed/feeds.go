@@ -110,9 +110,9 @@ type Feeds struct {
 	purges map[string]*Purge
 
 	// These are scratch space; a value on the stack would escape through the Sink interface.
-	message wire.FilterMessage
-	spans   wire.Spans
-	command []byte
+	message              wire.FilterMessage
+	spans, unpackedSpans wire.Spans
+	command              []byte
 
 	statistics Statistics
 	// upcoming is the scratch space of prefetchMessages.

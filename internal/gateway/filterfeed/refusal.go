@@ -8,6 +8,8 @@ import (
 
 // sendUpdate has the feed charged to the principal of its oldest subscription.
 func (f *feed) sendUpdate(peer link.Session, update *wire.UpdateFilterFeed) {
+	// Through memory, the plain bytes cost less than their packing.
+	update.IsPacked = peer.GetVersion() >= wire.Version7 && !peer.IsLocal()
 	buffer := peer.Buffer(len(update.Filter) + len(update.Added) + len(update.Removed))
 	if len(f.subscriptions) > 0 && f.subscriptions[0].principal != "" {
 		oldest := f.subscriptions[0]

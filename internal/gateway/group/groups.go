@@ -91,6 +91,8 @@ type Groups struct {
 	statistics            Statistics
 	// appliedGrantCount counts those of the current Poll.
 	appliedGrantCount int
+	// grants is the scratch space of the answers to heartbeats.
+	grants []wire.ShardGrant
 	// stalledBytes is the sum over the members.
 	stalledBytes, stalledLimitBytes int64
 	// phase shifts the times of scheduleAligned, so that they differ between nodes that started together.

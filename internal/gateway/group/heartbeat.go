@@ -308,7 +308,9 @@ func (a *attachment) handleRejectedJoin(answer result) {
 }
 
 func (a *attachment) handleAcknowledgment(sent *sentHeartbeat, answer result) {
-	m, update := a.member, wire.DecodeGroupUpdate(answer.value)
+	m, update := a.member, wire.DecodeGroupUpdateInto(answer.value, a.member.tier.grants)
+	m.tier.grants = update.Grants
+	defer clear(update.Grants)
 	a.link.notifyWorkers(update.ChangedWorkers)
 	if sent.operation == wire.GroupDetach || sent.operation == wire.GroupLeave {
 		m.remove()

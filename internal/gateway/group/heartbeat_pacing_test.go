@@ -1,10 +1,12 @@
 package group_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/driver/stream"
+	"github.com/hivelane/hivelane/internal/gateway/group"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -56,4 +58,34 @@ func TestTicksRepeatNoReportsAndGrantsThatAreInFlight(t *testing.T) {
 	}
 	h.checkEqual("reportCount", reportCount, 1)
 	h.checkEqual("grantRequestCount", grantRequestCount, 1)
+}
+
+// Joins pass the backpressure, so their senders must limit them while a broker does not answer.
+func TestUnansweredJoinsAreNotRepeated(t *testing.T) {
+	const groupCount = 100
+	h := newHarness(t, 0, 0)
+	var commands []wire.GroupCommand
+	accept := h.brokerProcess.AcceptPeer
+	h.brokerProcess.AcceptPeer = func(conn stream.Conn) stream.Handler {
+		return heartbeatRecorder{accept(conn), &commands}
+	}
+	h = h.addGateway()
+	h.brokerProcess.Pause()
+	for index := range groupCount {
+		h.process.Call(func() {
+			_, err := h.gateway.Groups.Join(&worker{harness: h}, group.JoinRequest{
+				Filter: "job/+", Name: fmt.Sprint(index), Principal: "service", Client: 1,
+				Timeout: wire.MaxGroupTimeout, MaxAttemptCount: wire.DefaultMaxAttemptCount,
+			})
+			if err != nil {
+				t.Errorf("join group %d: %v", index, err)
+			}
+		})
+	}
+	h.runFor(3 * wire.GroupHeartbeatInterval)
+	// The broker now reads what has queued for it, and the gateway cannot react.
+	h.process.Pause()
+	h.brokerProcess.Resume()
+	h.runFor(settleDuration)
+	h.checkEqual("commandCount", len(commands), groupCount)
 }

@@ -217,7 +217,7 @@ func (c *connection) sendWelcome() {
 		ShardKeys:  g.Cluster.ShardKeys,
 		IsIsolated: g.IsIsolated(), AcceptsRunningCalls: g.Groups != nil, ClusterTime: g.Clock.GetClusterTime(),
 		Machine: xxhash.Sum64String(cmp.Or(g.Self.Machine, g.Self.Name)) | 1, AcceptsRetainedReads: true,
-		AcceptsLatestOnly: true, AcceptsCurrentValues: true,
+		AcceptsLatestOnly: true, AcceptsCurrentValues: true, AcceptsPackedCursors: true,
 	}
 	c.Conn.Commit(welcome.Append(c.Conn.Buffer(len(welcome.NodeName))), stream.Normal)
 	c.announceWriteInterval()

@@ -70,6 +70,7 @@ type Connection struct {
 	acceptsRetainedReads bool
 	acceptsLatestOnly    bool
 	acceptsCurrentValues bool
+	acceptsPackedCursors bool
 	// isStandby marks standbyState.connection.
 	isStandby bool
 	// isDraining follows a wire.TypeGroupGatewayDrain.
@@ -242,7 +243,7 @@ func (c *Connection) handleWelcome(now time.Duration, body []byte) error {
 	}
 	c.machine, c.acceptsRunningCalls = welcome.Machine, welcome.AcceptsRunningCalls
 	c.acceptsRetainedReads, c.acceptsLatestOnly = welcome.AcceptsRetainedReads, welcome.AcceptsLatestOnly
-	c.acceptsCurrentValues = welcome.AcceptsCurrentValues
+	c.acceptsCurrentValues, c.acceptsPackedCursors = welcome.AcceptsCurrentValues, welcome.AcceptsPackedCursors
 	c.reportClusterTime(welcome.ClusterTime)
 	c.probe.answerDelay = now - c.lastSentAt
 	c.serverClockMillis, c.serverClockReadAt, c.lastSentAt, c.lastPingAt = welcome.ClockMillis, now, now, now

@@ -66,6 +66,8 @@ func (f *filterState) appendSubscribe(buffer []byte, s *Subscription, egress *Co
 	frame := wire.SubscribeFilter{
 		ID: s.id, Start: f.start, Partition: f.cursor.GetPartition(),
 		Filter: []byte(s.topic), Checkpoint: []byte(f.checkpoint), Cursors: f.listCursors(egress),
+		// CountSpareBytes assumes the plain form.
+		IsPacked: egress.acceptsPackedCursors && f.retained == nil,
 	}
 	if f.retained != nil {
 		if f.requestsSuccessors {

@@ -184,9 +184,20 @@ func TestStalledReadersGetNoPublishRefused(t *testing.T) {
 	}
 }
 
-// The filters of a node at its limit open 3 million feeds. This test has a thirtieth of those, on slower cores.
 func TestWideFiltersContinueOnABusyGatewayAfterAKill(t *testing.T) {
-	const filterCount = 1500
+	killGatewayOfWideFilters(t, 1500, func(pause time.Duration) {
+		if pause > failover.MaxPause {
+			t.Errorf("the last filter has waited for %s, expected at most %s", pause, failover.MaxPause)
+		}
+	})
+}
+
+func TestWideFiltersAtTheirLimitContinueAfterAKill(t *testing.T) {
+	killGatewayOfWideFilters(t, 3000, func(pause time.Duration) { expectKnownPause(t, "UNL-46", pause) })
+}
+
+// killGatewayOfWideFilters has a sixteenth of the default number of shards, on slower cores.
+func killGatewayOfWideFilters(t *testing.T, filterCount int, checkPause func(pause time.Duration)) {
 	configure := func(config *Config) { config.HostCount, config.ShardCount = 6, 64 }
 	testLoad(t, configure, loadProfile{}, func(g *loadGenerator) {
 		s, confirmedCount, receivedCount := g.sim, 0, 0
@@ -227,7 +238,7 @@ func TestWideFiltersContinueOnABusyGatewayAfterAKill(t *testing.T) {
 		if !s.pollUntil(time.Minute, func() bool { return receivedCount == filterCount }) {
 			s.abortf("%d filters have their message, expected %d", receivedCount, filterCount)
 		}
-		expectKnownPause(t, "UNL-46", s.world.Now()-killedAt)
+		checkPause(s.world.Now() - killedAt)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/sdk/clientcore"
 	"github.com/hivelane/hivelane/internal/testing/sim/simnet"
 	"github.com/hivelane/hivelane/internal/wire"
@@ -15,9 +16,18 @@ import (
 // CPU time.
 func TestManyGroupsContinueOnABusyGatewayAfterAKill(t *testing.T) {
 	t.Parallel()
-	const groupCount = 300
-	var pause time.Duration
-	configure := func(config *Config) { config.ShardCount, config.HostCount = 64, 6 }
+	if pause := measureManyGroupsPause(t, 300, 64); pause > failover.MaxPause {
+		t.Errorf("the last group has waited for %s, expected at most %s", pause, failover.MaxPause)
+	}
+}
+
+func TestThousandGroupsContinueOnABusyGatewayAfterAKill(t *testing.T) {
+	t.Parallel()
+	expectKnownPause(t, "UNL-47", measureManyGroupsPause(t, 1000, 128))
+}
+
+func measureManyGroupsPause(t *testing.T, groupCount, shardCount int) (pause time.Duration) {
+	configure := func(config *Config) { config.ShardCount, config.HostCount = shardCount, 6 }
 	measurePause(t, *firstScenarioSeed, configure, func(s *Simulation) {
 		worker, confirmedCount, receivers := s.newClient(s.getGateway(0)), 0, make(map[any]bool)
 		worker.core = clientcore.New(clientcore.Config{
@@ -62,5 +72,5 @@ func TestManyGroupsContinueOnABusyGatewayAfterAKill(t *testing.T) {
 		pause = s.world.Now() - killedAt
 		s.setHostBudgets(simnet.Budget{})
 	})
-	expectKnownPause(t, "UNL-47", pause)
+	return pause
 }
