@@ -52,7 +52,8 @@ func addBanAction(method string, command *cobra.Command) *cobra.Command {
 		var unconfirmed error
 		if names := response.UnconfirmedNodes; len(names) > 0 {
 			unconfirmed = fmt.Errorf("the change is stored, but has no confirmation from %s, where it applies "+
-				"only once the catalog is reachable from there", problem.FormatNames(names))
+				"only once the catalog is reachable from there; a node of the previous release never confirms",
+				problem.FormatNames(names))
 		} else if !response.Confirmed {
 			unconfirmed = errors.New("the change is stored and sent to the nodes, but has no confirmation, because " +
 				"the host of --admin or the catalog's leader runs the previous release")

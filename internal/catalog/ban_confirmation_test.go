@@ -25,42 +25,30 @@ func (c *testCluster) waitForLeader() (current *leader) {
 	return current
 }
 
-func TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat(t *testing.T) {
+// A heartbeat shows only the direction to the leader, so the gateway may not have received the ban.
+func TestHeartbeatOfThePreviousReleaseConfirmsNoBan(t *testing.T) {
 	l := startTestCluster(t, 3).waitForLeader()
 	gateway := wire.NodeInfo{ID: 7, Name: "gateway", Roles: wire.RoleEgress}
-	listUnconfirmedNodes := func() []string { return l.listNodesWithoutBans(l.node.fsm.getState().Bans.Version) }
-	for _, subject := range []string{"ann", "eve"} {
-		// Each change of the state finalizes the agent again.
-		l.agent.finalizedVersion.Store(wire.MinPeerProtocolVersion)
-		leaderEnd, gatewayEnd := net.Pipe()
-		t.Cleanup(func() { gatewayEnd.Close() })
-		sender := header{Node: gateway, MaxVersion: wire.MinPeerProtocolVersion}
-		l.agent.goroutines.Go(func() { l.serveSession(leaderEnd, &request{Kind: kindSession, Sender: sender}) })
-		go func() { _, _ = io.Copy(io.Discard, gatewayEnd) }()
-		heartbeat := &nodeMessage{NodeReport: &control.NodeReport{Version: "previous"}}
-		checkNoError(t, newMessageStream(gatewayEnd, false).send(heartbeat))
-		waitUntil(t, func() error {
-			l.mutex.Lock()
-			hasHeartbeat := l.sessions[gateway.ID] != nil && l.sessions[gateway.ID].nodeReport != nil
-			l.mutex.Unlock()
-			if names := listUnconfirmedNodes(); !hasHeartbeat || len(names) > 0 {
-				return fmt.Errorf("hasHeartbeat=%t and unconfirmed nodes %q, expected none", hasHeartbeat, names)
-			}
-			return nil
-		})
-
-		_, err := l.changeBan(query{Operation: operationBan, Subject: subject})
-		checkNoError(t, err)
-		if !slices.Contains(listUnconfirmedNodes(), gateway.Name) {
-			t.Fatalf("the gateway has confirmed the ban of %s with an earlier heartbeat", subject)
+	_, err := l.changeBan(query{Operation: operationBan, Subject: "eve"})
+	checkNoError(t, err)
+	l.agent.finalizedVersion.Store(wire.MinPeerProtocolVersion)
+	leaderEnd, gatewayEnd := net.Pipe()
+	t.Cleanup(func() { gatewayEnd.Close() })
+	sender := header{Node: gateway, MaxVersion: wire.MinPeerProtocolVersion}
+	l.agent.goroutines.Go(func() { l.serveSession(leaderEnd, &request{Kind: kindSession, Sender: sender}) })
+	go func() { _, _ = io.Copy(io.Discard, gatewayEnd) }()
+	heartbeat := &nodeMessage{NodeReport: &control.NodeReport{Version: "previous"}}
+	checkNoError(t, newMessageStream(gatewayEnd, false).send(heartbeat))
+	waitUntil(t, func() error {
+		l.mutex.Lock()
+		hasHeartbeat := l.sessions[gateway.ID] != nil && l.sessions[gateway.ID].nodeReport != nil
+		l.mutex.Unlock()
+		names := l.listNodesWithoutBans(l.node.fsm.getState().Bans.Version)
+		if !hasHeartbeat || !slices.Equal(names, []string{gateway.Name}) {
+			return fmt.Errorf("hasHeartbeat=%t and unconfirmed nodes %q, expected only the gateway", hasHeartbeat, names)
 		}
-		waitUntil(t, func() error {
-			if names := listUnconfirmedNodes(); !slices.Equal(names, []string{gateway.Name}) {
-				return fmt.Errorf("the unconfirmed nodes are %q, expected only the silent gateway", names)
-			}
-			return nil
-		})
-	}
+		return nil
+	})
 }
 
 // The leader's monitor would forget the gateway later, after the grace period that follows an election.

@@ -76,10 +76,6 @@ func (l *leader) serveSession(conn net.Conn, message *request) {
 		if stream.receive(&received) != nil || message.Sender.MaxVersion < l.agent.GetFinalizedVersion() {
 			return
 		}
-		if message.Sender.MaxVersion < wire.Version7 {
-			// Such a node confirms no ban. It is sent each one at once, so a later heartbeat shows that its link works.
-			received.BanVersion = l.node.fsm.getState().Bans.Version
-		}
 		l.mutex.Lock()
 		current.nodeReport, current.banVersion = cmp.Or(received.NodeReport, current.nodeReport), received.BanVersion
 		l.mutex.Unlock()
