@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -50,5 +51,28 @@ func TestClientsIncludeTheGatewaysThatTheCatalogDoesNotList(t *testing.T) {
 	list, err := clients.mergeLists(t.Context(), ClientsPath, ClientsRequest{query}, query)
 	if err != nil || list.ConnectionCount != 2 || !slices.Equal(list.UnansweredGateways, []string{"failing"}) {
 		t.Errorf("the list is %+v with the error %v, expected 2 connections and one unanswered gateway", list, err)
+	}
+}
+
+func TestClientsNameAnUnreachableGatewayUnlessItIsDead(t *testing.T) {
+	status := &control.Status{}
+	for _, name := range []string{"paused", "exited", "lost"} {
+		info := wire.NodeInfo{Name: name, Machine: name, Roles: wire.RoleEgress, Address: name + ":1"}
+		status.Nodes = append(status.Nodes, control.NewNodeStatus(info))
+		status.Nodes[len(status.Nodes)-1].Reachable = false
+	}
+	status.Nodes[2].State = control.NodeLost
+	clients := &Clients{Topology: NewTopology(
+		func(context.Context) (*control.Status, error) { return status, nil },
+		func(_ context.Context, address string) (net.Conn, error) {
+			if address == "exited:1" {
+				return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+			}
+			return nil, context.DeadlineExceeded
+		})}
+	query := gateway.ClientQuery{Limit: 10}
+	list, err := clients.mergeLists(t.Context(), ClientsPath, ClientsRequest{query}, query)
+	if err != nil || !slices.Equal(list.UnansweredGateways, []string{"paused"}) {
+		t.Errorf("the list is %+v with the error %v, expected only the paused gateway as unanswered", list, err)
 	}
 }

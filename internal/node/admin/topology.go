@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hivelane/hivelane/internal/catalog/control"
@@ -100,6 +101,8 @@ func newNodeCall(path string, request any, timeout time.Duration) nodeCall {
 type nodeAnswer struct {
 	Body  json.RawMessage `json:"body,omitempty"`
 	Error string          `json:"error,omitempty"`
+	// IsRefused means that no process listens at the node's address. A relay of the previous release never sets it.
+	IsRefused bool `json:"is_refused,omitempty"`
 	// Encoding is that of the call.
 	Encoding encoding `json:"-"`
 }
@@ -116,7 +119,7 @@ func (t *Topology) callNode(ctx context.Context, node peer, call nodeCall) nodeA
 	defer cancel()
 	body, err := t.postCall(ctx, node, call)
 	if err != nil {
-		return nodeAnswer{Error: err.Error()}
+		return nodeAnswer{Error: err.Error(), IsRefused: errors.Is(err, syscall.ECONNREFUSED)}
 	}
 	return nodeAnswer{Body: body, Encoding: call.Encoding}
 }
@@ -321,14 +324,18 @@ func callGateways[Response any](ctx context.Context, topology *Topology, path st
 		unlisted := &control.Status{Nodes: topology.listUnlistedGateways(ctx, status)}
 		unlistedResponses, unlistedNames = collectAnswers[Response](ctx, topology, unlisted, servesClients, call)
 	})
-	responses, unansweredNames = collectAnswers[Response](ctx, topology, status, servesClients, call)
+	nodes := selectNodes(status, servesClients)
+	for index, answer := range topology.callNodes(ctx, nodes, call) {
+		// A silent node may only be paused or cut off, and keep its connections.
+		isDead := !nodes[index].Reachable && (answer.IsRefused || nodes[index].State == control.NodeLost)
+		var response Response
+		if answer.decode(&response) == nil {
+			responses = append(responses, response)
+		} else if !isDead {
+			unansweredNames = append(unansweredNames, nodes[index].Name)
+		}
+	}
 	search.Wait()
-	// A node that neither the catalog nor this call reaches is taken for dead, and so for one without connections.
-	unansweredNames = slices.DeleteFunc(unansweredNames, func(name string) bool {
-		return slices.ContainsFunc(status.Nodes, func(node control.NodeStatus) bool {
-			return node.Name == name && !node.Reachable
-		})
-	})
 	return append(responses, unlistedResponses...), append(unansweredNames, unlistedNames...), nil
 }
 
