@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,17 @@ func TestNewLeaderFindsNoBrokerQueueingWithoutSuchAReport(t *testing.T) {
 	c.run(ReportInterval + ReportInterval/2)
 	isQueueing := c.controller.measureCapacities(c.getView()).isQueueing
 	checkEqual(t, "queueing brokers", len(c.state.listBrokerNames(isQueueing)), 0)
+}
+
+func TestRepairedHostWithItsOwnZoneDoesNotPaceTheNextRepair(t *testing.T) {
+	c := newEmptyCluster(t, 7, 3)
+	for index := range 7 {
+		c.addBroker().Info.Zone = fmt.Sprint("zone-", index)
+	}
+	c.settle()
+	c.kill(c.brokers[6])
+	c.run(2 * time.Minute)
+	c.kill(c.brokers[0])
+	c.run(DefaultRepairDelay + time.Second)
+	checkEqual(t, "under-replicated shards", c.getStatus().UnderReplicatedShardCount, 0)
 }

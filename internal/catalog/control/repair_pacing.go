@@ -82,11 +82,14 @@ func (s *State) countSelectedMachines(isSelected []bool) int {
 	return len(machines)
 }
 
-// isZoneDown reports whether most brokers of zone are Down.
+// isZoneDown reports whether most brokers of zone are Down, on several machines. One machine is no large loss.
 func (s *State) isZoneDown(zone string) bool {
 	brokerCount := countMatches(s.Brokers, func(broker Broker) bool { return broker.Info.Zone == zone })
-	downCount := countMatches(s.Brokers, func(broker Broker) bool { return broker.Info.Zone == zone && broker.Down })
-	return zone != "" && isMajority(downCount, brokerCount)
+	isDown := make([]bool, len(s.Brokers))
+	for index, broker := range s.Brokers {
+		isDown[index] = broker.Info.Zone == zone && broker.Down
+	}
+	return zone != "" && isMajority(len(s.listBrokerNames(isDown)), brokerCount) && s.countSelectedMachines(isDown) > 1
 }
 
 // hasLargeLoss counts the brokers whose replicas have yet to be copied: those that are Down, absent with their zone, or
