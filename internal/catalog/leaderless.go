@@ -258,6 +258,7 @@ func (a *Agent) answerWithoutLeader(ctx context.Context, q query) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	view.IsSavedSummary = result.isSummary
 	if q.Operation == operationTopic {
 		return view.BuildTopicStatus(q.Topic), nil
 	}

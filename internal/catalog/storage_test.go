@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -212,5 +213,23 @@ func TestStatusNamesTheDisksThatFailAtAStartOfAllVoters(t *testing.T) {
 	status := c.brokers[0].waitForStatus(func(status *control.Status) bool { return len(listFailedDisks(status)) == 3 })
 	if !strings.Contains(status.Problems[0]+status.Problems[1], "repair the failed disks") {
 		t.Errorf("the problems are %q, expected the advice to repair the disks", status.Problems)
+	}
+}
+
+func TestFirstBrokerToStartReportsNoRestore(t *testing.T) {
+	c := startTestCluster(t, 3)
+	first := c.brokers[0]
+	waitUntil(t, func() error {
+		if state, _, err := first.dataDirectory.loadState(); err != nil || state == nil || len(state.Shards) == 0 {
+			return errors.Join(errors.New("the placement has not been saved"), err)
+		}
+		return nil
+	})
+	for _, broker := range c.brokers {
+		broker.kill()
+	}
+	status := first.start().waitForStatus(func(status *control.Status) bool { return status.UnavailableShardCount > 0 })
+	if problems := strings.Join(status.Problems, "; "); strings.Contains(problems, "shards are re-created once") {
+		t.Errorf("the problems are %q, expected no re-creation", problems)
 	}
 }

@@ -44,7 +44,7 @@ func (v *View) describeAwaitedRestore(status *Status) {
 	for id := range v.state.iterateShardIDs() {
 		shardCount += countIf(v.isFromSummary(id))
 	}
-	if names := v.listUnreportedBrokers(); shardCount > 0 && len(names) > 0 {
+	if names := v.listUnreportedBrokers(); shardCount > 0 && len(names) > 0 && !v.IsSavedSummary {
 		waiting := problem.New(problem.ShardsUnavailable, "%d shards are re-created once %s have read their saved files; "+
 			"name a broker that will not return in `hivelane recover`", shardCount, problem.FormatNames(names))
 		status.Add(waiting.WithMagnitude("saved files", shardCount))

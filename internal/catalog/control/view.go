@@ -13,6 +13,9 @@ import (
 // View joins a State with the reports at one instant. It shares nothing mutable with its Controller, and
 // is safe for concurrent use after Include.
 type View struct {
+	// IsSavedSummary is set if state is only a broker's summary. The catalog may then still return with its members.
+	IsSavedSummary bool
+
 	state *State
 	nodes map[wire.NodeID]nodeView
 	// voters and leader are the catalog's; voters is empty if the caller manages no Raft group.
