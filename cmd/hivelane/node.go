@@ -228,7 +228,7 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 		host.ExtendHeapHeadroom()
 		f.config.Broker.LimitHeap, f.config.Broker.ReadRealTime = host.LimitBrokerHeap, time.Now
 	}
-	f.startMemoryHolder()
+	holderID := f.startMemoryHolder()
 	host.RequestHugePageHeap()
 	host.ScaleHeapHeadroom()
 	if !f.config.Roles.Has(wire.RoleBroker) {
@@ -237,22 +237,31 @@ func (f *nodeFlags) runNode(ctx context.Context, logOutput io.Writer) error {
 
 	ctx, cancel := f.watchStdin(ctx)
 	defer cancel()
-	return node.Run(ctx, f.config)
+	err := node.Run(ctx, f.config)
+	if err == nil && holderID != 0 {
+		f.recordMemoryHolder(0)
+		host.StopMemoryHolder(holderID)
+	}
+	return err
 }
 
 // startMemoryHolder applies to a broker with clients of its own. Other nodes hold little memory, or only
 // have peers, whose links time out within 300 ms.
-func (f *nodeFlags) startMemoryHolder() {
-	supervision, roles := f.config.Supervision, f.config.Roles
-	if !roles.Has(wire.RoleBroker) || !roles.Has(wire.RoleIngress|wire.RoleEgress) {
-		return
+func (f *nodeFlags) startMemoryHolder() (processID int) {
+	if roles := f.config.Roles; !roles.Has(wire.RoleBroker) || !roles.Has(wire.RoleIngress|wire.RoleEgress) {
+		return 0
 	}
 	processID, err := host.StartMemoryHolder()
 	if err != nil {
 		f.config.Logger.Warn("clients will detect a crash of this node later", "error", err)
 	}
-	// Without a supervisor, the init process adopts the holder and waits for it.
-	if supervision != nil {
+	f.recordMemoryHolder(processID)
+	return processID
+}
+
+// recordMemoryHolder tells the supervisor. Without one, the init process adopts the holder and waits for it.
+func (f *nodeFlags) recordMemoryHolder(processID int) {
+	if supervision := f.config.Supervision; supervision != nil {
 		supervision.Table.Nodes[supervision.Index].MemoryHolderPID.Store(uint32(processID))
 	}
 }

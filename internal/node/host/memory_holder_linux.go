@@ -48,3 +48,10 @@ func StartMemoryHolder() (processID int, err error) {
 	}
 	return result, nil
 }
+
+// StopMemoryHolder ends the holder before a planned exit. It would otherwise keep the executable busy after that.
+func StopMemoryHolder(processID int) {
+	// These calls cannot fail for a child that has not been waited for. It sends no SIGCHLD, so the wait needs WALL.
+	_ = unix.Kill(processID, unix.SIGKILL)
+	_, _ = unix.Wait4(processID, nil, unix.WALL, nil)
+}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/hivelane/hivelane/internal/dev/devcluster"
 	"github.com/hivelane/hivelane/internal/testing/devclustertest"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 func listChildIDs(t *testing.T, processID int) (childIDs []string) {
@@ -34,6 +36,34 @@ func TestUnsupervisedBrokerWithClientsHasAMemoryHolder(t *testing.T) {
 	if len(childIDs) != 1 {
 		t.Errorf("the node has the children %v, expected its holder", childIDs)
 	}
+}
+
+// isExecutableBusyAfter reports whether a node's holder still maps the executable after stopNode.
+func isExecutableBusyAfter(t *testing.T, stopNode func(*devcluster.Node) error) bool {
+	n := devclustertest.Start(t, devcluster.Options{Combined: 1, Replicas: 1, Shards: 4}).Nodes[0]
+	holderID, err := strconv.Atoi(strings.Join(listChildIDs(t, n.GetPID()), " "))
+	requireSuccess(t, err)
+	holder, err := os.FindProcess(holderID)
+	requireSuccess(t, err)
+	// The stop keeps the holder from exiting by itself before the check.
+	requireSuccess(t, holder.Signal(syscall.SIGSTOP))
+	defer func() { _ = holder.Kill() }()
+	requireSuccess(t, stopNode(n))
+	_, err = os.Readlink(fmt.Sprintf("/proc/%d/exe", holderID))
+	return err == nil
+}
+
+func TestMemoryHolderEndsBeforeAPlannedExit(t *testing.T) {
+	t.Parallel()
+	if isExecutableBusyAfter(t, func(n *devcluster.Node) error { return n.Terminate(t.Context()) }) {
+		t.Error("the holder maps the executable after the node's exit")
+	}
+}
+
+func TestExecutableIsFreeAfterAKill(t *testing.T) {
+	t.Parallel()
+	isBusy := isExecutableBusyAfter(t, (*devcluster.Node).Kill)
+	knownbug.Expect(t, "HOS9-2b", isBusy, "isBusy=%t after the node's exit", isBusy)
 }
 
 func TestBrokerWithClientsHasAMemoryHolder(t *testing.T) {
