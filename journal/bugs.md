@@ -241,6 +241,15 @@ An unmet one is a speed target that only a benchmark shows.
 | [HIST-4](bugs/bug-HIST-4-newest-connection-taken-over.md) | fixed | A client's only open connection was closed as taken over | `TestLateConnectReplacesNoLaterConnection` |
 | [HIST-5](bugs/bug-HIST-5-pubrec-without-position.md) | fixed | The PUBREC of a repeated QoS 2 publish had no position | `TestRepeatedPubrecHasThePosition` |
 | [HMQ-1](bugs/bug-HMQ-1-offline-qos2-sessions-fill-the-reserve.md) | fixed | Sessions that leave with QoS 2 deliveries in flight can get all publishes refused | `TestSessionsThatLeaveWithQoS2DeliveriesRefuseNoLightPublisher` |
+| [HOS9-1](bugs/bug-HOS9-1-heartbeat-confirms-a-ban.md) | fixed | `ban` took a heartbeat of the previous release for a confirmation | `TestHeartbeatOfThePreviousReleaseConfirmsNoBan` |
+| [HOS9-2](bugs/bug-HOS9-2-memory-holder-outlives-a-planned-exit.md) | fixed | The memory holder kept the binary busy after a planned exit | `TestMemoryHolderEndsBeforeAPlannedExit` |
+| [HOS9-2b](bugs/bug-HOS9-2b-binary-is-busy-after-a-crash.md) | open | A broker's binary is busy for a moment after its crash | `TestExecutableIsFreeAfterAKill` |
+| [HOS9-3](bugs/bug-HOS9-3-publishers-clock-decides-expiry.md) | fixed | The publishing gateway's wall clock decided the expiry of a saved message | `TestPublishersWrongWallClockShiftsNoExpiryAcrossAStop`, `TestMedianReplacesOnlyAWrongWallClock` |
+| [HOS9-3b](bugs/bug-HOS9-3b-slow-clock-of-two-hosts.md) | open | A wrong clock delays the expiry of saved messages while a host is missing | `TestSlowWallClockOfOneOfTwoStartedHostsDelaysNoExpiry` |
+| [HOS9-3c](bugs/bug-HOS9-3c-previous-release-uses-no-median.md) | open | A gateway of the previous release expires saved messages by one wall clock | `TestPreviousReleaseDropsNoSavedMessageAfterAStartWithAWrongClock` |
+| [HOS9-4](bugs/bug-HOS9-4-disconnect-ignores-a-paused-gateway.md) | fixed | `disconnect` and `clients` exited with 0 beside a paused gateway | `TestClientsNameAnUnreachableGatewayUnlessItIsDead` |
+| [HOS9-5](bugs/bug-HOS9-5-first-broker-advises-recover.md) | fixed | The first broker of a planned start advised `recover` | `TestFirstBrokerToStartReportsNoRestore` |
+| [HOS9-6](bugs/bug-HOS9-6-zone-of-one-host-paces-a-repair.md) | fixed | A repaired host with its own zone paced the next repair | `TestRepairedHostWithItsOwnZoneDoesNotPaceTheNextRepair` |
 | [HST-P0](bugs/bug-HST-P0-running-node-without-a-pid.md) | fixed | A host listed a node that had exited as running | `TestNodeWithoutAProcessIsNotRunning` |
 | [HTP-1](bugs/bug-HTP-1-conflict-after-a-loss-lacks-its-mark.md) | fixed | A repeated conditional publish got an unmarked 412 after a loss | `TestUnknownKeyIsReportedAsPossiblyLostAfterARecreation` |
 | [K1](bugs/bug-K1-lost-connack.md) | fixed | A client that missed one CONNACK got no notice of a gap | `TestGapIsReportedUntilTheClientSubscribes` |
@@ -407,7 +416,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPE-9](bugs/bug-OPE-9-restore-on-fewer-machines.md) | fixed | A backup of three hosts stayed unavailable on two | `TestSummaryOfThreeMachinesResumesOnTwo` |
 | [OPR7-1](bugs/bug-OPR7-1-restarted-siblings-deny-a-shutdown.md) | fixed | The restarted brokers of one host told each other that no shutdown was running | `TestRestartedSiblingDoesNotDenyAShutdown` |
 | [OPR7-2](bugs/bug-OPR7-2-purge-omits-a-replaced-broker.md) | fixed | `purge` exited with 0 while a cut-off broker served the purged messages | `TestPurgeIsUnconfirmedByAnUnreachableBrokerWhoseReplicasWereRebuilt` |
-| [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestPreviousReleaseConfirmsABanOnlyWithALaterHeartbeat`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
+| [OPR7-3](bugs/bug-OPR7-3-exit-code-of-ban.md) | fixed | `ban` had the wrong exit code beside an old gateway, and after an election | `TestHeartbeatOfThePreviousReleaseConfirmsNoBan`, `TestNewLeaderExpectsNoConfirmationFromAStoppedGateway` |
 | [OPR7-3c](bugs/bug-OPR7-3c-ban-through-the-previous-release.md) | fixed | `ban` through a host of the previous release exits with 0 without confirmations | `TestBanThroughThePreviousReleaseIsNotReportedAsConfirmed`, `TestBanNamesTheNodesThatLackIt` |
 | [OPR7-4](bugs/bug-OPR7-4-empty-key-set-delays-readiness.md) | fixed | After one empty key set, a host stayed unready for a minute | `TestEmptyKeySetIsFetchedAgainAfterTheRetryDelay` |
 | [OPS7-1](bugs/bug-OPS7-1-drain-of-a-shutdown-ages-the-state.md) | fixed | Sessions, wills and messages aged while `shutdown` waited for the drain | `TestNothingAgesDuringTheDrainOfAShutdown`, `TestNothingAgesUntilTheFirstGatewayRuns` |

@@ -60,6 +60,16 @@ A correction must never lower an age, or a message that one gateway has dropped 
 - **It is final,** or any f+1 clocks that step ahead during the cluster's life would move it.
 - **Nothing is sent while all clocks agree within 1 s,** since every node then computes 0 by itself. Otherwise a heartbeat grows by up to 11 bytes, and a pong by 8 if the correction is not 0.
 
+## The start of an interval
+
+The correction fixes only the end of an interval that spans a stop. Its start was the publishing gateway's own clock ([HOS9-3](bugs/bug-HOS9-3-publishers-clock-decides-expiry.md)). These were compared by reasoning:
+
+| Option | Result |
+|---|---|
+| `$expiry_start` plus the correction of its epoch | The correction is final. After a laptop's sleep or a step of all clocks it is wrong by that time, and a restart would drop messages with every clock right |
+| A further field in `$expiry_start` | The previous release ignores a value of another length, and would lose the exact ages of a running cluster |
+| **The current median of the linked machines as the timestamp, if the gateway's own clock is over 1 s from it** | Chosen. No format changes, and nothing changes while the clocks agree |
+
 ## A wrong guess
 
 The longer heartbeat changed the simulator's random packet splits, and two tests failed. I took both for fragile tests. One was. The other had found that a connection's

@@ -44,6 +44,11 @@ func ReadTimestamp(encoded []byte) (unixMicro int64) {
 	return int64(r.ReadUint64())
 }
 
+// OverwriteTimestamp changes the UnixMicro of a valid encoded Content in place.
+func OverwriteTimestamp(encoded []byte, unixMicro int64) {
+	AppendUint64(encoded[:0], uint64(unixMicro))
+}
+
 // Append appends the encoded content, which extends to the end of its frame or field.
 func (c *Content) Append(buffer []byte) []byte {
 	buffer = append(AppendUint64(buffer, uint64(c.UnixMicro)), byte(c.Flags)<<contentFlagsShift)

@@ -11,7 +11,7 @@ An independent model reviewer found it among the limits that only the manual and
 **Fix.** The machines vote on a [correction of the epoch](../cluster-time.md#the-correction-of-an-epoch), which f wrong clocks cannot move ahead.
 
 **Limit.** While only two of three hosts run and their clocks differ, nothing says which is right. The slower one counts until the third starts, so a message can then arrive late, but is not dropped early.
-A timestamp is still that of the publisher's gateway. The age of a QoS 2 receipt and a group's delay use the epoch without the correction, since a jump would shift those of the running cluster.
+That is [HOS9-3b](bug-HOS9-3b-slow-clock-of-two-hosts.md). The timestamp of the publisher's gateway was [HOS9-3](bug-HOS9-3-publishers-clock-decides-expiry.md). The age of a QoS 2 receipt and a group's delay use the epoch without the correction, since a jump would shift those of the running cluster.
 
 **Cost.** The correction has a resolution of 1 s. A gateway or an SDK of the previous release does not use it.
 

@@ -53,6 +53,7 @@ type Clock struct {
 	// monotonic clock and the arrival of a peer's reading, and would then move the whole cluster ahead by that pause.
 	highestReading time.Duration
 	ballot         ballot
+	median         medianClock
 }
 
 // Advance follows each reading of the machine's clocks.

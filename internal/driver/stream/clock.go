@@ -66,3 +66,6 @@ func (c *Clock) Advance(now, deadline time.Duration, unixMicro int64) {
 	c.Now, c.UnixMicro = now, unixMicro
 	c.Cluster.Advance(now, unixMicro)
 }
+
+// GetMedianUnixMicro is UnixMicro, or the median of the linked machines' wall clocks if this one differs from that.
+func (c *Clock) GetMedianUnixMicro() int64 { return c.Cluster.GetMedianUnixMicro(c.Now, c.UnixMicro) }

@@ -42,7 +42,7 @@ func (g *coordinatorLink) createGroup(m *Member, absence result) {
 		Fence: absence.position, Shards: make([]wire.ShardReport, c.partition.CountShards(g.tier.shardCount)),
 	}
 	if c.absence == wire.GroupWasDeleted && g.tier.config.Routes.GetFinalizedVersion() >= wire.Version7 {
-		c.command.Flags, c.command.RedeliveryStart = wire.GroupFollowsDeletion, g.tier.config.Clock.UnixMicro
+		c.command.Flags, c.command.RedeliveryStart = wire.GroupFollowsDeletion, g.tier.config.Clock.GetMedianUnixMicro()
 	}
 	c.inspectHistory(func(hasExisted bool) {
 		c.command.Version5Membership = c.vacantVersion

@@ -78,7 +78,7 @@ func (o *operation) removeCountedDeadLetters(
 		return
 	}
 	// The group would skip a copy with an earlier timestamp, which a slower clock than its creator's could give.
-	unixMicro := max(o.tier.config.Clock.UnixMicro, o.redeliveryStart)
+	unixMicro := max(o.tier.config.Clock.GetMedianUnixMicro(), o.redeliveryStart)
 	command := wire.DeadLetterCommand{
 		Operation: removal, GroupID: o.id, Bound: counted.LastID, UnixMicro: unixMicro,
 		ClusterTime: o.tier.config.Clock.GetClusterTime(),

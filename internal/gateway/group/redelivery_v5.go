@@ -154,7 +154,7 @@ func (r *redelivery) restoreMessage(deadLetter *wire.FilterMessage) (topic []byt
 			isFromGateway = string(name) != attemptsHeader
 		}
 	}
-	content.UnixMicro = r.tier.config.Clock.UnixMicro
+	content.UnixMicro = r.tier.config.Clock.GetMedianUnixMicro()
 	content.Headers = headers.Add(wire.OriginalPositionHeader, string(added["position"]))
 	content.StartExpiry(r.tier.config.Clock.GetClusterTime())
 	if publisher, found := added["publisher"]; found {

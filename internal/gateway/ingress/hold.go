@@ -38,6 +38,7 @@ func (i *Ingress) correctExpiryStart(p *heldProposal) {
 	}
 	start, ageMillis := i.computeExpiryStart(publish.Flags, publish.IsConditional(), p.expiryAge+i.clock.Now-p.heldAt)
 	content.Headers.OverwriteExpiryStart(start)
+	wire.OverwriteTimestamp(publish.Content, i.clock.GetMedianUnixMicro()-(i.clock.Now-p.heldAt).Microseconds())
 	if ageMillis != publish.RetainedAgeMillis {
 		publish.RetainedAgeMillis = ageMillis
 		p.command = publish.Append(nil)

@@ -92,7 +92,9 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 	}
 	i.statistics.PublishCount++
 	var retainedAgeMillis uint32
+	unixMicro := i.clock.UnixMicro
 	if hasExpiry {
+		unixMicro = i.clock.GetMedianUnixMicro() // After a stop of all nodes, the interval starts at the timestamp.
 		var start clustertime.Time
 		start, retainedAgeMillis = i.computeExpiryStart(publish.Flags, !expected.IsZero(), publish.ExpiryAge)
 		i.stampedHeaders = append(i.stampedHeaders[:0], headers...).AddExpiryStart(start)
@@ -100,7 +102,7 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 	}
 	if leader == nil {
 		command := make([]byte, 0, publish.countVariableBytes()+64)
-		command = publish.appendCommand(command, i.clock.UnixMicro, headers, expected, retainedAgeMillis)
+		command = publish.appendCommand(command, unixMicro, headers, expected, retainedAgeMillis)
 		i.holdProposal(shard, heldProposal{
 			sink: sink, tag: tag, command: command, transitAge: publish.TransitAge,
 			hasExpiry: hasExpiry, expiryAge: publish.ExpiryAge,
@@ -109,7 +111,7 @@ func (i *Ingress) PublishToShard(sink Sink, tag Tag, shard wire.ShardID, publish
 	}
 	byteCount := publish.countVariableBytes()
 	buffer, start := i.beginProposal(leader, byteCount, ComputeCost(byteCount), shard, sink, tag)
-	buffer = publish.appendCommand(buffer, i.clock.UnixMicro, headers, expected, retainedAgeMillis)
+	buffer = publish.appendCommand(buffer, unixMicro, headers, expected, retainedAgeMillis)
 	leader.Commit(wire.EndFrame(buffer, start), stream.Immediate)
 	return true
 }

@@ -251,7 +251,7 @@ func (h *handshake) storeWill() {
 	if h.client.version == packet.Version5 && (h.session.isPersistent() || h.client.sendsPositions) {
 		content.Headers = h.session.appendOriginHeader(content.Headers)
 	}
-	content.UnixMicro, content.Publisher = s.clock.UnixMicro, h.client.GetPublisher()
+	content.UnixMicro, content.Publisher = s.clock.GetMedianUnixMicro(), h.client.GetPublisher()
 	content.StartExpiry(s.clock.GetClusterTime())
 	h.will.hold = h.client.requestHold(h.will.shard)
 	startedAt := s.clock.Now

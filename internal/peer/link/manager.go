@@ -114,6 +114,8 @@ type Manager struct {
 
 	pauseHistory pauseHistory
 	exits        exitTable
+	// nextMedianAt is the time of the next measurement of the median wall clock.
+	nextMedianAt time.Duration
 }
 
 // New returns a Manager that starts to dial in its first Poll.
