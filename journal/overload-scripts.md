@@ -25,3 +25,8 @@ The last two rows ran on a busy machine. Two scenarios failed once, so no fleet 
 
 Three runs show little of a tail. The zone's script also ran 24 times per commit, eight at a time: it paused for over 2 s in 3 runs at bd582c56 (2.7, 3.5 and 7.1 s) and in one at 16a4c01e (4.1 s).
 One run of each was incomplete. On a busy machine, it failed 3 of 16 runs of that day's commits, and LIM-8's failed 1 of 12.
+
+## At 77f8db3c
+
+No series ran, since the script of the two slow hosts still [failed 8 of 54 runs](second-slow-host.md#why-it-was-removed), with pauses of up to 15 s. Three passing runs would have been luck.
+Slow brokers are what decided the earlier fleets, so the million phones wait for that fix ([DSN-2b](bugs/bug-DSN-2b-shards-of-two-slow-hosts-can-collapse.md)).

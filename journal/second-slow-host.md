@@ -19,9 +19,9 @@ Eleven traced runs took 0.9 to 3.5 s, and four of them more than 2 s. They ran f
 Two loops made the tail. The gateway's closes of its feeds waited in its backlog, so the slow host still reported readers, got entries for them, and kept that backlog from draining.
 And a burst of catch-up could queue for 2 s, which ended the session and caused a larger burst for the other host.
 
-## The design
+## The attempt, 367f2c70
 
-The shards wait for the shorter of the second host's queue and the first host's catch-up. `replica/hold_back.go` lists the rules. All of them apply only while a host is quarantined.
+The shards wait for the shorter of the second host's queue and the first host's catch-up. That commit's `replica/hold_back.go` lists its rules. All of them applied only while a host was quarantined.
 The figures are the longest deliveries of the shared shards in 16 seeds of `TestSecondCappedHostKeepsThePauseLimitOfSharedShards`.
 
 | Rules | Median; longest, s |
@@ -45,12 +45,26 @@ Without the pacing and those two, 4 of 15 real runs of several variants collapse
 
 ## What remains
 
-**The script still fails in some runs.** On a busy machine, ten of twelve took 0.6 to 1.6 s, one 2.2 s, and one 12.6 s without a failed publish. The code before never took more than 3.9 s, so these rules may cause that collapse.
+**The script still fails in some runs.** On a busy machine, ten of twelve took 0.6 to 1.6 s, one 2.2 s, and one 12.6 s without a failed publish. We first suspected these rules, but the code before them collapses too.
 It was not traced. In those of earlier variants, a backlog of 2 s ended the leader's session with one slow host, since `NeedsBroker` counts the other as part of a quorum. The other's catch-up was then no longer paced, and ended its session in turn.
 Keeping such sessions, and pacing every catch-up of a quarantined host, have not been tried.
 
 The usual pause is about 1 s. The quarantine takes 0.9 s, and the gateway cannot recall the proposals that it has queued for the previous leader by then.
 The first host's catch-up grows with the time between the two faults, and then the second host's queue decides the pause.
-A reader that cannot leave the second host now waits for up to 1.5 s longer, unless the link has spare capacity.
 
 With the simulator's fair cap, which fixes a connection's share when a segment enters, this scenario took up to 44 s before the change. I suspect that model, and did not trace it.
+
+## Why it was removed
+
+The unchanged script ran alternately on pairs of commits, eight or ten clusters at a time on 32 cores. No run failed a publish. During the second pair, the hypervisor took much CPU time.
+
+| Commit | Runs above 2 s | Their pauses, s |
+|---|---|---|
+| 62818442, before the [detours'](detours.md) rules | 9 of 24 | 2.0, 2.0, 2.1, 2.1, 2.9, 2.9, 10.5, 10.8, 17.2 |
+| 77f8db3c, with those | 4 of 24 | 3.9, 6.3, 6.6, 10.1 |
+| 77f8db3c again | 4 of 30 | 2.4, 3.5, 8.6, 14.9 |
+| 367f2c70, with the five rules above | 7 of 30 | 2.2, 2.3, 2.5, 2.7, 2.8, 3.1, 7.6 |
+
+The usual pause was about 1.4 s in both of the last rows. So the simulator's gain did not show on real processes, the collapse remained, and a reader of the second host could wait 1.5 s longer.
+That does not pay for five more rules in the replication. A fix must first reproduce the collapse, for which the simulator's cap has to starve single connections as TCP does.
+The first pair also shows that the detours' rules did not make this scenario worse, as one run had suggested.

@@ -74,6 +74,7 @@ bin/hivelane-bench breakdown report.json */recording.jsonl
 It was to follow only once the local reproductions pass, since it takes about 90 core-hours. At b44cb1f3, a zone's loss and return on capped links still paused for 4.0 and 6.7 s in 2 of 13 runs ([DSN-1b](bugs/bug-DSN-1b-late-return-on-capped-links.md)).
 Two slow hosts paused for 1.2, 1.5 and 2.1 s. The small fleet had run before those checks.
 [DSN-1d](bugs/bug-DSN-1d-proxies-overload-the-survivors.md)'s fix then left one pause of 2.2 s in 15 runs of the zone, and none in three of the slow hosts. A returning host ([LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md)) still paused groups for 44 s in one run of three.
+Both have improved since. [Many more runs](overload-scripts.md) then showed that two slow hosts still stall their shards in about one run of seven.
 
 The release's figures on 6 + 6 hosts, which this run has replaced in `docs/capacity.md`:
 

@@ -19,6 +19,6 @@ It fits the 18 s of [PAU-12](bug-PAU-12-two-slow-hosts-on-a-noisy-network.md) on
 
 **On real processes,** the reviewer's script paused for 1.2, 1.7 and 2.8 s, and its control for 0.5 s. No publish failed. The longest pause came when the second host became slow.
 The script does not say which shards paused, and it fails above 2 s for any. So it still fails in some runs, probably for the shards that go at the slow hosts' speed. At b44cb1f3 it paused for 1.2, 1.5 and 2.1 s, and with [DSN-1d](bug-DSN-1d-proxies-overload-the-survivors.md)'s fix for 0.7, 1.5 and 1.6 s.
-The shards on both hosts were indeed the slow ones. [A second slow host](../second-slow-host.md) has their trace, and the fix that `TestSecondCappedHostKeepsThePauseLimitOfSharedShards` checks.
+The shards on both hosts were indeed the slow ones. That remainder is [DSN-2b](bug-DSN-2b-shards-of-two-slow-hosts-can-collapse.md).
 
 **Cost.** A follower that is held back counts as missing in `status` and `safe-to-stop` (`TestHeldBackReplicasCountAsMissing`), and a further failure in its shard waits for its catch-up.

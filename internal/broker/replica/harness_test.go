@@ -26,10 +26,8 @@ type testLink struct {
 	// isSlow and hasBacklog are the sender's opinion of the receiver.
 	isSlow, hasBacklog bool
 	// wasSlow is a quarantine without a suspicion.
-	wasSlow bool
-	// isPacedWindowFull stops the catch-ups that another voter could make unnecessary.
-	isPacedWindowFull bool
-	hasQueue          bool
+	wasSlow  bool
+	hasQueue bool
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -43,13 +41,6 @@ func (l *testLink) HasQueue() bool                         { return l.hasQueue }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow || l.wasSlow }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
-
-func (l *testLink) CountPacedBytes() int {
-	if l.isPacedWindowFull {
-		return 0
-	}
-	return math.MaxInt
-}
 
 func (l *testLink) CountSpareBytes() int {
 	if l.hasBacklog {

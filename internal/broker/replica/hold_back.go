@@ -3,90 +3,35 @@ package replica
 import (
 	"math"
 	"slices"
-	"time"
 
-	"github.com/hivelane/hivelane/internal/base/failover"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
 // A slow broker's capacity must go to the groups that need it for a quorum. So the other groups hold their followers
 // on it back while its link has a backlog, and let them catch up within Link.CountSpareBytes. Such a follower is not
 // caught up, so no report lists it as in sync. It counts toward a commit only with what it has stored, as any other.
-//
-// When a second broker becomes slow, the groups that have both wait either for its queue or for the first one's
-// catch-up. These rules keep both short, and use whichever ends first (journal/second-slow-host.md):
-//
-//   - The other groups hold the second broker back as soon as it is suspected.
-//   - A new leader streams to its predecessor without a probe (createFollower).
-//   - A catch-up that another voter could make unnecessary is paced, so that it delays no other group's commits.
-//   - A quarantined follower that delays a commit is no reason to hold another one back.
-
-const (
-	// After maxSlowStallCount ticks without a commit, a group needs all of its quarantined followers.
-	maxSlowStallCount = 3
-	// staleReaderDuration is the time for which the closes of a slow broker's feeds may wait in a gateway's backlog.
-	// Entries for those feeds would keep that backlog from draining.
-	staleReaderDuration = failover.MaxPause * 3 / 4
-)
-
-// quarantineState is a Set's summary of its links, as of the last HandleQuarantineChange.
-type quarantineState struct {
-	linkCount int
-	// ignoresReadersUntil is staleReaderDuration after a host has joined another in the quarantine.
-	ignoresReadersUntil time.Duration
-}
-
-func (s *Set) updateQuarantineState() {
-	linkCount := 0
-	for _, link := range s.links {
-		if link.IsQuarantined() {
-			linkCount++
-		}
-	}
-	if previous := s.quarantine.linkCount; previous > 0 && linkCount > previous {
-		s.quarantine.ignoresReadersUntil = s.clock.Now + staleReaderDuration
-	}
-	s.quarantine.linkCount = linkCount
-}
 
 // isDispensable reports whether neither a commit nor a delivery waits for f. A follower that is held back is not
 // caught up, so those that remain are always a quorum.
 func (g *Group) isDispensable(f *follower) bool {
 	// Readers leave a follower that is no commit point, so only those count that it reports after its backlog.
-	hasReaders := f.hasReaders && g.set.clock.Now >= g.set.quarantine.ignoresReadersUntil
-	if hasReaders && f.state != followerStreaming && f.matchIndex >= f.sentIndex {
+	if f.hasReaders && f.state != followerStreaming && f.matchIndex >= f.sentIndex {
 		return false
 	}
-	isWaiting := g.leadership.stallCount >= maxSlowStallCount
-	isOtherCaughtUp := func(other *follower) bool {
-		return other != f && other.isCaughtUp() && (!isWaiting || !other.link.IsQuarantined())
-	}
+	isOtherCaughtUp := func(other *follower) bool { return other != f && other.isCaughtUp() }
 	return g.configurations.getLatest().isQuorum(g.selectMembers(g.set.memberIDs[:0], isOtherCaughtUp))
 }
 
 // countCatchUpCredit returns the number of bytes that f's catch-up may send before it is held back.
 func (g *Group) countCatchUpCredit(f *follower) int {
-	switch spareBytes := f.link.CountSpareBytes(); {
-	case spareBytes == math.MaxInt, g.isDispensable(f):
+	if spareBytes := f.link.CountSpareBytes(); spareBytes < math.MaxInt && g.isDispensable(f) {
 		return spareBytes
-	case f.link.IsQuarantined() && g.hasQuorumWithout(f.ID):
-		return f.link.CountPacedBytes()
 	}
 	return math.MaxInt
 }
 
-// mustHoldBack reports whether a streaming follower is dispensable, and behind on a link with a backlog.
-func (g *Group) mustHoldBack(f *follower) bool {
-	if f.matchIndex >= g.leadership.sentIndex || !f.link.HasBacklog() {
-		return false
-	}
-	isNextSlowBroker := g.set.quarantine.linkCount > 0 && f.link.IsSuspected() && g.leadership.commitChainCount > 1
-	return (isNextSlowBroker || !g.isChainCandidate(f)) && g.isDispensable(f)
-}
-
-// holdBack stops the broadcasts to a streaming follower, after the batch that a secondary chain may have for it.
+// holdBack stops the broadcasts to a streaming follower, which was the head of its own chain.
 func (g *Group) holdBack(f *follower) {
-	g.resetSecondaries()
 	f.state, f.sentIndex = followerHeldBack, g.leadership.sentIndex
 	g.planChains()
 }
@@ -114,20 +59,4 @@ func (s *Set) NeedsBroker(node wire.NodeID) bool {
 func (g *Group) hasQuorumWithout(member wire.MemberID) bool {
 	others := slices.DeleteFunc(g.listReachableVoters(), func(id wire.MemberID) bool { return id == member })
 	return g.configurations.getLatest().isQuorum(others)
-}
-
-// needsPreviousLeader reports whether f is the leader that this one has replaced, and every quorum has a quarantined
-// voter. That member nearly always has the whole log, and a probe would wait for its queue.
-func (g *Group) needsPreviousLeader(f *follower) bool {
-	latest := g.configurations.getLatest()
-	if f.ID != g.election.lostLeader || !latest.isVoter(f.ID) || !f.link.IsQuarantined() {
-		return false
-	}
-	fast := []wire.MemberID{g.self.ID}
-	for _, voter := range latest.listVoters() {
-		if link := g.set.links[voter.Node]; link != nil && !link.IsQuarantined() && voter.ID != g.self.ID {
-			fast = append(fast, voter.ID)
-		}
-	}
-	return !latest.isQuorum(fast)
 }

@@ -27,8 +27,6 @@ type Link interface {
 	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
-	// CountPacedBytes is at least CountSpareBytes, and permits a short queue during a backlog too.
-	CountPacedBytes() int
 	// HasQueue reports whether frames wait longer on this link than on most others.
 	HasQueue() bool
 	// IsSuspected reports whether the broker has just been far slower than the others.
@@ -81,7 +79,6 @@ type Set struct {
 	unanswered []*session
 	reports    reportQueue
 	catchUps   catchUpQueue
-	quarantine quarantineState
 	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
 	nextTransferAt time.Duration
 	// isLeaving is set by SetYielding, and isStopping by Leave.

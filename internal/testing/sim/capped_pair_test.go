@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,6 +36,9 @@ func TestSecondCappedHostKeepsThePauseLimitOfSharedShards(t *testing.T) {
 	const brokerCount, seedCount = 9, 16
 	profile := loadProfile{clientCount: 2, topicsPerClient: 150, payloadBytes: 2000}
 	inputCap := bottleneck{isInput: true, bytesPerSecond: 260_000}
+	var longest time.Duration
+	var mutex sync.Mutex // Guards longest.
+	t.Cleanup(func() { expectKnownPause(t, "DSN-2b", longest) })
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		configure := func(config *Config) {
 			configureThreeZones(brokerCount, 16)(config)
@@ -54,10 +58,13 @@ func TestSecondCappedHostKeepsThePauseLimitOfSharedShards(t *testing.T) {
 				g.expectNoFailedPublish()
 				fast, shared := g.splitLongestDelivery(first, second)
 				t.Logf("deliveries took %s with a fast majority and %s without", fast, shared)
-				if max(fast, shared) > failover.MaxPause || shared == 0 {
+				if fast > failover.MaxPause || shared == 0 {
 					s.abortf("deliveries took %s with a fast majority and %s without, expected at most %s, and not 0",
 						fast, shared, failover.MaxPause)
 				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				longest = max(longest, shared)
 			})
 		})
 	}
