@@ -1,4 +1,6 @@
-# The reproduction scripts before the sixth version
+# The reproduction scripts before each release
+
+## The scripts before the sixth version
 
 The testers' reports on 8b2de0e and d4d5e483 have a script for each find. A model that wrote none of the code ran all of them at 41f1ee7c, and again at fd89fed7, on six CPUs of a busy machine.
 Each script has its report's commit and directory. The load tests of d4d5e483 had the CPUs alone, and the others ran up to twelve at a time.
@@ -12,7 +14,7 @@ Each script has its report's commit and directory. The load tests of d4d5e483 ha
 
 They found one regression, [REG-1](bugs/bug-REG-1-handshake-share-feeds-itself.md), and no new loss or wrong answer. The soak had 2 minutes of load instead of 30, and the upgrades started from d4d5e483. Only one control was run.
 
-## Those that do not pass
+### Those that do not pass
 
 The release d4d5e483 fails each of these scripts too. For the first, that is the result of its report.
 
@@ -34,10 +36,42 @@ Where a script has several figures, the first is of 41f1ee7c, and the others hav
 
 `adoption/http_precondition_ignored.py` of d4d5e483 passes because both requests are refused. A copy with `?retain=true` requires the statuses 200 and 412, and passes too.
 
-## Files that are no checks
+### Files that are no checks
 
 | Kind | Files |
 |---|---|
 | Libraries and helper programs | Each `common.py` and `harness.py`; `corecheck`, `hostcheck`, `sdkcheck`, `stresscheck` and their runners; the small clients and providers; `adoption/ridehail` |
 | Measurements and patches, which assert nothing | d4d5e483 `limits/`, `design-review/`, `stress/handshake_queue.patch`, and `performance/` except `wildcard_resume.sh` |
 | Replaced | 8b2de0e `design/differential_test.go` no longer compiles beside its successor, `TestRestoredReplicasApplyIdentically`, which passes. |
+
+## The scripts of 9bf675b9, before the seventh version
+
+A model that wrote none of the fixes ran the scripts of the reports on 9bf675b9 at 77fc778a, and again at 242a7fa0. They ran about nine at a time, on four CPUs of a busy machine.
+This run omits the nine scripts of overload and `performance/`, and the random load generators. The upgrade started from 9bf675b9.
+
+| | Cases | Pass at 77fc778a | Pass at 242a7fa0 |
+|---|---|---|---|
+| Unchanged scripts | 116 | 104 | 105 |
+| Their controls | 116 | 110 | 110 |
+| Further cases that their variables select | 10 | 10 | Not run |
+| Adapted copies | 10 | 10 | 10 |
+| Their controls | 10 | 10 | 10 |
+
+They found no regression. Each script that failed at 77fc778a was run again alone, and failed again, except the last two below. A star marks the six whose controls fail for the same reason.
+
+| Script | Result | Reason |
+|---|---|---|
+| `leads/gap_notice_follows_retained_messages.py` | 200 newer messages precede the notice | [UNL-21](bugs/bug-UNL-21-notice-follows-retained-messages.md), which is open. |
+| `adoption/ca_rotation_closes_all_phones.py` \* | HAProxy does not start | It does not install the new `hivelane.lua`. With that, no phone is closed. |
+| `field/ca_rotation_closes_balanced_clients.py` \* | The same | With that file, the balancer keeps accepting clients. |
+| `field/balancer_reload_ends_silence_detection.py` \* | The same | With that file, the silent host's connections close after 0.6 s at 77fc778a. |
+| `adoption/error_event_has_no_id.py` \* | The stream does not start | An empty `after` gets 400. A copy that omits it gets all 60 messages, and 55 from 9bf675b9. |
+| `field/error_event_erases_resume_position.py` \* | The same | A copy that omits it misses no message, and all from 9bf675b9. |
+| `leads/running_gateway_isolates_brokers_after_restore.py` \* | The catalog has no leader | A restore from snapshots now needs `recover --catalog`. With that, no node is isolated. |
+| `core/recorded_purge_removes_later_messages.py` | `purge` exits with 1 | It now does so while a broker is down. A copy that expects that code reads all 100 later messages. |
+| `field/kubernetes_shutdown_does_not_stop.py` | Two hosts keep running, with a `lost` gap | It lacks the manifests' `--wait-after-shutdown`. With that, all stop, without a gap. |
+| `leads/gateway_crash_repeats_messages_after_dead_letter.py` | No dead letter within 20 s | Five attempts now take at least that long. A copy with `--max-attempts 4` has no repetition, and has one on 9bf675b9. At 242a7fa0 the original's member did not join. That step alone failed in 2 of 60 runs, because the script does not wait for its gateway, which closes clients until it has joined. |
+| `record/connect_waits_on_a_restarting_host.py` | A CONNECT waits for 3.3 and 3.1 s, in 2 of 6 runs; 1.1 s alone | It takes two of four hosts away, so the session's shard can lack a majority. A host that joins within its first second then holds the CONNECT for 2 s more. A copy counts a wait only if another host can answer: at most 1.3 s in 32 rounds. Those rounds did not meet the wait of 3 s, so its cause is inferred from the logs of one other run. It fails narrowly on 9bf675b9, with 2.0 s. |
+| `stress/shutdown_locks_out_consumers.sh` | Incomplete in one run | 1,439 publishes of its setup were refused as overload, beside eight other scripts. It passed alone, and at 242a7fa0. |
+
+`clients/catch_up_times_out_publishes.sh` passes, but its acknowledgment took 15 s at 77fc778a, as [API-10b](bugs/bug-API-10b-proxy-hides-a-slow-link.md) describes.
