@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestWideFiltersAtTheirLimitContinueAfterAKill` in `internal/testing/sim`
-- **Known issue:** If a gateway with about 3,000 wide subscriptions dies, they pause for 4.5 to 5.4 s, and for 22 s more if publishers saturate the cluster.
+- **Known issue:** If a gateway with about 3,000 wide subscriptions dies, they pause for 2 to 5 s, and for 22 s more if publishers saturate the cluster.
 
 From the project's earlier records ([wildcards.md](../wildcards.md)).
 
@@ -18,16 +18,23 @@ Half of the CONNACKs took over 3 s, before any feed was opened. So cheaper feeds
 
 ## Packed spans and prefetched lookups
 
-This fixed a part. The real runs had three hosts of one node on six shared CPUs, and 9,000 MQTT sessions on `phone/N/#`. A profile of the survivors' 4 s after the kill, before the change, had these parts.
+This fixed a part. The real runs had three hosts of one node on six shared CPUs, and 9,000 MQTT sessions on `phone/N/#`. Before the change, a run with a pause of 3.7 s had a profile of the survivors' first 4 s with these parts.
 
 | Part | Share | Change |
 |---|---|---|
-| A broker opens the feeds | 19%, of which 10% were cache misses in two hash tables per shard | One pass prefetches the buckets of all shards. It then had 12% |
+| A broker opens the feeds | 19%, of which 10% were cache misses in two hash tables per shard | One pass prefetches the buckets of all shards. |
 | A gateway applies the answers and the watermarks | 13% | None |
 | System calls | 11% | A span takes 3 to about 10 bytes instead of 22, in the SDK's resume and between hosts |
 
 A resume moved its cursors three times, which is 68 KB with 1,024 shards. With offsets of three bytes, it is now about 18 KB, and watermarks shrink alike.
 In the simulator, 1,500 filters pause for 1.55 s instead of 4.95 s, which `TestWideFiltersContinueOnABusyGatewayAfterAKill` now asserts. 3,000 pause for 3.1 s.
+
+**Real processes showed no gain beyond the noise.** These runs alternated, at a load average of 40 to 50, and killed the node 50 s after the last SUBSCRIBE. None lost a message.
+
+| Build | Longest delivery | Opening the feeds | Packing |
+|---|---|---|---|
+| Before | 2.02 and 2.96 s | 14.8 and 11.6% | |
+| After | 2.24 and 2.03 s | 10.6 and 11.3% | 3.0 and 2.7% |
 
 **Cost.** Packing and unpacking 1,024 spans takes 16 to 23 µs (`BenchmarkSpans`). A first codec, of 21 to 35 µs, took 8% of a profile on loopback links without TLS, where the system calls kept their share.
 So a link within one host does not pack. No real network was measured.
