@@ -63,6 +63,7 @@ type Credentials struct {
 	Verifier Verifier
 
 	adminTokenHashes, viewerTokenHashes *reloadable[[][sha256.Size]byte]
+	layout                              *reloadable[struct{}]
 	peer                                *reloadable[peerCredentials]
 	server                              *reloadable[serverCredentials]
 	keys                                keySource
@@ -100,12 +101,26 @@ func CheckDirectory(config Config) error {
 	return err
 }
 
+// loadLayout refuses a directory that has a NodeDirectory. It returns a reloadable, so that CheckFiles can repeat the
+// check without blocking on a hung mount, and without stopping the reload of any file.
+func loadLayout(config Config) (*reloadable[struct{}], error) {
+	nestedPath := filepath.Join(config.Directory, NodeDirectory)
+	return loadCheck(config.Logger, config.Directory, func() error {
+		if _, err := textfile.Read(filepath.Join(nestedPath, peerCAFile)); err == nil {
+			return fmt.Errorf("credentials directory %q holds a whole generated set: give nodes only %q",
+				config.Directory, nestedPath)
+		}
+		return nil
+	})
+}
+
 // LoadForAdminPort is Load without the keys that verify clients' tokens.
 func LoadForAdminPort(config Config) (*Credentials, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	getPath := func(name string) string { return filepath.Join(config.Directory, name) }
-	if _, err := textfile.Read(getPath(filepath.Join(NodeDirectory, peerCAFile))); err == nil {
-		return nil, fmt.Errorf("credentials directory %q holds a whole generated set: give nodes only %q", config.Directory, getPath(NodeDirectory))
+	layout, err := loadLayout(config)
+	if err != nil {
+		return nil, err
 	}
 	peer, err := loadReloadable(config.Logger, parsePeerTLS, getPath(peerCAFile), getPath(peerCertificateFile), getPath(peerKeyFile))
 	if err != nil {
@@ -116,7 +131,7 @@ func LoadForAdminPort(config Config) (*Credentials, error) {
 		return nil, fmt.Errorf("load server certificate: %w", err)
 	}
 	credentials := &Credentials{
-		peer: peer, server: server, keyRemovals: make(chan struct{}, 1), logger: config.Logger,
+		layout: layout, peer: peer, server: server, keyRemovals: make(chan struct{}, 1), logger: config.Logger,
 		PeerTLS: func() *tls.Config { return peer.getValue().config },
 		ClientTLS: &tls.Config{
 			MinVersion:     tls.VersionTLS12,

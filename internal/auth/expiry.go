@@ -15,6 +15,9 @@ type CertificateExpiry struct {
 	// Name is "peer", "peer_ca" or "server".
 	Name               string
 	ExpiresAt, RenewAt time.Time
+	// StartDeadline is the time after which a node cannot start with the certificate. It is later than ExpiresAt if an
+	// issuer of the server certificate expires first.
+	StartDeadline time.Time
 }
 
 // findExpiry describes the certificate of a chain that expires first.
@@ -26,7 +29,9 @@ func findExpiry(name string, chain ...*x509.Certificate) CertificateExpiry {
 		}
 	}
 	period := min(first.NotAfter.Sub(first.NotBefore)/4, maxRenewalPeriod)
-	return CertificateExpiry{Name: name, ExpiresAt: first.NotAfter, RenewAt: first.NotAfter.Add(-period)}
+	return CertificateExpiry{
+		Name: name, ExpiresAt: first.NotAfter, RenewAt: first.NotAfter.Add(-period), StartDeadline: first.NotAfter,
+	}
 }
 
 // DescribeProblem returns "" before RenewAt.

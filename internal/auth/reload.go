@@ -30,8 +30,10 @@ const (
 // reloadable is a value parsed from files that may be replaced. They are checked on use, so an idle
 // node reads nothing, and by content, so it does not matter how they were replaced.
 type reloadable[T any] struct {
-	paths  []string
-	parse  func(contents [][]byte) (T, error)
+	paths []string
+	parse func(contents [][]byte) (T, error)
+	// check, if set, replaces the reading and parsing of paths. There is then no value.
+	check  func() error
 	logger *slog.Logger
 	value  atomic.Pointer[T]
 	// contents and lastError belong to the running read. There is at most one.
@@ -73,7 +75,16 @@ func (f *fileRead) waitUntilDone(timeout time.Duration) bool {
 }
 
 func loadReloadable[T any](logger *slog.Logger, parse func(contents [][]byte) (T, error), paths ...string) (*reloadable[T], error) {
-	r := &reloadable[T]{paths: paths, parse: parse, logger: logger, latest: &fileRead{startedAt: time.Now(), done: make(chan struct{})}}
+	return (&reloadable[T]{paths: paths, parse: parse, logger: logger}).load()
+}
+
+// loadCheck returns a reloadable whose checkRead repeats check, which examines path.
+func loadCheck(logger *slog.Logger, path string, check func() error) (*reloadable[struct{}], error) {
+	return (&reloadable[struct{}]{paths: []string{path}, check: check, logger: logger}).load()
+}
+
+func (r *reloadable[T]) load() (*reloadable[T], error) {
+	r.latest = &fileRead{startedAt: time.Now(), done: make(chan struct{})}
 	_, err := r.reload()
 	close(r.latest.done)
 	return r, err
@@ -149,6 +160,9 @@ func (r *reloadable[T]) reloadAndLog() error {
 }
 
 func (r *reloadable[T]) reload() (changed bool, err error) {
+	if r.check != nil {
+		return false, r.check()
+	}
 	contents := make([][]byte, len(r.paths))
 	for index, path := range r.paths {
 		contents[index], err = textfile.Read(path)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -80,4 +81,15 @@ func TestInvalidFileIsReportedUntilItIsRepaired(t *testing.T) {
 		requireNoError(t, os.WriteFile(path, content, 0o600))
 		waitForResult(name, func(err error) bool { return err == nil })
 	}
+}
+
+func TestNestedNodeDirectoryIsReportedUntilItIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := generateSet(t)
+		credentials, nestedPath := loadSet(t, set, Config{}), set.getPath(filepath.Join(NodeDirectory, NodeDirectory))
+		requireNoError(t, os.CopyFS(nestedPath, os.DirFS(generateSet(t).getPath(NodeDirectory))))
+		expectError(t, "CheckFiles", credentials.CheckFiles(), "a whole generated set")
+		requireNoError(t, os.RemoveAll(nestedPath))
+		requireNoError(t, credentials.CheckFiles())
+	})
 }

@@ -35,7 +35,9 @@ func newServerCertificateParser() func(contents [][]byte) (serverCredentials, er
 			}
 		}
 		currentChain = chain
-		return serverCredentials{certificate: &certificate, expiry: findExpiry("server", chain...)}, nil
+		expiry := findExpiry("server", chain...)
+		expiry.StartDeadline = certificate.Leaf.NotAfter
+		return serverCredentials{certificate: &certificate, expiry: expiry}, nil
 	}
 }
 

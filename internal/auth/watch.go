@@ -44,7 +44,7 @@ func (c *Credentials) CheckFiles() error {
 	if file, isFile := c.keys.(keyFile); isFile {
 		err = cmp.Or(err, file.checkRead())
 	}
-	return err
+	return cmp.Or(err, c.layout.checkRead())
 }
 
 // CheckTokenKeys returns an error while the node can verify no token. The zero Credentials needs no keys.

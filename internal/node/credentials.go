@@ -26,7 +26,7 @@ func (n *node) listCredentialProblems() (problems []problem.Problem, restartErro
 	for _, expiry := range n.credentials.ListCertificateExpiries() {
 		if text := expiry.DescribeProblem(time.Now()); text != "" {
 			problems = append(problems, problem.New(problem.Credentials, "%s", text))
-			if time.Now().After(expiry.ExpiresAt) {
+			if time.Now().After(expiry.StartDeadline) {
 				restartError = text
 			}
 		}
