@@ -628,7 +628,9 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-EXP](bugs/bug-SIM-EXP-repeated-qos2-publish-expires-early.md) | fixed | A repeated QoS 2 publish expired a second early | `TestRepeatedQoS2PublishKeepsItsExpiry` |
 | [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | fixed | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce`, `TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
+| [STA9-2](bugs/bug-STA9-2-shutdown-on-slow-disks.md) | fixed | With an fsync of 2 s, `shutdown` disconnected every client and then failed | `TestShutdownRefusesBeforeTheDrainWithoutAMajorityOfFastVoters` |
 | [STA9-3](bugs/bug-STA9-3-directory-on-the-absent-machine.md) | open | Two of three data directories do not resume if one is on the absent broker's machine | `TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine` |
+| [STA9-4](bugs/bug-STA9-4-safe-to-stop-and-credentials.md) | fixed | `safe-to-stop` was wrong about credentials in both directions | `TestOnlyTheServerLeafExpiryIsARestartError` |
 | [STA9-5](bugs/bug-STA9-5-broken-link-at-a-start.md) | open | After a shutdown, one broken link keeps some shards unavailable for 30 s | `TestShardsResumeAfterAShutdownDespiteABrokenLink` |
 | [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |

@@ -55,6 +55,8 @@ func (n *node) runShutdownStep(ctx context.Context, request admin.ShutdownStepRe
 	}
 	result := &admin.NodeShutdown{Name: n.self.Name, ID: n.self.ID, IsBroker: hasJoined && n.config.isBroker()}
 	switch request.Step {
+	case admin.ShutdownCheck:
+		result.IsDiskSlow = result.IsBroker && n.agent.IsDiskSlow()
 	case admin.ShutdownDrain:
 		result.StartedNodes = n.agent.AnnounceShutdown()
 		n.shutdown.startDrain()

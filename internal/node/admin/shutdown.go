@@ -84,6 +84,8 @@ type NodeShutdown struct {
 	// ShutdownCheck sets these. Brokers with the same FileSystem share its FreeBytes.
 	FileSystem string `json:"file_system,omitempty"`
 	FreeBytes  int64  `json:"free_bytes,omitempty"`
+	// IsDiskSlow is the result of catalog.Agent.IsDiskSlow.
+	IsDiskSlow bool `json:"disk_slow,omitempty"`
 	// StartPercent is the part of its memory limit that the broker will use after the start. IsFullAfterStart is set if
 	// it will then refuse every publish.
 	StartPercent     int  `json:"start_percent,omitempty"`
@@ -287,8 +289,31 @@ func (s *Shutdown) addLateNodes(ctx context.Context, c *clusterShutdown) {
 	}
 }
 
+// listBlockingVoters returns the voters with a slow disk, unless the others are a majority. The saves start only after
+// a commit of the catalog, which follows the drain.
+func (c *clusterShutdown) listBlockingVoters() (slowNames []string) {
+	voters, fastCount := c.status.Catalog.Voters, 0
+	for _, node := range c.nodes {
+		switch {
+		case !slices.Contains(voters, node.Name):
+		case node.IsDiskSlow:
+			slowNames = append(slowNames, node.Name)
+		default:
+			fastCount++
+		}
+	}
+	if fastCount > len(voters)/2 {
+		return nil
+	}
+	return slowNames
+}
+
 func (c *clusterShutdown) checkCluster(ctx context.Context, isForced bool) error {
 	unansweredNames := c.callNodes(ctx, ShutdownCheck)
+	if len(c.listBlockingVoters()) > 0 {
+		// A single slow fsync also occurs on a healthy disk.
+		unansweredNames = c.callNodes(ctx, ShutdownCheck)
+	}
 	c.report.NodeCount, c.report.UnreachableNodes = len(c.nodes), unansweredNames
 	var refusals []string
 	neededBytes, isRepeated := map[string]int64{}, false
@@ -322,6 +347,9 @@ func (c *clusterShutdown) checkCluster(ctx context.Context, isForced bool) error
 		return fmt.Errorf("node %s runs, but does not answer", c.status.Nodes[index].Name)
 	case len(refusals) > 0:
 		return fmt.Errorf("%s; free or repair the disk, or stop that broker first", strings.Join(refusals, "; "))
+	case len(c.listBlockingVoters()) > 0:
+		return fmt.Errorf("fsync is too slow on %s for the catalog to record the shutdown; "+
+			"repair those disks or reduce their load", problem.FormatNames(c.listBlockingVoters()))
 	case len(c.report.FullBrokers) > 0 && !isForced:
 		return fmt.Errorf("%s would use up to %d%% of --memory-limit after the start, and refuse every publish; "+
 			"free memory first (see `hivelane usage`), or add --force and start with a higher limit",

@@ -299,3 +299,34 @@ func TestShutdownWaitsForTheLastWritesOfABroker(t *testing.T) {
 		}
 	}
 }
+
+func TestShutdownRefusesBeforeTheDrainWithoutAMajorityOfFastVoters(t *testing.T) {
+	for _, test := range []struct {
+		name                           string
+		slowVoterCount, slowCheckCount int32
+		isRefused                      bool
+	}{
+		{"slow majority", 2, 9, true}, {"slow minority", 1, 9, false}, {"one slow fsync", 3, 1, false},
+	} {
+		f := newShutdownFixture(t)
+		for index := range int32(3) {
+			name := fmt.Sprint("voter-", index)
+			var checkCount atomic.Int32
+			voter := servePeer(t, name, func(step ShutdownStep) (*NodeShutdown, error) {
+				isSlow := index < test.slowVoterCount && checkCount.Add(1) <= test.slowCheckCount
+				return &NodeShutdown{Name: name, IsDiskSlow: isSlow, IsDrained: step != ShutdownCheck}, nil
+			})
+			f.status.Nodes = append(f.status.Nodes, control.NewNodeStatus(voter))
+			f.status.Catalog.Voters = append(f.status.Catalog.Voters, name)
+		}
+		f.Advance = func(context.Context, control.ShutdownPhase) error {
+			f.isSaving.Store(true)
+			return nil
+		}
+		_, err := f.shutDownCluster(t.Context(), ShutdownRequest{Force: true})
+		if (err != nil) != test.isRefused || f.isDrained.Load() == test.isRefused {
+			t.Errorf("%s: the shutdown returned %v with isDrained=%t, expected isRefused=%t",
+				test.name, err, f.isDrained.Load(), test.isRefused)
+		}
+	}
+}
