@@ -22,7 +22,14 @@ Independent model testers named these, and had no time for them. None is confirm
 | MQTT | Under repeated faults, wills came up to 45 s late. Each new leader restarts the 10 s of a lost holder, as the [manual](../docs/mqtt.md#wills) says |
 | MQTT | By reading, one wildcard makes a client count as heavy on a full gateway below about 200 MiB |
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
-| Saved state | Damage inside a file is found only at the next start. A host whose disk is frozen does not exit until the disk responds |
+| Saved state | A host whose disk is frozen does not exit until the disk responds. With an fsync of 3 s, a start stalled |
+| Saved state | Before `finalize`, a shutdown and one crash stalled resumes of exact topics for 60 s, three times; probably OPE-5, whose fix needs `finalize` |
+| Saved state | Temporary `cluster.json` files outlasted `shutdown` on a slow disk, and could race the copy of a backup |
+| Groups | One collapsed run of [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) reported 56 skipped counters. Eleven audited runs found no skip, so its checker probably raced the refusals' callbacks, but that is not proven |
+| Groups | In one run with retention rules of 5 s, a valid message became a dead letter; probably GRP9-3 |
+| MQTT | By reading, the receipts of failed conditions can grow a session's record to about 56 KB, which each conditional publish rewrites |
+| Pauses | At a subject's share of the memory, deliveries took 7 to 29 s around single faults, probably behind that subject's retried publishes |
+| Balancer | After a reload without the checker, a silent host's connections were still open after 20 s |
 
 ## Scenarios that fail for some seeds
 

@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Test:** `TestWideFiltersAtTheirLimitContinueAfterAKill` in `internal/testing/sim`
-- **Known issue:** If a gateway with about 3,000 wide subscriptions dies, they pause for 2 to 5 s, and for 22 s more if publishers saturate the cluster.
+- **Known issue:** If a gateway with about 3,000 wide subscriptions dies, they pause for 2 to 5 s, and for 22 s more if publishers saturate the cluster. A new wide MQTT subscription also takes a log entry on every shard: 9,000 within 15 s delayed deliveries by up to 32 s without a fault, which has no test. Use shard keys.
 
 From the project's earlier records ([wildcards.md](../wildcards.md)).
 
