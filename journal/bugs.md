@@ -628,6 +628,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-EXP](bugs/bug-SIM-EXP-repeated-qos2-publish-expires-early.md) | fixed | A repeated QoS 2 publish expired a second early | `TestRepeatedQoS2PublishKeepsItsExpiry` |
 | [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | fixed | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce`, `TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
+| [STA9-1](bugs/bug-STA9-1-unreachable-holder-is-given-up.md) | fixed | A shard started empty although its last holder was only partitioned or paused | `TestShardWaitsForAPartitionedSurvivorThatMayHaveTheLatestState`, `TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor`, `TestUnreachableSurvivorBlocksItsShardsUntilItIsDeclaredLost` |
 | [STA9-2](bugs/bug-STA9-2-shutdown-on-slow-disks.md) | fixed | With an fsync of 2 s, `shutdown` disconnected every client and then failed | `TestShutdownRefusesBeforeTheDrainWithoutAMajorityOfFastVoters` |
 | [STA9-3](bugs/bug-STA9-3-directory-on-the-absent-machine.md) | open | Two of three data directories do not resume if one is on the absent broker's machine | `TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine` |
 | [STA9-4](bugs/bug-STA9-4-safe-to-stop-and-credentials.md) | fixed | `safe-to-stop` was wrong about credentials in both directions | `TestOnlyTheServerLeafExpiryIsARestartError` |
@@ -715,7 +716,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersAtTheirLimitContinueAfterAKill` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestThousandGroupsContinueOnABusyGatewayAfterAKill` |
-| [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut` |
+| [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage` |
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | fixed | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder`, `TestMemoryOutlivesTheDescriptorsOfAKilledProcess` |
 | [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |
 | [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | None; its file names a benchmark |

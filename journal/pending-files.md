@@ -21,3 +21,15 @@ is named in `recover`, as it would have without that start. Before, they went on
 The stop checks count every holder, and not only the last one, since any may have the newest file. The admission of a
 restart omits a holder that is not live. Otherwise the supervisor could never replace a hung one, for which the shard
 waits.
+
+## The leader's timeout
+
+That check alone was not enough ([STA9-1](bugs/bug-STA9-1-unreachable-holder-is-given-up.md)). A holder that is paused
+or partitioned can be live for the catalog, and the new leader gave it up after 30 s.
+
+| Option | Verdict |
+|---|---|
+| The catalog also waits for a holder that is `Down` or missed a poll | Not built. The fault can begin just after any such check, and the catalog does not know which links the leader will have. |
+| The leader waits only if no survivor has answered with a state | Not built. That state can be older than the unreachable one. |
+| The leader always waits | Not built. One host that dies during a start would block shards whose final state is reachable. |
+| **The leader waits unless it has the final state of a shutdown** | Chosen. It knows what it lacks, and only `recover` or `remove` gives that up. |

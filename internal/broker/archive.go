@@ -131,7 +131,10 @@ func (b *Broker) maintainArchives(id int) {
 	}
 	// A cluster that starts from its files can wait for a broker for longer than any lifetime.
 	isAwaited := func(a *archive) bool {
-		return a.group == nil && (a.isAgeUnknown || !b.memory.absent.records[id].HasInherited)
+		record := &b.memory.absent.records[id]
+		// So can an inheritance, for another survivor.
+		isSource := record.Inherits && !record.HasInherited && slices.Contains(record.Survivors, b.self)
+		return isSource || (a.group == nil && (a.isAgeUnknown || !record.HasInherited))
 	}
 	for len(b.archives[id]) > 0 && b.archives[id][0].expiresAt <= b.clock.Now && !isAwaited(b.archives[id][0]) {
 		b.archives[id][0].state.Release()

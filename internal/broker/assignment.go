@@ -22,6 +22,7 @@ func (b *Broker) ApplyTable(table *assignment.Table) {
 	b.copies.setUpBrokers(table)
 	b.distributePurges(table)
 	b.tableVersion = table.Version
+	b.inheritances.lostBrokers = table.LostBrokers
 	b.updateShutdown(table)
 	b.memory.absent.records, b.memory.absent.placement = table.Shards, nil
 	b.links.Finalize(table.FinalizedVersion)

@@ -24,7 +24,7 @@ const (
 	// of its memory limit, it continues one at a time.
 	copiedShareDivisor = 32
 	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach, counted
-	// from the election or from the last part that it has sent.
+	// from the election or from the last part that it has sent. It never ends the wait for a needed one (needsUnasked).
 	survivorTimeout = 30 * time.Second
 	// minUnreplicatedArchiveLifetime covers an election and survivorTimeout, however short the retention.
 	minUnreplicatedArchiveLifetime = 2 * survivorTimeout
@@ -71,6 +71,8 @@ type inheritances struct {
 	deferred []deferredRequest
 	// splitParts has, for each shard at most, the part that this broker is sending in fragments.
 	splitParts []*splitPart
+	// lostBrokers is from the table.
+	lostBrokers []wire.NodeID
 }
 
 // startInheritance starts an attempt if this replica leads a shard that needs one.
@@ -146,7 +148,7 @@ func (a *inheritance) advance() {
 			return
 		}
 	}
-	if a.mayWaitFor(a.unasked...) {
+	if a.mayWaitFor(a.unasked...) || a.needsUnasked() {
 		return
 	}
 	if len(a.unasked) > 0 {
@@ -163,14 +165,28 @@ func (a *inheritance) advance() {
 	}
 }
 
-// mayWaitFor reports whether one of the unreachable survivors can still return in time. A process that is no longer in
-// the directory has been replaced, and the table of that directory names its successor.
+// mayWaitFor reports whether one of the unreachable survivors can still return in time.
 func (a *inheritance) mayWaitFor(survivors ...wire.NodeID) bool {
+	return a.shard.broker.clock.Now < a.timeoutAt && a.canReturn(survivors)
+}
+
+// needsUnasked reports whether a survivor that can return may have a later state than a.offer. Only the final state of
+// a shutdown excludes that. A timeout would turn a pause or a partition into a loss.
+func (a *inheritance) needsUnasked() bool {
+	isFinal := a.offer.IsStopped && a.offer.Generation == a.shard.group.GetRecord().StoppedGeneration
+	return !isFinal && a.canReturn(a.unasked)
+}
+
+// canReturn reports whether one of survivors is neither removed nor declared lost. A process that is no longer in the
+// directory may have been replaced, and the table of that directory names its successor.
+func (a *inheritance) canReturn(survivors []wire.NodeID) bool {
 	b := a.shard.broker
 	directory := b.links.GetDirectory()
-	isSurvivor := func(broker wire.NodeInfo) bool { return slices.Contains(survivors, broker.ID) }
-	awaitsTable := len(survivors) > 0 && directory.Version > b.tableVersion
-	return b.clock.Now < a.timeoutAt && (awaitsTable || slices.ContainsFunc(directory.Brokers, isSurvivor))
+	isAwaited := func(broker wire.NodeInfo) bool {
+		return slices.Contains(survivors, broker.ID) && !slices.Contains(b.inheritances.lostBrokers, broker.ID)
+	}
+	awaitsTable := directory.Version > b.tableVersion
+	return len(survivors) > 0 && (awaitsTable || slices.ContainsFunc(directory.Brokers, isAwaited))
 }
 
 func (a *inheritance) sendRequest(peer link.Session, firstEntry, maxBytes uint32) {
@@ -270,6 +286,7 @@ func (b *Broker) answerInheritanceRequest(peer link.Session, request wire.Inheri
 		// A copy can take longer than the archive's lifetime.
 		source.expiresAt = max(source.expiresAt, b.clock.Now+minUnreplicatedArchiveLifetime)
 		reply.Generation, reply.CommitIndex = source.generation, source.commitIndex
+		reply.IsStopped = source.state.IsStopped() && peer.GetVersion() >= wire.Version7
 		reply.Part, reply.NextEntry = b.buildInheritedFragment(source, &request)
 	}
 	if reply.Part.IsContinued && request.MaxFragmentBytes == 0 {

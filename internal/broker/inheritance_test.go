@@ -70,7 +70,7 @@ func TestMostAdvancedSurvivorIsInheritedEvenWithoutAReplica(t *testing.T) {
 	f.checkInheritedCount(3, 3, 4, 5)
 }
 
-func TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut(t *testing.T) {
+func TestShardRefusesWritesUntilAnUnreachableSurvivorIsDeclaredLost(t *testing.T) {
 	f := newLaggingFixture(t)
 	f.recreateShard([]wire.NodeID{2, 3}, 1, 3, 4)
 	f.brokers[1].Kill()
@@ -78,8 +78,59 @@ func TestShardRefusesWritesUntilAnUnreachableSurvivorTimesOut(t *testing.T) {
 	if statuses := []wire.Status{f.putRecord("new", 1), f.publish("trip", 1)}; !slices.Equal(statuses, []wire.Status{wire.StatusBusy, wire.StatusBusy}) {
 		t.Fatalf("statuses = %v during the inheritance, expected busy", statuses)
 	}
-	f.run(survivorTimeout)
+	f.run(2 * survivorTimeout)
+	if status := f.putRecord("new", 1); status != wire.StatusBusy {
+		t.Fatalf("status = %v after survivorTimeout, expected busy", status)
+	}
+	f.table.LostBrokers = []wire.NodeID{2}
+	f.publishTable()
 	f.checkInheritedCount(1, 1, 3, 4)
+}
+
+func TestShardWaitsForAPartitionedSurvivorThatMayHaveTheLatestState(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		survivors     []wire.NodeID
+		isolatedNode  int
+		members       []int
+		expectedCount int
+	}{
+		{"only survivor", []wire.NodeID{2}, 2, []int{1, 3, 4}, 3},
+		{"most advanced survivor", []wire.NodeID{2, 3}, 2, []int{1, 3, 4}, 3},
+		{"the other survivor's archive outlasts its lifetime", []wire.NodeID{2, 3}, 3, []int{1, 4, 5}, 3},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newLaggingFixture(t)
+			f.addBroker()
+			f.recreateShard(test.survivors, test.members...)
+			f.setIsolated(test.isolatedNode, true)
+			f.publishTable()
+			f.run(2 * f.brokers[0].broker.getMaxArchiveLifetime())
+			f.setIsolated(test.isolatedNode, false)
+			f.run(10 * time.Second)
+			f.checkInheritedCount(test.expectedCount, test.members...)
+		})
+	}
+}
+
+func TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor(t *testing.T) {
+	for source, isFinal := range map[wire.NodeID]bool{1: true, 3: false} {
+		f := newLaggingFixture(t)
+		f.brokers[0].Call(func() {
+			s := f.brokers[0].broker.shards[0]
+			s.propose(s.broker.self, 0, []byte{byte(wire.CommandStop)}, true)
+		})
+		f.run(time.Second)
+		stoppedGeneration := f.table.Shards[0].Generation
+		f.recreateShard([]wire.NodeID{2, source}, 1, 3, 4)
+		f.table.Shards[0].StoppedGeneration = stoppedGeneration
+		f.brokers[1].Kill()
+		f.publishTable()
+		f.run(survivorTimeout)
+		if isInheriting := f.brokers[0].broker.shards[0].state.IsInheriting(); isInheriting == isFinal {
+			t.Errorf("IsInheriting() = %t with the source %d, expected %t", isInheriting, source, !isFinal)
+		}
+	}
 }
 
 func TestGenerationThatEndsBeforeItHasInheritedIsSkipped(t *testing.T) {

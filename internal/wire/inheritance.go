@@ -55,21 +55,31 @@ type InheritanceReply struct {
 	CommitIndex uint64
 	// NextEntry is the first entry after the part, or the request's FirstEntry if Part.IsContinued is set.
 	NextEntry uint32
+	// IsStopped means that the state has applied a CommandStop, so no copy of Generation has more. It needs Version7.
+	IsStopped bool
 	// Part has no flags if the broker has no state.
 	Part InheritCommand
 }
+
+// replyIsStopped takes the highest bit of NextEntry.
+const replyIsStopped = 1 << 31
 
 // Append appends the frame.
 func (f *InheritanceReply) Append(buffer []byte) []byte {
 	buffer, start := BeginFrame(buffer, TypeInheritanceReply)
 	buffer = AppendUint64(AppendUint32(AppendUint64(buffer, f.ID), uint32(f.Generation)), f.CommitIndex)
-	return EndFrame(f.Part.Append(AppendUint32(buffer, f.NextEntry)), start)
+	nextEntry := f.NextEntry
+	if f.IsStopped {
+		nextEntry |= replyIsStopped
+	}
+	return EndFrame(f.Part.Append(AppendUint32(buffer, nextEntry)), start)
 }
 
 // Decode parses the frame's body. Part.Entries aliases body.
 func (f *InheritanceReply) Decode(body []byte) error {
 	r := NewReader(body)
 	f.ID, f.Generation, f.CommitIndex, f.NextEntry = r.ReadUint64(), Generation(r.ReadUint32()), r.ReadUint64(), r.ReadUint32()
+	f.NextEntry, f.IsStopped = f.NextEntry&^replyIsStopped, f.NextEntry&replyIsStopped != 0
 	return f.Part.Decode(r.ReadRest())
 }
 

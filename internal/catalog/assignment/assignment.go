@@ -33,6 +33,8 @@ type Table struct {
 	RetentionPolicy wire.RetentionPolicy `json:"retention_policy,omitzero"`
 	// StoppingBrokers take part in a shutdown of the cluster.
 	StoppingBrokers []wire.NodeID `json:"stopping_brokers,omitempty"`
+	// LostBrokers are the brokers in Directory that `recover` has declared lost.
+	LostBrokers []wire.NodeID `json:"lost_brokers,omitempty"`
 	// Purges are those that some broker has yet to apply, the oldest first.
 	Purges []Purge `json:"purges,omitempty"`
 	// EndedPurges is sorted by shard.

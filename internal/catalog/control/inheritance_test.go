@@ -1,7 +1,9 @@
 package control
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,4 +160,18 @@ func TestShardWithASavedFileIsNotPredictedToBeErased(t *testing.T) {
 	checkEqual(t, "ErasedShardCount", c.getView().EstimateLossImpact().ErasedShardCount, testShardCount-1)
 	impact := c.getView().EstimateLossImpact(assignment.SavedShard{Shard: 1})
 	checkEqual(t, "ErasedShardCount with an unregistered file", impact.ErasedShardCount, testShardCount-2)
+}
+
+func TestUnreachableSurvivorBlocksItsShardsUntilItIsDeclaredLost(t *testing.T) {
+	c := newInheritingCluster(t)
+	survivor := c.brokers[0]
+	c.setPaused(true, survivor)
+	c.run(time.Minute)
+	if problems := fmt.Sprint(c.getStatus().Problems); !strings.Contains(problems, "hivelane recover broker-0") {
+		t.Errorf("the problems are %s, expected advice on broker-0", problems)
+	}
+	checkEqual(t, "LostBrokers", len(c.state.BuildTable().LostBrokers), 0)
+	checkEqual(t, "ErasedShardCount", c.declareLost("broker-0").ErasedShardCount, testShardCount)
+	isLost := slices.Contains(c.state.BuildTable().LostBrokers, survivor.Info.ID)
+	checkEqual(t, "broker 0 is among LostBrokers", isLost, true)
 }

@@ -208,6 +208,10 @@ func (v *View) EstimateLossImpact(unregisteredFiles ...assignment.SavedShard) Lo
 		}
 		hasCompleteCopy := slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
 		switch {
+		case hasElectable && v.isInheriting(id) && len(v.listNeededSurvivors(id)) == 0:
+			// The re-creation that has waited for these survivors ends without a state.
+			impact.RecreatedShardCount++
+			impact.ErasedShardCount++
 		// The shards of a saved summary have no members, since all of them are gone.
 		case goneCount == 0 && len(shard.Members) > 0:
 		case hasElectable && hasCompleteCopy:

@@ -254,6 +254,9 @@ func (s *State) BuildTable() *assignment.Table {
 		if broker.Down {
 			table.DownBrokers = append(table.DownBrokers, broker.Info.ID)
 		}
+		if broker.Lost {
+			table.LostBrokers = append(table.LostBrokers, broker.Info.ID)
+		}
 		if broker.Shutdown != ShutdownNone {
 			table.StoppingBrokers = append(table.StoppingBrokers, broker.Info.ID)
 		}

@@ -151,6 +151,9 @@ func (v *View) BuildStatus() *Status {
 		for _, holder := range v.listAwaitedFileHolders(id) {
 			isBlocking[v.nodes[holder].brokerIndex] = true
 		}
+		for _, survivor := range slices.DeleteFunc(v.listNeededSurvivors(id), v.IsLive) {
+			isBlocking[v.nodes[survivor].brokerIndex] = true
+		}
 		for _, member := range state.Shards[id].Members {
 			node := v.nodes[member.Node]
 			status.Nodes[node.brokerIndex].ReplicaCount += countIf(state.Brokers[node.brokerIndex].Info.ID == member.Node)
