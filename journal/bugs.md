@@ -716,7 +716,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [UNL-45](bugs/bug-UNL-45-mqtt-member-holds-its-topics.md) | fixed | An MQTT member that died with its gateway held its topics for 3 s | `TestTopicsOfAnMQTTMemberMoveSoonAfterItsGatewaysDeath` |
 | [UNL-46](bugs/bug-UNL-46-wide-filters-resume-slowly.md) | open | Wide filters at their limit pause for over 2 s after a kill | `TestWideFiltersAtTheirLimitContinueAfterAKill` |
 | [UNL-47](bugs/bug-UNL-47-many-groups-on-full-cpus.md) | open | A kill pauses 1,000 groups for over 2 s on nearly full CPUs | `TestThousandGroupsContinueOnABusyGatewayAfterAKill` |
-| [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage` |
+| [UNL-48](bugs/bug-UNL-48-waits-beside-an-unavailable-shard.md) | documented | Requests wait beside a shard without a majority | `TestTakeoverClosesAConnectionWhoseNoticeShardIsUnavailable`, `TestSubscribeWaitsOutAnOutage`, `TestShardRefusesWritesUntilAnUnreachableSurvivorIsDeclaredLost` |
 | [UNL-49](bugs/bug-UNL-49-broker-without-a-memory-holder.md) | fixed | A broker without a memory holder closes its clients late when it dies | `TestUnsupervisedBrokerWithClientsHasAMemoryHolder`, `TestMemoryOutlivesTheDescriptorsOfAKilledProcess` |
 | [UNL-50](bugs/bug-UNL-50-latency-on-fleets.md) | unmet | The latency target holds only on one quiet machine | None; its file names a benchmark |
 | [UNL-51](bugs/bug-UNL-51-large-fan-outs-miss-50-ms.md) | unmet | Large fan-outs take over 50 ms | None; its file names a benchmark |
