@@ -83,6 +83,8 @@ type Groups struct {
 	idleGroups    map[string]time.Duration
 	// purges wait for applyPurges.
 	purges []wire.Purged
+	// givenUpCopies has the message of each unfinished giveUpCopy.
+	givenUpCopies map[*operation]*wire.FilterMessage
 	// timers has nil for each of immediateTasks.
 	timers         timer.Queue[func()]
 	immediateTasks fifo.Queue[func()]
@@ -108,8 +110,8 @@ func New(config Config) *Groups {
 		config: config, shardCount: config.Routes.GetCluster().ShardCount, links: make(map[string]*coordinatorLink),
 		pacer: pacer{period: slotPeriod}, heartbeatPacer: pacer{period: heartbeatSlotPeriod},
 		retention: config.Routes.GetCluster().Retention, vacancyChecks: make(map[string]*vacancyCheck),
-		idleGroups: make(map[string]time.Duration),
-		phase:      time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
+		idleGroups: make(map[string]time.Duration), givenUpCopies: make(map[*operation]*wire.FilterMessage),
+		phase: time.Duration(rendezvous.MixBits(uint64(config.Self)) % uint64(time.Hour)),
 	}
 }
 

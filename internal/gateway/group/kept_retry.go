@@ -1,15 +1,19 @@
 package group
 
 import (
+	"fmt"
 	"slices"
 	"unsafe"
 
 	"github.com/hivelane/hivelane/internal/wire"
+	"github.com/hivelane/hivelane/internal/wire/filter"
 )
 
 // A worker that lacks a recall can keep a retry in its queue until the message has expired, and no reread finds it.
 // So the delivery of such a retry keeps a copy, which maxPendingBytes bounds. If it ends that late without a success,
 // the copy becomes the dead letter. The strand continues as usual, so it can also report a gap for the message.
+//
+// A purge removes the Content of each copy that it covers. Such a copy becomes no dead letter.
 
 // keepRetry returns nil unless the worker lacks a recall.
 func (s *strand) keepRetry(sent *entry, topic, content []byte) *wire.FilterMessage {
@@ -26,7 +30,8 @@ func (s *strand) keepRetry(sent *entry, topic, content []byte) *wire.FilterMessa
 func (s *strand) giveUpKeptRetry(ended *delivery) {
 	m, t, message := s.member, s.member.tier, ended.kept
 	// The successor of a member that is not listed may have handled the message.
-	if ended.state == deliveryAcknowledged || !s.isRetry(ended.end) || !m.coordination.isListed() {
+	if ended.state == deliveryAcknowledged || message.Content == nil || !s.isRetry(ended.end) ||
+		!m.coordination.isListed() {
 		return
 	}
 	remaining := s.retention - s.measureStoredAge(ended.unixMicro)
@@ -44,20 +49,58 @@ func (m *Member) giveUpCopy(shard wire.ShardID, message *wire.FilterMessage, giv
 	addition, notification := m.buildDeadLetter(message, givenUp), m.buildNotification(message, givenUp)
 	m.hasStoredDeadLetter = true
 	// An operation outlasts the member, whose close may be what has ended the delivery.
-	o := t.startOperation(m.group.id, func(err error) {
-		if err != nil {
+	var o *operation
+	o = t.startOperation(m.group.id, func(err error) {
+		if delete(t.givenUpCopies, o); err != nil {
 			t.config.Logger.Warn("a dead letter or its notification is not stored", "group", m.request.Name,
 				"topic", string(message.Topic), "position", message.Position.String(), "error", err)
 		}
 	})
-	o.propose(shard, addition.Append(nil), func(result) {
-		if isNotification(message.Topic) {
-			o.finish(nil)
-			return
+	t.givenUpCopies[o] = message
+	add := func() {
+		o.propose(shard, addition.Append(nil), func(answer result) {
+			switch {
+			case answer.status != wire.StatusAcknowledged:
+				o.finish(fmt.Errorf("shard %d answered %s", shard, answer.status))
+			case isNotification(message.Topic):
+				o.finish(nil)
+			default:
+				shard := t.config.Routes.FindShard(notification.Topic)
+				o.propose(shard, notification.Append(nil), func(result) { o.finish(nil) })
+			}
+		})
+	}
+	if m.coordination.isListed() {
+		add()
+	} else {
+		o.requireGroup(add) // Only a listed member prevents the deletion of its group.
+	}
+}
+
+// erasePurgedCopies visits the copies of the member's deliveries, and those that its sink keeps.
+func (m *Member) erasePurgedCopies(purges []wire.Purged) {
+	erase := func(message *wire.FilterMessage) {
+		for index := range purges {
+			if isPurged(message, &purges[index]) {
+				message.Content = nil
+			}
 		}
-		shard := t.config.Routes.FindShard(notification.Topic)
-		o.propose(shard, notification.Append(nil), func(result) { o.finish(nil) })
-	})
+	}
+	for index := 0; m.request.LacksRecall && index < m.sent.Len(); index++ {
+		if kept := m.sent.GetPointer(index).kept; kept != nil {
+			erase(kept)
+		}
+	}
+	if m.request.ListKeptMessages != nil {
+		for kept := range m.request.ListKeptMessages {
+			erase(kept.message)
+		}
+	}
+}
+
+func isPurged(message *wire.FilterMessage, purged *wire.Purged) bool {
+	return message.Span.Shard == purged.Shard && message.Span.GetEnd().Compare(purged.End) <= 0 &&
+		filter.Match(purged.Filter, message.Topic)
 }
 
 // KeptMessage is the copy of a delivery, which its sink may keep beyond the acknowledgment.
@@ -65,12 +108,11 @@ type KeptMessage struct {
 	message      *wire.FilterMessage
 	shard        wire.ShardID
 	attemptCount uint16
+	byteCount    int
 }
 
-// CountBytes returns the memory of the copy.
-func (k *KeptMessage) CountBytes() int {
-	return int(unsafe.Sizeof(*k)+unsafe.Sizeof(*k.message)) + len(k.message.Topic) + len(k.message.Content)
-}
+// CountBytes returns the memory of the copy. A purge does not change the result.
+func (k *KeptMessage) CountBytes() int { return k.byteCount }
 
 // SetKeepsMessages decides whether the following deliveries have a KeptMessage. It needs JoinRequest.LacksRecall.
 func (m *Member) SetKeepsMessages(keepsMessages bool) { m.keepsMessages = keepsMessages }
@@ -85,6 +127,7 @@ func (m *Member) GetKeptMessage(sequence uint64) *KeptMessage {
 		return nil
 	}
 	kept := &KeptMessage{message: sent.kept, shard: sent.strand.shard, attemptCount: 1}
+	kept.byteCount = int(unsafe.Sizeof(*kept)+unsafe.Sizeof(*sent.kept)) + len(sent.kept.Topic) + len(sent.kept.Content)
 	if sent.strand.isRetry(sent.end) {
 		kept.attemptCount += sent.strand.failure.countAttempts(sent.end)
 	}
@@ -95,6 +138,9 @@ func (m *Member) GetKeptMessage(sequence uint64) *KeptMessage {
 // although the member has acknowledged it.
 func (m *Member) GiveUpAcknowledged(kept *KeptMessage, hasFailed bool) {
 	t, message := m.tier, kept.message
+	if message.Content == nil {
+		return
+	}
 	givenUp := givenUpMessage{t.drawID(), reasonUnconfirmed, kept.attemptCount, t.config.Clock.UnixMicro}
 	if hasFailed {
 		givenUp.reason = reasonFailed

@@ -111,6 +111,8 @@ type JoinRequest struct {
 	// FindQueueProgress may be nil. It returns the last time at which the worker finished a delivery of another
 	// subscription that it had to handle before this member's. Timeout counts from then.
 	FindQueueProgress func() time.Duration
+	// ListKeptMessages may be nil. It is an iterator over the results of Member.GetKeptMessage that the sink still has.
+	ListKeptMessages func(yield func(*KeptMessage) bool)
 	// FollowsIsolation means that this gateway is isolated, or was a moment ago.
 	FollowsIsolation bool
 	// StartsAtEnd makes a new group skip the messages that precede it.

@@ -16,6 +16,12 @@ func (t *Groups) HandlePurged(_ link.Session, body []byte) error {
 	if err := purged.Decode(body); err != nil || int(purged.Shard) >= t.shardCount {
 		return err
 	}
+	// The shard omits such a dead letter but acknowledges it, so the notification would follow.
+	for o, message := range t.givenUpCopies {
+		if isPurged(message, &purged) {
+			o.finish(nil)
+		}
+	}
 	// A purge has a frame for each replica of each shard, so the visits of the members are batched.
 	if len(t.purges) == 0 {
 		t.schedule(0, t.applyPurges)
@@ -28,6 +34,9 @@ func (t *Groups) HandlePurged(_ link.Session, body []byte) error {
 func (t *Groups) applyPurges() {
 	purges := t.purges
 	t.purges = nil
+	for _, m := range t.listMembers() {
+		m.erasePurgedCopies(purges)
+	}
 	for _, id := range slices.Sorted(maps.Keys(t.links)) {
 		for a := range t.links[id].listAttachments {
 			for index := 0; index < len(purges) && a.member.topicStrandCount > 0; index++ {

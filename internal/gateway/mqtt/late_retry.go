@@ -72,6 +72,15 @@ func (m *sharedMember) recordPuback(packetID uint16, sent *sentDelivery, isAnswe
 	}
 }
 
+// listKeptMessages implements group.JoinRequest.ListKeptMessages.
+func (m *sharedMember) listKeptMessages(yield func(*group.KeptMessage) bool) {
+	for _, next := range m.early {
+		if !yield(next.message) {
+			return
+		}
+	}
+}
+
 // recordPublish precedes the handling of each publish of a connection with a member.
 func (s *subscriptionSet) recordPublish(request *packet.Publish) {
 	isFromEarlierConnection := request.Duplicate

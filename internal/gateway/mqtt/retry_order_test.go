@@ -117,6 +117,28 @@ func TestRetryRequestThatWaitsForAReplayMakesADeadLetter(t *testing.T) {
 	}
 }
 
+func TestPurgeErasesTheCopiesOfAcknowledgedMessages(t *testing.T) {
+	t.Parallel()
+	for hasRequests, expected := range map[bool]string{true: "[1:failed]", false: "[1:unconfirmed]"} {
+		c := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute)
+		getDeadLetters := c.recordDeadLetters()
+		worker, calls := c.resumeMember(2)
+		worker.publishResult("result", true)
+		for _, call := range calls {
+			worker.send(&packets.Puback{PacketID: call.PacketID})
+		}
+		c.run(time.Second)
+		c.purgeAllShards("quote/0")
+		if c.run(time.Second); hasRequests {
+			worker.send(makeRetryRequest(calls[0]))
+			worker.send(makeRetryRequest(calls[1]))
+			worker.expectPayloads()
+		}
+		worker.closeSocket()
+		checkEqual(t, "dead letters", getDeadLetters(), expected)
+	}
+}
+
 func TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged(t *testing.T) {
 	t.Parallel()
 	repeated := packets.Publish{Topic: "result", Duplicate: true}

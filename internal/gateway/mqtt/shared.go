@@ -73,6 +73,7 @@ func (s *subscriptionSet) joinGroup(joined *subscription) *packet.Error {
 		Filter: pattern, Name: name, Client: xxhash.Sum64(s.session.key), StartsAtEnd: true, LacksRecall: true,
 		Timeout:           time.Duration(s.client.memberLimits.timeoutMillis) * time.Millisecond,
 		MaxAttemptCount:   s.client.memberLimits.maxAttemptCount,
+		ListKeptMessages:  sink.listKeptMessages,
 		FindQueueProgress: sink.findQueueProgress, IsResumed: isResumed, Concurrency: int(s.client.memberLimits.concurrency),
 	})
 	if refusal == nil {
