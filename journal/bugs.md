@@ -69,6 +69,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI9-5](bugs/bug-CLI9-5-qos2-session-ends-late.md) | fixed | A QoS 2 session with a gap ended only after 60 s | `TestSessionWithAnExpiredQoS2DeliveryEndsPromptly` |
 | [CLI9-6](bugs/bug-CLI9-6-failure-at-the-edge-of-the-window.md) | fixed | After one failure at the edge of the window, a topic made no more dead letters | `TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters` |
 | [CLI9-7](bugs/bug-CLI9-7-reconnect-drops-publishes-before-a-disconnect.md) | fixed | A reconnect in a failover dropped the publishes before a normal DISCONNECT | `TestPublishesBeforeADisconnectOutlastAReconnectInOrder`, `TestLastPublishOnTheWillsTopicPrecedesTheNextConnection`, `TestLatePublishOfADeadGatewayDelaysOnlyItsTopic`, `TestFailedConditionOfALatePublishDropsNoOther` |
+| [CLI9-7b](bugs/bug-CLI9-7b-unsaved-list-of-late-publishes.md) | open | A reconnect can drop a publish before a DISCONNECT if the list of late publishes is not saved | `TestPublishBeforeADisconnectOutlastsAReconnectInAnOutageOfBothShards` |
 | [CLI9-8](bugs/bug-CLI9-8-late-puback-of-a-failed-call.md) | fixed | After a reconnect, the PUBACK of a failed call acknowledged its repetition | `TestPubackOfAFailedCallAcknowledgesNoRepetitionAfterAReconnect` |
 | [CLI9-9](bugs/bug-CLI9-9-retry-request-after-its-puback.md) | fixed | A retry request that followed its PUBACK was ignored | `TestRetryRequestThatWaitsForAReplayMakesADeadLetter`, `TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged`, `TestSlowCallOfAResumedMemberDelaysNoOtherTopic`, `TestCopiesOfAcknowledgedMessagesAreBoundedAndFreed`, `TestRetryRequestAfterItsPubackIsAnError` |
 | [CLI9-9b](bugs/bug-CLI9-9b-request-dropped-in-a-replay.md) | open | MQTT.js drops a queued retry request whose PUBACK it has sent | `TestRetryRequestThatItsClientDropsInAReplayIsHonored` |
@@ -389,6 +390,11 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT7-3](bugs/bug-MQT7-3-reads-starve-subscriptions.md) | fixed | Concurrent reads stopped a connection's deliveries on a slow link | `TestConcurrentReadsStarveNoSubscription` |
 | [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
 | [MQT9-3](bugs/bug-MQT9-3-removal-after-unsaved-refusals.md) | fixed | At its share, a session could not remove a retained message after a refused update | `TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave` |
+| [MQT9-3b](bugs/bug-MQT9-3b-removal-that-is-not-stored-again.md) | open | At its share, a session cannot remove a retained message at QoS 0 or 2, or with a counter | `TestRemovalThatIsNotStoredAgainFollowsUnsavedRefusals` |
+| [MQT9-4](bugs/bug-MQT9-4-retained-message-behind-a-repetition.md) | fixed | A repeated SUBSCRIBE at QoS 2 still omitted a retained message | `TestRepeatedSubscribeAtQoS2SendsOneRetainedMessageAcrossBreaks`, `TestRetainedCopiesOfSeveralSubscribesKeepTheirPacketIdentifiers`, `TestAddedRetainedCopyOvertakesNoMessageAtAFurtherSubscribe`, `TestAddedRetainedCopyIsRepeatedAfterALongScanHasPassedItsTopic` |
+| [MQT9-5](bugs/bug-MQT9-5-purged-copy-becomes-a-dead-letter.md) | fixed | A purged message returned as a dead letter and a notification | `TestPurgedRetryBecomesNoDeadLetter`, `TestPurgeThatOvertakesTheDeadLetterOfACopyPreventsItsNotification`, `TestCopyOfAnAcknowledgedMessageBecomesNoDeadLetterOfADeletedGroup`, `TestPurgeErasesTheCopiesOfAcknowledgedMessages` |
+| [MQT9-7](bugs/bug-MQT9-7-idle-group-is-announced-late.md) | fixed | Under a short rule, failed messages expired if their member died with its gateway | `TestFailedMessageWithAShortRetentionOutlastsItsGateway` |
+| [MQT9-7b](bugs/bug-MQT9-7b-retention-below-a-members-timeout.md) | open | With a retention of seconds, a failed message can expire before its dead member is replaced | `TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

@@ -16,23 +16,28 @@ import (
 // follows from the replicated state alone, and so outlasts any restart.
 
 const (
-	// minGroupIdleTime exceeds the timeout of a member whose gateway has died.
-	minGroupIdleTime = 4 * time.Second
-	// idleGroupInterval is the time between two announcements of a group.
+	// minGroupIdleTime is the shortest timeout of a member. The gateway's check awaits a longer one.
+	minGroupIdleTime = wire.GroupWorkerLiveness
+	// idleGroupInterval is the time between two announcements of a group. In its first interval, each sweep announces
+	// it, since the margin of a short retention has no time for that wait.
 	idleGroupInterval = 2 * time.Second
 )
 
 func (s *shard) announceIdleGroups() {
 	b, groups := s.broker, s.state.GetGroups()
-	if groups.CountGroups() == 0 || b.clock.Now < s.idleGroupsDueAt || !s.group.IsLeader() ||
+	if groups.CountGroups() == 0 || !s.group.IsLeader() ||
 		s.state.IsInheriting() || s.state.GetVersion() < wire.Version7 {
 		return
 	}
-	s.idleGroupsDueAt = b.clock.Now + idleGroupInterval
+	isDue := b.clock.Now >= s.idleGroupsDueAt
+	if isDue {
+		s.idleGroupsDueAt = b.clock.Now + idleGroupInterval
+	}
 	for index := range groups.CountGroups() {
 		info := groups.DescribeGroup(index)
-		isActive := s.group.GetLogTime()-info.UsedAt < minGroupIdleTime
-		if isActive || s.getArchiveClock()-info.UsedAt > s.getCursorLifetime() {
+		idleTime := s.group.GetLogTime() - info.UsedAt
+		isEarly := idleTime < minGroupIdleTime || (!isDue && idleTime >= minGroupIdleTime+idleGroupInterval)
+		if isEarly || s.getArchiveClock()-info.UsedAt > s.getCursorLifetime() {
 			continue
 		}
 		if unixMicro, found := findOldestFailure(groups, info.ID); found {

@@ -15,6 +15,6 @@ An independent model tester paused a broker for 2 s while 100 clients published,
 | Delay the CONNACK until they are stored | One unavailable shard would keep the client from all others for up to 2 minutes. |
 | Name the late publish as the `PreviousCounter` | Needs no lookup, but cannot order a `producer_id` with the session's own producer. |
 
-**Limit.** The order still rests on the fence alone. The wait lacks its list if the old gateway cannot save it within the takeover's 250 ms, or the brokers refuse the record's growth. An unacknowledged publish can then lose the race as before. A will of the next connection does not wait.
+**Limit.** The order still rests on the fence alone. The wait lacks its list if the old gateway cannot save it within the takeover's 250 ms, or the brokers refuse the record's growth. An unacknowledged publish can then lose the race as before ([CLI9-7b](bug-CLI9-7b-unsaved-list-of-late-publishes.md)). A will of the next connection does not wait.
 
 **Cost.** A clean takeover of an open connection takes a notice and a read before its claim, as any other does: 250 ms at most if that gateway is silent. The first publish on a listed topic takes a lookup and a backoff of up to 40 ms, or 2 s if the late one is never stored. A record with late publishes stays for 155 s instead of 15 s, and has 34 bytes for each topic. Other publishes test one empty map.

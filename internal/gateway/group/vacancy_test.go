@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -76,6 +77,35 @@ func TestFailedMessageOfAGroupWithoutMembersOutlastsItsGateway(t *testing.T) {
 			w.expectBatch("")
 		})
 	}
+}
+
+// countDeadLettersAfterKill kills the gateway of a group's only member, leadTime before a failed message expires.
+func countDeadLettersAfterKill(t *testing.T, retention, leadTime time.Duration) int {
+	h := newHarness(t, retention, 0)
+	other := h.addGateway()
+	w := other.joinTopicWorker(1)
+	w.publishWithTimestamp(findTopic(0), "failing")
+	expiresAt := h.world.GetUnixMicro() + retention.Microseconds()
+	w.requestRetry(w.expectBatch("failing#1")[0], time.Hour)
+	h.runFor(time.Duration(expiresAt-h.world.GetUnixMicro())*time.Microsecond - leadTime)
+	other.process.Kill()
+	h.runFor(2 * retention)
+	return h.countStoredDeadLetters()
+}
+
+func TestFailedMessageWithAShortRetentionOutlastsItsGateway(t *testing.T) {
+	for leadTime := time.Second; leadTime < 8*time.Second; leadTime += 250 * time.Millisecond {
+		t.Run(leadTime.String(), func(t *testing.T) {
+			if count := countDeadLettersAfterKill(t, 20*time.Second, leadTime); count != 1 {
+				t.Errorf("a kill %s before the expiry leaves %d dead letters", leadTime, count)
+			}
+		})
+	}
+}
+
+func TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway(t *testing.T) {
+	count := countDeadLettersAfterKill(t, 6*time.Second, 1500*time.Millisecond)
+	knownbug.Expect(t, "MQT9-7b", count == 0, "the failed message has no dead letter")
 }
 
 // The home keeps a placeholder whose leave is lost, so the next check finds a member.

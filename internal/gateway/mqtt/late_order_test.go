@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 )
 
 // publishAndLeave is one run of a loop of `mosquitto_pub -i`, which awaits no answer.
@@ -63,6 +65,28 @@ func TestPublishesBeforeADisconnectOutlastAReconnectInOrder(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The first connection's gateway finds each shard again a moment after that of the second.
+func TestPublishBeforeADisconnectOutlastsAReconnectInAnOutageOfBothShards(t *testing.T) {
+	t.Parallel()
+	receivePayloads := func(unreachableIndex int) string {
+		c := newWillCluster(t)
+		payloads := c.dispatch.recordPayloads()
+		driver, address := c.connect(0, c.clientID), c.gateways[0].Address
+		for _, broker := range c.brokers[unreachableIndex:] {
+			c.world.Block(address, broker.Address)
+			c.world.Schedule(time.Second, func() { c.world.Unblock(address, broker.Address) })
+		}
+		driver.send(&packets.Publish{Topic: c.topic, Payload: []byte("first"), QoS: 1, PacketID: 1})
+		driver.send(new(packets.Disconnect))
+		c.connect(1, c.clientID).send(&packets.Publish{Topic: c.topic, Payload: []byte("second"), QoS: 1, PacketID: 1})
+		c.run(10 * time.Second)
+		return fmt.Sprint(*payloads)
+	}
+	checkEqual(t, "payloads if only the topic's shard is unreachable", receivePayloads(3), "[first second]")
+	payloads := receivePayloads(0)
+	knownbug.Expect(t, "CLI9-7b", payloads == "[second]", "the payloads are %s", payloads)
 }
 
 func TestLastPublishOnTheWillsTopicPrecedesTheNextConnection(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hivelane/hivelane/internal/gateway"
+	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -97,10 +98,10 @@ func TestNoPublishFollowsARefusalThatItsSessionCannotSave(t *testing.T) {
 	reader.expectPayloads("first", "last")
 }
 
-func TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave(t *testing.T) {
-	t.Parallel()
-	c := newClusterWithSmallBrokers(t, func(c *cluster) { c.config = gateway.Config{MaxPayloadBytes: 512 << 10} })
-	driver := c.connect(0, "driver", withSession(600))
+// startSessionWithUnsavedRefusals returns a client at full brokers, whose updates of its retained message are refused.
+func startSessionWithUnsavedRefusals(t *testing.T) (c *cluster, driver *client) {
+	c = newClusterWithSmallBrokers(t, func(c *cluster) { c.config = gateway.Config{MaxPayloadBytes: 512 << 10} })
+	driver = c.connect(0, "driver", withSession(600))
 	driver.subscribe("offer")
 	driver.retain("trip", "state")
 	c.storeLargeSessions()
@@ -110,9 +111,37 @@ func TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave(t *testin
 	}
 	update := packets.Publish{Topic: "trip", Payload: []byte("small"), Retain: true}
 	checkEqual(t, "reason of an update", driver.tryPublish(update).ReasonCode, reasonQuotaExceeded)
+	return c, driver
+}
+
+func TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave(t *testing.T) {
+	t.Parallel()
+	_, driver := startSessionWithUnsavedRefusals(t)
 	driver.retain("trip", "")
 	driver.subscribe("trip")
 	driver.expectPayloads()
+}
+
+func TestRemovalThatIsNotStoredAgainFollowsUnsavedRefusals(t *testing.T) {
+	t.Parallel()
+	for name, removal := range map[string]packets.Publish{
+		"QoS 0":   {},
+		"QoS 2":   {QoS: 2},
+		"counter": {QoS: 1, Properties: makeUser("producer_id", "meter", "counter", "1")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, driver := startSessionWithUnsavedRefusals(t)
+			removal.Topic, removal.Retain, removal.PacketID = "trip", true, driver.takePacketID()
+			driver.send(&removal)
+			c.run(5 * time.Second)
+			c.purgeAllShards("filler/#")
+			c.run(10 * time.Second)
+			reader := c.connect(1, "reader")
+			reader.subscribe("trip")
+			c.run(time.Second)
+			knownbug.Expect(t, "MQT9-3b", len(reader.received) == 1, "%d retained messages remain", len(reader.received))
+		})
+	}
 }
 
 func TestSessionWithAnExpiredQoS2DeliveryEndsPromptly(t *testing.T) {
