@@ -635,6 +635,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | fixed | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce`, `TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [STA9-1](bugs/bug-STA9-1-unreachable-holder-is-given-up.md) | fixed | A shard started empty although its last holder was only partitioned or paused | `TestShardWaitsForAPartitionedSurvivorThatMayHaveTheLatestState`, `TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor`, `TestUnreachableSurvivorBlocksItsShardsUntilItIsDeclaredLost` |
+| [STA9-1b](bugs/bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md) | open | `status` and `recover` misreport a shard whose last survivor is unreachable | `TestStatusListsTheLossOfAStoppedShardsLastSurvivor`, `TestRecoveryCountsAShardThatWaitsForASurvivorAsBlocked` |
 | [STA9-2](bugs/bug-STA9-2-shutdown-on-slow-disks.md) | fixed | With an fsync of 2 s, `shutdown` disconnected every client and then failed | `TestShutdownRefusesBeforeTheDrainWithoutAMajorityOfFastVoters` |
 | [STA9-3](bugs/bug-STA9-3-directory-on-the-absent-machine.md) | open | Two of three data directories do not resume if one is on the absent broker's machine | `TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine` |
 | [STA9-4](bugs/bug-STA9-4-safe-to-stop-and-credentials.md) | fixed | `safe-to-stop` was wrong about credentials in both directions | `TestOnlyTheServerLeafExpiryIsARestartError` |
