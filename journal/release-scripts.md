@@ -75,3 +75,5 @@ They found no regression. Each script that failed at 77fc778a was run again alon
 | `stress/shutdown_locks_out_consumers.sh` | Incomplete in one run | 1,439 publishes of its setup were refused as overload, beside eight other scripts. It passed alone, and at 242a7fa0. |
 
 `clients/catch_up_times_out_publishes.sh` passes, but its acknowledgment took 15 s at 77fc778a, as [API-10b](bugs/bug-API-10b-proxy-hides-a-slow-link.md) describes.
+
+At a3f1d8f3, the 34 scripts of `core/`, `operations/`, `mqtt/` and `release/` and the Kubernetes one passed, two of them as adapted copies. One first met that run's timeout of 100 s, which is its usual duration.
