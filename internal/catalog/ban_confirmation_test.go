@@ -31,19 +31,25 @@ func TestHeartbeatOfThePreviousReleaseConfirmsNoBan(t *testing.T) {
 	gateway := wire.NodeInfo{ID: 7, Name: "gateway", Roles: wire.RoleEgress}
 	_, err := l.changeBan(query{Operation: operationBan, Subject: "eve"})
 	checkNoError(t, err)
-	l.agent.finalizedVersion.Store(wire.MinPeerProtocolVersion)
-	leaderEnd, gatewayEnd := net.Pipe()
-	t.Cleanup(func() { gatewayEnd.Close() })
-	sender := header{Node: gateway, MaxVersion: wire.MinPeerProtocolVersion}
-	l.agent.goroutines.Go(func() { l.serveSession(leaderEnd, &request{Kind: kindSession, Sender: sender}) })
-	go func() { _, _ = io.Copy(io.Discard, gatewayEnd) }()
-	heartbeat := &nodeMessage{NodeReport: &control.NodeReport{Version: "previous"}}
-	checkNoError(t, newMessageStream(gatewayEnd, false).send(heartbeat))
+	// Each change of the state finalizes the agent again, which ends such a session. The ban can reach it late.
+	startSession := func() {
+		l.agent.finalizedVersion.Store(wire.MinPeerProtocolVersion)
+		leaderEnd, gatewayEnd := net.Pipe()
+		t.Cleanup(func() { gatewayEnd.Close() })
+		sender := header{Node: gateway, MaxVersion: wire.MinPeerProtocolVersion}
+		l.agent.goroutines.Go(func() { l.serveSession(leaderEnd, &request{Kind: kindSession, Sender: sender}) })
+		go func() { _, _ = io.Copy(io.Discard, gatewayEnd) }()
+		heartbeat := &nodeMessage{NodeReport: &control.NodeReport{Version: "previous"}}
+		_ = newMessageStream(gatewayEnd, false).send(heartbeat) // A failure shows as a missing heartbeat.
+	}
 	waitUntil(t, func() error {
 		l.mutex.Lock()
 		hasHeartbeat := l.sessions[gateway.ID] != nil && l.sessions[gateway.ID].nodeReport != nil
 		l.mutex.Unlock()
 		names := l.listNodesWithoutBans(l.node.fsm.getState().Bans.Version)
+		if !hasHeartbeat {
+			startSession()
+		}
 		if !hasHeartbeat || !slices.Equal(names, []string{gateway.Name}) {
 			return fmt.Errorf("hasHeartbeat=%t and unconfirmed nodes %q, expected only the gateway", hasHeartbeat, names)
 		}
