@@ -25,12 +25,7 @@ func (s *subscription) queueRetained(list *wire.RetainedList) {
 				content: message.Content,
 			}
 			next.acceptShardExpiry()
-			// A SUBSCRIBE of this connection brings a second copy besides that of the resume.
-			needsRetainedCopy := next.needsRetainedCopy() &&
-				(s.retainedRequest != requestOwn || next.countMissingCopies() > 2)
-			if o.queueDelivery(o.copyDelivery(next)); needsRetainedCopy {
-				next.queueRetainedCopy()
-			}
+			o.queueDelivery(o.copyDelivery(next))
 		}
 	}
 	if list.MayLackMessages {
