@@ -55,3 +55,14 @@ func TestRecoveryCountsAShardThatWaitsForASurvivorAsBlocked(t *testing.T) {
 	knownbug.Expect(t, "STA9-1b", impact.BlockedShardCount < waitingCount && impact.RecreatedShardCount > 0,
 		"impact = %+v, expected BlockedShardCount >= %d", impact, waitingCount)
 }
+
+func TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard(t *testing.T) {
+	c, _, waitingCount := recoverBesidePausedSurvivor(t)
+	c.setPaused(false, c.brokers[3])
+	c.kill(c.brokers[3])
+	c.run(time.Minute)
+	checkEqual(t, "UnavailableShardCount", c.getStatus().UnavailableShardCount, waitingCount)
+	_, err := c.controller.RemoveBrokers(c.now, c.state, []string{"broker-3"})
+	knownbug.Expect(t, "LAS9-1", err == nil,
+		"RemoveBrokers returned err = %v while %d shards wait for broker-3, expected a refusal", err, waitingCount)
+}
