@@ -343,6 +343,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LAG-2](bugs/bug-LAG-2-late-successes-count-as-pending.md) | fixed | The late successes of a group's last worker count as pending | `TestBacklogOmitsTheSuccessOfAPausedWorker` |
 | [LAG-2b](bugs/bug-LAG-2b-late-success-of-a-redelivery.md) | fixed | The late success of a redelivered dead letter counts as pending | `TestBacklogOmitsALateSuccessOfARedeliveredMessage` |
 | [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) | open | `remove` of a dead last survivor erases the shards that wait for it | `TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard` |
+| [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | open | An idle member gets `unconfirmed` dead letters after its replay has ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter` |
 | [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LCC-1](bugs/bug-LCC-1-late-clean-start-leaves-a-session.md) | fixed | A late Clean Start left an empty session, which the client then resumed | `TestLateCleanStartLeavesNoSessionToResume` |
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
