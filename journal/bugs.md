@@ -455,6 +455,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS-12](bugs/bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
 | [OPS-13](bugs/bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
 | [OPS-14](bugs/bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
+| [PAC9-1](bugs/bug-PAC9-1-delayed-history-omits-expired-messages.md) | open | A delayed history omits expired messages without a gap notice | `TestHistoryReportsMessagesThatExpireBeforeItsConfirmation` |
 | [PAH-1](bugs/bug-PAH-1-overtaken-counters-are-refused.md) | fixed | Paho Python's new publishes overtook its queue, whose lower counters were then refused | `TestOvertakenPublishesAreStoredFirst`, `TestOvertakingPublishIsNotStoredIfItsConnectionBreaks` |
 | [PAH-1b](bugs/bug-PAH-1b-late-queue-is-refused.md) | open | A queue that follows its successor too late is refused | `TestQueueThatFollowsItsSuccessorLateIsStored` |
 | [PAH-2](bugs/bug-PAH-2-paho-python-hides-refusals.md) | open | Paho Python reports a refused publish as a success | `TestPahoPythonPublishesWithCounters` |
