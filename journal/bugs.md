@@ -393,7 +393,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT7-4](bugs/bug-MQT7-4-latest-only-topics-starve-others.md) | fixed | Latest-only topics stopped a connection's ordinary subscription on a slow link | `TestLatestOnlyTopicsStarveNoOrdinaryTopic` |
 | [MQT9-3](bugs/bug-MQT9-3-removal-after-unsaved-refusals.md) | fixed | At its share, a session could not remove a retained message after a refused update | `TestRetainedMessageIsRemovedAfterRefusalsThatItsSessionCannotSave` |
 | [MQT9-3b](bugs/bug-MQT9-3b-removal-that-is-not-stored-again.md) | open | At its share, a session cannot remove a retained message at QoS 0 or 2, or with a counter | `TestRemovalThatIsNotStoredAgainFollowsUnsavedRefusals` |
-| [MQT9-4](bugs/bug-MQT9-4-retained-message-behind-a-repetition.md) | open | A repeated SUBSCRIBE at QoS 2 can omit a retained message | `TestRepeatedSubscribeAtQoS2SendsOneRetainedMessageAcrossBreaks` |
+| [MQT9-4](bugs/bug-MQT9-4-retained-message-behind-a-repetition.md) | fixed | A repeated SUBSCRIBE at QoS 2 still omitted a retained message | `TestRepeatedSubscribeAtQoS2SendsOneRetainedMessageAcrossBreaks`, `TestRetainedCopiesOfSeveralSubscribesKeepTheirPacketIdentifiers`, `TestAddedRetainedCopyOvertakesNoMessageAtAFurtherSubscribe`, `TestAddedRetainedCopyIsRepeatedAfterALongScanHasPassedItsTopic` |
 | [MQT9-5](bugs/bug-MQT9-5-purged-copy-becomes-a-dead-letter.md) | fixed | A purged message returned as a dead letter and a notification | `TestPurgedRetryBecomesNoDeadLetter`, `TestPurgeThatOvertakesTheDeadLetterOfACopyPreventsItsNotification`, `TestCopyOfAnAcknowledgedMessageBecomesNoDeadLetterOfADeletedGroup`, `TestPurgeErasesTheCopiesOfAcknowledgedMessages` |
 | [MQT9-7](bugs/bug-MQT9-7-idle-group-is-announced-late.md) | fixed | Under a short rule, failed messages expired if their member died with its gateway | `TestFailedMessageWithAShortRetentionOutlastsItsGateway` |
 | [MQT9-7b](bugs/bug-MQT9-7b-retention-below-a-members-timeout.md) | open | With a retention of seconds, a failed message can expire before its dead member is replaced | `TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway` |

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -36,7 +37,7 @@ func (s *subscription) findOmittedMessages() {
 	if !s.hasRetainedScan {
 		return
 	}
-	hasUnrepeatedQoS2 := s.hasUnrepeatedQoS2()
+	hasUnrepeatedQoS2 := len(s.listMarkedPositions()) > 0
 	for shard, cursor := range s.listCursors {
 		afterTopic, end := s.retainedProgress.getLastArrivedTopic(shard), s.arrivedUntil[shard]
 		if hasUnrepeatedQoS2 {
@@ -59,9 +60,15 @@ func (d *delivery) recordLiveCopy() {
 func (s *subscription) saveOmittedMessages(saved *subscription, shard wire.ShardID, arrivedUntil wire.Position) {
 	omitted := s.omittedMessages[shard]
 	awaitsCopies := s.hasRetainedScan || arrivedUntil.Before(s.arrivedUntil[shard])
+	var marked map[wire.Position]bool
+	if len(omitted) > 0 {
+		marked = s.listMarkedPositions()
+	}
 	for position, cursorAfter := range omitted {
 		isOffered := cursorAfter != wire.ShardCursor{}
-		if (isOffered && !arrivedUntil.Before(cursorAfter.ConvertToPosition())) || (!isOffered && !awaitsCopies) {
+		if marked[position] {
+			saved.ensureOmittedMessages(shard)[position] = wire.ShardCursor{}
+		} else if (isOffered && !arrivedUntil.Before(cursorAfter.ConvertToPosition())) || (!isOffered && !awaitsCopies) {
 			delete(omitted, position)
 		} else if _, skipsCopies := saved.arrivedUntil[shard]; skipsCopies {
 			saved.ensureOmittedMessages(shard)[position] = wire.ShardCursor{}
@@ -110,31 +117,89 @@ func (s *subscription) readOmittedMessages(r *wire.Reader) {
 	}
 }
 
-// hasUnrepeatedQoS2 reports whether this connection's SUBSCRIBE may meet a QoS 2 delivery of an earlier connection.
-func (s *subscription) hasUnrepeatedQoS2() bool {
-	if s.retainedRequest != requestOwn {
-		return false // A new subscription has no set yet.
+// listUnreleasedIDs is an iterator over the packet identifiers of the subscription's unreleased QoS 2 deliveries, of
+// any connection.
+func (s *subscription) listUnreleasedIDs(yield func(uint16) bool) {
+	if s.set == nil || s.set.outbox.window.exactlyOnce == nil {
+		return // A new subscription has no set yet.
 	}
 	w := &s.set.outbox.window
-	return w.exactlyOnce != nil && slices.ContainsFunc(w.exactlyOnce.reservations, func(earlier reservation) bool {
-		return earlier.subscription == s && w.reservedIDs[earlier.key] == earlier.packetID
-	})
+	for _, earlier := range w.exactlyOnce.reservations {
+		if earlier.subscription == s && w.reservedIDs[earlier.key] == earlier.packetID && !yield(earlier.packetID) {
+			return
+		}
+	}
+	for packetID, sent := range w.inFlight {
+		if sent.subscription == s && sent.source != nil && !yield(packetID) {
+			return
+		}
+	}
 }
 
-// needsRetainedCopy reports whether a live delivery repeats one at QoS 2 from before the SUBSCRIBE that has omitted its
-// retained message. The client discards that repetition if it has had the original.
+// markUnreleasedDeliveries follows a SUBSCRIBE that asks for the retained messages.
+func (s *subscription) markUnreleasedDeliveries() {
+	for packetID := range s.listUnreleasedIDs {
+		w := &s.set.outbox.window
+		sent := w.inFlight[packetID]
+		sent.precedesSubscribe = true
+		w.inFlight[packetID] = sent
+	}
+}
+
+// listMarkedPositions returns those of the unreleased deliveries with precedesSubscribe.
+func (s *subscription) listMarkedPositions() (positions map[wire.Position]bool) {
+	for packetID := range s.listUnreleasedIDs {
+		if sent := s.set.outbox.window.inFlight[packetID]; sent.precedesSubscribe {
+			if positions == nil {
+				positions = make(map[wire.Position]bool)
+			}
+			positions[sent.source.position] = true
+		}
+	}
+	return positions
+}
+
+// needsRetainedCopy takes a retained message, or the live copy for which it was omitted. It reports whether that
+// repeats a QoS 2 delivery from before the SUBSCRIBE. The client discards the repetition if it has had the original.
 func (d *delivery) needsRetainedCopy() bool {
-	s := d.subscription
-	return d.replacesRetained && s.retainedRequest == requestOwn && s.set.outbox.window.isReservedAtQoS2(d)
+	w := &d.subscription.set.outbox.window
+	return w.isReservedAtQoS2(d) &&
+		(d.subscription.retainedRequest == requestOwn || w.inFlight[w.reservedIDs[w.findKey(d)]].precedesSubscribe)
+}
+
+// countMissingCopies returns how often a retained message has yet to be queued: once for each reserved copy, and once
+// more unless one of those follows the last SUBSCRIBE.
+func (d *delivery) countMissingCopies() int {
+	o, key, reservedCount, newCount := d.subscription.set.outbox, d.computeKey(), 0, 1
+	for offset := range deliveryKey(maxCopyCount) {
+		if packetID, found := o.window.reservedIDs[key+offset*copyKeyStride]; found {
+			reservedCount++
+			if !o.window.inFlight[packetID].precedesSubscribe && d.subscription.retainedRequest != requestOwn {
+				newCount = 0
+			}
+		}
+	}
+	count := reservedCount + newCount
+	for queued := range o.backlog.listDeliveries {
+		if queued.subscription == d.subscription && queued.kind == kindRetained && queued.position == d.position &&
+			bytes.Equal(queued.topic, d.topic) {
+			count--
+		}
+	}
+	return count
 }
 
 // queueRetainedCopy directly follows the delivery d. The copy has the number 0, so no progress of the retained messages
 // is saved before its acknowledgment.
 func (d *delivery) queueRetainedCopy() {
 	o := d.subscription.set.outbox
-	o.queueDelivery(o.copyDelivery(delivery{
+	copied := delivery{
 		origin: origin{subscription: d.subscription, kind: kindRetained, cursorIndex: d.cursorIndex},
-		topic:  d.topic, position: d.position, content: d.content,
-	}))
+		topic:  d.topic, position: d.position, content: d.content, outlastsExpiry: d.outlastsExpiry,
+	}
+	for range copied.countMissingCopies() {
+		o.queueDelivery(o.copyDelivery(copied))
+	}
+	d.subscription.rewindRetainedProgress(d.cursorIndex, d.topic)
 	o.client.server.schedule(0, o.resumeDeliveries)
 }

@@ -170,6 +170,173 @@ func TestFullSessionOmitsNoRequestedRetainedQoS0Message(t *testing.T) {
 	}
 }
 
+// countNewRetainedDeliveries answers all that the client receives, and omits the repetitions with heldID.
+func (c *cluster) countNewRetainedDeliveries(rider *client, heldID uint16) (count int) {
+	c.run(time.Second)
+	unanswered := rider.received
+	rider.received = nil
+	rider.deliverAtRelease(map[uint16][]string{})
+	answer := rider.handlePacket
+	rider.handlePacket = func(received packets.Packet) {
+		if message, isPublish := received.(*packets.Publish); isPublish && message.PacketID != heldID && message.Retain {
+			count++
+		}
+		answer(received)
+	}
+	for _, received := range unanswered {
+		rider.handlePacket(received)
+	}
+	c.run(time.Second)
+	return count
+}
+
+func TestRepeatedSubscribeAtQoS2SendsOneRetainedMessageAcrossBreaks(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"trip/#", "trip/42"} {
+		for _, test := range []struct {
+			isLive, subscribesLast bool
+			receiveMaximum         uint16
+			breakCount             int
+		}{
+			{receiveMaximum: 100}, {receiveMaximum: 1}, {receiveMaximum: 1, breakCount: 1},
+			{isLive: true, receiveMaximum: 1, breakCount: 1}, {isLive: true, receiveMaximum: 1, breakCount: 2},
+			{isLive: true, receiveMaximum: 100, breakCount: 1},
+			{isLive: true, subscribesLast: true, receiveMaximum: 100, breakCount: 1},
+		} {
+			t.Run(fmt.Sprintf("%s/%+v", filter, test), func(t *testing.T) {
+				c := newCluster(t, 1, gateway.Config{})
+				rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+				request := packets.SubOptions{Topic: filter, QoS: 2}
+				if test.isLive {
+					rider.trySubscribe(nil, request)
+				}
+				driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("state"), QoS: 2, PacketID: 9, Retain: true})
+				if c.run(time.Second); !test.isLive {
+					rider.trySubscribe(nil, request)
+				}
+				heldID := expect[*packets.Publish](rider).PacketID
+				reconnect := func() {
+					rider.closeSocket()
+					c.run(time.Second)
+					rider = c.dial(1)
+					rider.send(makeConnect("rider", withSession(600), withReceiveMaximum(test.receiveMaximum)))
+				}
+				reconnect()
+				rider.send(makeSubscribe(1, request))
+				for range test.breakCount {
+					c.run(time.Second)
+					reconnect()
+				}
+				expectedCount := 1
+				if test.subscribesLast {
+					rider.send(makeSubscribe(1, request))
+					expectedCount++ // The first is the repeated copy for the earlier SUBSCRIBE.
+				}
+				checkEqual(t, "new retained deliveries", c.countNewRetainedDeliveries(rider, heldID), expectedCount)
+			})
+		}
+	}
+}
+
+func TestRetainedCopiesOfSeveralSubscribesKeepTheirPacketIdentifiers(t *testing.T) {
+	t.Parallel()
+	for _, filter := range []string{"trip/#", "trip/42"} {
+		c := newCluster(t, 1, gateway.Config{})
+		rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+		request, packetIDs := packets.SubOptions{Topic: filter, QoS: 2}, make(map[uint16]bool)
+		rider.trySubscribe(nil, request)
+		driver.send(&packets.Publish{Topic: "trip/42", Payload: []byte("state"), QoS: 2, PacketID: 9, Retain: true})
+		expectedCount := 1
+		for index, subscribes := range []bool{false, true, true, false, true, false, false} {
+			if index > 0 {
+				rider.closeSocket()
+				c.run(time.Second)
+				rider = c.dial(1)
+				rider.send(makeConnect("rider", withSession(600)))
+			}
+			if subscribes {
+				rider.send(makeSubscribe(1, request))
+				expectedCount++
+			}
+			c.run(time.Second)
+			for _, received := range rider.received {
+				if message, isPublish := received.(*packets.Publish); isPublish {
+					packetIDs[message.PacketID] = true
+				}
+			}
+			checkEqual(t, fmt.Sprintf("deliveries of %q until connection %d", filter, index), len(packetIDs), expectedCount)
+		}
+	}
+}
+
+func TestAddedRetainedCopyOvertakesNoMessageAtAFurtherSubscribe(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, gateway.Config{})
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+	request := packets.SubOptions{Topic: "trip/#", QoS: 2}
+	rider.trySubscribe(nil, request)
+	for index := range uint16(3) {
+		driver.send(&packets.Publish{
+			Topic: "trip/42", Payload: fmt.Append(nil, index), QoS: 2, PacketID: index + 1, Retain: true,
+		})
+	}
+	for range 2 {
+		c.run(time.Second)
+		rider.closeSocket()
+		rider = c.dial(1)
+		rider.send(makeConnect("rider", withSession(600), withReceiveMaximum(1)))
+		c.run(time.Second)
+		rider.send(makeSubscribe(1, request))
+	}
+	c.run(time.Second)
+	unanswered := rider.received
+	rider.received = nil
+	delivered := rider.deliverAtRelease(map[uint16][]string{})
+	for _, received := range unanswered {
+		rider.handlePacket(received)
+	}
+	c.run(5 * time.Second)
+	checkEqual(t, "deliveries", fmt.Sprint(*delivered), "[0 1 2 2]")
+}
+
+func TestAddedRetainedCopyIsRepeatedAfterALongScanHasPassedItsTopic(t *testing.T) {
+	t.Parallel()
+	c, topic := newClusterWithRetention(t, 1, gateway.Config{}, 3, 10*time.Minute), findTopic("trip/state/", 0)
+	rider, driver := c.connect(0, "rider", withSession(600)), c.connect(1, "driver")
+	for index := range 500 {
+		driver.retain(findTopic(fmt.Sprint("trip/", index, "/"), 0), string(make([]byte, 8<<10)))
+	}
+	request := packets.SubOptions{Topic: "trip/#", QoS: 2, RetainHandling: 2}
+	rider.trySubscribe(nil, request)
+	driver.send(&packets.Publish{Topic: topic, Payload: []byte("state"), QoS: 2, PacketID: 9999, Retain: true})
+	expect[*packets.Publish](rider)
+	request.RetainHandling = 0
+	for _, subscribes := range []bool{true, false} {
+		rider.closeSocket()
+		c.run(time.Second)
+		rider = c.dial(1)
+		rider.send(makeConnect("rider", withSession(600), withReceiveMaximum(1)))
+		if subscribes {
+			rider.send(makeSubscribe(1, request))
+		}
+		copyCount := 0
+		rider.deliverAtRelease(map[uint16][]string{})
+		answer, connection := rider.handlePacket, rider
+		rider.handlePacket = func(received packets.Packet) {
+			switch message, isPublish := received.(*packets.Publish); {
+			case isPublish && message.Topic == topic && message.Retain:
+				copyCount++
+			case isPublish && message.QoS == 1:
+				c.world.Schedule(50*time.Millisecond, func() { connection.send(&packets.Puback{PacketID: message.PacketID}) })
+			default:
+				answer(received)
+			}
+		}
+		c.run(40 * time.Second)
+		checkEqual(t, fmt.Sprint("unanswered copies with subscribes=", subscribes), copyCount, 1)
+	}
+}
+
 // A client discards the repetition of a QoS 2 delivery that it has had, so that cannot answer a later SUBSCRIBE.
 func TestRepeatedSubscribeSendsTheRetainedMessageOfAnUnreleasedDelivery(t *testing.T) {
 	t.Parallel()

@@ -170,7 +170,7 @@ func (o *outbox) sendDelivery(next *delivery) bool {
 		o.addProperties(&message, next, &content) // The notice has reused their buffer.
 	}
 	switch {
-	case isDropped && message.QoS == 2 && !o.window.releaseReservation(next.computeKey()):
+	case isDropped && message.QoS == 2 && !o.window.releaseReservation(o.window.findKey(next)):
 		return false
 	case isDropped && next.latestID != 0 && (isOwn || verdict.isExpired || !o.client.sendsPositions):
 		o.acknowledgeLatest(&next.origin, true)

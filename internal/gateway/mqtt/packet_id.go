@@ -29,6 +29,10 @@ const (
 	maxReservedIDCount = 2 * maxInFlightCount
 	// maxRepetitionCount is libmosquitto's Receive Maximum, which limits its copies of a delivery.
 	maxRepetitionCount = 20
+	// maxCopyCount limits the unreleased copies of a retained message, one for each SUBSCRIBE, that keep their
+	// identifiers. Their keys differ by copyKeyStride, since the lowest bits of a key have the deliveryKind.
+	maxCopyCount  = 8
+	copyKeyStride = 1 << 8
 	// reservationLifetime frees the identifiers of messages that are never repeated, such as expired ones.
 	reservationLifetime = time.Minute
 )
@@ -57,6 +61,8 @@ type sentDelivery struct {
 	stage     deliveryStage
 	// repetitionCount is the number of later connections that may have sent the PUBLISH of a QoS 2 delivery again.
 	repetitionCount uint8
+	// precedesSubscribe means that a SUBSCRIBE has asked for the retained messages since this QoS 2 delivery was sent.
+	precedesSubscribe bool
 	// answerCount is that of memberLimits at the PUBLISH.
 	answerCount uint8
 	// source is set at QoS 2 until the release.
@@ -71,9 +77,10 @@ type savedPacketID struct {
 	key      deliveryKey
 	packetID uint16
 	stage    deliveryStage
-	// repetitionCount and source, which may be nil, are extended.
-	repetitionCount uint8
-	source          *deliverySource
+	// repetitionCount, precedesSubscribe and source, which may be nil, are extended.
+	repetitionCount   uint8
+	precedesSubscribe bool
+	source            *deliverySource
 }
 
 // These are the sizes in a session record of a savedPacketID, and of its source.
@@ -98,6 +105,19 @@ func (d *delivery) computeKey() deliveryKey {
 	return deliveryKey(key)
 }
 
+// findKey returns the key of the first reserved copy of a retained message, or else the result of computeKey.
+func (w *window) findKey(next *delivery) deliveryKey {
+	key := next.computeKey()
+	if next.kind == kindRetained && len(w.reservedIDs) > 0 {
+		for offset := range deliveryKey(maxCopyCount) {
+			if _, found := w.reservedIDs[key+offset*copyKeyStride]; found {
+				return key + offset*copyKeyStride
+			}
+		}
+	}
+	return key
+}
+
 func getIDRangeBit(idBase uint16) uint8 {
 	if idBase == 0 {
 		return 0
@@ -107,7 +127,7 @@ func getIDRangeBit(idBase uint16) uint8 {
 
 // addInFlight returns the packet identifier of a delivery at QoS 1 or 2, and whether an earlier connection sent it.
 func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (packetID uint16, isRepeated bool) {
-	key := next.computeKey()
+	key := w.findKey(next)
 	// A record of an earlier release has the message's key for a shared delivery too.
 	if next.kind != kindShared {
 		packetID, isRepeated = w.reservedIDs[key]
@@ -139,6 +159,7 @@ func (w *window) addInFlight(next *delivery, qos uint8, spares *spareMaps) (pack
 		sent.stage, sent.source = stageAwaitsPubrec, next.computeSource()
 		if isRepeated {
 			sent.repetitionCount = min(w.inFlight[packetID].repetitionCount+1, maxRepetitionCount)
+			sent.precedesSubscribe = w.inFlight[packetID].precedesSubscribe
 		}
 	}
 	w.inFlight[packetID] = sent
@@ -150,7 +171,7 @@ func (w *window) isReservedAtQoS2(next *delivery) bool {
 	if len(w.reservedIDs) == 0 {
 		return false
 	}
-	packetID, found := w.reservedIDs[next.computeKey()]
+	packetID, found := w.reservedIDs[w.findKey(next)]
 	return found && w.inFlight[packetID].stage != stageAwaitsPuback
 }
 
@@ -162,7 +183,9 @@ func (w *window) isInFlight(packetID uint16) bool {
 // listPacketIDs returns the deliveries in flight, in the order in which they were sent.
 func (w *window) listPacketIDs() (saved []savedPacketID) {
 	for packetID, sent := range w.inFlight {
-		saved = append(saved, savedPacketID{sent.key, packetID, sent.stage, sent.repetitionCount, sent.source})
+		saved = append(saved, savedPacketID{
+			sent.key, packetID, sent.stage, sent.repetitionCount, sent.precedesSubscribe, sent.source,
+		})
 	}
 	slices.SortFunc(saved, func(a, b savedPacketID) int {
 		return cmp.Compare(w.inFlight[a.packetID].order, w.inFlight[b.packetID].order)
@@ -178,11 +201,18 @@ func (w *window) reservePacketIDs(now time.Duration, stored *sessionRecord) {
 	w.inFlight, w.reservedIDs = make(map[uint16]sentDelivery), make(map[deliveryKey]uint16)
 	w.reservedUntil, w.isInFlightMapSmall = now+reservationLifetime, false
 	// If there are too many, the oldest are the least likely to be repeated.
-	for index, saved := range stored.packetIDs {
+	for index := range stored.packetIDs {
+		saved := &stored.packetIDs[index]
+		// A copy for a later SUBSCRIBE has the key of the earlier one.
+		for range maxCopyCount - 1 {
+			if saved.source != nil && w.inFlight[w.reservedIDs[saved.key]].precedesSubscribe {
+				saved.key += copyKeyStride
+			}
+		}
 		w.lastOrder++
 		restored := sentDelivery{
 			key: saved.key, order: w.lastOrder, stage: saved.stage, repetitionCount: saved.repetitionCount,
-			source: saved.source,
+			precedesSubscribe: saved.precedesSubscribe, source: saved.source,
 		}
 		// A filter's gap notices are all equal, so only one keeps its identifier.
 		_, isReserved := w.reservedIDs[saved.key]

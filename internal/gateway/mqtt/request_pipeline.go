@@ -182,6 +182,7 @@ func (q *requestPipeline) grantEntry(granted *entry, existing *subscription) *pa
 	if granted.needsRetained() && (granted.retained == nil || len(granted.retained.Messages) > 0) {
 		existing.lacksRetained, existing.retainedRequest, existing.omittedMessages = true, requestOwn, nil
 		existing.resetRetainedProgress()
+		existing.markUnreleasedDeliveries()
 		if existing.feed != nil {
 			existing.isInHashOrder = q.set.session.readsInHashOrder()
 			q.set.outbox.backlog.withholdDeliveries(existing)

@@ -25,7 +25,12 @@ func (s *subscription) queueRetained(list *wire.RetainedList) {
 				content: message.Content,
 			}
 			next.acceptShardExpiry()
-			o.queueDelivery(o.copyDelivery(next))
+			// A SUBSCRIBE of this connection brings a second copy besides that of the resume.
+			needsRetainedCopy := next.needsRetainedCopy() &&
+				(s.retainedRequest != requestOwn || next.countMissingCopies() > 2)
+			if o.queueDelivery(o.copyDelivery(next)); needsRetainedCopy {
+				next.queueRetainedCopy()
+			}
 		}
 	}
 	if list.MayLackMessages {

@@ -207,6 +207,20 @@ func (s *subscription) endShardProgress(shard wire.ShardID) {
 	}
 }
 
+// rewindRetainedProgress follows an added delivery of topic. If the shard's progress has passed that topic, a resume
+// starts the shard anew until the delivery is acknowledged.
+func (s *subscription) rewindRetainedProgress(shard wire.ShardID, topic []byte) {
+	p := s.retainedProgress
+	if p == nil || p.lastTopics[shard] < s.makeRetainedKey(topic) {
+		return
+	}
+	freedBytes := int32(len(p.lastTopics[shard])) + savedProgressEntryBytes
+	p.byteCount, s.set.progressBytes = p.byteCount-freedBytes, s.set.progressBytes-freedBytes
+	delete(p.lastTopics, shard)
+	p.endedShards.Remove(int(shard))
+	s.endShardProgress(shard)
+}
+
 // resetRetainedProgress precedes a new scan. A delivery of the previous one can then only hold back its progress.
 func (s *subscription) resetRetainedProgress() {
 	s.set.progressBytes -= s.retainedProgress.getByteCount()

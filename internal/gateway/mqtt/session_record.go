@@ -199,10 +199,16 @@ func readClockReading(reader *wire.Reader) clockReading {
 	return clockReading{node: wire.NodeID(reader.ReadUint64()), clock: time.Duration(reader.ReadUint64())}
 }
 
+// flagPrecedesSubscribe shares the byte that says whether a savedPacketID has a source.
+const flagPrecedesSubscribe = 2
+
 // appendDeliveryExtension appends the fields that follow packetIDs in extendedSessionFormat.
 func (r *sessionRecord) appendDeliveryExtension(buffer []byte) []byte {
 	for _, saved := range r.packetIDs {
 		buffer = wire.AppendBool(append(buffer, saved.repetitionCount), saved.source != nil)
+		if saved.source != nil && saved.precedesSubscribe {
+			buffer[len(buffer)-1] |= flagPrecedesSubscribe
+		}
 		if source := saved.source; source != nil {
 			buffer = wire.AppendPosition(wire.AppendUint64(wire.AppendUint64(buffer, source.filterHash), source.topicHash),
 				source.position)
@@ -214,7 +220,8 @@ func (r *sessionRecord) appendDeliveryExtension(buffer []byte) []byte {
 func (r *sessionRecord) readDeliveryExtension(reader *wire.Reader) {
 	for index := range r.packetIDs {
 		r.packetIDs[index].repetitionCount = reader.ReadUint8()
-		if reader.ReadBool() {
+		if flags := reader.ReadUint8(); flags != 0 {
+			r.packetIDs[index].precedesSubscribe = flags&flagPrecedesSubscribe != 0
 			r.packetIDs[index].source = &deliverySource{
 				filterHash: reader.ReadUint64(), topicHash: reader.ReadUint64(), position: reader.ReadPosition(),
 			}

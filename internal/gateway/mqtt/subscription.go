@@ -175,9 +175,9 @@ func (s *subscriptionSet) DeliverMessage(source *egress.Subscription, sequence u
 		origin: origin{subscription: target, cursorBefore: source.GetCursor()}, cursorAfter: position,
 		topic: server.name, position: position, content: content,
 	}
-	omitted := target.omittedRetained
-	next.replacesRetained = omitted != nil && target.retainedRequest != requestNone && *omitted == position
-	needsRetainedCopy := next.needsRetainedCopy()
+	isOmitted := target.omittedRetained != nil && *target.omittedRetained == position
+	next.replacesRetained = isOmitted && target.retainedRequest != requestNone
+	needsRetainedCopy := isOmitted && next.needsRetainedCopy()
 	if !s.outbox.offerTopicMessage(&next) {
 		return false
 	}
@@ -285,12 +285,11 @@ func (s *subscription) HandleFilterMessage(message wire.FilterMessage) bool {
 			next.recordLiveCopy()
 		}
 	}
-	needsRetainedCopy := next.needsRetainedCopy()
+	needsRetainedCopy := (next.replacesRetained || next.kind == kindRetained) && next.needsRetainedCopy()
 	if isWithheld := next.kind == kindRetained && o.mergeWithheldDeliveries(&next); !isWithheld {
-		o.sendOrQueue(&next)
-	}
-	if needsRetainedCopy {
-		next.queueRetainedCopy()
+		if o.sendOrQueue(&next); needsRetainedCopy {
+			next.queueRetainedCopy()
+		}
 	}
 	s.advanceCursor(span)
 	s.set.session.countCursorChange()

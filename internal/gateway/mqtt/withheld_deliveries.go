@@ -29,7 +29,7 @@ func (b *backlog) getWithheldBytes() int {
 	return b.withheldBytes
 }
 
-// withholdDeliveries takes the live messages of a wildcard out of its turn.
+// withholdDeliveries takes the live messages of a wildcard out of its turn, and the retained ones that follow those.
 func (b *backlog) withholdDeliveries(source *subscription) {
 	if source.turn == nil {
 		return
@@ -39,11 +39,12 @@ func (b *backlog) withholdDeliveries(source *subscription) {
 	}
 	for range source.turn.deliveries.Len() {
 		next := source.turn.deliveries.Pop()
-		if next.kind != kindLive {
+		key, topic := withheldKey{source, next.cursorIndex}, string(next.topic)
+		isAddedCopy := next.kind == kindRetained && b.withheld[key] != nil && len(b.withheld[key].byTopic[topic]) > 0
+		if next.kind != kindLive && !isAddedCopy {
 			source.turn.deliveries.Push(next)
 			continue
 		}
-		key, topic := withheldKey{source, next.cursorIndex}, string(next.topic)
 		if b.withheld[key] == nil {
 			b.withheld[key] = &withheldShard{byTopic: make(map[string][]*delivery)}
 		}
@@ -70,14 +71,18 @@ func (o *outbox) mergeWithheldDeliveries(retained *delivery) bool {
 		switch {
 		case retained.position.Before(earlier.position):
 			continue
-		case retained.position != earlier.position, earlier.kind == kindLive && o.window.isReservedAtQoS2(earlier):
+		case retained.position != earlier.position, earlier.kind != kindLive, o.window.isReservedAtQoS2(earlier):
 			// A gap has taken its live copy, or the client may discard that as a repetition.
-			copied := o.copyDelivery(*retained)
-			withheld.deliveries = slices.Insert(withheld.deliveries, slices.Index(withheld.deliveries, earlier)+1, copied)
-			withheld.byTopic[topic] = slices.Insert(withheld.byTopic[topic], index+1, copied)
-			b.withheldBytes += copied.countBytes()
+			var copies []*delivery
+			for range retained.countMissingCopies() {
+				copies = append(copies, o.copyDelivery(*retained))
+				b.withheldBytes += retained.countBytes()
+			}
+			nextIndex := slices.Index(withheld.deliveries, earlier) + 1
+			withheld.deliveries = slices.Insert(withheld.deliveries, nextIndex, copies...)
+			withheld.byTopic[topic] = slices.Insert(withheld.byTopic[topic], index+1, copies...)
 			o.client.UpdateUsage()
-		case earlier.kind == kindLive:
+		default:
 			earlier.recordLiveCopy()
 		}
 		return true

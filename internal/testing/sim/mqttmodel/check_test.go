@@ -404,6 +404,18 @@ var retainedCases = []ruleCase{
 		rider.subscribe(choose(isWrong, "ride/+", "idle"), 0)
 		rider.receive(Packet{Payload: "a", Retain: true})
 	}},
+	{"a resume adds a retained copy", RuleRetainedOnce, func(s *script, rider *scriptedClient, isWrong bool) {
+		s.publish(true, "a")
+		rider.open(false)
+		for _, packetID := range []uint16{1, 2} {
+			rider.subscribe("ride/+", 2)
+			rider.receive(Packet{ID: packetID, QoS: 2, Payload: "a", Retain: true})
+		}
+		rider.reopen(time.Second, true)
+		for _, packetID := range []uint16{1, choose[uint16](isWrong, 2, 3)} {
+			rider.receive(Packet{ID: packetID, QoS: 2, Payload: "a", Retain: true, Duplicate: true})
+		}
+	}},
 }
 
 var delayCases = []ruleCase{

@@ -47,7 +47,8 @@ type stream struct {
 func newStream(sub *subscription, t *topic) *stream {
 	return &stream{
 		topic: t, subscription: sub, nextIndex: noIndex, excusedUntil: -1, noticedUntil: -1,
-		retained: retainedState{seenIndex: noIndex}, deliveries: map[int]*delivery{}, arrivals: map[*message]Direction{},
+		deliveries: map[int]*delivery{}, arrivals: map[*message]Direction{},
+		retained: retainedState{seenIndex: noIndex, latestByID: map[uint16]*delivery{}},
 	}
 }
 

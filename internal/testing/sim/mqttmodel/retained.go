@@ -22,6 +22,8 @@ type retainedState struct {
 	// deliveryCount counts the deliveries with the RETAIN flag, without repetitions. latest is the last of them.
 	deliveryCount int
 	latest        *delivery
+	// latestByID has the last delivery with the RETAIN flag of each packet identifier.
+	latestByID map[uint16]*delivery
 }
 
 func (r *retainedState) handleRequest() { r.isOwed, r.seenIndex = false, noIndex }
@@ -30,6 +32,10 @@ func (s *session) handleRetainedDelivery(flow *stream, d *delivery, index int, i
 	sub, state, c := flow.subscription, &flow.retained, s.current
 	previous := state.latest
 	state.latest, state.seenIndex = d, max(state.seenIndex, index)
+	// Each SUBSCRIBE can leave an unreleased copy at QoS 2, and the next connection must repeat them all.
+	original := state.latestByID[d.ID]
+	repeatsCopy := isRecognized && d.Duplicate && original != nil && original.connection != c
+	state.latestByID[d.ID] = d
 	if s.hasLoss(0, d.Time) {
 		return
 	}
@@ -53,6 +59,7 @@ func (s *session) handleRetainedDelivery(flow *stream, d *delivery, index int, i
 		if previous != nil && sub.retainedRequestCount == 1 {
 			s.checkRepetition(previous, d, isRecognized)
 		}
+	case repeatsCopy && sub.retainedRequestCount > 1:
 	case state.deliveryCount >= sub.retainedRequestCount:
 		s.report(RuleRetainedOnce, c, d.Time, "%v exceeds the %d requests of %q",
 			d.Packet, sub.retainedRequestCount, sub.Text)
