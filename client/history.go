@@ -46,8 +46,7 @@ type History struct {
 	// Head is the position of the last message at the time of ReadHistory. Its Sequence is 0 if there is none.
 	Head Position
 	// WindowStart is the start of the topic's retention window, or the end of a later loss, purge or shorter rule.
-	// Older messages can be gone without a *GapError, since the cluster also forgets idle topics. The window moves on
-	// until ReceiveMessages starts.
+	// Older messages can be gone without a *GapError, since the cluster also forgets idle topics.
 	WindowStart time.Time
 
 	conn     *Conn
@@ -76,6 +75,7 @@ func (c *Conn) findHistory(ctx context.Context, topic string, options []HistoryO
 	if settings.err != nil {
 		return nil, settings.err
 	}
+	requestedAt := time.Now()
 	answer, err := c.readUntilAnswered(ctx, func(waiter readWaiter) (uint32, error) {
 		return c.core.FindHistory(topic, settings.query.SinceUnixMicro, waiter)
 	})
@@ -87,18 +87,43 @@ func (c *Conn) findHistory(ctx context.Context, topic string, options []HistoryO
 		return nil, err
 	}
 	progress, isAfterExpired, err := subscription.NewHistory(settings.query, bounds)
-	h := &History{
-		Head: bounds.Head, WindowStart: time.UnixMicro(bounds.WindowStartUnixMicro),
-		conn: c, topic: topic, progress: progress,
+	if err != nil {
+		return nil, err
 	}
+	h := &History{Head: bounds.Head, conn: c, topic: topic, progress: progress}
 	if isAfterExpired {
 		h.initialGap = &GapError{Topic: topic, Reason: GapExpired, After: settings.query.After}
 	}
+	if progress.GetCursor().IsZero() && !progress.IsComplete() {
+		err = h.findStart(ctx, requestedAt)
+	}
+	h.WindowStart = h.progress.GetWindowStart()
 	return h, err
 }
 
-// Position returns how far the read has got, for WithAfter or WithResumeAfter. It is zero before the first
-// ReceiveMessages, and if a full broker could not record an unknown topic.
+// findStart subscribes to learn the position before the oldest stored message. Without that cursor, a later
+// subscription would not report the messages that expire until then.
+func (h *History) findStart(ctx context.Context, requestedAt time.Time) error {
+	s, err := h.openSubscription(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if reason := h.progress.Confirm(s.StartPosition(), time.Since(requestedAt)); reason != wire.GapNone {
+		h.initialGap = &GapError{Topic: h.topic, Reason: reason, Next: s.StartPosition()}
+	}
+	return nil
+}
+
+func (h *History) openSubscription(ctx context.Context, maxMessageCount int) (*Subscription, error) {
+	return h.conn.Subscribe(ctx, h.topic, func(s *subscribeSettings) {
+		s.start, s.after = h.progress.GetStart()
+		s.reportsRestarts, s.maxMessageCount = true, uint32(maxMessageCount)
+	})
+}
+
+// Position returns how far the read has got, for WithAfter or WithResumeAfter. It is zero only if a full broker could
+// not record an unknown topic.
 func (h *History) Position() Position { return h.progress.GetCursor() }
 
 // ReceiveMessages iterates over the messages in order, and ends at Head or at the limit. It buffers about 4 MiB, and
@@ -122,21 +147,12 @@ func (h *History) ReceiveMessages(ctx context.Context) iter.Seq2[Message, error]
 
 // receivePage reads up to pageSize messages, or all if that is 0. It reports whether another page may follow.
 func (h *History) receivePage(ctx context.Context, pageSize int, yield func(Message, error) bool) (mayContinue bool) {
-	s, err := h.conn.Subscribe(ctx, h.topic, func(s *subscribeSettings) {
-		s.start, s.after = h.progress.GetStart()
-		s.reportsRestarts, s.maxMessageCount = true, uint32(pageSize)
-	})
+	s, err := h.openSubscription(ctx, pageSize)
 	if err != nil {
 		yield(Message{}, err)
 		return false
 	}
 	defer s.Close()
-	if reason := h.progress.Confirm(s.StartPosition()); reason != wire.GapNone {
-		yield(Message{Topic: h.topic}, &GapError{Topic: h.topic, Reason: reason, Next: s.StartPosition()})
-	}
-	if h.progress.IsComplete() {
-		return false
-	}
 	messageCount := 0
 	for message, err := range s.ReceiveMessages(ctx) {
 		if (h.advance(&message, err) && !yield(message, err)) || h.progress.IsComplete() {

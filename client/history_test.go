@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -188,6 +189,33 @@ func TestHistoryReadsEarlierGenerations(t *testing.T) {
 		t.Errorf("WindowStart = %v, expected a time after the loss at %v", history.WindowStart, lostAt)
 	}
 	expectItems(t, history, "a b c lost")
+}
+
+// After the restart, the oldest message is in an archive, so the bounds do not state the start.
+func TestHistoryReportsMessagesThatAreRemovedBeforeItsSubscription(t *testing.T) {
+	cluster := devclustertest.Start(t, devcluster.Options{Brokers: 1, Gateways: 1, Replicas: 1, Shards: 1})
+	ctx := newClusterContext(t)
+	expectGap := func(conn *client.Conn, topic, expected string) {
+		t.Helper()
+		publishTexts(t, conn, topic, "b")
+		history := readHistory(t, conn, topic)
+		purge := exec.CommandContext(ctx, devclustertest.BuildBinary(t), "purge", topic, "--yes",
+			"--admin", cluster.Nodes[0].AdminAddress)
+		if output, err := purge.CombinedOutput(); err != nil {
+			t.Fatalf("purge: %v: %s", err, output)
+		}
+		expectItems(t, history, expected)
+		expectItems(t, readHistory(t, conn, topic), "")
+	}
+	conn := connectTo(t, cluster)
+	expectGap(conn, "current", "purged")
+	publishTexts(t, conn, "archived", "a")
+	check(t, cluster.ShutDown(ctx))
+	for _, node := range cluster.Nodes {
+		check(t, node.Start())
+	}
+	check(t, cluster.WaitUntilReady(ctx))
+	expectGap(connectTo(t, cluster), "archived", "purged purged") // Each generation reports its own gap.
 }
 
 func TestHistoryReportsALossAfterItsHeadWasRead(t *testing.T) {

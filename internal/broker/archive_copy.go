@@ -209,10 +209,12 @@ func (s *shard) awaitsArchiveSnapshot() bool {
 }
 
 // limitHistoryWindow moves the start of a history's window past the generations that have lost messages, and past what
-// purges and rules have removed of topicName from the archives.
+// purges and rules have removed of topicName from the archives. It clears bounds.Start if an archive may have older
+// messages.
 func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds, topicName []byte) {
 	b := s.broker
 	for _, archived := range b.archives[s.id] {
+		bounds.Start = wire.Position{}
 		removedAt := b.clock.UnixMicro - archived.state.FindRemovalAge(topicName).Microseconds()
 		bounds.WindowStartUnixMicro = max(bounds.WindowStartUnixMicro, removedAt)
 	}

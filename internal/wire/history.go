@@ -32,12 +32,15 @@ type HistoryBounds struct {
 	RecreatedGeneration Generation
 	// WindowStartUnixMicro is the time from which neither an expiry nor a loss has removed a message.
 	WindowStartUnixMicro int64
+	// Start precedes the oldest stored message. It is zero if the replica cannot tell, and from the previous release.
+	Start Position
 }
 
 // Append appends the encoded bounds.
 func (b *HistoryBounds) Append(buffer []byte) []byte {
 	buffer = AppendUint64(AppendPosition(buffer, b.Head), b.SkippedSequence)
-	return AppendUint64(AppendUint32(buffer, uint32(b.RecreatedGeneration)), uint64(b.WindowStartUnixMicro))
+	buffer = AppendUint64(AppendUint32(buffer, uint32(b.RecreatedGeneration)), uint64(b.WindowStartUnixMicro))
+	return AppendPosition(buffer, b.Start)
 }
 
 // Decode parses the result of Append.
@@ -45,6 +48,9 @@ func (b *HistoryBounds) Decode(encoded []byte) error {
 	r := NewReader(encoded)
 	b.Head, b.SkippedSequence = r.ReadPosition(), r.ReadUint64()
 	b.RecreatedGeneration, b.WindowStartUnixMicro = Generation(r.ReadUint32()), int64(r.ReadUint64())
+	if b.Start = (Position{}); r.HasMore() {
+		b.Start = r.ReadPosition()
+	}
 	return r.Finish("history bounds")
 }
 

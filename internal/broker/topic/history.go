@@ -22,11 +22,26 @@ func (s *Shard) FindHistory(command wire.FindHistoryCommand, unixMicro int64) (b
 	bounds.WindowStartUnixMicro = unixMicro - window.Microseconds()
 	if info, found := s.Lookup(command.Topic); found {
 		bounds.Head = info.Head
+		if bounds.RecreatedGeneration == 0 {
+			bounds.Start = s.findHistoryStart(command.Topic)
+		}
 		if oldest := command.SinceUnixMicro - maxClockSkew.Microseconds(); command.SinceUnixMicro > 0 {
 			bounds.SkippedSequence = s.findMessageBefore(command.Topic, oldest, unixMicro)
 		}
 	}
 	return bounds
+}
+
+// findHistoryStart returns the position before the oldest stored message of a topic. It returns zero if that message
+// may be in a stopped generation, or in a range that this replica lacks.
+func (s *Shard) findHistoryStart(name []byte) wire.Position {
+	if s.followsRestart() && !s.IsCoveredBy(func(wire.Generation) (hasArchive bool) { return false }) {
+		return wire.Position{}
+	}
+	if first := s.Read(name, wire.Position{}, 1, false, nil); first.Status == ReadServed {
+		return first.Cursor
+	}
+	return wire.Position{}
 }
 
 // FindRemovalAge returns a lower bound of the age of the messages that a purge or a retention rule may have removed

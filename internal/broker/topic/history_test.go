@@ -29,6 +29,8 @@ func TestHistorySkipsOnlyOlderMessages(t *testing.T) {
 	f.advance(testRetention * 3 / 4) // The first third expires.
 	withoutMessages := newFixture(t, topic.Config{})
 	checkEqual(t, "Restore error", withoutMessages.Restore(f.AppendSnapshot(nil)), nil)
+	checkEqual(t, "start sequence", f.findHistory("a", 0).Start.Sequence, messageCount/3)
+	checkEqual(t, "start without messages", withoutMessages.findHistory("a", 0).Start, wire.Position{})
 	for _, since := range timestamps {
 		olderCount := slices.IndexFunc(timestamps, func(timestamp int64) bool { return timestamp >= since })
 		skippedCount := int(f.findHistory("a", since).SkippedSequence)
@@ -44,7 +46,8 @@ func TestHistoryBounds(t *testing.T) {
 	rules := []wire.RetentionRule{{Filter: "+/location", Retention: 5 * time.Second}}
 	f.Apply(0, (&wire.RetentionPolicy{Version: 1, Rules: rules}).Append(nil))
 	head := f.publish("a/location", encodeContent("x"))
-	checkEqual(t, "bounds", f.findHistory("a/location", 0), wire.HistoryBounds{Head: head, WindowStartUnixMicro: -5e6})
+	checkEqual(t, "bounds", f.findHistory("a/location", 0),
+		wire.HistoryBounds{Head: head, WindowStartUnixMicro: -5e6, Start: wire.Position{Epoch: head.Epoch}})
 	checkEqual(t, "bounds of a miss", f.findHistory("b", 1),
 		wire.HistoryBounds{WindowStartUnixMicro: -testRetention.Microseconds()})
 	_, hasRecord := f.Lookup([]byte("b"))

@@ -40,16 +40,19 @@ type historyFormat struct {
 	*messageStream
 	bounds   wire.HistoryBounds
 	progress subscription.History
+	// requestedAt is the time of the request for bounds.
+	requestedAt time.Time
 }
 
 func (c *connection) startHistory() {
 	command := wire.FindHistoryCommand{Topic: []byte(c.request.topic), SinceUnixMicro: c.request.history.SinceUnixMicro}
 	findHistory := func(sink ingress.Sink) { c.server.Gateway.Filters.FindHistory(sink, command, c.AppendPrincipal(nil)) }
-	c.readThroughLog(findHistory, c.streamHistory)
+	h := &historyFormat{requestedAt: time.Now()}
+	c.readThroughLog(findHistory, func(_ wire.Position, encodedBounds []byte) { c.streamHistory(h, encodedBounds) })
 }
 
-func (c *connection) streamHistory(_ wire.Position, encodedBounds []byte) {
-	h, query := new(historyFormat), c.request.history
+func (c *connection) streamHistory(h *historyFormat, encodedBounds []byte) {
+	query := c.request.history
 	if err := h.bounds.Decode(encodedBounds); err != nil {
 		c.sendFailure(newFailure(http.StatusServiceUnavailable, "%v", err))
 		return
@@ -97,8 +100,7 @@ func (h *historyFormat) finishIfComplete() {
 	if !h.progress.IsComplete() {
 		return
 	}
-	windowStart := time.UnixMicro(h.bounds.WindowStartUnixMicro)
-	h.writeNotice(jsonline.NewEnd(h.topic, h.progress.GetCursor(), h.bounds.Head, windowStart))
+	h.writeNotice(jsonline.NewEnd(h.topic, h.progress.GetCursor(), h.bounds.Head, h.progress.GetWindowStart()))
 	c := h.connection
 	if c.request.isHTTP11 {
 		h.writeBody(nil, []byte("0\r\n\r\n"))
@@ -109,7 +111,7 @@ func (h *historyFormat) finishIfComplete() {
 
 func (h *historyFormat) beginResponse(start wire.Position) {
 	h.writeHeader()
-	if reason := h.progress.Confirm(start); reason != wire.GapNone {
+	if reason := h.progress.Confirm(start, time.Since(h.requestedAt)); reason != wire.GapNone {
 		h.writeNotice(jsonline.NewGap(h.topic, reason, wire.Position{}, start, nil))
 	}
 	h.finishIfComplete()

@@ -34,6 +34,7 @@ func ParseSince(text string, now time.Time) (time.Time, error) {
 type History struct {
 	// cursor is zero until the oldest stored message is known.
 	cursor, end wire.Position
+	windowStart time.Time
 	// sinceUnixMicro is 0 once a message has reached it, so that the result has no hole.
 	sinceUnixMicro      int64
 	limit, messageCount int
@@ -43,8 +44,9 @@ type History struct {
 // record has expired since then, with any later messages. The History is then complete.
 func NewHistory(query HistoryQuery, bounds wire.HistoryBounds) (h History, isAfterExpired bool, err error) {
 	h = History{
-		cursor: query.After, sinceUnixMicro: query.SinceUnixMicro, limit: query.Limit,
-		end: cmp.Or(bounds.Head, wire.Position{Epoch: wire.MakeEpoch(bounds.RecreatedGeneration, 0)}),
+		cursor: cmp.Or(query.After, bounds.Start), sinceUnixMicro: query.SinceUnixMicro, limit: query.Limit,
+		end:         cmp.Or(bounds.Head, wire.Position{Epoch: wire.MakeEpoch(bounds.RecreatedGeneration, 0)}),
+		windowStart: time.UnixMicro(bounds.WindowStartUnixMicro),
 	}
 	if !bounds.Head.IsZero() && bounds.Head.Before(query.After) {
 		if bounds.Head.Sequence == 0 {
@@ -74,14 +76,21 @@ func (h *History) CountRemainingMessages() int { return max(h.limit-h.messageCou
 // GetCursor returns the position up to which the read has got, or zero.
 func (h *History) GetCursor() wire.Position { return h.cursor }
 
+// GetWindowStart returns the time from which a missing message is a gap. It is final once the cursor is not zero.
+func (h *History) GetWindowStart() time.Time { return h.windowStart }
+
 // IsComplete reports whether the read has reached the head or its limit.
 func (h *History) IsComplete() bool {
 	return !h.cursor.Before(h.end) || (h.limit > 0 && h.messageCount == h.limit)
 }
 
-// Confirm processes the confirmation. It returns the reason of a gap if the head's epoch has ended since the bounds
-// were read, which a subscription from the oldest stored message does not report.
-func (h *History) Confirm(start wire.Position) wire.GapReason {
+// Confirm processes a confirmation that has arrived delay after the request for the bounds. A subscription from the
+// oldest stored message reports nothing that was removed meanwhile. So the window then starts later by delay, and the
+// result is the reason of a gap if the head's epoch has ended.
+func (h *History) Confirm(start wire.Position, delay time.Duration) wire.GapReason {
+	if h.cursor.IsZero() {
+		h.windowStart = h.windowStart.Add(delay)
+	}
 	h.cursor = start
 	switch {
 	case h.end.Sequence == 0 || start.Epoch <= h.end.Epoch:
