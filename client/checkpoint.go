@@ -100,9 +100,12 @@ func (c *Conn) DeleteCheckpoint(ctx context.Context, filter, name string) error 
 
 func (s *Subscription) saveCursor(ctx context.Context, getCursor func() *subscription.FilterCursor) error {
 	var err error
-	if subscription.IsPeriodicSave(ctx) {
+	switch {
+	case subscription.IsPeriodicSave(ctx):
 		err = s.saveMovedCursors(ctx, getCursor)
-	} else {
+	case subscription.IsSingleAttempt(ctx):
+		err = s.attemptSave(ctx, getCursor, true)
+	default:
 		err = repeatCheckpointWrite(ctx, func() error { return s.attemptSave(ctx, getCursor, true) })
 	}
 	if err != nil {
@@ -115,9 +118,7 @@ func (s *Subscription) saveCursor(ctx context.Context, getCursor func() *subscri
 func repeatCheckpointWrite(ctx context.Context, attempt func() error) error {
 	for delay := minCheckpointRetryDelay; ; delay = min(2*delay, maxCheckpointRetryDelay) {
 		err := attempt()
-		statusErr, isStatus := errors.AsType[*clientcore.StatusError](err)
-		isOutage := errors.Is(err, clientcore.ErrDisconnected) || errors.Is(err, ErrUnavailable)
-		if isTransient := isOutage || isStatus && !statusErr.Status.IsRefusal(); !isTransient {
+		if !clientcore.IsTransientSaveError(err) {
 			return err
 		}
 		select {

@@ -25,7 +25,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Saved state | A host whose disk is frozen does not exit until the disk responds. With an fsync of 3 s, a start stalled |
 | Saved state | Before `finalize`, a shutdown and one crash stalled resumes of exact topics for 60 s, three times; probably OPE-5, whose fix needs `finalize` |
 | Saved state | Temporary `cluster.json` files outlasted `shutdown` on a slow disk, and could race the copy of a backup |
-| Checkpoints | `TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard` failed once on an overloaded machine, and in none of 36 repetitions: 16 of 24 cursors were not saved, so their messages came again. Its gateway had called itself isolated for 100 ms, 250 ms after the broker's kill |
 | MQTT | An isolated gateway dropped one publish before a DISCONNECT in one of three runs, perhaps CLI9-7b. Beside a gateway of 9bf675b9, two were dropped |
 | Recovery | By reading, a survivor that the catalog reaches and its shard's new leader does not blocks that shard until the link returns. `status` does not name it |
 | Recovery | By reading, a survivor of 9bf675b9 drops its archive after a window while the leader waits for another one. If `recover` then names that other one, the shard starts empty |

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/hivelane/hivelane/client"
 	"github.com/hivelane/hivelane/internal/base/timer"
@@ -36,10 +35,6 @@ const (
 	maxExecBackoff       = 2 * time.Second
 
 	checkpointInterval = time.Second
-	// finalSaveTimeout outlasts a failover.
-	finalSaveTimeout = 5 * time.Second
-	// concurrentSaveCount is low enough that a save does not spend its timeout behind the others.
-	concurrentSaveCount = 8
 )
 
 var (
@@ -233,42 +228,23 @@ func (e *batchExecutor) savePeriodically(ctx context.Context, source *execSource
 	}
 }
 
-// saveMovedCursors precedes the final saves, of which the first may wait for an unavailable shard and cancel the others.
-func saveMovedCursors(ctx context.Context, sources []execSource) {
-	ctx, cancel := context.WithTimeout(subscription.WithPeriodicSave(ctx), finalSaveTimeout)
-	defer cancel()
-	var saves errgroup.Group
-	saves.SetLimit(concurrentSaveCount)
-	for index := range sources {
-		if source := &sources[index]; source.isFilter && source.subscription != nil {
-			saves.Go(func() error { return source.saveCheckpoint(ctx) })
-		}
-	}
-	_ = saves.Wait() // The final saves repeat and report a failure.
-}
-
 // recordCursors saves the acknowledged cursor of each filter in its checkpoint, or else prints it.
 func (e *batchExecutor) recordCursors(ctx context.Context, sources []execSource) error {
-	if e.options.checkpoint != "" && len(sources) > concurrentSaveCount {
-		saveMovedCursors(ctx, sources)
-	}
-	saves, ctx := errgroup.WithContext(ctx)
-	saves.SetLimit(concurrentSaveCount)
+	var subscribed []*execSource
 	for index := range sources {
 		source := &sources[index]
 		if e.options.checkpoint == "" {
-			for _, record := range source.listCursorRecords(func() client.Cursor { return *source.acknowledgedCursor.Load() }) {
-				saves.Go(func() error { return e.printRecord(record) })
+			getCursor := func() client.Cursor { return *source.acknowledgedCursor.Load() }
+			for _, record := range source.listCursorRecords(getCursor) {
+				if err := e.printRecord(record); err != nil {
+					return err
+				}
 			}
 		} else if source.subscription != nil {
-			saves.Go(func() error {
-				saveContext, cancel := context.WithTimeout(ctx, finalSaveTimeout)
-				defer cancel()
-				return source.saveCheckpoint(saveContext)
-			})
+			subscribed = append(subscribed, source)
 		}
 	}
-	return saves.Wait()
+	return saveFinalCheckpoints(ctx, subscribed)
 }
 
 // printRecord prints only with --json, and between runs of the command.

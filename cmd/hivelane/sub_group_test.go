@@ -27,9 +27,9 @@ type groupFixture struct {
 	conn    *client.Conn
 }
 
-func (f *groupFixture) connect(ctx context.Context, t *testing.T) *client.Conn {
+func (f *groupFixture) connect(ctx context.Context, t *testing.T, options ...client.Option) *client.Conn {
 	t.Helper()
-	conn, err := client.Connect(ctx, f.servers)
+	conn, err := client.Connect(ctx, f.servers, options...)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -97,12 +98,46 @@ func TestSubKeepsSavingBesideAnUnavailableShard(t *testing.T) {
 
 func TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard(t *testing.T) {
 	t.Parallel()
+	checkExitSavesEveryFilter(t, func() {})
+}
+
+// A gateway that misses the leaders calls itself isolated, and asks its clients to reconnect.
+func TestSubSavesEveryFilterAtItsExitAcrossAReconnect(t *testing.T) {
+	t.Parallel()
+	const outageDuration = time.Second
+	var mutex sync.Mutex
+	var streams []net.Conn
+	var outageEndsAt time.Time
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Now().Before(outageEndsAt) {
+			return nil, errors.New("the gateway is unreachable")
+		}
+		stream, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			streams = append(streams, stream)
+		}
+		return stream, err
+	}
+	checkExitSavesEveryFilter(t, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		outageEndsAt = time.Now().Add(outageDuration)
+		for _, stream := range streams {
+			stream.Close()
+		}
+	}, client.WithDialer(dial))
+}
+
+// checkExitSavesEveryFilter calls injectFault between the kill of another shard's broker and the exit.
+func checkExitSavesEveryFilter(t *testing.T, injectFault func(), options ...client.Option) {
 	const filterCount, shardCount = 3 * concurrentSaveCount, 6
 	f := &groupFixture{cluster: devclustertest.Start(t, devcluster.Options{Brokers: 3, Gateways: 1, Replicas: 1, Shards: shardCount})}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	f.servers = f.cluster.GetClientAddresses(devcluster.RoleEgress)
-	f.conn = f.connect(ctx, t)
+	f.conn = f.connect(ctx, t, options...)
 	// receiveFirst returns the first payload after the checkpoint of filter, and a subscription whose cursor covers it.
 	receiveFirst := func(filter string) (payload string, subscription *client.Subscription) {
 		subscription, err := f.conn.Subscribe(ctx, filter, client.WithCheckpoint("loader"), client.WithCheckpointInterval(0))
@@ -139,6 +174,7 @@ func TestSubSavesEveryFilterAtItsExitBesideAnUnavailableShard(t *testing.T) {
 	if err := f.findLeader(t, lostTopic).Kill(); err != nil {
 		t.Fatal(err)
 	}
+	injectFault()
 	if err := (&batchExecutor{options: &subOptions{checkpoint: "loader"}}).recordCursors(ctx, sources); err == nil {
 		t.Error("recordCursors() = nil, expected an error for the unavailable shard")
 	}

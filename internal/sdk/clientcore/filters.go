@@ -14,6 +14,14 @@ import (
 // ErrDisconnected means that a checkpoint's save had no connection, or lost it. It can be repeated.
 var ErrDisconnected = errors.New("not connected to a server with the egress role")
 
+// IsTransientSaveError reports whether a repetition of a checkpoint's save can succeed after err.
+func IsTransientSaveError(err error) bool {
+	if statusErr, isStatus := errors.AsType[*StatusError](err); isStatus {
+		return statusErr.Status == wire.StatusUnavailable || !statusErr.Status.IsRefusal()
+	}
+	return errors.Is(err, ErrDisconnected)
+}
+
 type filterState struct {
 	cursor     *subscription.FilterCursor
 	start      wire.Start

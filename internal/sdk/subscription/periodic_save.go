@@ -24,3 +24,14 @@ func WithForwardSave(ctx context.Context) context.Context {
 func IsForwardSave(ctx context.Context) bool {
 	return ctx.Value(forwardSaveKey{}) != nil || IsPeriodicSave(ctx)
 }
+
+type singleAttemptKey struct{}
+
+// WithSingleAttempt makes a checkpoint save with the returned context write all cursors once, and leave the repetition
+// after a transient failure to its caller.
+func WithSingleAttempt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, singleAttemptKey{}, true)
+}
+
+// IsSingleAttempt reports whether ctx derives from WithSingleAttempt.
+func IsSingleAttempt(ctx context.Context) bool { return ctx.Value(singleAttemptKey{}) != nil }
