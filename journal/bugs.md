@@ -455,7 +455,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS-12](bugs/bug-OPS-12-failed-disk-fails-readyz.md) | fixed | A host that started beside a failed disk never became ready | `TestFailedDiskPreventsAStopButNotReadiness` |
 | [OPS-13](bugs/bug-OPS-13-resume-waits-for-restarted-survivor.md) | fixed | A resume waited 5 s for a survivor that had been restarted | `TestRestartedSurvivorLeavesTheRoute` |
 | [OPS-14](bugs/bug-OPS-14-blocked-drain-takes-a-vote.md) | fixed | A drain that could not finish left two catalog voters | `TestDrainingBrokerKeepsTheThirdVoteWhileItHasReplicas` |
-| [PAC9-1](bugs/bug-PAC9-1-delayed-history-omits-expired-messages.md) | open | A delayed history omits expired messages without a gap notice | `TestHistoryReportsMessagesThatExpireBeforeItsConfirmation` |
+| [PAC9-1](bugs/bug-PAC9-1-delayed-history-omits-expired-messages.md) | fixed | A delayed history omits expired messages without a gap notice | `TestHistoryReportsMessagesThatAreRemovedBeforeItsSubscription` |
 | [PAH-1](bugs/bug-PAH-1-overtaken-counters-are-refused.md) | fixed | Paho Python's new publishes overtook its queue, whose lower counters were then refused | `TestOvertakenPublishesAreStoredFirst`, `TestOvertakingPublishIsNotStoredIfItsConnectionBreaks` |
 | [PAH-1b](bugs/bug-PAH-1b-late-queue-is-refused.md) | open | A queue that follows its successor too late is refused | `TestQueueThatFollowsItsSuccessorLateIsStored` |
 | [PAH-2](bugs/bug-PAH-2-paho-python-hides-refusals.md) | open | Paho Python reports a refused publish as a success | `TestPahoPythonPublishesWithCounters` |
@@ -600,6 +600,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [SAV7-4](bugs/bug-SAV7-4-leader-without-a-gateway-link-stays-frozen.md) | fixed | After a shutdown, a broker without a link to any gateway led with frozen time | `TestTimeRunsAfterAStartOnALeaderWithoutAGatewayLink` |
 | [SAV7-5](bugs/bug-SAV7-5-false-notice-before-an-archive-is-copied.md) | fixed | A new consumer gets `no_checkpoint` from a replica that has yet to copy an archive | `TestNewConsumerGetsNoNoticeFromAReplicaThatHasYetToCopyItsArchive` |
 | [SAV7-6](bugs/bug-SAV7-6-successors-overfill-the-start.md) | fixed | Retained messages with successors overfill a broker at the start | `TestTopicsWithSuccessorsOfARetainedMessageFitTheEstimateOfTheStart`, `TestExpiryOfAnInheritedHeadMarksItsRetainedMessage`, `TestDiscardedHeadMarksItsRetainedMessage`, `TestExpiryOfAnInheritedHeadRemovesASupersededTombstone` |
+| [SDK10-1](bugs/bug-SDK10-1-reconnect-at-the-exit-saves-eight-filters.md) | fixed | After a reconnect beside an unavailable shard, the exit of `sub --checkpoint` saves only eight filters | `TestSubSavesEveryFilterAtItsExitAcrossAReconnect` |
 | [SDK-1](bugs/bug-SDK-1-earliest-filter-skips-shards.md) | fixed | A filter that starts at the oldest message skips shards silently | `TestEarliestFilterThatStopsAtItsConfirmationIsToldOfEveryMiss` |
 | [SDK-2](bugs/bug-SDK-2-catch-up-starves-shards.md) | fixed | A filter's catch-up starves the high shards | `TestFilterThatIsFasterThanItsPublishersMissesNothing`, `TestGroupThatIsFasterThanItsPublishersMissesNothing` |
 | [SDK-2b](bugs/bug-SDK-2b-hot-shard-gets-an-equal-turn.md) | no bug | A group's busiest shard falls behind the window in a catch-up | `TestGroupDeliversTheBacklogsOfMovedShardsInTurns` |

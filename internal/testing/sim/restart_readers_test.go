@@ -245,7 +245,7 @@ func (r *sdkReader) advanceHistory(event *clientcore.Event) bool {
 	case r.history.IsComplete():
 		return false
 	case event.Kind == clientcore.EventSubscribed:
-		if reason := r.history.Confirm(event.Position); reason != wire.GapNone {
+		if reason := r.history.Confirm(event.Position, 0); reason != wire.GapNone {
 			r.addNotice(r.topic, reason.String())
 		}
 	case event.Kind == clientcore.EventGap:
