@@ -47,7 +47,7 @@ Without the pacing and those two, 4 of 15 real runs of several variants collapse
 
 **The script still fails in some runs.** On a busy machine, ten of twelve took 0.6 to 1.6 s, one 2.2 s, and one 12.6 s without a failed publish. We first suspected these rules, but the code before them collapses too.
 It was not traced. In those of earlier variants, a backlog of 2 s ended the leader's session with one slow host, since `NeedsBroker` counts the other as part of a quorum. The other's catch-up was then no longer paced, and ended its session in turn.
-Keeping such sessions, and pacing every catch-up of a quarantined host, have not been tried.
+[A later change](#the-collapse) traced that.
 
 The usual pause is about 1 s. The quarantine takes 0.9 s, and the gateway cannot recall the proposals that it has queued for the previous leader by then.
 The first host's catch-up grows with the time between the two faults, and then the second host's queue decides the pause.
@@ -68,3 +68,38 @@ The unchanged script ran alternately on pairs of commits, eight or ten clusters 
 The usual pause was about 1.4 s in both of the last rows. So the simulator's gain did not show on real processes, the collapse remained, and a reader of the second host could wait 1.5 s longer.
 That does not pay for five more rules in the replication. A fix must first reproduce the collapse, for which the simulator's cap has to starve single connections as TCP does.
 The first pair also shows that the detours' rules did not make this scenario worse, as one run had suggested.
+
+## The collapse
+
+With caps of 1,800 kbit/s instead of 2,400, 7 of 12 real runs collapsed. Their traces showed two loops.
+
+- The fast leader ended its sessions with the two slow hosts in turn, and each end caused a burst of catch-up for the other.
+  Now no backlog ends a session if the quorum without it needs a quarantined voter. The timeout is unchanged.
+- Each slow host quarantined the fast leader, whose link had its longest queue. As a majority, the two then elected one of themselves, as in every traced run above 9 s.
+  Now a slow outlier challenges no leader that reports fast round trips to most others.
+
+| Scenario | Before | With both rules |
+|---|---|---|
+| The unchanged script | 12 of 40 above 2 s, 5 above 5 s, longest 22.5 s | 7 of 40 above 2 s, 0 above 5 s, longest 4.3 s |
+| Caps of 1,800 kbit/s | 7 of 12 at 14.6 to 33.1 s | 12 runs of 2.0 to 6.3 s |
+| Caps of 2,400 and 500 kbit/s | 8 runs of 2.1 to 8.2 s | 6 runs of 1.7 to 9.3 s |
+| Simulated caps of 190 kB/s, 16 seeds | Up to 11.3 s, and one seed with failed publishes | Up to 5.8 s |
+| Simulated caps of 260 and 100 kB/s, 12 seeds | Median 10.4 s, longest 15.5 s | Median 12.0 s, longest 18.3 s |
+
+The last row is the cost: a leader waits longer for a host that is far slower than the other.
+At 1,800 kbit/s, the first rule alone left 3 of 5 runs above 12 s, and the second alone took 2.9 to 8.6 s in six.
+Pacing every catch-up showed no gain. Sending to both followers after a stall made equal caps far worse in the simulator.
+
+### A leader that is slow itself
+
+At first, the second rule applied for 30 s after a host had been an outlier, and the table above is of that version.
+A review found that two such followers then kept a slow leader whose report showed fast round trips.
+
+| The leader's fault, with 3 to 9 simulated brokers | Replaced without the rule, s | With the first version, s |
+|---|---|---|
+| Pauses of 400 ms | 0.9 to 1.4 | Not within 20 |
+| A cap that is shared fairly | 0.7 to 1.2 | 0.8 to over 20 |
+
+Now most of the follower's own links must still have a queue, and the leader must report few pauses. That also covers a leader with one other host, which reports a round trip of 0.
+The times are then the same as without the rule (`TestFormerOutliersReplaceASlowLeader`). Twelve real runs with caps of 1,800 kbit/s took 2.1 to 8.9 s, and none elected a capped host.
+Asking third machines for their opinion of the leader failed: under a fair cap only the followers find it slow, and pauses confirm it only now and then.

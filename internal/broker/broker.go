@@ -191,7 +191,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.SetWatchedBrokers(map[wire.NodeID]bool{}) // A broker has no group before its first table.
 	links.Observe(b)
 	links.ObserveQuarantine(b.groups.HandleQuarantineChange)
-	links.SetNeededPredicate(b.groups.NeedsBroker)
+	links.SetQuorumPredicates(b.groups.NeedsBroker, b.groups.LacksFastQuorumWithout)
 	b.groups.SetMemoryLimit(b.config.MemoryLimitBytes)
 	links.ObserveOverdue(func(peer link.Session) { b.groups.HandleOverdueLink(peer) })
 	links.ObserveIdleHeartbeat(b.sendUnsentRoutes)

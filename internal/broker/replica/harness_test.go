@@ -28,6 +28,8 @@ type testLink struct {
 	// wasSlow is a quarantine without a suspicion.
 	wasSlow  bool
 	hasQueue bool
+	// isSenderSlower is the other machines' opinion of the two ends.
+	isSenderSlower bool
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -40,6 +42,7 @@ func (l *testLink) HasBacklog() bool                       { return l.hasBacklog
 func (l *testLink) HasQueue() bool                         { return l.hasQueue }
 func (l *testLink) IsSuspected() bool                      { return l.isSlow || l.isSuspected }
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow || l.wasSlow }
+func (l *testLink) IsFasterThanThisHost() bool             { return l.isSenderSlower }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
 
 func (l *testLink) CountSpareBytes() int {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -38,6 +37,15 @@ func (g *Group) holdBack(f *follower) {
 
 // NeedsBroker reports whether most of the groups with a voter on node have no reachable quorum without it.
 func (s *Set) NeedsBroker(node wire.NodeID) bool {
+	return s.lacksQuorumWithout(node, isAnyLink)
+}
+
+// LacksFastQuorumWithout is NeedsBroker, except that quarantined voters do not count toward a quorum.
+func (s *Set) LacksFastQuorumWithout(node wire.NodeID) bool {
+	return s.lacksQuorumWithout(node, func(link *session) bool { return !link.IsQuarantined() })
+}
+
+func (s *Set) lacksQuorumWithout(node wire.NodeID, isUsable func(*session) bool) bool {
 	sharedCount, neededCount := 0, 0
 	for _, g := range s.groups {
 		if g == nil || !g.HasState() {
@@ -47,7 +55,7 @@ func (s *Set) NeedsBroker(node wire.NodeID) bool {
 			if voter.Node != node {
 				continue
 			}
-			if sharedCount++; !g.hasQuorumWithout(voter.ID) {
+			if sharedCount++; !g.hasQuorumWithout(voter.ID, isUsable) {
 				neededCount++
 			}
 		}
@@ -55,8 +63,15 @@ func (s *Set) NeedsBroker(node wire.NodeID) bool {
 	return 2*neededCount > sharedCount
 }
 
-// hasQuorumWithout reports whether the other voters that this member reaches are a quorum.
-func (g *Group) hasQuorumWithout(member wire.MemberID) bool {
-	others := slices.DeleteFunc(g.listReachableVoters(), func(id wire.MemberID) bool { return id == member })
-	return g.configurations.getLatest().isQuorum(others)
+// hasQuorumWithout reports whether this member and the other voters whose links satisfy isUsable are a quorum.
+func (g *Group) hasQuorumWithout(member wire.MemberID, isUsable func(*session) bool) bool {
+	latest, others := g.configurations.getLatest(), []wire.MemberID{g.self.ID}
+	for _, voter := range latest.listVoters() {
+		if link := g.set.links[voter.Node]; link != nil && voter.ID != member && isUsable(link) {
+			others = append(others, voter.ID)
+		}
+	}
+	return latest.isQuorum(others)
 }
+
+func isAnyLink(*session) bool { return true }

@@ -151,3 +151,19 @@ func TestLateVotesCountOnlyForTheLogOfTheirRequest(t *testing.T) {
 		t.Error("awaitsVotes() = true after an entry of the term's leader, expected false")
 	}
 }
+
+func TestQuarantinedVoterIsNoPartOfAFastQuorum(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.startBacklog(3, "a")
+	set := c.getNode(1).set
+	if set.LacksFastQuorumWithout(3) {
+		t.Error("LacksFastQuorumWithout(3) = true while member 2 is fast, expected false")
+	}
+	c.startBacklog(2, "b")
+	for _, node := range []wire.NodeID{2, 3} {
+		if lacksQuorum, isNeeded := set.LacksFastQuorumWithout(node), set.NeedsBroker(node); !lacksQuorum || isNeeded {
+			t.Errorf("node %d: LacksFastQuorumWithout = %t, NeedsBroker = %t, expected true and false",
+				node, lacksQuorum, isNeeded)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type Link interface {
 	IsOverdue() bool
 	// IsRecovering reports whether the broker was quarantined too recently to take leaderships back.
 	IsRecovering() bool
+	// IsFasterThanThisHost reports whether most of the broker's links are fast, while this host is a slow outlier.
+	IsFasterThanThisHost() bool
 }
 
 // FrameTypes lists the frames that Set.HandleFrame takes.

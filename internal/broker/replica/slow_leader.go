@@ -130,7 +130,8 @@ func (g *Group) challengeLeader() {
 	}
 	// A member that is about to leave would have to return the leadership.
 	isEligible := g.configurations.getLatest().isVoter(g.self.ID) && containsMember(g.record.Target, g.self.ID) && !g.set.isLeaving
-	if isEligible && g.following.leaderLink.IsSuspected() {
+	// Two slow members are a majority, and would replace the only fast one for the queues at their own inputs.
+	if leader := g.following.leaderLink; isEligible && leader.IsSuspected() && !leader.IsFasterThanThisHost() {
 		g.role = rolePreCandidate
 		g.requestVotes(challenge)
 	}
@@ -184,5 +185,5 @@ func (g *Group) prefersHealthyCandidate(request *ballot) bool {
 	}
 	// If every quorum includes the candidate, as after a crash in a group of three, its log or its own campaign can
 	// block every other member. Its leadership also costs nothing then, since each commit waits for it anyway.
-	return g.hasQuorumWithout(request.candidate.ID)
+	return g.hasQuorumWithout(request.candidate.ID, isAnyLink)
 }

@@ -38,6 +38,20 @@ func TestOnlyAMajorityOfVotersReplacesASlowLeader(t *testing.T) {
 	c.expectLeader(1)
 }
 
+func TestSlowMembersDoNotReplaceAFasterLeader(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	for _, id := range []int{2, 3} {
+		c.links[[2]int{id, 1}].isSenderSlower = true
+	}
+	c.setSlow(true, 1, 2, 3)
+	c.run(5 * time.Second)
+	c.expectLeader(1)
+
+	c.links[[2]int{2, 1}].isSenderSlower = false
+	c.run(5 * time.Second)
+	c.expectLeader(2)
+}
+
 func TestSlowLeaderIsReplacedWithinTwoTerms(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
 	c.setSlow(true, 1, 3)

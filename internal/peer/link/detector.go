@@ -221,7 +221,7 @@ func (p *Peer) isSilenceExcused(silence time.Duration) bool {
 func (m *Manager) checkEstablishedSession(peer *Peer) {
 	state := &peer.liveness
 	switch {
-	case peer.hasQuarantineBacklog() && !m.isNeeded(peer.Info.ID):
+	case peer.hasQuarantineBacklog() && !m.lacksFastQuorum(peer.Info.ID):
 		peer.close(fmt.Errorf("frames wait for %s in queues", peer.EstimateRoundTrip()))
 	case peer.isSilent() && !peer.isSilenceExcused(state.currentSilence):
 		peer.closeAfterTimeout(fmt.Errorf("nothing received for %s", state.currentSilence))

@@ -80,8 +80,8 @@ type Manager struct {
 	watchedBrokers map[wire.NodeID]bool
 	// overdueObserver is set by ObserveOverdue.
 	overdueObserver func(peer Session)
-	// isNeeded is set by SetNeededPredicate.
-	isNeeded func(broker wire.NodeID) bool
+	// isNeeded and lacksFastQuorum are set by SetQuorumPredicates.
+	isNeeded, lacksFastQuorum func(broker wire.NodeID) bool
 	// servingUntil and isServingKnown are set by SetServing, and idleHeartbeatObservers by ObserveIdleHeartbeat.
 	servingUntil           time.Duration
 	isServingKnown         bool
@@ -125,6 +125,7 @@ func New(config Config) *Manager {
 	m.directoryRequestedAt = m.clock.Now - directoryRequestInterval
 	m.tick = tickState{nextTickAt: m.clock.Now, phase: selectTickPhase(&config.Self), stageIndex: len(tickStages)}
 	m.isNeeded = func(wire.NodeID) bool { return false }
+	m.lacksFastQuorum = m.isNeeded
 	m.targetsByAddress = make(map[string]*dialTarget)
 	m.hostTable.byMachine, m.hostTable.byHash = make(map[string]*host), make(map[uint32]*host)
 	m.handleLinkFrame(wire.TypeHeartbeat, m.handleHeartbeat)

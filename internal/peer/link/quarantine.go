@@ -21,8 +21,9 @@ import (
 //	             route    The requests of their shards are repeated once, if those have a fast majority.
 //	             reader   Feeds leave them, as they leave a slow relay.
 //	             link     Their catch-up has a window (spare_window.go), and their round trip is not in the baseline.
-//	                      A long backlog ends a session, unless quorums need the broker. If they do, or if the
-//	                      host reports pauses, only a silence of maxStarvedSilence ends it.
+//	                      A long backlog ends a session, unless quorums need the broker or another quarantined one.
+//	                      If they need this one, or if the host reports pauses, only a silence of
+//	                      maxStarvedSilence ends it.
 //	             node     The status names the host that was slow last.
 //	recovering   replica  They get no leadership back, even if they have left the quarantine early.
 //
@@ -56,6 +57,20 @@ func (p *Peer) IsQuarantined() bool {
 // another host has replaced it in the quarantine, so that its leaderships do not return early. A starved session counts alike.
 func (p *Peer) IsRecovering() bool {
 	return p.liveness.host != nil && p.clock.Now < max(p.liveness.host.quarantinedUntil, p.window.recoversAt)
+}
+
+// IsFasterThanThisHost implements Session. A slow host's busiest link has its longest queue, so it can quarantine a
+// peer whose other links are fast. The others keep this host in their quarantine for minQuarantineDuration.
+//
+// A slow peer can report fast round trips, as under a cap that is shared fairly. So most of this host's links must
+// still have a queue. The peer's round trips also leave out its own pauses, which it reports separately.
+func (p *Peer) IsFasterThanThisHost() bool {
+	const maxFastPeak = failover.SlowRoundTrip / 2
+	m, report := p.manager, &p.liveness.report
+	wasOutlier := m.assessment.outlierAt != 0 && p.clock.Now-m.assessment.outlierAt < minQuarantineDuration
+	isPeerFast := !p.isDown && convertFromMillis(report.CommonRoundTripMillis) < maxFastPeak &&
+		convertFromMillis(report.PausedMillis) < starvationMargin
+	return wasOutlier && m.hostTable.commonRoundTrip >= maxFastPeak && isPeerFast
 }
 
 // MayHaveSlowPeers is false if no session is suspected or quarantined.
@@ -185,9 +200,13 @@ func computeBacklogLimit(duration time.Duration) time.Duration {
 	return max(failover.MaxPause, duration/backlogLimitDivisor)
 }
 
-// SetNeededPredicate sets the function that reports whether most groups with a broker have no quorum without it. No
-// backlog ends the session with such a broker, since the next session would carry the same entries after an election.
-func (m *Manager) SetNeededPredicate(isNeeded func(broker wire.NodeID) bool) { m.isNeeded = isNeeded }
+// SetQuorumPredicates sets the functions that report whether most groups with a broker have no quorum without it
+// (isNeeded), or none without a quarantined voter (lacksFastQuorum). No backlog ends the session in either case. The
+// same entries would go to the next session or to that voter, whose session would then end for its backlog in turn.
+// Only isNeeded extends the timeout, since a quarantined voter is better than one that is down.
+func (m *Manager) SetQuorumPredicates(isNeeded, lacksFastQuorum func(broker wire.NodeID) bool) {
+	m.isNeeded, m.lacksFastQuorum = isNeeded, lacksFastQuorum
+}
 
 // hasQuarantineBacklog reports whether the session with a slow host queues for more than computeBacklogLimit, and
 // should end. The tiers have repeated those frames elsewhere, and the host could serve nothing new until the last of

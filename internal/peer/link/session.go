@@ -54,6 +54,8 @@ type Session interface {
 	IsQuarantined() bool
 	IsOverdue() bool
 	IsRecovering() bool
+	// IsFasterThanThisHost reports whether most of the node's links are fast, while this host is a slow outlier.
+	IsFasterThanThisHost() bool
 }
 
 // Frame is anything that appends itself to a buffer as a whole frame.

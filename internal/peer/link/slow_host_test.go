@@ -196,17 +196,91 @@ func TestQuarterOfTheHostsStayInTheQuarantine(t *testing.T) {
 	}
 }
 
+func TestOnlyASlowHostFindsAFastPeerFaster(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
+	expectFaster := func(observer, peer wire.NodeID, expected bool) {
+		t.Helper()
+		if actual := nodes[observer-1].manager.GetPeer(peer).IsFasterThanThisHost(); actual != expected {
+			t.Errorf("node %d, peer %d: IsFasterThanThisHost() = %t, expected %t", observer, peer, actual, expected)
+		}
+	}
+	nodes[1].Output.Delay, nodes[2].Output.Delay = 4*failover.SlowRoundTrip, 4*failover.SlowRoundTrip
+	f.run(5 * time.Second)
+	expectFaster(2, 1, true)
+	expectFaster(2, 3, false)
+	expectFaster(1, 4, false)
+
+	nodes[1].Output.Delay = 0
+	f.run(5 * time.Second)
+	expectFaster(2, 1, false)
+}
+
+func TestSlowHostDoesNotFindAPausedPeerFaster(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c", "d", "e", "f")
+	nodes[1].Output.Delay = 4 * failover.SlowRoundTrip
+	f.run(5 * time.Second)
+	for range 5 {
+		nodes[0].Pause()
+		f.run(4 * failover.SlowRoundTrip)
+		nodes[0].Resume()
+		f.run(failover.SlowRoundTrip / 5)
+	}
+	if nodes[1].manager.GetPeer(1).IsFasterThanThisHost() {
+		t.Error("IsFasterThanThisHost() = true for a peer that is mostly paused, expected false")
+	}
+}
+
+// A peer with one other host reports a common round trip of 0, whatever it measures.
+func TestNeitherOfTwoRemainingHostsIsFaster(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	nodes[1].Output.Delay = 4 * failover.SlowRoundTrip
+	f.run(5 * time.Second)
+	if !nodes[1].manager.IsOutlier() {
+		t.Fatal("IsOutlier() = false for the delayed host, expected true")
+	}
+	nodes[0].Output.Delay, nodes[1].Output.Delay = 4*failover.SlowRoundTrip, 0
+	nodes[2].Pause()
+	f.run(5 * time.Second)
+	if nodes[1].manager.GetPeer(1).IsFasterThanThisHost() {
+		t.Error("IsFasterThanThisHost() = true for a delayed peer, expected false")
+	}
+}
+
 func TestBacklogEndsNoSessionThatQuorumsNeed(t *testing.T) {
 	f := newFixture()
 	nodes := f.startBrokersOn("a", "b", "c")
+	isNeeded := func(wire.NodeID) bool { return true }
 	for _, n := range nodes {
-		n.manager.SetNeededPredicate(func(wire.NodeID) bool { return true })
+		n.manager.SetQuorumPredicates(isNeeded, isNeeded)
 	}
 	session := nodes[0].manager.GetPeer(3)
 	nodes[2].Output = slowOutput
 	f.run(time.Second)
 	if f.buildBacklog(&nodes[2].Output); session.IsClosed() {
 		t.Error("IsClosed() = true, expected false")
+	}
+}
+
+func TestOnlyATimeoutEndsASessionThatAQuarantinedVoterWouldReplace(t *testing.T) {
+	f := newFixture()
+	nodes := f.startBrokersOn("a", "b", "c")
+	for _, n := range nodes {
+		n.manager.SetQuorumPredicates(func(wire.NodeID) bool { return false }, func(wire.NodeID) bool { return true })
+	}
+	session := nodes[0].manager.GetPeer(3)
+	nodes[2].Output = slowOutput
+	f.run(time.Second)
+	if f.buildBacklog(&nodes[2].Output); session.IsClosed() {
+		t.Fatal("IsClosed() = true after a backlog, expected false")
+	}
+	nodes[2].Output = slowOutput
+	f.run(10 * time.Second)
+	nodes[2].Pause()
+	if f.run(maxStarvedSilence / 2); !session.IsClosed() {
+		t.Errorf("IsClosed() = false after a silence of %s, expected true", maxStarvedSilence/2)
 	}
 }
 

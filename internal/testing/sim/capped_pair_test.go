@@ -33,12 +33,28 @@ func (s *Simulation) findClosestPartner(n *node) *node {
 // replicas are seconds behind when those shards need them.
 func TestSecondCappedHostKeepsThePauseLimitOfSharedShards(t *testing.T) {
 	t.Parallel()
+	testTwoCappedHosts(t, 260_000, 6*time.Second, func(longest time.Duration) { expectKnownPause(t, "DSN-2b", longest) })
+}
+
+// With these caps, the links from the shared shards' fast leader queue for longer than failover.MaxPause. The end of
+// one session would move its backlog to the other.
+func TestBacklogDoesNotAlternateBetweenTwoCappedHosts(t *testing.T) {
+	t.Parallel()
+	testTwoCappedHosts(t, 190_000, 10*time.Second, func(longest time.Duration) {
+		if limit := 4 * failover.MaxPause; longest > limit {
+			t.Errorf("the shared shards' deliveries took %s, expected at most %s", longest, limit)
+		}
+	})
+}
+
+// testTwoCappedHosts keeps both caps for duration, and passes the shared shards' longest delivery to checkPause.
+func testTwoCappedHosts(t *testing.T, bytesPerSecond int, duration time.Duration, checkPause func(time.Duration)) {
 	const brokerCount, seedCount = 9, 16
 	profile := loadProfile{clientCount: 2, topicsPerClient: 150, payloadBytes: 2000}
-	inputCap := bottleneck{isInput: true, bytesPerSecond: 260_000}
+	inputCap := bottleneck{isInput: true, bytesPerSecond: bytesPerSecond}
 	var longest time.Duration
 	var mutex sync.Mutex // Guards longest.
-	t.Cleanup(func() { expectKnownPause(t, "DSN-2b", longest) })
+	t.Cleanup(func() { checkPause(longest) })
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		configure := func(config *Config) {
 			configureThreeZones(brokerCount, 16)(config)
@@ -53,7 +69,7 @@ func TestSecondCappedHostKeepsThePauseLimitOfSharedShards(t *testing.T) {
 				s.startBottleneck(first, inputCap)
 				s.runFor(4*time.Second + s.world.DrawDuration(time.Second))
 				s.startBottleneck(second, inputCap)
-				s.runFor(6 * time.Second)
+				s.runFor(duration)
 				g.stopAndDrain()
 				g.expectNoFailedPublish()
 				fast, shared := g.splitLongestDelivery(first, second)
