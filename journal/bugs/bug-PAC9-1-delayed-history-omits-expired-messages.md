@@ -22,5 +22,8 @@ In that case, a purge between the two requests of one call is still in neither t
 **Rejected.** A lower bound from an incomplete replica would give false notices during every repair. A larger
 `SkippedSequence` would also fix programs with the old SDK, but would hide the gap after their `WithAfter`.
 
+**Runs.** The tester's steps got a notice in 3 of 3 reads, also with servers of 9bf675b9, and none in the control. The
+SDK of 9bf675b9 passes the control with new servers. HTTP shares the tested core, but was not run through an outage.
+
 **Cost.** One lookup of a topic's first message for each history. Without `Start`, `ReadHistory` takes one more
 subscription. The SDK of 9bf675b9 keeps the bug until its program is rebuilt.
