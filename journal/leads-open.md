@@ -26,8 +26,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Saved state | Before `finalize`, a shutdown and one crash stalled resumes of exact topics for 60 s, three times; probably OPE-5, whose fix needs `finalize` |
 | Saved state | Temporary `cluster.json` files outlasted `shutdown` on a slow disk, and could race the copy of a backup |
 | MQTT | An isolated gateway dropped one publish before a DISCONNECT in one of three runs, perhaps CLI9-7b. Beside a gateway of 9bf675b9, two were dropped |
-| Recovery | By reading, a survivor that the catalog reaches and its shard's new leader does not blocks that shard until the link returns. `status` does not name it |
-| Recovery | By reading, a survivor of 9bf675b9 drops its archive after a window while the leader waits for another one. If `recover` then names that other one, the shard starts empty |
 | Groups | One collapsed run of [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) reported 56 skipped counters. Eleven audited runs found no skip, so its checker probably raced the refusals' callbacks, but that is not proven |
 | Groups | In one run with retention rules of 5 s, a valid message became a dead letter; probably GRP9-3 |
 | MQTT | By reading, the receipts of failed conditions can grow a session's record to about 56 KB, which each conditional publish rewrites |

@@ -32,4 +32,4 @@ or partitioned can be live for the catalog, and the new leader gave it up after 
 | The catalog also waits for a holder that is `Down` or missed a poll | Not built. The fault can begin just after any such check, and the catalog does not know which links the leader will have. |
 | The leader waits only if no survivor has answered with a state | Not built. That state can be older than the unreachable one. |
 | The leader always waits | Not built. One host that dies during a start would block shards whose final state is reachable. |
-| **The leader waits unless it has the final state of a shutdown** | Chosen. It knows what it lacks, and only `recover` or `remove` gives that up. |
+| **The leader waits unless it has the final state of a shutdown** | Chosen. It knows what it lacks, and only `recover` gives that up. |

@@ -108,6 +108,7 @@ func newRemoveCommand() *cobra.Command {
 		Short: "Forget nodes that have been stopped permanently",
 		Long: `Delete the named brokers from the catalog. Each must be stopped and hold no replica: drain it before
 stopping it, or let the cluster rebuild its replicas. A removed broker that starts again joins as a new one.
+If it has the last saved state or messages of a shard, restart it, or name it in 'hivelane recover' first.
 
 A gateway that has died stays listed for an hour, unless it is removed too.`,
 		Example: "  hivelane remove broker-4",

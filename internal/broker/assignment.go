@@ -161,7 +161,7 @@ func (b *Broker) ContinueReport(report *assignment.Report) (isComplete bool) {
 		replica.RetainedBytes, replica.MissingBytes = s.state.CountStreamBytes(), s.countUncopiedBytes()
 		replica.IsDiverged, replica.IsInheriting = s.comparison.isDiverged, s.state.IsInheriting()
 		replica.ArchiveDelaySeconds = s.getArchiveDelaySeconds()
-		replica.HasLostMessages = s.state.HasLostMessages()
+		replica.HasLostMessages, replica.HasMissedStop = s.state.HasLostMessages(), s.state.HasMissedStop()
 		s.reportArchives(&replica)
 		report.Replicas, report.PurgedVersion = append(report.Replicas, replica), s.limitPurgedVersion(report.PurgedVersion)
 		report.ReplicaBytes = append(report.ReplicaBytes, s.state.EstimateReplicaBytes())

@@ -14,8 +14,9 @@ const (
 	inheritancePartBytes = 64 << 10
 	// inheritanceFragmentBytes is the size of a largest message. A part that one entry takes above it is split.
 	inheritanceFragmentBytes = 1 << 20
-	// oversizedPartRetryInterval is below the lifetime that each request gives to the source's archive.
+	// These intervals are below the lifetime that each request gives to a survivor's archive.
 	oversizedPartRetryInterval = 10 * time.Second
+	archiveRenewalInterval     = 10 * time.Second
 	// maxPendingInheritanceBytes bounds the parts that one leader has requested and not yet applied, so
 	// that they do not delay the other shards on its links. A part counts as minPendingPartBytes at least.
 	maxPendingInheritanceBytes = 2 << 20
@@ -23,8 +24,8 @@ const (
 	// A survivor holds a shard twice until its copy ends. So while a leader's unfinished copies exceed 1/copiedShareDivisor
 	// of its memory limit, it continues one at a time.
 	copiedShareDivisor = 32
-	// survivorTimeout is how long a shard stays unavailable for a survivor that its leader cannot reach, counted
-	// from the election or from the last part that it has sent. It never ends the wait for a needed one (needsUnasked).
+	// survivorTimeout is how long a leader waits for an unreachable source before it asks every survivor again, counted
+	// from the election or from the last part that it has sent.
 	survivorTimeout = 30 * time.Second
 	// minUnreplicatedArchiveLifetime covers an election and survivorTimeout, however short the retention.
 	minUnreplicatedArchiveLifetime = 2 * survivorTimeout
@@ -38,9 +39,10 @@ type inheritance struct {
 	term  uint64
 	// survivors are those of the record when the attempt started. A restarted one has a new ID.
 	survivors []wire.NodeID
-	// unasked are the survivors that have yet to answer, which the attempt waits for until timeoutAt.
-	unasked   []wire.NodeID
-	timeoutAt time.Duration
+	// unasked are the survivors that have yet to answer.
+	unasked []wire.NodeID
+	// timeoutAt ends the wait for an unreachable source, and renewalAt is the time of the next renewArchives.
+	timeoutAt, renewalAt time.Duration
 	// source is the most advanced survivor so far, and offer its last answer without the entries.
 	source wire.NodeID
 	offer  wire.InheritanceReply
@@ -88,7 +90,7 @@ func (s *shard) startInheritance() {
 func (a *inheritance) restart() {
 	survivors := a.shard.group.GetRecord().Survivors
 	*a = inheritance{shard: a.shard, term: a.term, timeoutAt: a.timeoutAt, survivors: survivors}
-	a.unasked = slices.Clone(survivors)
+	a.unasked, a.renewalAt = slices.Clone(survivors), a.shard.broker.clock.Now+archiveRenewalInterval
 }
 
 func (a *inheritance) isObsolete() bool {
@@ -122,6 +124,9 @@ func (b *Broker) continueInheritances() {
 	}
 	isSerial, hasEarlierCopy := copiedBytes > b.config.MemoryLimitBytes/copiedShareDivisor, false
 	for _, attempt := range b.inheritances.attempts {
+		if b.clock.Now >= attempt.renewalAt {
+			attempt.renewArchives()
+		}
 		switch {
 		case attempt.pendingBytes > 0 || attempt.shard.state.GetVersion() == wire.InitialShardVersion:
 		case pendingBytes >= maxPendingInheritanceBytes || (isSerial && hasEarlierCopy) || b.clock.Now < attempt.retryAt:
@@ -148,34 +153,44 @@ func (a *inheritance) advance() {
 			return
 		}
 	}
-	if a.mayWaitFor(a.unasked...) || a.needsUnasked() {
+	if a.needsUnasked() {
 		return
 	}
-	if len(a.unasked) > 0 {
+	if len(a.unasked) > 0 && !a.hasFinalOffer() {
 		b.logger.Warn("giving up the retained messages, sessions and checkpoints of unreachable survivors", "shard", s.id, "node_ids", a.unasked)
-		a.unasked = nil
 	}
+	a.unasked = nil
 	switch peer := b.links.GetPeer(a.source); {
 	case a.source == 0:
 		a.proposePart(&wire.InheritCommand{IsLast: true})
 	case peer != nil:
 		a.sendRequest(peer, a.offer.NextEntry, inheritancePartBytes)
-	case !a.mayWaitFor(a.source):
+	case b.clock.Now >= a.timeoutAt || !a.canReturn([]wire.NodeID{a.source}):
 		a.restart()
 	}
 }
 
-// mayWaitFor reports whether one of the unreachable survivors can still return in time.
-func (a *inheritance) mayWaitFor(survivors ...wire.NodeID) bool {
-	return a.shard.broker.clock.Now < a.timeoutAt && a.canReturn(survivors)
+// renewArchives repeats a request to each survivor of the previous release, which drops its archive
+// minUnreplicatedArchiveLifetime after the last one. The replies have the ID 0, and are ignored.
+func (a *inheritance) renewArchives() {
+	s, b := a.shard, a.shard.broker
+	a.renewalAt = b.clock.Now + archiveRenewalInterval
+	for _, survivor := range a.survivors {
+		if peer := b.links.GetPeer(survivor); peer != nil && peer.GetVersion() < wire.Version7 {
+			peer.Send(&wire.InheritanceRequest{Shard: s.id, Generation: s.generation})
+		}
+	}
 }
 
-// needsUnasked reports whether a survivor that can return may have a later state than a.offer. Only the final state of
-// a shutdown excludes that. A timeout would turn a pause or a partition into a loss.
-func (a *inheritance) needsUnasked() bool {
-	isFinal := a.offer.IsStopped && a.offer.Generation == a.shard.group.GetRecord().StoppedGeneration
-	return !isFinal && a.canReturn(a.unasked)
+// hasFinalOffer reports whether a.offer is the final state of a shutdown. No entry after its stop has an effect, so no
+// survivor has a later state.
+func (a *inheritance) hasFinalOffer() bool {
+	return a.offer.IsStopped && a.offer.Generation == a.shard.group.GetRecord().StoppedGeneration
 }
+
+// needsUnasked reports whether a survivor that can return may have a later state than a.offer. A timeout would turn a
+// pause or a partition into a loss.
+func (a *inheritance) needsUnasked() bool { return !a.hasFinalOffer() && a.canReturn(a.unasked) }
 
 // canReturn reports whether one of survivors is neither removed nor declared lost. A process that is no longer in the
 // directory may have been replaced, and the table of that directory names its successor.

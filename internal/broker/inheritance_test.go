@@ -126,11 +126,62 @@ func TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor(t *testing.T) {
 		f.table.Shards[0].StoppedGeneration = stoppedGeneration
 		f.brokers[1].Kill()
 		f.publishTable()
-		f.run(survivorTimeout)
+		if f.run(time.Second); !isFinal {
+			f.run(survivorTimeout)
+		}
 		if isInheriting := f.brokers[0].broker.shards[0].state.IsInheriting(); isInheriting == isFinal {
 			t.Errorf("IsInheriting() = %t with the source %d, expected %t", isInheriting, source, !isFinal)
 		}
 	}
+}
+
+func TestReportShowsAnInheritanceWithoutTheFinalState(t *testing.T) {
+	for _, test := range []struct {
+		survivors []wire.NodeID
+		expected  bool
+	}{{[]wire.NodeID{2}, true}, {[]wire.NodeID{2, 3}, true}, {[]wire.NodeID{2, 1}, false}} {
+		f := newLaggingFixture(t)
+		leader := f.brokers[0]
+		leader.Call(func() { leader.broker.shards[0].propose(1, 0, []byte{byte(wire.CommandStop)}, true) })
+		f.run(time.Second)
+		stoppedGeneration := f.table.Shards[0].Generation
+		f.recreateShard(test.survivors, 1, 3, 4)
+		f.table.Shards[0].StoppedGeneration = stoppedGeneration
+		f.brokers[1].Kill()
+		f.publishTable()
+		if leader.broker.BuildReport().Replicas[0].HasMissedStop {
+			t.Errorf("HasMissedStop = true with the survivors %v before the declaration, expected false", test.survivors)
+		}
+		f.table.LostBrokers = []wire.NodeID{2}
+		f.publishTable()
+		if replica := leader.broker.BuildReport().Replicas[0]; replica.HasMissedStop != test.expected || replica.IsInheriting {
+			t.Errorf("replica = %+v with the survivors %v, expected HasMissedStop=%t", replica, test.survivors, test.expected)
+		}
+	}
+}
+
+func TestWaitingLeaderRenewsTheArchiveOfThePreviousRelease(t *testing.T) {
+	f := newFixture(t, 1, Config{}, func(f *fixture) {
+		f.finalizedVersion = wire.MinPeerProtocolVersion
+		f.maxVersions = map[int]int{2: wire.MinPeerProtocolVersion}
+	})
+	f.addBroker()
+	f.addBroker()
+	f.table.Version = f.table.Directory.Version
+	f.putRecord("session", 1)
+	f.recreateShard([]wire.NodeID{2, 3}, 1, 4, 5)
+	f.brokers[2].Kill()
+	f.publishTable()
+	source := f.brokers[1].broker
+	for range 2 * source.getMaxArchiveLifetime() / time.Second {
+		// The previous release drops the archive at expiresAt, whatever the record says.
+		if f.run(time.Second); source.archives[0][0].expiresAt <= source.clock.Now {
+			t.Fatalf("expiresAt = %s at %s, expected a later time", source.archives[0][0].expiresAt, source.clock.Now)
+		}
+	}
+	f.table.LostBrokers = []wire.NodeID{3}
+	f.publishTable()
+	f.checkInheritedCount(1, 1, 4, 5)
 }
 
 func TestGenerationThatEndsBeforeItHasInheritedIsSkipped(t *testing.T) {

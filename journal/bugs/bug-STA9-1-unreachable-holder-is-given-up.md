@@ -14,5 +14,4 @@ The other survivors keep their archives during that wait, which could otherwise 
 
 **Cost.** A survivor that dies during a re-creation blocks its shards until it returns or is named in `recover`. Before, they went on after 30 s, with an older state or none.
 
-**Not changed** ([STA9-1b](bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md)). If `recover` names the last survivor after the re-creation of a stopped shard has begun, the command reports the loss, but `status` does not list `messages_lost`.
-The first `recover` can count a shard as re-created that then waits for a survivor.
+[STA9-1b](bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md), [STA9-1c](bug-STA9-1c-previous-release-drops-its-archive.md) and [LAS9-1](bug-LAS9-1-remove-of-the-last-survivor.md) followed from this wait. [STA9-5](bug-STA9-5-broken-link-at-a-start.md) has removed the remaining timeout.

@@ -79,6 +79,11 @@ func (s *Shard) AwaitsRestartHistory() bool { return s.isInheriting && s.config.
 // GetStoppedGeneration returns Config.StoppedGeneration.
 func (s *Shard) GetStoppedGeneration() wire.Generation { return s.config.StoppedGeneration }
 
+// HasMissedStop reports whether the inheritance has ended without the final state of Config.StoppedGeneration.
+func (s *Shard) HasMissedStop() bool {
+	return s.config.StoppedGeneration != 0 && !s.isInheriting && !s.followsRestart()
+}
+
 func (s *Shard) followsRestart() bool { return len(s.restarts.generations) > 0 }
 
 func (s *Shard) applyStop() wire.Status {

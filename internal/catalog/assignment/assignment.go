@@ -88,6 +88,8 @@ type Shard struct {
 	Inherits bool `json:"inherits,omitempty"`
 	// HasInherited records the end of that inheritance, which the members' reports show only while they live.
 	HasInherited bool `json:"has_inherited,omitempty"`
+	// LossUnixSeconds is the time of that end if it has lacked a survivor's state, and otherwise 0.
+	LossUnixSeconds int64 `json:"loss_unix_seconds,omitempty"`
 	// HasMovedArchives is set once a holder was dropped because the target had all archives. A broker that is neither a
 	// holder nor a member then releases its own. It needs wire.Version7.
 	HasMovedArchives bool `json:"moved_archives,omitempty"`
@@ -223,6 +225,8 @@ type ReplicaReport struct {
 	IsDiverged bool `json:"diverged,omitempty"`
 	// IsInheriting is set until the replica has all that its generation inherits.
 	IsInheriting bool `json:"inheriting,omitempty"`
+	// HasMissedStop is set if the inheritance has ended without the final state of Shard.StoppedGeneration.
+	HasMissedStop bool `json:"missed_stop,omitempty"`
 	// ArchiveDelaySeconds is the time, rounded down, for which the archives have not aged since the generation's start.
 	ArchiveDelaySeconds int64 `json:"archive_delay_seconds,omitempty"`
 	// HasLostMessages is set while the retention window has messages that the backfill found on no member.

@@ -197,7 +197,7 @@ func AreReplicasEquivalent(a, b assignment.ReplicaReport) bool {
 		a.TargetVersion == b.TargetVersion && a.Converged == b.Converged && a.Fenced == b.Fenced && a.MissingBytes == b.MissingBytes &&
 		a.IsDiverged == b.IsDiverged && a.IsInheriting == b.IsInheriting && a.HasLostMessages == b.HasLostMessages && a.LostLeader == b.LostLeader &&
 		a.HasArchivedMessages == b.HasArchivedMessages && a.HasAllArchives == b.HasAllArchives &&
-		a.ArchiveDelaySeconds == b.ArchiveDelaySeconds &&
+		a.ArchiveDelaySeconds == b.ArchiveDelaySeconds && a.HasMissedStop == b.HasMissedStop &&
 		a.KeepsLeadership == b.KeepsLeadership && slices.Equal(a.Voters, b.Voters) && slices.Equal(a.OldVoters, b.OldVoters) && slices.Equal(a.InSync, b.InSync)
 }
 

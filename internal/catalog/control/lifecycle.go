@@ -76,6 +76,12 @@ func (c *Controller) Register(now time.Duration, state *State, registration Regi
 	if err := c.checkConflicts(now, state, registration); err != nil {
 		return nil, err
 	}
+	// The new process would take over as the survivor, and answer that it has no state. A copy of the directory has one.
+	if exists && registration.Revision == (Revision{}) && !registration.IsSuccessorOf(previous.Incarnation) {
+		if err := c.NewView(now, state).checkUnawaited(info.Name); err != nil {
+			return nil, fmt.Errorf("this data directory is empty, and %w: %w", err, ErrRetry)
+		}
+	}
 
 	change := state.newChange()
 	isDraining := previous.Draining || !exists && state.isHostDraining(info)
@@ -209,9 +215,9 @@ func (c *Controller) checkStopped(now time.Duration, broker Broker) error {
 	return nil
 }
 
-// RemoveBrokers deletes the records of stopped brokers that have no member on record.
+// RemoveBrokers deletes the records of stopped brokers that have no member on record, and no needed state.
 func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []string) (*Change, error) {
-	memberNodes := state.collectMemberNodes()
+	memberNodes, view := state.collectMemberNodes(), c.NewView(now, state)
 	for _, name := range names {
 		broker, err := state.getBroker(name)
 		if err != nil {
@@ -223,6 +229,9 @@ func (c *Controller) RemoveBrokers(now time.Duration, state *State, names []stri
 		if memberNodes[broker.Info.ID] || slices.ContainsFunc(state.Predecessors, func(p Predecessor) bool { return p.Name == name }) {
 			// The records of rebuilt replicas are deleted a moment after the status shows the repair as finished.
 			return nil, fmt.Errorf("broker %q still has replicas on record; wait until they are rebuilt on other brokers (`hivelane status --wait`): %w", name, ErrRetry)
+		}
+		if err := view.checkRemovable(name); err != nil {
+			return nil, err
 		}
 	}
 	change := state.newChange()

@@ -40,6 +40,9 @@ func (c *Controller) planMembers(view *View, unixSeconds int64, change *Change) 
 			shard.CommittedTerm, shard.CommittedIndex = view.findProvenCommit(id)
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 		case view.isInheritanceEndUnrecorded(id) && canDelete:
+			if view.hasLostInheritance(id) {
+				shard.LossUnixSeconds = unixSeconds
+			}
 			shard.HasInherited, c.nextDeletionUptime = true, c.uptime+deletionInterval
 			change.Shards = append(change.Shards, ShardChange{ID: id, Shard: shard})
 		case view.isInheritanceEndUnrecorded(id):

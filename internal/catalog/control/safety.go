@@ -203,15 +203,24 @@ func (v *View) EstimateLossImpact(unregisteredFiles ...assignment.SavedShard) Lo
 		if v.isStopped(id) && isMajority(goneCount, len(shard.Members)) {
 			blockingNames = nil // awaitsReturn ends after returnTimeout.
 		}
-		for _, holder := range v.listAwaitedFileHolders(id) {
+		isInheriting, holders := hasElectable && v.isInheriting(id), v.listAwaitedFileHolders(id)
+		if isInheriting {
+			blockingNames, holders = nil, v.listBlockingSurvivors(id, shard.StoppedGeneration, v.listNeededSurvivors(id))
+		} else if !hasElectable {
+			holders = append(holders, v.listBlockingSurvivors(id, shard.Generation, v.listSurvivors(id))...)
+		}
+		for _, holder := range holders {
 			blockingNames = append(blockingNames, v.state.Brokers[v.nodes[holder].brokerIndex].Info.Name)
 		}
 		hasCompleteCopy := slices.ContainsFunc(shard.Members, func(member wire.Member) bool { return v.hasAllMessages(id, member) })
 		switch {
-		case hasElectable && v.isInheriting(id) && len(v.listNeededSurvivors(id)) == 0:
-			// The re-creation that has waited for these survivors ends without a state.
+		case isInheriting && len(blockingNames) > 0:
+			impact.BlockedShardCount++
+			impact.BlockingNodes = append(impact.BlockingNodes, blockingNames...)
+		case isInheriting && v.hasLostSurvivor(id):
+			// The re-creation that has waited for that survivor ends with another one's state, or with none.
 			impact.RecreatedShardCount++
-			impact.ErasedShardCount++
+			impact.ErasedShardCount += countIf(len(v.listNeededSurvivors(id)) == 0)
 		// The shards of a saved summary have no members, since all of them are gone.
 		case goneCount == 0 && len(shard.Members) > 0:
 		case hasElectable && hasCompleteCopy:

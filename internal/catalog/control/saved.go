@@ -90,11 +90,8 @@ func (v *View) listSuccessors(id wire.ShardID) (successors []wire.NodeID) {
 // isStopped reports whether a successor has a file in which the shard's generation has applied a stop. No member can
 // have acknowledged anything after that entry, whether it still runs or not.
 func (v *View) isStopped(id wire.ShardID) bool {
-	provesStop := func(saved assignment.SavedShard) bool {
-		return saved.IsStopped && saved.Generation == v.state.Shards[id].Generation
-	}
 	return v.hasSavedShards && slices.ContainsFunc(v.listSuccessors(id), func(successor wire.NodeID) bool {
-		return v.nodes[successor].isLive && slices.ContainsFunc(v.listSavedStates(id, successor), provesStop)
+		return v.hasFinalState(id, v.state.Shards[id].Generation, successor)
 	})
 }
 

@@ -39,7 +39,7 @@ type Status struct {
 	Nodes            []NodeStatus `json:"nodes"`
 	// Events has the oldest first.
 	Events []Event `json:"events,omitempty"`
-	// recreationTimes has the Unix seconds of each re-created shard's generation, for History.CompleteStatus.
+	// recreationTimes has the results of View.findLossTime that are not 0, for History.CompleteStatus.
 	recreationTimes []int64
 }
 
@@ -136,8 +136,8 @@ func (v *View) BuildStatus() *Status {
 		status.UnderReplicatedShardCount += countIf(!health.isFullyReplicated)
 		status.NoRoomShardCount += countIf(v.noRoomShards[id] || !health.isFullyReplicated && memory.isCopyBlocked(id, health))
 		status.MovingShardCount += countIf(health.isMoving)
-		if shard := &state.Shards[id]; shard.Recreated && shard.StoppedGeneration == 0 {
-			status.recreationTimes = append(status.recreationTimes, int64(shard.Generation))
+		if lossUnixSeconds := v.findLossTime(id); lossUnixSeconds != 0 {
+			status.recreationTimes = append(status.recreationTimes, lossUnixSeconds)
 		}
 		survivors := append(v.listNeededSurvivors(id), v.listLastArchiveHolders(id, func(broker *Broker) bool { return broker.Draining })...)
 		survivors = append(survivors, v.listNeededFileHolders(id)...)
@@ -179,6 +179,7 @@ func (v *View) BuildStatus() *Status {
 	v.describeProblems(status, state.listBrokerNames(isBlocking), state.listBrokerNames(isIncomplete))
 	v.describePacedRepair(status)
 	v.describeAwaitedBrokers(status)
+	v.describeUnlinkedSurvivors(status)
 	v.describeAwaitedRestore(status)
 	v.describeLoading(status)
 	v.describeDivergence(status)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -29,12 +28,8 @@ func TestShardsResumeAfterAShutdownDespiteABrokenLink(t *testing.T) {
 		s.shutDown()
 		brokers := s.selectNodes(wire.RoleBroker)
 		heal := s.blockTraffic(listAddresses(brokers[1]), listAddresses(brokers[2]), false)
-		stoppedCount := countStoppedTopicsAfterRestart()
-		knownbug.Expect(t, "STA9-5", stoppedCount > 0,
-			"%d of %d topics accept no publish %s after the start", stoppedCount, len(s.topics), timeout)
-		s.runFor(20 * time.Second)
-		if stoppedCount := s.countStoppedTopics(timeout); stoppedCount > 0 {
-			s.abortf("%d topics accept no publish after the timeout for unreachable survivors", stoppedCount)
+		if stoppedCount := countStoppedTopicsAfterRestart(); stoppedCount > 0 {
+			s.abortf("%d of %d topics accept no publish %s after the start", stoppedCount, len(s.topics), timeout)
 		}
 		heal()
 	})

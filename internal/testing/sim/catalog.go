@@ -40,6 +40,8 @@ type catalogSession struct {
 	sentVersion  uint64
 	// nextReportAt is after the arrival of the previous report, which keeps reports in order.
 	nextReportAt time.Duration
+	// awaitsRecovery is set while the registration asks the operator to declare the process on record lost.
+	awaitsRecovery bool
 }
 
 func newCatalog(s *Simulation) *catalog {
@@ -98,6 +100,7 @@ func (c *catalog) register(session *catalogSession) {
 		Info: session.info, DirectoryID: session.node.directoryID, StartCount: session.node.startCount,
 	})
 	session.isRegistered = err == nil
+	session.awaitsRecovery = err != nil && strings.Contains(err.Error(), "hivelane recover")
 	if err != nil && !errors.Is(err, control.ErrRetry) {
 		c.sim.failf("register %s: %v", session.info.Name, err)
 	}
@@ -201,7 +204,8 @@ func (c *catalog) declareLost() {
 		// A broker that only looks stopped to the controller would be declared lost along with its predecessor.
 		isLive := isRegistered && slices.ContainsFunc(c.controller.BuildStatus(c.sim.world.Now(), c.state).Nodes,
 			func(status control.NodeStatus) bool { return status.Name == n.info.Name && status.Reachable })
-		if isRegistered && n.isDead() && !broker.Lost || hasPredecessor && isLive {
+		hasCrashed := n.isDead() || (n.session != nil && n.session.awaitsRecovery)
+		if (isRegistered && hasCrashed && !broker.Lost) || (hasPredecessor && isLive) {
 			if change, err := c.controller.DeclareLost(c.sim.world.Now(), c.state, []string{n.info.Name}); err == nil {
 				c.commit(change)
 			}
