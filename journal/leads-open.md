@@ -24,7 +24,6 @@ Independent model testers named these, and had no time for them. None is confirm
 | Pauses | A restarted node serves clients while snapshots arrive faster than it decodes them, which may cause the pauses above 1 s with 9,000 wide filters. `replica/catch_up.go` has no window |
 | Saved state | A host whose disk is frozen does not exit until the disk responds. With an fsync of 3 s, a start stalled |
 | Saved state | Before `finalize`, a shutdown and one crash stalled resumes of exact topics for 60 s, three times; probably OPE-5, whose fix needs `finalize` |
-| Saved state | Temporary `cluster.json` files outlasted `shutdown` on a slow disk, and could race the copy of a backup |
 | MQTT | An isolated gateway dropped one publish before a DISCONNECT in one of three runs, perhaps CLI9-7b. Beside a gateway of 9bf675b9, two were dropped |
 | Groups | One collapsed run of [LIM-8](bugs/bug-LIM-8-returning-host-collapses-busy-survivors.md) reported 56 skipped counters. Eleven audited runs found no skip, so its checker probably raced the refusals' callbacks, but that is not proven |
 | Groups | In one run with retention rules of 5 s, a valid message became a dead letter; probably GRP9-3 |

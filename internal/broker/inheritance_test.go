@@ -154,7 +154,8 @@ func TestReportShowsAnInheritanceWithoutTheFinalState(t *testing.T) {
 		}
 		f.table.LostBrokers = []wire.NodeID{2}
 		f.publishTable()
-		if replica := leader.broker.BuildReport().Replicas[0]; replica.HasMissedStop != test.expected || replica.IsInheriting {
+		replica := leader.broker.BuildReport().Replicas[0]
+		if replica.HasMissedStop != test.expected || replica.IsInheriting {
 			t.Errorf("replica = %+v with the survivors %v, expected HasMissedStop=%t", replica, test.survivors, test.expected)
 		}
 	}

@@ -65,8 +65,12 @@ type Agent struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	closeOnce  sync.Once
-	failed     chan error
+	// saveContext ends with ctx or at FinishSaves, and savers are the goroutines that run until then.
+	saveContext context.Context
+	cancelSaves context.CancelFunc
+	savers      sync.WaitGroup
+	closeOnce   sync.Once
+	failed      chan error
 	// discovered is closed once WaitForCluster can return.
 	discovered     chan struct{}
 	markDiscovered func()
@@ -199,6 +203,7 @@ func newAgent(config Config) *Agent {
 	}
 	a.markDiscovered = sync.OnceFunc(func() { close(a.discovered) })
 	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.saveContext, a.cancelSaves = context.WithCancel(a.ctx)
 	return a
 }
 
@@ -212,8 +217,8 @@ func Start(config Config) (*Agent, error) {
 	if a.isBroker {
 		a.goroutines.Go(func() { a.acceptConnections(config.RPCListener, a.serveRequest) })
 		a.goroutines.Go(func() { a.acceptConnections(config.RaftListener, a.serveRaft) })
-		a.goroutines.Go(func() { a.saveOnSignal(a.saveSignal, a.urgentSaveSignal, a.saveState) })
-		a.goroutines.Go(func() { a.saveOnSignal(a.historySignal, nil, a.saveHistory) })
+		a.savers.Go(func() { a.saveOnSignal(a.saveSignal, a.urgentSaveSignal, a.saveState) })
+		a.savers.Go(func() { a.saveOnSignal(a.historySignal, nil, a.saveHistory) })
 		a.goroutines.Go(a.superviseDisk)
 		a.goroutines.Go(a.runCalls)
 	}
@@ -337,6 +342,7 @@ func (a *Agent) Close() {
 		a.closeRaft()
 		a.raftMutex.Unlock()
 		a.goroutines.Wait()
+		a.FinishSaves()
 		if a.dataDirectory != nil {
 			a.dataDirectory.close()
 		}
@@ -404,7 +410,7 @@ func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() err
 	for {
 		select {
 		case <-signal:
-		case <-a.ctx.Done():
+		case <-a.saveContext.Done():
 			// A change of the last saveInterval is still saved.
 			select {
 			case <-signal:
@@ -412,11 +418,11 @@ func (a *Agent) saveOnSignal(signal, urgentSignal wakeup.Signal, save func() err
 				return
 			}
 		}
-		if err := save(); raftstore.IsDescriptorShortage(err) && a.ctx.Err() == nil {
+		if err := save(); raftstore.IsDescriptorShortage(err) && a.saveContext.Err() == nil {
 			signal.Notify()
 		} else if err != nil {
 			a.recordDiskFailure(err)
 		}
-		wakeup.Wait(a.ctx, saveInterval, urgentSignal)
+		wakeup.Wait(a.saveContext, saveInterval, urgentSignal)
 	}
 }

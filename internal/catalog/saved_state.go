@@ -38,6 +38,13 @@ func (a *Agent) saveState() error {
 	return nil
 }
 
+// FinishSaves writes the pending changes of the summary and the events, and ends those writes. Their temporary files
+// would otherwise vanish under a copy of the directory. diskTimeout limits each write.
+func (a *Agent) FinishSaves() {
+	a.cancelSaves()
+	a.savers.Wait()
+}
+
 // waitForSaves returns once the connected brokers with a working disk have saved every committed change of the
 // summary, or after saveTimeout.
 func (l *leader) waitForSaves() {

@@ -24,7 +24,7 @@ type clusterShutdown struct {
 	exitContext             context.Context
 	isDrained               atomic.Bool
 	commands                *admin.Shutdown
-	// sealError is nil until savedir.Directory.Seal has returned. It is then the text of its error, or empty.
+	// sealError is nil until the last writes have ended. It is then the error of savedir.Directory.Seal, or empty.
 	sealError atomic.Pointer[string]
 }
 
@@ -123,6 +123,8 @@ func (n *node) watchShutdown(ctx context.Context) {
 }
 
 func (n *node) finishShutdown(ctx context.Context) {
+	var catalogSaves sync.WaitGroup
+	catalogSaves.Go(n.agent.FinishSaves)
 	sealError := ""
 	if n.saveDirectory != nil {
 		var start broker.StartEstimate
@@ -136,6 +138,7 @@ func (n *node) finishShutdown(ctx context.Context) {
 			n.logger.Warn("the next start cannot check its files and its memory limit", "error", err)
 		}
 	}
+	catalogSaves.Wait()
 	n.shutdown.sealError.Store(&sealError)
 	n.sendStopNotices(ctx)
 	if n.config.Supervision != nil {
