@@ -342,7 +342,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [LAG-1](bugs/bug-LAG-1-backlog-measurement-bursts.md) | fixed | The measurement of the groups' backlogs sent a burst that grew with the hosts | `TestBacklogMeasurementSendsEachCursorToItsReplicas` |
 | [LAG-2](bugs/bug-LAG-2-late-successes-count-as-pending.md) | fixed | The late successes of a group's last worker count as pending | `TestBacklogOmitsTheSuccessOfAPausedWorker` |
 | [LAG-2b](bugs/bug-LAG-2b-late-success-of-a-redelivery.md) | fixed | The late success of a redelivered dead letter counts as pending | `TestBacklogOmitsALateSuccessOfARedeliveredMessage` |
-| [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) | open | `remove` of a dead last survivor erases the shards that wait for it | `TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard` |
+| [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) | fixed | `remove` of a dead last survivor erased the shards that waited for it | `TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard`, `TestRemoveRefusesTheDeadLastHolderOfArchivedMessages`, `TestEmptyDirectoryDoesNotReplaceAnAwaitedSurvivor` |
 | [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | open | An idle member gets `unconfirmed` dead letters after its replay has ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter` |
 | [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LCC-1](bugs/bug-LCC-1-late-clean-start-leaves-a-session.md) | fixed | A late Clean Start left an empty session, which the client then resumed | `TestLateCleanStartLeavesNoSessionToResume` |
@@ -639,11 +639,13 @@ An unmet one is a speed target that only a benchmark shows.
 | [SIM-LAT](bugs/bug-SIM-LAT-expired-state-arrives-twice.md) | fixed | A latest-only wildcard gets its expired state twice | `TestRepeatedSubscribeSendsExpiredStateOnce`, `TestRepeatedSubscribeSendsNoHeldMessageAfterExpiredState` |
 | [SKP-1](bugs/bug-SKP-1-busy-gateway-misses-a-disconnect.md) | fixed | A busy gateway missed the DISCONNECT behind a waiting packet, and published the will | `TestCloseFindsADisconnectThatTheDriverHasNotOffered` |
 | [STA9-1](bugs/bug-STA9-1-unreachable-holder-is-given-up.md) | fixed | A shard started empty although its last holder was only partitioned or paused | `TestShardWaitsForAPartitionedSurvivorThatMayHaveTheLatestState`, `TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor`, `TestUnreachableSurvivorBlocksItsShardsUntilItIsDeclaredLost` |
-| [STA9-1b](bugs/bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md) | open | `status` and `recover` misreport a shard whose last survivor is unreachable | `TestStatusListsTheLossOfAStoppedShardsLastSurvivor`, `TestRecoveryCountsAShardThatWaitsForASurvivorAsBlocked` |
+| [STA9-1b](bugs/bug-STA9-1b-wrong-reports-of-an-unreachable-survivor.md) | fixed | `status` and `recover` misreported a shard whose last survivor was unreachable | `TestStatusListsTheLossOfAStoppedShardsLastSurvivor`, `TestRecoveryCountsAShardThatWaitsForASurvivorAsBlocked`, `TestStatusNamesARunningSurvivorThatItsLeaderCannotReach`, `TestReportShowsAnInheritanceWithoutTheFinalState` |
+| [STA9-1c](bugs/bug-STA9-1c-previous-release-drops-its-archive.md) | fixed | A survivor of the previous release dropped its state while the leader waited for another | `TestWaitingLeaderRenewsTheArchiveOfThePreviousRelease` |
 | [STA9-2](bugs/bug-STA9-2-shutdown-on-slow-disks.md) | fixed | With an fsync of 2 s, `shutdown` disconnected every client and then failed | `TestShutdownRefusesBeforeTheDrainWithoutAMajorityOfFastVoters` |
-| [STA9-3](bugs/bug-STA9-3-directory-on-the-absent-machine.md) | open | Two of three data directories do not resume if one is on the absent broker's machine | `TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine` |
+| [STA9-3](bugs/bug-STA9-3-directory-on-the-absent-machine.md) | fixed | Two of three data directories did not resume if one was on the absent broker's machine | `TestShardsResumeWithADirectoryOnTheAbsentBrokersMachine`, `TestPausedBrokerSharesNoShardWithADirectoryThatMovedToItsMachine` |
 | [STA9-4](bugs/bug-STA9-4-safe-to-stop-and-credentials.md) | fixed | `safe-to-stop` was wrong about credentials in both directions | `TestOnlyTheServerLeafExpiryIsARestartError` |
-| [STA9-5](bugs/bug-STA9-5-broken-link-at-a-start.md) | open | After a shutdown, one broken link keeps some shards unavailable for 30 s | `TestShardsResumeAfterAShutdownDespiteABrokenLink` |
+| [STA9-5](bugs/bug-STA9-5-broken-link-at-a-start.md) | fixed | After a shutdown, one broken link kept some shards unavailable for 30 s | `TestShardsResumeAfterAShutdownDespiteABrokenLink`, `TestOnlyTheFinalStateOfAShutdownEndsTheWaitForASurvivor` |
+| [STA9-6](bugs/bug-STA9-6-temporary-files-outlast-a-shutdown.md) | fixed | Temporary files of the catalog outlasted `shutdown` on a slow disk | `TestFinishSavesAwaitsASlowWriteAndStartsNoOther` |
 | [STP-1](bugs/bug-STP-1-host-without-replicas-stops-unannounced.md) | fixed | A host without replicas got some between its decision to stop and its exit | `TestHostWithoutReplicasGetsNoneOnceItMayStop` |
 | [STR-1](bugs/bug-STR-1-copied-origin.md) | fixed | A copied `$origin` header drops another subject's message | `TestCopiedOriginHeaderDropsNoMessage` |
 | [STR-2](bugs/bug-STR-2-large-answers.md) | fixed | Subscribes to a large retained message took brokers to four times their limit | `TestLargeResultsAreLimitedByTheSendQueue`, `TestRetainedMessagesThatAwaitASubscribeAreCharged` |
