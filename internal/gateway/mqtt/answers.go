@@ -85,6 +85,8 @@ func (i *inbox) sendDueAcks() {
 	case i.client.move == moveAwaitsAnswers:
 		i.client.disconnect(packet.NewError(packet.ReasonServerUnavailable,
 			"the gateway is shutting down or cannot reach the brokers"))
+	case i.client.memberLimits.replay == replayWithDuplicate:
+		i.closer.probeReplay()
 	}
 }
 

@@ -97,8 +97,8 @@ func (c *connection) handlePacket(request packet.Packet) (isHandled bool, err *p
 	case request.Type == packet.TypeSubscribe || request.Type == packet.TypeUnsubscribe:
 		isHandled, err = c.requests.handleSubscribe(request)
 	case request.Type == packet.TypePingreq:
-		// A client that has only repeated a publish, and is idle since, must get no dead letters at its next close.
-		c.subscriptions.setReplaying(false)
+		// This ends the replay of an idle client that has got no probe, or has ignored it.
+		c.subscriptions.endReplay()
 		err = c.decoder.handlePing(request.Body)
 	case request.Type == packet.TypeDisconnect:
 		isHandled, err = c.handleDisconnect(request.Body)

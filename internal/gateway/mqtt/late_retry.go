@@ -16,7 +16,8 @@ import (
 // client has read all answers, and so has sent its queue. No delivery and no acknowledgment waits for any of this.
 //
 // MQTT.js drops its queue at a close. So if the client's last publish belongs to an earlier connection, an abnormal
-// close also gives up the messages that it has acknowledged early since that replay began.
+// close also gives up the messages that it has acknowledged early since that replay began, unless a probe has
+// confirmed its end (replay_probe.go).
 
 const (
 	// Beyond these limits of one member, the oldest copy is dropped, and its request is an error.
@@ -51,11 +52,11 @@ func (m *sharedMember) recordPuback(packetID uint16, sent *sentDelivery, isAnswe
 		m.SetKeepsMessages(true)
 	case len(m.early) > 0 && m.flushedOrder == 0:
 		m.flushedOrder = m.outbox.window.lastOrder
-		m.subscription.set.setReplaying(false)
+		m.subscription.set.endReplay()
 	case len(m.early) == 0 || sent.order > m.flushedOrder:
 		m.earlyPubacks = earlyPubacks{}
 		m.SetKeepsMessages(false)
-		m.subscription.set.setReplaying(false)
+		m.subscription.set.endReplay()
 		return
 	}
 	message := m.GetKeptMessage(sent.cursorBefore.Sequence)
@@ -67,7 +68,10 @@ func (m *sharedMember) recordPuback(packetID uint16, sent *sentDelivery, isAnswe
 		m.earlyBytes -= m.early[0].message.CountBytes()
 		m.early[0], m.early = earlyPuback{}, m.early[1:]
 	}
-	if limits.isReplaying {
+	if limits.replay == replayWithDuplicate && m.replayCount == 0 && isAnswered {
+		m.outbox.sendProbe(limits.computeFirstProbeID())
+	}
+	if limits.replay != replayNone {
 		m.replayCount = min(m.replayCount+1, len(m.early))
 	}
 }
@@ -88,16 +92,23 @@ func (s *subscriptionSet) recordPublish(request *packet.Publish) {
 		packetID, _, isValid := parseRetryRequest(string(request.Payload))
 		isFromEarlierConnection = isValid && !s.outbox.window.pool.hasDrawn(packetID)
 	}
-	s.setReplaying(request.QoS > 0 && isFromEarlierConnection)
+	switch limits := &s.client.memberLimits; {
+	case request.QoS == 0 || !isFromEarlierConnection:
+		s.endReplay()
+	case request.Duplicate || limits.replay >= replayWithDuplicate:
+		limits.replay = replayWithDuplicate
+	default:
+		limits.replay = replayWithoutDuplicate
+	}
 }
 
-func (s *subscriptionSet) setReplaying(isReplaying bool) {
-	if s.client.memberLimits.isReplaying && !isReplaying {
+func (s *subscriptionSet) endReplay() {
+	if s.client.memberLimits.replay != replayNone {
 		for member := range s.listSharedMembers {
 			member.replayCount = 0
 		}
 	}
-	s.client.memberLimits.isReplaying = isReplaying
+	s.client.memberLimits.replay = replayNone
 }
 
 func (s *subscriptionSet) listSharedMembers(yield func(*sharedMember) bool) {
@@ -127,7 +138,7 @@ func (s *subscriptionSet) giveUpAcknowledged(packetID uint16) *packet.Error {
 
 // dropEarlyPubacks precedes the close of the member.
 func (m *sharedMember) dropEarlyPubacks() {
-	if !m.outbox.client.hasDisconnectedNormally {
+	if c := m.outbox.client; !c.hasDisconnectedNormally && c.memberLimits.replay != replayConfirmed {
 		for _, unconfirmed := range m.early[len(m.early)-m.replayCount:] {
 			m.GiveUpAcknowledged(unconfirmed.message, false)
 		}

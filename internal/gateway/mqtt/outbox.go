@@ -277,6 +277,9 @@ func (o *outbox) handleAcknowledgment(request packet.Packet, isAnswered bool) *p
 	packetID, reason, err := packet.DecodeAcknowledgment(request.Body, o.client.version)
 	sent, found := o.window.inFlight[packetID]
 	if err != nil || !found || !sent.isAnsweredBy(request.Type) {
+		if err == nil && request.Type == packet.TypePubcomp && isAnswered {
+			o.handleProbeAnswer(packetID)
+		}
 		return err
 	}
 	o.acknowledgedOrder, o.acknowledgedAt = sent.order, o.client.server.clock.Now

@@ -53,13 +53,15 @@ func TestPubackOfAFailedCallAcknowledgesNoRepetitionAfterAReconnect(t *testing.T
 	}
 }
 
-// resumeMember returns a resumed member with one delivery of each of topicCount topics in flight.
+// resumeMember returns a resumed member with one delivery of each of topicCount topics in flight. It ignores
+// each probe, like a client whose link has stalled.
 func (c *cluster) resumeMember(topicCount int, options ...connectOption) (worker *client, calls []*packets.Publish) {
 	options = append(options, withSession(600))
 	worker = c.connect(0, "worker", options...)
 	worker.subscribe(sharedFilter)
 	worker.closeSocket()
 	worker = c.resume(0, "worker", options...)
+	worker.handleProbes(func(*packets.Pubcomp) {})
 	for index := range topicCount {
 		c.storeMessage(fmt.Sprint("quote/", index), wire.Content{Payload: fmt.Append(nil, index)})
 		calls = append(calls, expect[*packets.Publish](worker))

@@ -33,10 +33,9 @@ type memberLimits struct {
 	concurrency uint16
 	// areRetriesDisabled is set by disableRetriesText, and hasJoined by the first shared subscription.
 	areRetriesDisabled, hasJoined bool
-	// answerCount counts the answers to publishes, and wraps. isReplaying means that the client's last publish belongs to
-	// an earlier connection (late_retry.go).
+	// answerCount counts the answers to publishes, and wraps.
 	answerCount uint8
-	isReplaying bool
+	replay      replayState
 }
 
 // parseMemberLimits extends the default timeout to keepAlive, for which a stock client's handler may block.
