@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Test:** `TestFailedMessageWithAShortRetentionOutlastsItsGateway` in `internal/gateway/group`
 
-An independent model tester killed a gateway about 4 s before the failed messages of its members expired, under rules of 12 s and 20 s. Up to 12 groups lacked dead letters. [MQT9-7b](bug-MQT9-7b-retention-below-a-members-timeout.md) remains.
+An independent model tester killed a gateway about 4 s before the failed messages of its members expired, under rules of 12 s and 20 s. Up to 12 groups lacked dead letters. [MQT9-7b](bug-MQT9-7b-retention-below-a-members-timeout.md) has the rest.
 
 **Cause.** The home announced an idle group after 4 to 6 s. The member's timeout then followed, since a group's clock advances only with commands. The margin is a fifth of the retention.
 

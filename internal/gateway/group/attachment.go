@@ -79,11 +79,16 @@ func (m *Member) attachToCoordinator() {
 
 // computeLiveness returns how much longer the member is to last without a further sign of life.
 func (a *attachment) computeLiveness() time.Duration {
-	switch m := a.member; {
-	case m.request.TopicWorker == nil && m.CanAnnounceCalls():
-		return gatewayLiveness
-	case m.request.TopicWorker != nil && m.state < memberClosed:
+	if m := a.member; m.request.TopicWorker != nil && m.state < memberClosed {
 		return max(workerLiveness-m.request.TopicWorker.MeasureSilence(), 0)
+	}
+	return a.member.getFullLiveness()
+}
+
+// getFullLiveness returns how long the member lasts after a sign of life.
+func (m *Member) getFullLiveness() time.Duration {
+	if m.request.TopicWorker == nil && m.CanAnnounceCalls() {
+		return gatewayLiveness
 	}
 	return workerLiveness
 }

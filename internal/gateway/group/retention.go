@@ -134,7 +134,12 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 		unixMicro = f.startUnixMicro
 	}
 	margin := max(f.attemptDuration, min(m.request.Timeout, retention/10)) + computeGiveUpMargin(retention)
-	return max(retention-margin-s.measureStoredAge(unixMicro), 0)
+	remaining := retention - s.measureStoredAge(unixMicro)
+	if f.delay-s.measureTimeSinceFailure() > remaining-margin {
+		// No attempt follows this delay, so the time goes to the member that would follow this gateway's death.
+		margin = max(margin, m.computeReplacementTime())
+	}
+	return max(remaining-margin, 0)
 }
 
 // measureAttempt returns failure.attemptDuration, after the count of failed. A first crash is usually a pause or a loss

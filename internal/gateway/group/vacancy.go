@@ -23,6 +23,15 @@ import (
 // an operator's command outwaits one.
 const placeholderLifetime = 2 * time.Second
 
+// announcementDelay is the time from a group's last command to its first announcement, at a sweep of its home.
+const announcementDelay = wire.GroupWorkerLiveness + 500*time.Millisecond
+
+// computeReplacementTime returns the time from the death of the gateway of a group's last member until a placeholder
+// has its shards. The member's timeout follows the announcement, since only commands advance the group's clock.
+func (m *Member) computeReplacementTime() time.Duration {
+	return announcementDelay + m.getFullLiveness()
+}
+
 // vacancyCheck is the next one of a group. It is obsolete once Groups.vacancyChecks has another.
 type vacancyCheck struct {
 	request JoinRequest

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/gateway/group"
-	"github.com/hivelane/hivelane/internal/testing/knownbug"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -104,8 +103,16 @@ func TestFailedMessageWithAShortRetentionOutlastsItsGateway(t *testing.T) {
 }
 
 func TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway(t *testing.T) {
-	count := countDeadLettersAfterKill(t, 6*time.Second, 1500*time.Millisecond)
-	knownbug.Expect(t, "MQT9-7b", count == 0, "the failed message has no dead letter")
+	const step = 250 * time.Millisecond
+	for retention := time.Second; retention <= 6*time.Second; retention += time.Second {
+		for leadTime := step; leadTime < retention-step; leadTime += step {
+			t.Run(fmt.Sprint("retention=", retention, "/leadTime=", leadTime), func(t *testing.T) {
+				if count := countDeadLettersAfterKill(t, retention, leadTime); count != 1 {
+					t.Errorf("%d dead letters, expected 1", count)
+				}
+			})
+		}
+	}
 }
 
 // The home keeps a placeholder whose leave is lost, so the next check finds a member.
