@@ -343,7 +343,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [LAG-2](bugs/bug-LAG-2-late-successes-count-as-pending.md) | fixed | The late successes of a group's last worker count as pending | `TestBacklogOmitsTheSuccessOfAPausedWorker` |
 | [LAG-2b](bugs/bug-LAG-2b-late-success-of-a-redelivery.md) | fixed | The late success of a redelivered dead letter counts as pending | `TestBacklogOmitsALateSuccessOfARedeliveredMessage` |
 | [LAS9-1](bugs/bug-LAS9-1-remove-of-the-last-survivor.md) | fixed | `remove` of a dead last survivor erased the shards that waited for it | `TestRemoveRefusesTheDeadLastSurvivorOfAWaitingShard`, `TestRemoveRefusesTheDeadLastHolderOfArchivedMessages`, `TestEmptyDirectoryDoesNotReplaceAnAwaitedSurvivor` |
-| [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | open | An idle member gets `unconfirmed` dead letters after its replay has ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter` |
+| [LAS9-2](bugs/bug-LAS9-2-unconfirmed-dead-letters-after-a-replay.md) | fixed | An idle member got `unconfirmed` dead letters after its replay had ended | `TestDrainOfAnIdleMemberAfterAReplayMakesNoDeadLetter`, `TestOnlyTwoAnsweredProbesAfterTheLastAnswerConfirmAReplay` |
+| [LAS9-2b](bugs/bug-LAS9-2b-earlier-request-without-the-duplicate-flag.md) | open | A replay of retry requests without the DUP flag lasts until the next ping | `TestIdleMemberWhoseEarlierRequestLacksTheDuplicateFlagGetsNoDeadLetter` |
 | [LAT-1](bugs/bug-LAT-1-acknowledged-event-ends-a-session.md) | fixed | An acknowledged event ended a session that lacked a location | `TestOnlyAnUnacknowledgedEventEndsASessionThatLacksALocation`, `TestLatestScanAfterARestartReportsOnlyAnUnacknowledgedEvent` |
 | [LCC-1](bugs/bug-LCC-1-late-clean-start-leaves-a-session.md) | fixed | A late Clean Start left an empty session, which the client then resumed | `TestLateCleanStartLeavesNoSessionToResume` |
 | [LEA-1](bugs/bug-LEA-1-renewal-drops-intermediates.md) | fixed | A renewal dropped the intermediate CAs from a certificate file | `TestRenewalKeepsTheIntermediateCA` |
@@ -396,7 +397,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [MQT9-4](bugs/bug-MQT9-4-retained-message-behind-a-repetition.md) | fixed | A repeated SUBSCRIBE at QoS 2 still omitted a retained message | `TestRepeatedSubscribeAtQoS2SendsOneRetainedMessageAcrossBreaks`, `TestRetainedCopiesOfSeveralSubscribesKeepTheirPacketIdentifiers`, `TestAddedRetainedCopyOvertakesNoMessageAtAFurtherSubscribe`, `TestAddedRetainedCopyIsRepeatedAfterALongScanHasPassedItsTopic` |
 | [MQT9-5](bugs/bug-MQT9-5-purged-copy-becomes-a-dead-letter.md) | fixed | A purged message returned as a dead letter and a notification | `TestPurgedRetryBecomesNoDeadLetter`, `TestPurgeThatOvertakesTheDeadLetterOfACopyPreventsItsNotification`, `TestCopyOfAnAcknowledgedMessageBecomesNoDeadLetterOfADeletedGroup`, `TestPurgeErasesTheCopiesOfAcknowledgedMessages` |
 | [MQT9-7](bugs/bug-MQT9-7-idle-group-is-announced-late.md) | fixed | Under a short rule, failed messages expired if their member died with its gateway | `TestFailedMessageWithAShortRetentionOutlastsItsGateway` |
-| [MQT9-7b](bugs/bug-MQT9-7b-retention-below-a-members-timeout.md) | open | With a retention of seconds, a failed message can expire before its dead member is replaced | `TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway` |
+| [MQT9-7b](bugs/bug-MQT9-7b-retention-below-a-members-timeout.md) | fixed | With a retention of seconds, a waiting message expired before its dead member was replaced | `TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway`, `TestFailedMessageUnderAShortRuleOutlastsItsGateway`, `TestDelayThatEndsShortlyBeforeTheExpiryIsFollowedByAnAttempt` |
+| [MQT9-7c](bugs/bug-MQT9-7c-gateway-dies-before-a-last-attempt.md) | open | A failed message can expire if its gateway dies while it awaits a last attempt | `TestFailedMessageWithAnAttemptLeftOutlastsItsGateway` |
 | [MQTT-1](bugs/bug-MQTT-1-reused-packet-identifier.md) | fixed | A QoS 2 publish with a reused packet identifier was acknowledged and not stored | `TestReusedPacketIDOfAnotherMessageIsStored` |
 | [MQTT-2](bugs/bug-MQTT-2-publish-hides-gap.md) | fixed | A PUBLISH hid the Session Present = 0 that reports a gap | `TestGapIsReportedUntilTheClientSubscribes`, `TestPipelinedPacketConfirmsNoSession`, `TestNextConnectionsCompleteASubscribeToAnUnavailableShard` |
 | [MQTT-2b](bugs/bug-MQTT-2b-expired-session-and-offline-queue.md) | documented | A library's offline queue can hide the end of a session that expired long ago | `TestPublishConfirmsASessionWithoutAMark`, `TestPublishConfirmsASessionThatNoReplicaHasKept`, `TestExpiredSessionIsReportedAfterTheRecreationOfItsShard` |

@@ -137,7 +137,7 @@ func (s *strand) computeTimeToGiveUp(unixMicro int64) time.Duration {
 	remaining := retention - s.measureStoredAge(unixMicro)
 	if f.delay-s.measureTimeSinceFailure() > remaining-margin {
 		// No attempt follows this delay, so the time goes to the member that would follow this gateway's death.
-		margin = max(margin, m.computeReplacementTime())
+		margin = max(margin, min(m.computeReplacementTime(), retention/2))
 	}
 	return max(remaining-margin, 0)
 }

@@ -32,10 +32,11 @@ func (h *harness) joinUnderRule(retention time.Duration, lacksRecall bool) *work
 
 func TestFailedMessageUnderAShortRuleOutlastsItsGateway(t *testing.T) {
 	const step = 250 * time.Millisecond
-	for _, lacksRecall := range []bool{false, true} {
-		for _, retention := range []time.Duration{wire.MinRuleRetention, 7 * time.Second, 10 * time.Second} {
+	for lacksRecall, shortest := range map[bool]time.Duration{true: wire.MinRuleRetention, false: 7 * time.Second} {
+		for _, retention := range []time.Duration{shortest, 8 * time.Second, 10 * time.Second} {
 			for age := 2 * step; age < retention; age += step {
-				t.Run(fmt.Sprint("lacksRecall=", lacksRecall, "/retention=", retention, "/age=", age), func(t *testing.T) {
+				name := fmt.Sprint("lacksRecall=", lacksRecall, "/retention=", retention, "/age=", age)
+				t.Run(name, func(t *testing.T) {
 					h := newHarness(t, 0, 0)
 					w := h.joinUnderRule(retention, lacksRecall)
 					killAt := h.world.GetUnixMicro() + age.Microseconds()

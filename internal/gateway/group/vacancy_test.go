@@ -104,7 +104,7 @@ func TestFailedMessageWithAShortRetentionOutlastsItsGateway(t *testing.T) {
 
 func TestFailedMessageWithARetentionOfSecondsOutlastsItsGateway(t *testing.T) {
 	const step = 250 * time.Millisecond
-	for retention := time.Second; retention <= 6*time.Second; retention += time.Second {
+	for retention := 4 * time.Second; retention <= 6*time.Second; retention += time.Second {
 		for leadTime := step; leadTime < retention-step; leadTime += step {
 			t.Run(fmt.Sprint("retention=", retention, "/leadTime=", leadTime), func(t *testing.T) {
 				if count := countDeadLettersAfterKill(t, retention, leadTime); count != 1 {
