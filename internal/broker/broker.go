@@ -183,6 +183,7 @@ func New(dependencies Dependencies, config Config) *Broker {
 	links.Handle(wire.TypeArchiveRemovals, b.handleArchiveRemovals)
 	links.Handle(wire.TypeArchiveLoad, b.handleArchiveLoad)
 	links.Handle(wire.TypeGatewayRunning, b.handleGatewayRunning)
+	links.Handle(wire.TypeGatewayAwaited, b.handleGatewayAwaited)
 	links.Handle(wire.TypeBackfillRequest, b.handleBackfillRequest)
 	links.Handle(wire.TypeBackfillReply, b.handleBackfillReply)
 	links.Handle(wire.TypeInheritanceRequest, b.handleInheritanceRequest)
@@ -209,13 +210,13 @@ func (b *Broker) HandlePeerUp(peer link.Session) {
 		b.brokers = append(b.brokers, peer)
 		b.sendCredit(peer)
 		b.groups.HandlePeerUp(peer.GetInfo().ID, peer)
-		b.announceGateway(peer)
+		b.announceServicePhase(peer)
 	}
 	if peer.GetInfo().Roles.Has(wire.RoleIngress | wire.RoleEgress) {
 		b.gateways, b.isCreditStale = append(b.gateways, peer), true
 		b.endGatewayWait()
 		if len(b.gateways) == 1 {
-			b.announceGateway(b.brokers...)
+			b.announceServicePhase(b.brokers...)
 		}
 		b.sendRoutes(peer, 0)
 		b.sendReachedFilterLimit(peer)
@@ -235,6 +236,7 @@ func (b *Broker) HandlePeerDown(peer link.Session) {
 	delete(b.routeLog.firstUnsent, peer)
 	if peer.GetInfo().Roles.Has(wire.RoleBroker) {
 		b.brokers = slices.DeleteFunc(b.brokers, isPeer)
+		b.downtime.servingBrokers = slices.DeleteFunc(b.downtime.servingBrokers, isPeer)
 		b.addAbsentBroker(peer.GetInfo().ID, b.memory.credits[peer.GetInfo().ID].LimitBytes)
 		b.groups.HandlePeerDown(peer.GetInfo().ID)
 	}

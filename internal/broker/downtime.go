@@ -14,7 +14,9 @@ type servicePhase int
 
 const (
 	phaseServing servicePhase = iota
-	// phaseAwaitingGateway lasts from a start with a shutdown's files until any broker has a session with a gateway.
+	// phaseAwaitingGateway lasts from the start after a shutdown until any broker has a session with a gateway. A broker
+	// learns of the shutdown from its files, or from a peer in this phase. Only a broker that knows of no gateway follows
+	// a peer, since a broker that starts late has such files too.
 	phaseAwaitingGateway
 	// phaseDraining lasts from the drain of a shutdown until the exit.
 	phaseDraining
@@ -26,6 +28,8 @@ type downtime struct {
 	isShutdownReported bool
 	// frozenAt is the local time at which isTimeFrozen last became true.
 	frozenAt time.Duration
+	// servingBrokers are the open sessions that have delivered a wire.GatewayRunning.
+	servingBrokers []link.Session
 }
 
 func (b *Broker) setDowntime(phase servicePhase, isShutdownReported bool) {
@@ -65,18 +69,34 @@ func (b *Broker) awaitGateway() {
 	}
 }
 
-// announceGateway reaches a broker without a link to any gateway, which serves clients through its followers.
-func (b *Broker) announceGateway(brokers ...link.Session) {
+// announceServicePhase sends wire.GatewayRunning for a broker without a link to any gateway, which serves clients
+// through its followers, and wire.GatewayAwaited for a broker without the files of the shutdown.
+func (b *Broker) announceServicePhase(brokers ...link.Session) {
 	for _, peer := range brokers {
-		if len(b.gateways) > 0 && !b.isDraining() && peer.GetVersion() >= wire.Version7 {
+		switch {
+		case peer.GetVersion() < wire.Version7 || b.isDraining():
+		case len(b.gateways) > 0:
 			peer.Send(&wire.GatewayRunning{})
+		case b.downtime.phase == phaseAwaitingGateway:
+			peer.Send(&wire.GatewayAwaited{})
 		}
 	}
 }
 
-func (b *Broker) handleGatewayRunning(_ link.Session, body []byte) error {
+func (b *Broker) handleGatewayRunning(peer link.Session, body []byte) error {
+	if !slices.Contains(b.downtime.servingBrokers, peer) {
+		b.downtime.servingBrokers = append(b.downtime.servingBrokers, peer)
+	}
 	b.endGatewayWait()
 	return new(wire.GatewayRunning).Decode(body)
+}
+
+func (b *Broker) handleGatewayAwaited(_ link.Session, body []byte) error {
+	if b.downtime.phase == phaseServing && len(b.gateways) == 0 && len(b.downtime.servingBrokers) == 0 {
+		b.setServicePhase(phaseAwaitingGateway)
+		b.announceServicePhase(b.brokers...)
+	}
+	return new(wire.GatewayAwaited).Decode(body)
 }
 
 func (b *Broker) endGatewayWait() {

@@ -27,7 +27,7 @@ var (
 		&Handshake{}, &Heartbeat{}, &Directory{}, &Route{}, &Propose{}, &Result{}, &RelayedResult{}, &Credit{}, &BackfillRequest{},
 		&ReplicaSizes{}, &RelayedCredit{}, &ArchiveSummary{}, &ArchiveAge{}, &Purged{}, &ArchiveLoad{}, &Receipt{},
 		&ArchiveStateRequest{}, &ArchiveStateReply{}, &ArchiveRangeRequest{}, &ArchiveRemovals{}, &GatewayRunning{},
-		&IdleGroup{}, &ExitQuery{}, &ExitProof{}, &AbsenceReport{},
+		&GatewayAwaited{}, &IdleGroup{}, &ExitQuery{}, &ExitProof{}, &AbsenceReport{},
 		&TrunkOpen{}, &TrunkEndpoints{}, &TrunkBatch{}, &TrunkRoute{}, &TrunkClosed{}, &TrunkInput{},
 		&OpenFeed{}, &FeedOpened{}, &FeedMessage{}, &FeedClosed{}, &CloseFeed{}, &Fetch{}, &FetchResult{},
 		&JoinGroup{}, &GroupMessage{}, &GroupAcknowledgment{}, &LeaveGroup{}, &GroupRecall{}, &GroupRunningCalls{},
