@@ -61,14 +61,6 @@ func (b *Broker) isTimeFrozen() bool {
 // FreezeTime precedes the drain of a shutdown.
 func (b *Broker) FreezeTime() { b.setServicePhase(phaseDraining) }
 
-// awaitGateway follows the load of the states.
-func (b *Broker) awaitGateway() {
-	isStopped := func(pending *archive) bool { return pending.state.IsStopped() }
-	if slices.ContainsFunc(slices.Concat(b.loading.pending...), isStopped) {
-		b.setServicePhase(phaseAwaitingGateway)
-	}
-}
-
 // announceServicePhase sends wire.GatewayRunning for a broker without a link to any gateway, which serves clients
 // through its followers, and wire.GatewayAwaited for a broker without the files of the shutdown.
 func (b *Broker) announceServicePhase(brokers ...link.Session) {

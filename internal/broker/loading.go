@@ -50,7 +50,6 @@ func (b *Broker) loadFiles() {
 		ListingInterval: config.Interval,
 	}, b.restoreState)
 	b.restoreAges()
-	b.awaitGateway()
 	if config.KnownDamage != nil {
 		b.saver.store.ReportDamage(config.KnownDamage)
 	}
@@ -71,6 +70,9 @@ func (b *Broker) restoreState(state *saved.State) error {
 	if err := decodeSavedState(&s.state, state); err != nil {
 		s.state.Release()
 		return err
+	}
+	if s.state.IsStopped() {
+		b.setServicePhase(phaseAwaitingGateway)
 	}
 	if state.IsRestored {
 		s.state.ForgetStop()

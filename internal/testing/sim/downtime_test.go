@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hivelane/hivelane/internal/broker"
+	"github.com/hivelane/hivelane/internal/broker/saved"
 	"github.com/hivelane/hivelane/internal/wire"
 )
 
@@ -25,6 +26,18 @@ func (s *Simulation) waitUntilLeader(n *node) {
 	if !s.runUntil(2*time.Minute, func() bool { return s.findLeader(0) == n }) {
 		s.abortf("%s does not lead the shard, expected it to be the preferred leader", n.info.Name)
 	}
+}
+
+// expectAgingOnlyAfterALateGateway starts the gateways. It expects two messages after first, and one session.
+func (s *Simulation) expectAgingOnlyAfterALateGateway(first wire.Position, expectedGap wire.GapReason) {
+	s.runFor(3*s.config.Retention + 2*time.Minute)
+	for _, gateway := range s.selectNodes(wire.RoleIngress | wire.RoleEgress) {
+		gateway.start()
+	}
+	s.expectResume(first, 2, expectedGap)
+	s.expectSessionCount(1)
+	s.runFor(2 * s.config.Retention)
+	s.expectSessionCount(0)
 }
 
 func configureLateRepair(config *Config) {
@@ -54,17 +67,9 @@ func TestNothingAgesBeforeTheFirstGatewayOnABrokerWithoutTheFilesOfTheShutdown(t
 				s.publishSeveral(2, 100)
 				s.putExpiringSession()
 				c.shutDown(s, leader)
-				gateways := s.selectNodes(wire.RoleIngress | wire.RoleEgress)
-				s.startAllNodes(time.Second, gateways...)
+				s.startAllNodes(time.Second, s.selectNodes(wire.RoleIngress|wire.RoleEgress)...)
 				s.waitUntilLeader(leader)
-				s.runFor(3*s.config.Retention + 2*time.Minute)
-				for _, gateway := range gateways {
-					gateway.start()
-				}
-				s.expectResume(first, 2, wire.GapRestart)
-				s.expectSessionCount(1)
-				s.runFor(2 * s.config.Retention)
-				s.expectSessionCount(0)
+				s.expectAgingOnlyAfterALateGateway(first, wire.GapRestart)
 			})
 		})
 	}
@@ -90,5 +95,22 @@ func TestLateBrokerFreezesNoPeerAfterTheFirstGatewayHasRun(t *testing.T) {
 		for _, gateway := range s.selectNodes(wire.RoleIngress | wire.RoleEgress) {
 			gateway.start()
 		}
+	})
+}
+
+func TestNothingAgesBeforeTheFirstGatewayAfterARestore(t *testing.T) {
+	testScenario(t, configureSaves(broker.SaveState), func(s *Simulation) {
+		first := s.publishSeveral(1, 100)
+		s.publishSeveral(2, 100)
+		s.putExpiringSession()
+		s.saveCluster(true)
+		s.stopAllNodes(false)
+		for _, n := range s.selectNodes(wire.RoleBroker) {
+			if err := saved.MarkRestored(n.disk); err != nil {
+				s.abortf("mark the files of %s: %v", n.info.Name, err)
+			}
+		}
+		s.startAllNodes(time.Second, s.selectNodes(wire.RoleIngress|wire.RoleEgress)...)
+		s.expectAgingOnlyAfterALateGateway(first, wire.GapLost)
 	})
 }
