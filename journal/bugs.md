@@ -442,7 +442,8 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS9-5](bugs/bug-OPS9-5-shutdown-exits-before-its-last-writes.md) | fixed | `shutdown` exited with 0 before its last files were written | `TestSealWaitsForASlowDiskAndNotForAFrozenOne`, `TestShutdownWaitsForTheLastWritesOfABroker` |
 | [OPS9-6](bugs/bug-OPS9-6-start-paces-a-rebalance.md) | fixed | After a start, an idle cluster reports a lack of capacity | `TestRestartOfAllBrokersPacesNoRebalance` |
 | [OPS9-7](bugs/bug-OPS9-7-last-saved-copies-are-released.md) | fixed | Stops, a drain and a recovery released the last saved copies of waiting shards | `TestBrokerWithTheFilesOfAWaitingShardIsNotReleased`, `TestRecoveryKeepsTheFilesOfAStoppedBrokerThatItDoesNotName`, `TestRecreatedShardGetsNoMajorityOfExitedFounders` |
-| [OPS10-1](bugs/bug-OPS10-1-broker-without-files-ages-before-a-gateway.md) | fixed | After a shutdown, a broker without its files let messages and sessions expire before any gateway ran | `TestNothingAgesBeforeTheFirstGatewayOnABrokerWithoutTheFilesOfTheShutdown`, `TestLateBrokerFreezesNoPeerAfterTheFirstGatewayHasRun` |
+| [OPS10-1](bugs/bug-OPS10-1-broker-without-files-ages-before-a-gateway.md) | fixed | After a shutdown, a broker without its files let messages and sessions expire before any gateway ran | `TestNothingAgesBeforeTheFirstGatewayOnABrokerWithoutTheFilesOfTheShutdown`, `TestNothingAgesBeforeTheFirstGatewayAfterARestore`, `TestLateBrokerFreezesNoPeerAfterTheFirstGatewayHasRun` |
+| [OPS10-3](bugs/bug-OPS10-3-obsolete-memory-record-refuses-a-start.md) | fixed | After a rollback, an obsolete record of a shutdown's memory kept the new release from starting | `TestMemoryRecordAppliesOnlyToItsOwnInventory` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
 | [OPS-3](bugs/bug-OPS-3-safe-to-stop-ignores-stopping-host.md) | fixed | `safe-to-stop` counts on a host that is shutting down | `TestAdmittedBrokerCountsAsStoppedUntilItsExit` |
