@@ -142,7 +142,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [DSN-1c](bugs/bug-DSN-1c-paced-repair-leaves-two-voters.md) | fixed | A paced repair leaves shards with two voters for too long | `TestHostPausesSoonAfterTheReturnOfAnotherZonesBrokers` |
 | [DSN-1d](bugs/bug-DSN-1d-proxies-overload-the-survivors.md) | fixed | Proxies for a slow survivor overload the others | `TestSlowLeaderHasAProxyOnlyWithAFastMajority` |
 | [DSN-2](bugs/bug-DSN-2-two-slow-hosts-in-different-zones.md) | fixed | Two slow hosts stall the shards that they share | `TestTwoSlowHostsInDifferentZonesKeepThePauseLimit` |
-| [DSN-2b](bugs/bug-DSN-2b-shards-of-two-slow-hosts-can-collapse.md) | open | The shards of two slow hosts can pause for far longer than their speed requires | `TestSecondCappedHostKeepsThePauseLimitOfSharedShards` |
+| [DSN-2b](bugs/bug-DSN-2b-shards-of-two-slow-hosts-can-collapse.md) | open | The shards of two slow hosts can pause for far longer than their speed requires | `TestBacklogDoesNotAlternateBetweenTwoCappedHosts` |
 | [DSN-3](bugs/bug-DSN-3-unjoined-host-holds-clients.md) | fixed | A host that had not joined held its clients without an answer | `TestHostThatHasNotJoinedClosesItsClients` |
 | [DSN-3b](bugs/bug-DSN-3b-status-wait-before-the-join.md) | fixed | `status --wait` succeeds through a node that has not joined | `TestStatusWaitsUntilTheAskedNodeHasJoined` |
 | [DSN-4](bugs/bug-DSN-4-needed-survivor-is-quarantined.md) | fixed | A survivor that every majority needs is treated as a slow host | `TestBrieflySlowSurvivorOfAZoneLossKeepsThePauseLimit` |

@@ -43,7 +43,7 @@ Without the pacing and those two, 4 of 15 real runs of several variants collapse
 
 **Wrong guess.** I first ruled out the stale readers, because my trace classified a catch-up after its index had advanced.
 
-## What remains
+## What remained of the attempt
 
 **The script still fails in some runs.** On a busy machine, ten of twelve took 0.6 to 1.6 s, one 2.2 s, and one 12.6 s without a failed publish. We first suspected these rules, but the code before them collapses too.
 It was not traced. In those of earlier variants, a backlog of 2 s ended the leader's session with one slow host, since `NeedsBroker` counts the other as part of a quorum. The other's catch-up was then no longer paced, and ended its session in turn.
@@ -56,6 +56,7 @@ With the simulator's fair cap, which fixes a connection's share when a segment e
 
 ## Why it was removed
 
+It [returned](#the-five-rules-again) once the collapse was fixed.
 The unchanged script ran alternately on pairs of commits, eight or ten clusters at a time on 32 cores. No run failed a publish. During the second pair, the hypervisor took much CPU time.
 
 | Commit | Runs above 2 s | Their pauses, s |
@@ -103,3 +104,40 @@ A review found that two such followers then kept a slow leader whose report show
 Now most of the follower's own links must still have a queue, and the leader must report few pauses. That also covers a leader with one other host, which reports a round trip of 0.
 The times are then the same as without the rule (`TestFormerOutliersReplaceASlowLeader`). Twelve real runs with caps of 1,800 kbit/s took 2.1 to 8.9 s, and none elected a capped host.
 Asking third machines for their opinion of the leader failed: under a fair cap only the followers find it slow, and pauses confirm it only now and then.
+
+## The five rules again
+
+Without the collapse, 7 of 24 traced runs still exceeded 2 s, with four clusters on five CPUs that were half idle. So a lack of CPU time was not the cause. The slowest delivery waited for one of two things:
+
+- The fast leader's only follower was the second host, whose connection TCP starved for 2 to 4 s. The first host was held back, nearly current, and often idle.
+- The second host had led the shard. The election ended after 1.2 to 1.4 s, and the first host's catch-up or the probe of the previous leader took as long again.
+
+These runs end 5 to 20 s after the second cap. **H** holds back at the suspicion, **P** sends the previous leader no probe, **C** paces the catch-up, and **R** ignores stale readers.
+**V** is the old fifth rule, which uses both followers once a commit has waited. **W** instead uses the held-back one if the other's round trip is above twice its own plus 200 ms.
+
+| Rules | Real, 2,400 kbit/s: above 2 s; mean, s | Real, 1,800 kbit/s: mean; longest, s | Simulated 260 kB/s, s | 190 kB/s, s | 260 and 100 kB/s, s |
+|---|---|---|---|---|---|
+| None | 7 of 24; 1.6 | 4.3; 8.9 in 12 | 1.1 to 2.4 | 1.8 to 5.6 | 10.1 to 14.4 |
+| W | 6 of 10; 2.7 | | | | |
+| H, P | 1 of 12; 1.2 | 5.8; 10.9 in 8 | 1.1 to 1.9 | 1.7 to 5.0 | 7.1 to 17.0 |
+| H, P, W | 1 of 10; 1.4 | | | | |
+| H, P, C, R | 1 of 12; 1.1 | 2.9; 9.1 in 8 | 0.9 to 1.6 | 1.5 to 5.4 | 8.2 to 17.0 |
+| Those and V | 0 of 12; 1.2 | 2.9; 6.2 in 8 | 1.0 to 1.8 | 2.0 to 8.4 | 4.7 to 8.6 |
+| **Those and W** | 2 of 34; 1.2 | 3.9; 8.3 in 12 | 1.0 to 1.5 | 2.7 to 3.7 | 4.9 to 9.3 |
+
+The simulated columns have eight seeds. W alone is harmful, since it starts catch-ups that nothing paces. I chose W for the simulator's worst cases, and the few real runs at 1,800 kbit/s favor V or neither.
+Stopping all spare traffic for 3 s after a second quarantine gained nothing (2 of 20 above 2 s). Requiring both V's and W's condition took up to 6.0 s at 190 kB/s.
+Without the rules, and with H and P alone, one seed of the last column counted no shared shard and took 5 and 9 s for the others. It is not in the ranges, and was not traced.
+
+The unchanged script ran in two consecutive batches, six clusters at a time on five CPUs of a busy machine. No run failed a publish.
+
+| Code | Above 2 s | Median, s | Longest, s |
+|---|---|---|---|
+| Without the rules | 7 of 24 | 1.7 | 3.4 |
+| With them | 4 of 30 | 1.3 | 3.6 |
+
+That alone could be chance. With the traced runs, it is 14 of 48 against 6 of 64. Three controls took 0.6 to 0.7 s.
+The cost is that a reader of the second host can wait 1.5 s longer.
+
+**What remains.** In both traced runs above 2 s, the previous leader had appended entries that its successor lacked. So it rejected the first append, and was probed through its queue after all.
+Meanwhile the first host's paced window was shared with the catch-ups of shards that only had readers there. Not tried: giving that window first to the shards that wait for a commit.

@@ -1,10 +1,14 @@
 # DSN-2b: the shards of two slow hosts can pause for far longer than their speed requires
 
 - **State:** open
-- **Test:** `TestSecondCappedHostKeepsThePauseLimitOfSharedShards` in `internal/testing/sim`
-- **Known issue:** If two broker hosts in different zones become slow, the shards that they share pause, usually for 1 to 2 s. Some runs on real processes take several seconds, and more if one host is far slower than the other.
+- **Outcome:** tried and failed
+- **Test:** `TestBacklogDoesNotAlternateBetweenTwoCappedHosts` in `internal/testing/sim`
+- **Known issue:** If two broker hosts in different zones become slow, the shards that they share pause. With capacity for twice those shards' traffic, that usually lasts 1 to 1.5 s, but 6 of 64 runs on real processes took 2.5 to 3.6 s. With 1.5 times that traffic, 12 runs took 1.8 to 8.3 s.
 
 This remains of [DSN-2](bug-DSN-2-two-slow-hosts-in-different-zones.md), and showed in many runs of that reviewer's script. The caps leave twice the traffic of the shared shards, so a long pause is not the hosts' speed.
-The test shows pauses of up to 2.4 s. Two causes of a collapse are fixed (`TestBacklogDoesNotAlternateBetweenTwoCappedHosts`, `TestSlowMembersDoNotReplaceAFasterLeader`).
 
-[A second slow host](../second-slow-host.md) has the trace, a fix that was removed again, and the causes of the collapse.
+Two causes of a collapse for 10 to 30 s are fixed (the test's limit of 8 s, and `TestSlowMembersDoNotReplaceAFasterLeader`).
+Five rules in `replica/hold_back.go` keep the simulated script within 2 s (`TestSecondCappedHostKeepsThePauseLimitOfSharedShards`). The test above has lower caps, and still exceeds 2 s.
+
+The rest is an election of about 1.3 s, after which the new leader waits for its predecessor's queue or for the other host's catch-up.
+[A second slow host](../second-slow-host.md) has the traces, every variant's numbers, the costs, and what is left to try.

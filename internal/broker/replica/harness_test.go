@@ -30,6 +30,9 @@ type testLink struct {
 	hasQueue bool
 	// isSenderSlower is the other machines' opinion of the two ends.
 	isSenderSlower bool
+	// isPacedWindowFull stops the catch-ups that another voter could make unnecessary.
+	isPacedWindowFull bool
+	roundTrip         time.Duration
 }
 
 func (l *testLink) GetVersion() int                        { return cmp.Or(l.version, wire.PeerProtocolVersion) }
@@ -44,6 +47,15 @@ func (l *testLink) IsSuspected() bool                      { return l.isSlow || 
 func (l *testLink) IsQuarantined() bool                    { return l.isSlow || l.wasSlow }
 func (l *testLink) IsFasterThanThisHost() bool             { return l.isSenderSlower }
 func (l *testLink) IsRecovering() bool                     { return l.isSlow }
+
+func (l *testLink) EstimateRoundTrip() time.Duration { return l.roundTrip }
+
+func (l *testLink) CountPacedBytes() int {
+	if l.isPacedWindowFull {
+		return 0
+	}
+	return math.MaxInt
+}
 
 func (l *testLink) CountSpareBytes() int {
 	if l.hasBacklog {

@@ -147,6 +147,9 @@ func (g *Group) createFollower(member wire.Member) *follower {
 	}
 	switch {
 	case f.link == nil:
+	case l.sentIndex < l.noOpIndex && g.needsPreviousLeader(f):
+		f.state, f.streamingSince = followerStreaming, g.set.clock.Now
+		g.sendEntries(f.link, f.ID, l.sentIndex, l.sentIndex, 0, nil)
 	case (f.link.IsQuarantined() || f.link.HasQueue()) &&
 		len(g.log.getBytes(g.log.baseIndex, l.sentIndex)) > maxUnprobedBytes:
 		g.sendProbe(f)
@@ -410,7 +413,7 @@ func (g *Group) checkFollower(f *follower) bool {
 			g.sendProbe(f)
 		}
 		return false
-	case f.matchIndex < g.leadership.sentIndex && f.link.HasBacklog() && !g.isChainCandidate(f) && g.isDispensable(f):
+	case g.mustHoldBack(f):
 		g.holdBack(f)
 	case f.matchIndex >= f.awaitedIndex:
 		f.awaitedIndex, f.lagCount = g.leadership.sentIndex, 0

@@ -27,8 +27,12 @@ type Link interface {
 	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
+	// CountPacedBytes is at least CountSpareBytes, and permits a short queue during a backlog too.
+	CountPacedBytes() int
 	// HasQueue reports whether frames wait longer on this link than on most others.
 	HasQueue() bool
+	// EstimateRoundTrip returns the current round trip, which includes the queues.
+	EstimateRoundTrip() time.Duration
 	// IsSuspected reports whether the broker has just been far slower than the others.
 	IsSuspected() bool
 	// IsQuarantined reports whether the broker has stayed slow, or did so too recently to be relied on.
@@ -81,6 +85,7 @@ type Set struct {
 	unanswered []*session
 	reports    reportQueue
 	catchUps   catchUpQueue
+	quarantine quarantineState
 	// nextTransferAt paces leadership transfers, each of which moves a shard's feeds.
 	nextTransferAt time.Duration
 	// isLeaving is set by SetYielding, and isStopping by Leave.

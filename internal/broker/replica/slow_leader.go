@@ -74,6 +74,7 @@ func (g *Group) isLeaderInGrace() bool {
 
 // HandleQuarantineChange must be called after the result of a Link's IsQuarantined has changed.
 func (s *Set) HandleQuarantineChange() {
+	s.updateQuarantineState()
 	for _, g := range s.groups {
 		switch {
 		case g == nil:

@@ -33,9 +33,13 @@ type Session interface {
 	// is math.MaxInt unless one end is short of capacity.
 	HasBacklog() bool
 	CountSpareBytes() int
+	// CountPacedBytes is at least CountSpareBytes, and permits a short queue during a backlog too.
+	CountPacedBytes() int
 
 	// HasQueue reports whether frames have recently begun to wait longer than on the sessions with most other hosts.
 	HasQueue() bool
+	// EstimateRoundTrip returns the current round trip, which includes the queues.
+	EstimateRoundTrip() time.Duration
 
 	// GetMaxFrameAge bounds the time that the frame being dispatched has spent in transit.
 	GetMaxFrameAge() time.Duration

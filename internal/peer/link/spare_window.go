@@ -22,6 +22,9 @@ const (
 	spareGrowthDivisor = 2
 	// It is at least what the session has recently delivered in failover.SlowRoundTrip.
 	spareFloorDivisor = int64(windowDuration / failover.SlowRoundTrip)
+	// The window of CountPacedBytes is minPacedWindowBytes plus pacedFloorFactor times that floor.
+	minPacedWindowBytes = 32 << 10
+	pacedFloorFactor    = 2
 	// maxSpareQueue applies if the other hosts queue too, so that no round trip is slow beside theirs.
 	maxSpareQueue = 2 * failover.SlowRoundTrip
 	// A round trip that has stayed slow for pathPeriod without such frames is not caused by them.
@@ -41,7 +44,9 @@ type spareWindow struct {
 // updateSpareWindow runs once per tick, and takes the bytes of RecordCatchUp that have arrived since the last one.
 func (p *Peer) updateSpareWindow(deliveredBytes int64) {
 	w, now := &p.window.spare, p.clock.Now
-	lacksCapacity := p.liveness.host.isQuarantined || p.liveness.report.IsLoopFull || p.manager.isLoopFull()
+	// Beside a quarantined host, some groups will need a suspected one, and must wait for all that it has queued.
+	isSlowHost := p.liveness.host.isQuarantined || (p.IsSuspected() && p.manager.hostTable.lastSlowHost != nil)
+	lacksCapacity := isSlowHost || p.liveness.report.IsLoopFull || p.manager.isLoopFull()
 	// A congested network never has spare capacity, so a catch-up gets a fixed share there (HasCatchUpCredit).
 	if !lacksCapacity || p.manager.congestion.evidence > 0 {
 		*w = spareWindow{}
@@ -63,7 +68,11 @@ func (p *Peer) updateSpareWindow(deliveredBytes int64) {
 	if isSlow {
 		w.backlogUntil = max(w.backlogUntil, now+p.getBacklogMemory())
 	}
-	w.limitBytes = max(w.limitBytes, minSpareWindowBytes+(p.window.limitBytes-windowPolicy.BaseSize)/spareFloorDivisor)
+	w.limitBytes = max(w.limitBytes, minSpareWindowBytes+p.window.computeSpareFloor())
+}
+
+func (w *sendWindow) computeSpareFloor() int64 {
+	return (w.limitBytes - windowPolicy.BaseSize) / spareFloorDivisor
 }
 
 // getBacklogMemory returns the time by which a backlog outlasts a slow round trip. While another host is slow too,
@@ -89,4 +98,10 @@ func (p *Peer) CountSpareBytes() int {
 	default:
 		return int(max(w.limitBytes-p.window.countCatchUpBytesInFlight(), 0))
 	}
+}
+
+// CountPacedBytes implements Session.
+func (p *Peer) CountPacedBytes() int {
+	limitBytes := minPacedWindowBytes + pacedFloorFactor*p.window.computeSpareFloor()
+	return max(int(limitBytes-p.window.countCatchUpBytesInFlight()), p.CountSpareBytes())
 }

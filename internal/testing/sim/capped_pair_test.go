@@ -33,7 +33,11 @@ func (s *Simulation) findClosestPartner(n *node) *node {
 // replicas are seconds behind when those shards need them.
 func TestSecondCappedHostKeepsThePauseLimitOfSharedShards(t *testing.T) {
 	t.Parallel()
-	testTwoCappedHosts(t, 260_000, 6*time.Second, func(longest time.Duration) { expectKnownPause(t, "DSN-2b", longest) })
+	testTwoCappedHosts(t, 260_000, 6*time.Second, func(longest time.Duration) {
+		if longest > failover.MaxPause {
+			t.Errorf("the shared shards' deliveries took %s, expected at most %s", longest, failover.MaxPause)
+		}
+	})
 }
 
 // With these caps, the links from the shared shards' fast leader queue for longer than failover.MaxPause. The end of
@@ -44,6 +48,7 @@ func TestBacklogDoesNotAlternateBetweenTwoCappedHosts(t *testing.T) {
 		if limit := 4 * failover.MaxPause; longest > limit {
 			t.Errorf("the shared shards' deliveries took %s, expected at most %s", longest, limit)
 		}
+		expectKnownPause(t, "DSN-2b", longest)
 	})
 }
 
