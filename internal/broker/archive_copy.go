@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hivelane/hivelane/internal/broker/topic"
 	"github.com/hivelane/hivelane/internal/catalog/assignment"
 	"github.com/hivelane/hivelane/internal/wire"
 )
@@ -208,10 +209,10 @@ func (s *shard) awaitsArchiveSnapshot() bool {
 	return false
 }
 
-// limitHistoryWindow moves the start of a history's window past the generations that have lost messages, and past what
-// purges and rules have removed of topicName from the archives. It clears bounds.Start if an archive may have older
-// messages.
-func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds, topicName []byte) {
+// limitHistoryWindow moves the start of a history's window past the generations whose messages may be lost, and past
+// what purges and rules have removed of topicName from the archives. It clears bounds.Start if an archive may have
+// older messages. It returns false while the window depends on files that this broker still reads.
+func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds, topicName []byte) (isKnown bool) {
 	b := s.broker
 	for _, archived := range b.archives[s.id] {
 		bounds.Start = wire.Position{}
@@ -219,11 +220,19 @@ func (s *shard) limitHistoryWindow(bounds *wire.HistoryBounds, topicName []byte)
 		bounds.WindowStartUnixMicro = max(bounds.WindowStartUnixMicro, removedAt)
 	}
 	for generation, age := range s.iterateNeededArchives() {
-		c := b.findCopy(s.id, generation)
-		if c != nil && !b.findStoppedArchive(s.id, generation).isComplete() && (c.isLost() || c.isStalled()) {
-			bounds.WindowStartUnixMicro = max(bounds.WindowStartUnixMicro, b.clock.UnixMicro-age.Microseconds())
+		a, c := b.findStoppedArchive(s.id, generation), b.findCopy(s.id, generation)
+		switch {
+		case a.isComplete():
+			continue
+		case c != nil && (c.isLost() || c.isStalled()):
+		case a != nil && a.state.Read(topicName, wire.Position{}, 1, false, nil).Status != topic.ReadMissing:
+			continue // A loss after the topic's oldest message causes a gap notice.
+		case a != nil && a.isLoading():
+			return false
 		}
+		bounds.WindowStartUnixMicro = max(bounds.WindowStartUnixMicro, b.clock.UnixMicro-age.Microseconds())
 	}
+	return true
 }
 
 // reportArchives adds the needed archives to the replica's report.

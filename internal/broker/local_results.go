@@ -25,7 +25,10 @@ func (s *shard) completeResult(command []byte, result *wire.Result) {
 		}
 	case record.Operation == wire.RecordFindHistory && result.Status == wire.StatusAcknowledged:
 		bounds := s.state.FindHistory(record.ConvertToFindHistory(), clock.UnixMicro)
-		s.limitHistoryWindow(&bounds, record.Key)
+		if !s.limitHistoryWindow(&bounds, record.Key) {
+			*result = wire.Result{Cookie: result.Cookie, Status: wire.StatusBusy}
+			return
+		}
 		result.Value = bounds.Append(nil)
 	case record.Operation == wire.RecordGetOrStart && result.Status == wire.StatusUnknown:
 		if len(record.Filter) > 0 && s.awaitsArchiveSnapshot() {

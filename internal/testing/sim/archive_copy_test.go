@@ -91,23 +91,35 @@ func (s *Simulation) hasLostMessages() bool {
 	return slices.ContainsFunc(status.ProblemDetails, isLoss)
 }
 
-// findWindowStart asks for the history of savedTopic through a broker without a gateway.
-func (s *Simulation) findWindowStart() (unixMicro int64) {
+// makeWindowRequester returns a function that asks for the history of savedTopic through a broker without a gateway,
+// and returns the start of its window, or 0 for a refusal.
+func (s *Simulation) makeWindowRequester() func() (unixMicro int64) {
 	members := s.listMembers()
 	sender := members[1]
+	var bounds wire.HistoryBounds
+	isAnswered := false
 	sender.engine.Links.Handle(wire.TypeResult, func(_ link.Session, body []byte) error {
 		var result wire.Result
-		var bounds wire.HistoryBounds
-		if result.Decode(body) == nil && bounds.Decode(result.Value) == nil {
-			unixMicro = bounds.WindowStartUnixMicro
+		if isAnswered = true; result.Decode(body) != nil || bounds.Decode(result.Value) != nil {
+			bounds = wire.HistoryBounds{}
 		}
 		return nil
 	})
 	command := wire.FindHistoryCommand{Topic: []byte(savedTopic)}.Append(nil)
 	proposal := &wire.Propose{Generation: s.catalog.state.Shards[0].Generation, Cookie: 1 << 20, Command: command}
-	sender.process.Call(func() { sender.engine.Links.GetPeer(members[0].info.ID).Send(proposal) })
-	if !s.runUntil(time.Second, func() bool { return unixMicro != 0 }) {
-		s.abortf("the request for a history has no result")
+	return func() int64 {
+		isAnswered = false
+		sender.process.Call(func() { sender.engine.Links.GetPeer(members[0].info.ID).Send(proposal) })
+		if !s.runUntil(time.Second, func() bool { return isAnswered }) {
+			s.abortf("the request for a history has no result")
+		}
+		return bounds.WindowStartUnixMicro
+	}
+}
+
+func (s *Simulation) findWindowStart() (unixMicro int64) {
+	if unixMicro = s.makeWindowRequester()(); unixMicro == 0 {
+		s.abortf("the request for a history is refused")
 	}
 	return unixMicro
 }
