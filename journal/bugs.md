@@ -443,6 +443,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [OPS9-6](bugs/bug-OPS9-6-start-paces-a-rebalance.md) | fixed | After a start, an idle cluster reports a lack of capacity | `TestRestartOfAllBrokersPacesNoRebalance` |
 | [OPS9-7](bugs/bug-OPS9-7-last-saved-copies-are-released.md) | fixed | Stops, a drain and a recovery released the last saved copies of waiting shards | `TestBrokerWithTheFilesOfAWaitingShardIsNotReleased`, `TestRecoveryKeepsTheFilesOfAStoppedBrokerThatItDoesNotName`, `TestRecreatedShardGetsNoMajorityOfExitedFounders` |
 | [OPS10-1](bugs/bug-OPS10-1-broker-without-files-ages-before-a-gateway.md) | fixed | After a shutdown, a broker without its files let messages and sessions expire before any gateway ran | `TestNothingAgesBeforeTheFirstGatewayOnABrokerWithoutTheFilesOfTheShutdown`, `TestNothingAgesBeforeTheFirstGatewayAfterARestore`, `TestLateBrokerFreezesNoPeerAfterTheFirstGatewayHasRun` |
+| [OPS10-2](bugs/bug-OPS10-2-flag-precedes-the-image.md) | fixed | The changelog added a flag to Kubernetes pods before their new image | None |
 | [OPS10-3](bugs/bug-OPS10-3-obsolete-memory-record-refuses-a-start.md) | fixed | After a rollback, an obsolete record of a shutdown's memory kept the new release from starting | `TestMemoryRecordAppliesOnlyToItsOwnInventory` |
 | [OPS-1](bugs/bug-OPS-1-stop-admits-second-host.md) | fixed | The stop of the catalog leader's host admits a second host | `TestAdmittedBrokerCountsAsStoppedUntilItsExit`, `TestOnlyOneOfTwoConcurrentStopsIsAdmitted`, `TestStoppingBrokerCountsAsStoppedUnderAnyLeader`, `TestStoppingBrokerGetsNoReplica` |
 | [OPS-2](bugs/bug-OPS-2-stop-reservation-expires.md) | fixed | A stop's reservation expires during the shutdown | `TestStoppingBrokerCountsAsStoppedUnderAnyLeader` |
@@ -562,6 +563,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [REC7-3](bugs/bug-REC7-3-throttled-leader-prolongs-leases.md) | fixed | A throttled leader prolonged the leases of its shards | `TestThrottledLeaderProlongsNoLease` |
 | [REC9-1](bugs/bug-REC9-1-refusals-make-a-session-unsavable.md) | fixed | Refused publishes made a session unsavable at full brokers | `TestRefusedPublishesLeaveASessionAtFullBrokersItsDeliveries`, `TestNoPublishFollowsARefusalThatItsSessionCannotSave` |
 | [REC9-2](bugs/bug-REC9-2-inherited-topic-is-refused.md) | fixed | After a shutdown, a subject at its share was refused existing topics | `TestPrincipalAtItsShareReadsTheTopicsOfAStoppedGeneration` |
+| [REC10-1](bugs/bug-REC10-1-history-at-a-start-hides-damage.md) | fixed | A history that began at a start omitted the messages of damaged files, with no gap and a full window | `TestHistoryAtAStartClaimsNoMessageOfDamagedFiles`, `TestHistoryAtAStartClaimsTheMessagesOfIntactFiles` |
 | [REC-1](bugs/bug-REC-1-will-stamped-in-the-past.md) | fixed | A will was stamped in the past after an outage, and expired at once | `TestWillAfterAnOutageHasItsFullMessageExpiry` |
 | [REC-2](bugs/bug-REC-2-will-follows-next-connection.md) | fixed | After an outage, a will followed the next connection's messages | `TestWillPrecedesTheNextSessionAfterAnOutage` |
 | [REC-3](bugs/bug-REC-3-restarted-node-publishes-old-requests.md) | fixed | A restarted node publishes the HTTP requests that waited in its host's accept queue | `TestRequestThatWaitedForARestartedNodeIsRefused` |
