@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,6 +88,65 @@ func TestPublishBeforeADisconnectOutlastsAReconnectInAnOutageOfBothShards(t *tes
 	checkEqual(t, "payloads if only the topic's shard is unreachable", receivePayloads(3), "[first second]")
 	payloads := receivePayloads(0)
 	knownbug.Expect(t, "CLI9-7b", payloads == "[second]", "the payloads are %s", payloads)
+}
+
+// countDropsAtFullBrokers returns the number of dropped publishes of clients that each leave late ones on topicCount
+// topics. A shard counts growth in steps of 1 KiB, so the sizes of their records cover a whole step.
+func countDropsAtFullBrokers(t *testing.T, topicCount int) int {
+	const clientCount, sizeStepBytes = 32, 32
+	c := newWillClusterWithRetention(t, 10*time.Minute, func(c *cluster) { c.brokerMemoryBytes = 64 << 20 })
+	var clientIDs, topics []string
+	for index := range topicCount {
+		topics = append(topics, findTopic(fmt.Sprint("trip/", index, "/"), 3))
+		c.dispatch.subscribe(topics[index])
+	}
+	payloads := c.dispatch.recordPayloads()
+	var drivers []*client
+	for index := range clientCount {
+		clientIDs = append(clientIDs, findClientID(0, fmt.Sprintf("driver-%02d-", index)))
+		drivers = append(drivers, c.connect(0, clientIDs[index], withSession(600)))
+		drivers[index].subscribe(strings.Repeat("a", 1+index*sizeStepBytes))
+	}
+	for index := range 4 {
+		large := c.connect(0, findClientID(0, fmt.Sprint("large-", index)), withSession(600))
+		large.trySubscribe(nil, makeLongFilters(500)...)
+	}
+	for index := range 3 {
+		filler, request := c.connect(1, fmt.Sprint("filler-", index)), packets.Publish{Payload: make([]byte, 64<<10)}
+		for serial := 0; serial == 0 || filler.tryPublish(request).ReasonCode == 0; serial++ {
+			request.Topic = findTopic(fmt.Sprint("filler/", serial, "/"), 0)
+		}
+	}
+	c.run(5 * time.Second)
+	for _, broker := range c.brokers[3:] {
+		c.world.Block(c.gateways[0].Address, broker.Address)
+		c.world.Schedule(time.Second, func() { c.world.Unblock(c.gateways[0].Address, broker.Address) })
+	}
+	publishToAll := func(sender *client) {
+		for _, topic := range topics {
+			sender.send(&packets.Publish{Topic: topic, QoS: 1, PacketID: sender.takePacketID()})
+		}
+	}
+	for index, driver := range drivers {
+		publishToAll(driver)
+		driver.send(new(packets.Disconnect))
+		successor := c.dial(1)
+		successor.send(makeConnect(clientIDs[index], withSession(600)))
+		publishToAll(successor)
+	}
+	c.run(10 * time.Second)
+	return 2*clientCount*topicCount - len(*payloads)
+}
+
+func TestPublishBeforeADisconnectOutlastsAReconnectAtFullBrokers(t *testing.T) {
+	t.Parallel()
+	checkEqual(t, "dropped publishes", countDropsAtFullBrokers(t, 1), 0)
+}
+
+func TestPublishesToSeveralTopicsOutlastAReconnectAtFullBrokers(t *testing.T) {
+	t.Parallel()
+	droppedCount := countDropsAtFullBrokers(t, 4)
+	knownbug.Expect(t, "CLI9-7b", droppedCount > 0, "droppedCount=%d", droppedCount)
 }
 
 func TestLastPublishOnTheWillsTopicPrecedesTheNextConnection(t *testing.T) {

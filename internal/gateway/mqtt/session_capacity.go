@@ -20,7 +20,8 @@ const (
 	// growthOptional covers all details, and a larger window than the deliveries in flight need. Brokers that are
 	// short of memory refuse it to everybody.
 	growthOptional growthLevel = iota
-	// growthReserved covers a window of minWindowCount in a session with QoS 2. A SUBSCRIBE never goes below it.
+	// growthReserved covers one predecessor, and a window of minWindowCount in a session with QoS 2. A SUBSCRIBE never
+	// goes below it.
 	growthReserved
 	// growthEssential covers only the subscriptions with their retained progress, the receipts and the QoS 2
 	// deliveries in flight.
@@ -72,7 +73,8 @@ func (r *sessionRecord) measure(encodedBytes int) recordSizes {
 		essentialBytes += saved.countReservedProgressBytes()
 	}
 	sizes := recordSizes{baseBytes: essentialBytes - exactlyOnceBytes}
-	reservedBytes, optionalBytes := essentialBytes, max(essentialBytes, encodedBytes)
+	reservedBytes := essentialBytes + savedPredecessorBytes
+	optionalBytes := max(reservedBytes, encodedBytes)
 	isAtQoS2 := func(next *subscription) bool { return next.options.GetQoS() == 2 }
 	if exactlyOnceBytes > 0 || slices.ContainsFunc(r.subscriptions, isAtQoS2) {
 		windowCount := len(r.packetIDs)
