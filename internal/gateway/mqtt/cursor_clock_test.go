@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,4 +101,19 @@ func TestClientWithAShortTimeoutResumesWithoutALinkToARecordedBroker(t *testing.
 		}
 		checkEqual(t, "the fourth attempt has an answer", len(attempt.received) > 0, true)
 	})
+}
+
+// After a stop of all nodes, wall clocks that are behind would make the SUBSCRIBE look more recent than it is.
+func TestProvisionalCursorSkipsNothingInAnEpochWithSlowWallClocks(t *testing.T) {
+	const clockLag = 10 * time.Second
+	payloads := resumeProvisionalCursor(t, func(c *cluster) {
+		for _, next := range slices.Concat(c.brokers, c.gateways) {
+			next.StepWallClock(-clockLag)
+			next.Clock.Cluster = clustertime.Clock{} // It begins an epoch, as after a restart.
+		}
+		blockRecordedBrokers(c)
+	})
+	if payloads != "[during]" {
+		checkEqual(t, "payloads", payloads, "[before during]")
+	}
 }

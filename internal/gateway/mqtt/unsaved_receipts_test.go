@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -140,6 +141,42 @@ func TestRemovalThatIsNotStoredAgainFollowsUnsavedRefusals(t *testing.T) {
 			reader.subscribe("trip")
 			c.run(time.Second)
 			knownbug.Expect(t, "MQT9-3b", len(reader.received) == 1, "%d retained messages remain", len(reader.received))
+		})
+	}
+}
+
+// The client has read neither the refusal of its update nor an answer to its removal, and repeats what it can.
+func TestRepeatedUpdateOutlastsNoStoredRemoval(t *testing.T) {
+	t.Parallel()
+	for name, removal := range map[string]packets.Publish{
+		"QoS 0":   {},
+		"QoS 1":   {QoS: 1},
+		"QoS 2":   {QoS: 2},
+		"counter": {QoS: 1, Properties: makeUser("producer_id", "meter", "counter", "1")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, driver := startSessionWithUnsavedRefusals(t)
+			update := packets.Publish{Topic: "trip", Payload: []byte("update"), Retain: true, QoS: 1, PacketID: 1001}
+			removal.Topic, removal.Retain, removal.PacketID = "trip", true, 1002
+			driver.send(&update)
+			driver.send(&removal)
+			c.run(5 * time.Second)
+			driver.closeSocket()
+			c.run(time.Second)
+			c.purgeAllShards("filler/#")
+			c.run(10 * time.Second)
+			driver = c.resume(1, "driver", withSession(600))
+			update.Duplicate, removal.Duplicate = true, true
+			if driver.send(&update); removal.QoS > 0 {
+				driver.send(&removal)
+			}
+			c.run(5 * time.Second)
+			reader := c.connect(1, "reader")
+			payloads := reader.recordPayloads()
+			reader.trySubscribe(makeUser("after", "earliest"), packets.SubOptions{Topic: "trip", QoS: 1})
+			c.run(time.Second)
+			expected := map[string]string{"QoS 0": `["state" "update"]`, "QoS 1": `["state" "" "update" ""]`}[name]
+			checkEqual(t, "payloads", fmt.Sprintf("%q", *payloads), cmp.Or(expected, `["state" "update" ""]`))
 		})
 	}
 }
