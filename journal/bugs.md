@@ -69,7 +69,7 @@ An unmet one is a speed target that only a benchmark shows.
 | [CLI9-5](bugs/bug-CLI9-5-qos2-session-ends-late.md) | fixed | A QoS 2 session with a gap ended only after 60 s | `TestSessionWithAnExpiredQoS2DeliveryEndsPromptly` |
 | [CLI9-6](bugs/bug-CLI9-6-failure-at-the-edge-of-the-window.md) | fixed | After one failure at the edge of the window, a topic made no more dead letters | `TestMessagesThatFailAtTheEdgeOfTheWindowBecomeDeadLetters` |
 | [CLI9-7](bugs/bug-CLI9-7-reconnect-drops-publishes-before-a-disconnect.md) | fixed | A reconnect in a failover dropped the publishes before a normal DISCONNECT | `TestPublishesBeforeADisconnectOutlastAReconnectInOrder`, `TestLastPublishOnTheWillsTopicPrecedesTheNextConnection`, `TestLatePublishOfADeadGatewayDelaysOnlyItsTopic`, `TestFailedConditionOfALatePublishDropsNoOther` |
-| [CLI9-7b](bugs/bug-CLI9-7b-unsaved-list-of-late-publishes.md) | open | A reconnect can drop a publish before a DISCONNECT if the list of late publishes is not saved | `TestPublishBeforeADisconnectOutlastsAReconnectInAnOutageOfBothShards` |
+| [CLI9-7b](bugs/bug-CLI9-7b-unsaved-list-of-late-publishes.md) | open | A reconnect can drop a publish before a DISCONNECT if the list of late publishes is not saved | `TestPublishBeforeADisconnectOutlastsAReconnectInAnOutageOfBothShards`, `TestPublishesToSeveralTopicsOutlastAReconnectAtFullBrokers` |
 | [CLI9-8](bugs/bug-CLI9-8-late-puback-of-a-failed-call.md) | fixed | After a reconnect, the PUBACK of a failed call acknowledged its repetition | `TestPubackOfAFailedCallAcknowledgesNoRepetitionAfterAReconnect` |
 | [CLI9-9](bugs/bug-CLI9-9-retry-request-after-its-puback.md) | fixed | A retry request that followed its PUBACK was ignored | `TestRetryRequestThatWaitsForAReplayMakesADeadLetter`, `TestCloseInAReplayGivesUpTheCallsThatItHasAcknowledged`, `TestSlowCallOfAResumedMemberDelaysNoOtherTopic`, `TestCopiesOfAcknowledgedMessagesAreBoundedAndFreed`, `TestRetryRequestAfterItsPubackIsAnError` |
 | [CLI9-9b](bugs/bug-CLI9-9b-request-dropped-in-a-replay.md) | open | MQTT.js drops a queued retry request whose PUBACK it has sent | `TestRetryRequestThatItsClientDropsInAReplayIsHonored` |

@@ -24,3 +24,6 @@ The mark alone passed both cases, and failed the tester's random runs in three w
 **Undone once, for a fault of the checker.** Seed 11 of `TestMQTTSeedsWithShutdowns` reported more retained deliveries than requests. Its client had sent five SUBSCRIBE packets, and got five packet identifiers: one copy for each, as MQTT-3.8.4-4 requires.
 The last resume repeated the four unreleased ones, as MQTT-4.4.0-1 requires. The checker excused only the first repetition of a connection, and so counted one copy twice.
 It now omits a repetition with DUP that the client recognizes by its identifier. A copy with a new identifier still counts, which its case "a resume adds a retained copy" shows.
+
+Every `TestMQTTSeeds*` then passed with `-mqtt-seeds 3600`, except seed 872 of `TestMQTTSeeds`, which fails in the same way without this fix.
+Its client ends a session by a DISCONNECT, and publishes on its next connection before it reads the CONNACK, which it then loses. That seems to confirm the new session, and the checker takes the next Session Present = 1 for the old one.
